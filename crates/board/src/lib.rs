@@ -1,0 +1,303 @@
+//! The board: one memory-mapped file on each machine, written by the lab and read by its hosts.
+//!
+//! It holds the weather (delay, loss, cuts) and the casting (who lies, and how) of the whole
+//! fleet, so a change costs the lab a few stores however many hosts it touches, and a host pays
+//! no system call to look. Hosts write back only their own counters.
+
+mod role;
+pub mod wan;
+
+use std::fs::OpenOptions;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use memmap2::MmapRaw;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub use role::{BadRelay, Junk, JunkKind, Role, Treason};
+
+/// What never changes during a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fleet {
+    pub hosts: u32,
+    pub datacenters: u32,
+    /// Every key of the fleet is derived from this, so that liars can collude across machines.
+    pub seed: u64,
+    /// Hosts die with this process. `None` for a fleet that is left running.
+    pub lab_pid: Option<u32>,
+}
+
+impl Fleet {
+    pub fn datacenter(&self, host: u32) -> u32 {
+        wan::part_of(host, self.hosts, self.datacenters)
+    }
+
+    /// The secret from which `host`'s identity is made.
+    pub fn secret(&self, host: u32) -> [u8; 32] {
+        let material = [self.seed.to_le_bytes(), u64::from(host).to_le_bytes()].concat();
+        blake3::derive_key("cordon lab host identity", &material)
+    }
+}
+
+/// An outbreak's signature, as an attacker who sees everything would know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    pub program: [u8; 32],
+    /// The bytes of the log's `bug` field. At most 32.
+    pub bug: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Outbreak {
+    Coming,
+    Newest,
+}
+
+/// A number that one host keeps about itself. It survives the host's restarts.
+#[derive(Clone, Copy, Debug)]
+pub enum Counter {
+    /// Junk reports that this liar sent.
+    JunkOffered,
+    /// Junk reports that were answered with anything but a busy reply.
+    JunkAnswered,
+    BusyReplies,
+    /// Other lies: false votes, forged certificates, swallowed entries.
+    Lies,
+    /// The length of the data file at its last sync.
+    SyncedBytes,
+}
+
+// The file, in words: a header, then one array for each per-host field, so that a host which
+// looks at many peers' cuts touches few pages.
+const MAGIC: u64 = u64::from_le_bytes(*b"cordonB1");
+const FLEET: usize = 1;
+const WAN_RTT_US: usize = 8;
+const LOSS: usize = 9;
+const CUTS_IN_FORCE: usize = 10;
+const CUTS_ONE_WAY: usize = 11;
+const CASTING: usize = 12;
+const TIPS: usize = 16;
+const HEADER_WORDS: usize = 64;
+const FLEET_WORDS: usize = 6;
+const TIP_WORDS: usize = 10;
+const ROLE_WORDS: usize = 6;
+const COUNTER_WORDS: usize = 8;
+
+/// How many cuts can be in force at once: each takes a bit of a word.
+pub const CUTS_MAX: u32 = u64::BITS;
+
+pub struct Board {
+    map: MmapRaw,
+    fleet: Fleet,
+}
+
+impl Board {
+    /// The board's name inside the lab's folder.
+    pub const FILE: &str = "board";
+
+    pub fn create(dir: &Path, fleet: Fleet) -> io::Result<Self> {
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create_new(true)
+            .open(dir.join(Self::FILE))?;
+        file.set_len(Self::length(fleet.hosts) as u64)?;
+        let board = Self { map: MmapRaw::map_raw(&file)?, fleet };
+        write_cell(&board.words()[FLEET..][..FLEET_WORDS], &fleet);
+        board.words()[0].store(MAGIC, SeqCst);
+        Ok(board)
+    }
+
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let file = OpenOptions::new().read(true).write(true).open(dir.join(Self::FILE))?;
+        let mut board = Self { map: MmapRaw::map_raw(&file)?, fleet: Fleet::default() };
+        if board.words().len() >= HEADER_WORDS && board.words()[0].load(SeqCst) == MAGIC {
+            board.fleet = read_cell(&board.words()[FLEET..][..FLEET_WORDS]);
+        }
+        if board.fleet.hosts == 0 || board.map.len() != Self::length(board.fleet.hosts) {
+            return Err(io::Error::other("not a board of this version: start the lab again"));
+        }
+        Ok(board)
+    }
+
+    pub fn fleet(&self) -> &Fleet {
+        &self.fleet
+    }
+
+    /// Sets the round trip between the farthest datacenters, and the share of packets lost.
+    pub fn set_weather(&self, wan_rtt: Duration, loss: f64) {
+        self.words()[WAN_RTT_US].store(wan_rtt.as_micros() as u64, SeqCst);
+        self.words()[LOSS].store(loss.to_bits(), SeqCst);
+    }
+
+    pub fn loss(&self) -> f64 {
+        f64::from_bits(self.words()[LOSS].load(SeqCst))
+    }
+
+    /// How long a packet takes, one way.
+    pub fn delay(&self, from: u32, to: u32) -> Duration {
+        let farthest = Duration::from_micros(self.words()[WAN_RTT_US].load(SeqCst));
+        let (a, b) = (self.fleet.datacenter(from), self.fleet.datacenter(to));
+        wan::round_trip(a, b, self.fleet.datacenters, farthest) / 2
+    }
+
+    /// Makes `hosts` reach each other and no one else. With `one_way` they still hear the rest.
+    /// `cut` is a number below [`CUTS_MAX`] that is not in force.
+    pub fn cut(&self, cut: u32, hosts: &[u32], one_way: bool) {
+        let bit = 1 << cut;
+        for inside in self.cuts() {
+            inside.fetch_and(!bit, SeqCst);
+        }
+        for &host in hosts {
+            self.cuts()[host as usize].fetch_or(bit, SeqCst);
+        }
+        self.words()[CUTS_ONE_WAY].fetch_and(!bit, SeqCst);
+        self.words()[CUTS_ONE_WAY].fetch_or(if one_way { bit } else { 0 }, SeqCst);
+        self.words()[CUTS_IN_FORCE].fetch_or(bit, SeqCst);
+    }
+
+    pub fn heal(&self, cut: u32) {
+        self.words()[CUTS_IN_FORCE].fetch_and(!(1 << cut), SeqCst);
+    }
+
+    /// Whether a packet gets past every cut. Whoever is not a host (the operator) is inside none.
+    pub fn reaches(&self, from: u32, to: u32) -> bool {
+        let in_force = self.words()[CUTS_IN_FORCE].load(SeqCst);
+        if in_force == 0 {
+            return true;
+        }
+        let inside = |host: u32| self.cuts().get(host as usize).map_or(0, |w| w.load(SeqCst));
+        let (from, to) = (inside(from), inside(to));
+        let (leaving, entering) = (from & !to, to & !from);
+        (leaving | entering & !self.words()[CUTS_ONE_WAY].load(SeqCst)) & in_force == 0
+    }
+
+    pub fn role(&self, host: u32) -> Role {
+        read_cell(self.role_cell(host))
+    }
+
+    /// Gives hosts their roles, then moves [`Self::casting`] on.
+    pub fn cast(&self, roles: impl IntoIterator<Item = (u32, Role)>) {
+        for (host, role) in roles {
+            write_cell(self.role_cell(host), &role);
+        }
+        self.words()[CASTING].fetch_add(1, SeqCst);
+    }
+
+    /// Changes whenever roles have changed: one load tells a host whether to look again.
+    pub fn casting(&self) -> u64 {
+        self.words()[CASTING].load(SeqCst)
+    }
+
+    /// Everyone who lies, on any machine, in order. It reads the whole board: keep the answer
+    /// until [`Self::casting`] changes.
+    pub fn liars(&self) -> impl Iterator<Item = (u32, Role)> {
+        let roles = (0..self.fleet.hosts).map(|host| (host, self.role(host)));
+        roles.filter(|(_, role)| *role != Role::Honest)
+    }
+
+    pub fn tip(&self, outbreak: Outbreak) -> Option<Tip> {
+        read_cell(self.tip_cell(outbreak))
+    }
+
+    pub fn set_tip(&self, outbreak: Outbreak, tip: Option<&Tip>) {
+        write_cell(self.tip_cell(outbreak), &tip);
+    }
+
+    pub fn counter(&self, host: u32, counter: Counter) -> &AtomicU64 {
+        let first = HEADER_WORDS + self.fleet.hosts as usize * (1 + ROLE_WORDS);
+        &self.words()[first + host as usize * COUNTER_WORDS + counter as usize]
+    }
+
+    fn length(hosts: u32) -> usize {
+        8 * (HEADER_WORDS + hosts as usize * (1 + ROLE_WORDS + COUNTER_WORDS))
+    }
+
+    fn cuts(&self) -> &[AtomicU64] {
+        &self.words()[HEADER_WORDS..][..self.fleet.hosts as usize]
+    }
+
+    fn role_cell(&self, host: u32) -> &[AtomicU64] {
+        let first = HEADER_WORDS + self.fleet.hosts as usize;
+        &self.words()[first + host as usize * ROLE_WORDS..][..ROLE_WORDS]
+    }
+
+    fn tip_cell(&self, outbreak: Outbreak) -> &[AtomicU64] {
+        &self.words()[TIPS + outbreak as usize * TIP_WORDS..][..TIP_WORDS]
+    }
+
+    #[allow(unsafe_code)]
+    fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is page-aligned and lives as long as `self`; any bytes are valid
+        // atomics; every process touches the file only through these, and none truncates it.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / 8) }
+    }
+}
+
+/// A cell is a sequence lock: its first word is odd while the one writer, the lab, is at work.
+fn write_cell<T: Serialize>(cell: &[AtomicU64], value: &T) {
+    let mut bytes = [0; 8 * TIP_WORDS];
+    postcard::to_slice(value, &mut bytes[..8 * (cell.len() - 1)]).expect("the value fits its cell");
+    cell[0].fetch_add(1, SeqCst);
+    for (word, bytes) in cell[1..].iter().zip(bytes.as_chunks().0) {
+        word.store(u64::from_le_bytes(*bytes), SeqCst);
+    }
+    cell[0].fetch_add(1, SeqCst);
+}
+
+/// A cell that was never written holds the default.
+fn read_cell<T: DeserializeOwned + Default>(cell: &[AtomicU64]) -> T {
+    loop {
+        let version = cell[0].load(SeqCst);
+        if version == 0 {
+            return T::default();
+        }
+        let mut bytes = [[0; 8]; TIP_WORDS];
+        for (word, bytes) in cell[1..].iter().zip(&mut bytes) {
+            *bytes = word.load(SeqCst).to_le_bytes();
+        }
+        if version.is_multiple_of(2) && cell[0].load(SeqCst) == version {
+            return postcard::from_bytes(bytes.as_flattened()).unwrap_or_default();
+        }
+        std::thread::yield_now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lab_and_host() -> (Board, Board) {
+        let dir = tempfile::tempdir().unwrap();
+        let fleet = Fleet { hosts: 8, datacenters: 2, seed: u64::MAX, lab_pid: Some(u32::MAX) };
+        (Board::create(dir.path(), fleet).unwrap(), Board::open(dir.path()).unwrap())
+    }
+
+    #[test]
+    fn a_host_sees_what_the_lab_wrote() {
+        let (lab, host) = lab_and_host();
+        let (kind, most) = (JunkKind::Split, u32::MAX);
+        let junk =
+            Junk { kind, rate: 0.5, pending: most, flood: most, first_bug: most, bugs: most };
+        let tip = Tip { program: [7; 32], bug: vec![9; 32] };
+        lab.cast([(7, Role::Junk(junk))]);
+        lab.set_tip(Outbreak::Newest, Some(&tip));
+        assert_eq!(host.fleet(), lab.fleet());
+        assert_eq!(host.liars().collect::<Vec<_>>(), [(7, Role::Junk(junk))]);
+        assert_eq!((host.tip(Outbreak::Coming), host.tip(Outbreak::Newest)), (None, Some(tip)));
+    }
+
+    #[test]
+    fn cuts_overlap_and_heal_one_by_one() {
+        let (lab, host) = lab_and_host();
+        lab.cut(0, &[0, 1], false);
+        lab.cut(63, &[1, 2], true);
+        assert!(host.reaches(0, 1) && !host.reaches(1, 0));
+        assert!(host.reaches(3, 2) && !host.reaches(2, 3));
+        assert!(!host.reaches(3, 0) && host.reaches(3, 4));
+        lab.heal(0);
+        assert!(host.reaches(3, 0) && host.reaches(1, 2) && !host.reaches(1, 0));
+    }
+}
