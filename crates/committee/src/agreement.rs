@@ -1,0 +1,365 @@
+//! Agreement on one block.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cordon_ledger::{Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time};
+
+use crate::choice::{self, Choice, Named};
+use crate::motions::Peers;
+use crate::pace::Pace;
+use crate::pool::Pool;
+use crate::rules::{Cast, Rules, Step};
+use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Polka, Vote};
+
+/// Two rounds' worth.
+pub(crate) const BALLOT_VOTES_MAX: usize = 4;
+/// With f members silent, a step needs every other member's vote at every other member: 420
+/// packets, of which 1% loss takes four. So a ballot is repeated at once, then ever more slowly.
+const RESEND_MS: [u64; 6] = [5, 25, 50, 100, 200, 400];
+
+pub(crate) struct Agreement {
+    me: Seat,
+    rules: Rules,
+    pace: Pace,
+    named: Named,
+    /// Every batch that a counted vote is for.
+    batches: BTreeMap<Digest, Batch>,
+    /// The batches handed to the driver in this round.
+    proposed: Vec<Digest>,
+    unsynced: VecDeque<Intent>,
+    sealed: Vec<(Intent, Seal)>,
+    /// Whether anyone has voted other than this member did, so that a polka is worth sending.
+    contested: bool,
+    resend: Option<(Time, usize)>,
+    wake: Option<Time>,
+    decided: bool,
+    equivocations: Vec<Equivocation>,
+}
+
+impl Agreement {
+    pub fn new(cx: Context, me: Seat) -> Self {
+        let seats = cx.chain.committee().size();
+        Self {
+            me,
+            rules: Rules::new(seats, me),
+            pace: Pace::new(seats, cx.now),
+            named: Named::default(),
+            batches: BTreeMap::new(),
+            proposed: Vec::new(),
+            unsynced: VecDeque::new(),
+            sealed: Vec::new(),
+            contested: false,
+            resend: None,
+            wake: None,
+            decided: false,
+            equivocations: Vec::new(),
+        }
+    }
+
+    /// Puts the driver back where it was, lock included. What it says on the way is thrown away:
+    /// the votes that count are those on the disk, and they are sealed again after a sync.
+    pub fn restore(&mut self, cx: Context, votes: Vec<Intent>, lock: Option<Polka>, out: &mut Vec<Output>) {
+        if let Some(polka) = &lock {
+            let head = self.remember(cx, &polka.batch);
+            self.rules.advance_to(polka.round);
+            self.rules.add_polka(polka.round, head, &polka.prevotes);
+            self.rules.propose(head);
+        }
+        if let Some((round, phase)) = votes.iter().map(|vote| (vote.round, vote.phase)).max() {
+            self.rules.advance_to(round);
+            let behind = |step| step == Step::Propose || (step == Step::Prevote && phase == Phase::Precommit);
+            while self.rules.round() == round && behind(self.rules.step()) {
+                self.rules.give_up_step();
+            }
+        }
+        self.rules.take_casts();
+        // A lock is written just before its precommit, and the power may have gone in between.
+        let precommit = lock.map(|p| Intent { round: p.round, phase: Phase::Precommit, batch: Some(p.batch) });
+        let missing = precommit.filter(|precommit| !votes.contains(precommit));
+        for vote in votes {
+            self.unsynced.push_back(vote);
+            out.push(Output::Sync);
+        }
+        missing.into_iter().for_each(|vote| self.save(cx, vote, out));
+    }
+
+    pub fn round(&self) -> Round {
+        self.rules.round()
+    }
+
+    pub fn has_voted(&self) -> bool {
+        !self.sealed.is_empty() || !self.unsynced.is_empty()
+    }
+
+    pub fn take_equivocations(&mut self) -> Vec<Equivocation> {
+        std::mem::take(&mut self.equivocations)
+    }
+
+    fn remember(&mut self, cx: Context, batch: &Batch) -> Digest {
+        let (_, head) = batch.after(cx.chain.last());
+        self.batches.entry(head).or_insert_with(|| batch.clone());
+        head
+    }
+
+    pub fn on_ballot(&mut self, cx: Context, seat: Seat, ballot: &Ballot, pool: &mut Pool, peers: &Peers) {
+        let heads: Vec<Digest> = ballot.batches.iter().map(|batch| batch.after(cx.chain.last()).1).collect();
+        ballot.votes.iter().for_each(|vote| self.pace.observe(seat, (vote.round, vote.phase)));
+        for &Vote { round, phase, batch, seal } in &ballot.votes {
+            let cast = Cast { round, phase, head: batch.map(|at| heads[usize::from(at)]) };
+            let earlier = self.rules.vote_of(seat, round, phase);
+            // Far rounds are not stored, which bounds memory; the ballot is read again later.
+            if round > self.round().next() || earlier.is_some_and(|(head, _)| head == cast.head || peers.lies(seat)) {
+                continue;
+            }
+            let key = cx.chain.committee().members()[seat.index()].key;
+            if !cx.chain.verify_seal(key, &cx.chain.vote(round, phase, cast.head), seal) {
+                return;
+            }
+            if earlier.is_some() {
+                return self.check_equivocation(cx, seat, cast, seal);
+            }
+            let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
+            if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
+                pool.want(cx, seat, batch);
+                self.named.add(round, batch);
+            }
+            self.count(cx, seat, cast, batch, seal);
+        }
+    }
+
+    fn count(&mut self, cx: Context, seat: Seat, cast: Cast, batch: Option<&Batch>, seal: Seal) {
+        if let Some(batch) = batch {
+            self.remember(cx, batch);
+        }
+        self.contested |= batch.is_none() || self.batches.len() > 1;
+        self.rules.add_vote(seat, cast, seal);
+    }
+
+    fn check_equivocation(&mut self, cx: Context, seat: Seat, Cast { round, phase, head }: Cast, seal: Seal) {
+        if let Some(earlier) = self.rules.vote_of(seat, round, phase).filter(|vote| vote.0 != head) {
+            let (height, votes) = (cx.chain.height().next(), [earlier, (head, seal)]);
+            self.equivocations.push(Equivocation { seat, height, round, phase, votes });
+        }
+    }
+
+    pub fn on_polka(&mut self, cx: Context, seat: Seat, polka: &Polka, pool: &mut Pool) {
+        if self.rules.polkas().any(|(round, _)| round == polka.round) || !polka.batch.is_well_formed() {
+            return;
+        }
+        let (round, phase, head) = (polka.round, Phase::Prevote, polka.batch.after(cx.chain.last()).1);
+        if !cx.chain.verify_quorum(&polka.prevotes, &cx.chain.vote(round, phase, Some(head))) {
+            return;
+        }
+        pool.want(cx, seat, &polka.batch);
+        for (signer, seal) in polka.prevotes.iter() {
+            self.check_equivocation(cx, signer, Cast { round, phase, head: Some(head) }, seal);
+            self.pace.observe(signer, (round, phase));
+            pool.want(cx, signer, &polka.batch);
+        }
+        self.remember(cx, &polka.batch);
+        self.contested = true;
+        self.rules.add_polka(round, head, &polka.prevotes);
+    }
+
+    /// The oldest unsealed vote is on the disk. This is the only place where a vote is sealed.
+    pub fn on_synced(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
+        let Some(intent) = self.unsynced.pop_front() else { return };
+        let (round, phase) = (intent.round, intent.phase);
+        let head = intent.batch.as_ref().map(|batch| self.remember(cx, batch));
+        let seal = key.seal(cx.chain.fleet().id(), &cx.chain.vote(round, phase, head));
+        self.pace.observe(self.me, (round, phase));
+        intent.batch.iter().for_each(|batch| self.named.add(round, batch));
+        self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
+        out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
+        let locked = phase == Phase::Precommit && head.is_some();
+        self.sealed.push((intent, seal));
+        self.broadcast(cx, 0, locked, out);
+    }
+
+    fn broadcast(&mut self, cx: Context, sent_before: usize, with_polka: bool, out: &mut Vec<Output>) {
+        let height = cx.chain.height().next();
+        let others: Vec<_> = cx.chain.committee().hosts().filter(|&host| host != cx.me).collect();
+        // A traitor can complete a polka at one member alone. Passing it on keeps that member's
+        // lock from being a secret that splits the next round.
+        let best = self.rules.polkas().max().filter(|_| with_polka && self.contested);
+        if let Some(polka) = best.and_then(|(round, head)| self.polka(cx, round, head)) {
+            out.push(Output::Send(others.clone(), Message::Polka { height, polka }));
+        }
+        let mut ballot = Ballot { height, batches: Vec::new(), votes: Vec::new() };
+        for (intent, seal) in &self.sealed[self.sealed.len().saturating_sub(BALLOT_VOTES_MAX)..] {
+            let batch = intent.batch.as_ref().map(|batch| {
+                ballot.batches.iter().position(|other| other == batch).unwrap_or_else(|| {
+                    ballot.batches.push(batch.clone());
+                    ballot.batches.len() - 1
+                }) as u8
+            });
+            ballot.votes.push(Vote { round: intent.round, phase: intent.phase, batch, seal: *seal });
+        }
+        out.push(Output::Send(others, Message::Ballot(ballot)));
+        let wait = Time::from_millis(RESEND_MS[sent_before.min(RESEND_MS.len() - 1)]);
+        self.resend = Some((cx.now + wait, sent_before + 1));
+    }
+
+    fn polka(&self, cx: Context, round: Round, head: Digest) -> Option<Polka> {
+        let prevotes = cx.chain.committee().gather(self.rules.polka_seals(round, head))?;
+        Some(Polka { round, batch: self.batches.get(&head)?.clone(), prevotes })
+    }
+
+    /// Does all that can be done now. Returns early, with `true`, on entering a new round.
+    pub fn advance(&mut self, cx: Context, pool: &mut Pool, peers: &Peers, out: &mut Vec<Output>) -> bool {
+        self.wake = None;
+        if self.decided {
+            return false;
+        }
+        // Votes that the driver has called for are cast before the round can change under them.
+        self.cast(cx, pool, out);
+        if let Some(block) = self.certificate(cx) {
+            (self.decided, self.resend) = (true, None);
+            out.push(Output::Decided(block));
+            return false;
+        }
+        self.rules.advance_to(self.pace.round_of_plurality(cx));
+        if self.pace.enter(self.round(), cx.now) {
+            self.proposed.clear();
+            return true;
+        }
+        if self.rules.step() == Step::Propose {
+            self.propose(cx, pool, peers);
+        }
+        if self.rules.step() == Step::Prevote {
+            self.precommit(cx, pool, peers);
+        }
+        self.cast(cx, pool, out);
+        if self.round_is_over(cx, peers) {
+            self.rules.advance_to(self.round().next());
+            return true;
+        }
+        if let Some((_, sent)) = self.resend.filter(|&(due, _)| due <= cx.now) {
+            self.broadcast(cx, sent, sent > 1, out);
+        }
+        false
+    }
+
+    fn certificate(&self, cx: Context) -> Option<Block> {
+        (0..=self.round().next().0).rev().map(Round).find_map(|round| {
+            let head = self.front_runner(round, Phase::Precommit)?.1;
+            let votes = self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
+            let certificate = cx.chain.committee().gather(votes.map(|(seat, _, seal)| (seat, seal)))?;
+            Some(Block { batch: self.batches.get(&head)?.clone(), round, certificate })
+        })
+    }
+
+    /// The batch with the most votes in a step, and how many.
+    fn front_runner(&self, round: Round, phase: Phase) -> Option<(usize, Digest)> {
+        let mut tally = BTreeMap::new();
+        for head in self.rules.votes(round, phase).filter_map(|vote| vote.1) {
+            *tally.entry(head).or_insert(0) += 1;
+        }
+        tally.into_iter().map(|(head, votes)| (votes, head)).max()
+    }
+
+    fn propose(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
+        let deadline = self.pace.proposal_deadline(cx);
+        match self.choose(cx, pool, peers, deadline) {
+            Choice::Propose(batch) => self.hand_to_driver(cx, &batch),
+            Choice::Wait(until) => self.wake_at(until),
+            // Round 0 is where an idle committee rests: no timers, and no messages.
+            Choice::Nothing if self.round() == Round(0) => {}
+            Choice::Nothing if cx.now < deadline => self.wake_at(deadline),
+            Choice::Nothing => self.rules.give_up_step(),
+        }
+    }
+
+    fn choose(&self, cx: Context, pool: &Pool, peers: &Peers, deadline: Time) -> Choice {
+        let (round, best) = (self.round(), self.rules.polkas().max());
+        let leader = choice::leader(cx.chain.committee(), cx.chain.height().next(), round);
+        let follow = |head| self.batches.get(&head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
+        let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
+        if choice::is_led(round) && leader != self.me && !settled {
+            match self.rules.vote_of(leader, round, Phase::Prevote) {
+                Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => return follow(head),
+                None if cx.now < deadline && peers.is_useful(cx, leader) => return Choice::Wait(deadline),
+                _ => {}
+            }
+        }
+        match best {
+            Some((_, head)) => follow(head),
+            None if round == Round(0) => choice::own(cx, pool),
+            None => self.named.union(cx, pool, round),
+        }
+    }
+
+    fn hand_to_driver(&mut self, cx: Context, batch: &Batch) {
+        let head = self.remember(cx, batch);
+        if !self.proposed.contains(&head) {
+            self.proposed.push(head);
+            self.rules.propose(head);
+        }
+    }
+
+    /// Follows a polka whatever this member prevoted, or else gives up on one in time.
+    fn precommit(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
+        let round = self.round();
+        let polka = self.rules.polkas().find(|polka| polka.0 == round);
+        match polka.and_then(|(_, head)| self.batches.get(&head)).map(|b| choice::checked(cx, pool, b)) {
+            Some(Choice::Propose(batch)) => self.hand_to_driver(cx, &batch),
+            Some(Choice::Wait(until)) => return self.wake_at(until),
+            _ => {}
+        }
+        let Some(deadline) = self.pace.vote_deadline(cx, Phase::Prevote) else { return };
+        let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
+        let hopeless = leading + self.yet_to_vote(cx, peers, Phase::Prevote) < cx.chain.committee().quorum();
+        if self.rules.step() == Step::Prevote && (hopeless || self.has_come(cx, deadline)) {
+            self.rules.give_up_step();
+        }
+    }
+
+    fn yet_to_vote(&self, cx: Context, peers: &Peers, phase: Phase) -> usize {
+        let expected = |&seat: &Seat| seat == self.me || peers.is_useful(cx, seat);
+        cx.chain.committee().seats().filter(expected).filter(|&seat| !self.pace.has_passed(seat, phase)).count()
+    }
+
+    fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {
+        // A split first round is the common failure, and leaving it at once saves a trip. Later
+        // rounds wait, so that any lock taken in them is known to all before the next.
+        if self.round() == Round(0) && self.rules.step() == Step::Precommit && self.rules.lock().is_none() {
+            return true;
+        }
+        let Some(deadline) = self.pace.vote_deadline(cx, Phase::Precommit) else { return false };
+        self.yet_to_vote(cx, peers, Phase::Precommit) == 0 || self.has_come(cx, deadline)
+    }
+
+    fn has_come(&mut self, cx: Context, deadline: Time) -> bool {
+        if cx.now < deadline {
+            self.wake_at(deadline);
+        }
+        deadline <= cx.now
+    }
+
+    fn wake_at(&mut self, at: Time) {
+        self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
+    }
+
+    /// Writes down each vote that the driver calls for, with all that it vouches for.
+    fn cast(&mut self, cx: Context, pool: &mut Pool, out: &mut Vec<Output>) {
+        for Cast { round, phase, head } in self.rules.take_casts() {
+            let batch = head.map(|head| self.batches[&head].clone());
+            batch.iter().for_each(|batch| pool.save_proofs(cx, batch, out));
+            if let (Phase::Precommit, Some(head)) = (phase, head) {
+                let polka = self.polka(cx, round, head).expect("the driver precommits only on a polka");
+                out.push(Output::Save(cx.chain.height().next(), Note::Lock(polka)));
+            }
+            self.save(cx, Intent { round, phase, batch }, out);
+        }
+    }
+
+    fn save(&mut self, cx: Context, intent: Intent, out: &mut Vec<Output>) {
+        out.push(Output::Save(cx.chain.height().next(), Note::Vote(intent.clone())));
+        out.push(Output::Sync);
+        self.unsynced.push_back(intent);
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.wake.into_iter().chain(self.resend.map(|(due, _)| due)).min()
+    }
+}

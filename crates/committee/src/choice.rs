@@ -1,0 +1,69 @@
+//! What to propose.
+//!
+//! Waiting for a leader cannot meet a one-second deadline when the next ten are traitors. But
+//! members have replayed the same cases, so each proposes by a rule that makes them coincide:
+//!
+//! - **Round 0:** everything that it has checked.
+//! - **Later rounds:** the batch of the highest polka, if there is one. Otherwise the union of
+//!   what the earlier rounds proposed. New cases stay out, so a stream of them cannot keep
+//!   members apart, and a traitor must spend a true, fresh bug to split one round.
+//! - **Rounds 3, 5, 7...** follow a leader, which is what guarantees an end. A leader who says
+//!   nothing costs one timeout, and then the round goes on without it.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{Batch, Committee, Context, Entry, Height, Round, Seat, Time};
+
+use crate::pool::Pool;
+
+const FIRST_LED_ROUND: u32 = 3;
+
+pub fn is_led(round: Round) -> bool {
+    round.0 >= FIRST_LED_ROUND && round.0 % 2 == 1
+}
+
+/// Who leads the first led round from `round` on.
+pub fn leader(committee: &Committee, height: Height, round: Round) -> Seat {
+    let turn = round.0.saturating_sub(FIRST_LED_ROUND).div_ceil(2);
+    Seat(((height.0 + u64::from(turn)) % committee.size() as u64) as u8)
+}
+
+pub(crate) enum Choice {
+    Propose(Batch),
+    /// Something better may turn up before then.
+    Wait(Time),
+    Nothing,
+}
+
+/// The entries that prevotes at this height have named, and the first round that named each.
+#[derive(Default)]
+pub(crate) struct Named(BTreeMap<Entry, Round>);
+
+impl Named {
+    pub fn add(&mut self, round: Round, batch: &Batch) {
+        for entry in batch.entries() {
+            self.0.entry(entry.clone()).and_modify(|first| *first = round.min(*first)).or_insert(round);
+        }
+    }
+
+    /// The union of the rounds before `round`, less what nobody has proved in time.
+    pub fn union(&self, cx: Context, pool: &Pool, round: Round) -> Choice {
+        let earlier = || self.0.iter().filter(|&(_, &first)| first < round).map(|(entry, _)| entry);
+        if let Some(until) = pool.awaited(cx, earlier()) {
+            return Choice::Wait(until);
+        }
+        Batch::select(earlier().filter(|entry| pool.has(entry))).map_or_else(|| own(cx, pool), Choice::Propose)
+    }
+}
+
+pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {
+    Batch::select(pool.due(cx)).map_or(Choice::Nothing, Choice::Propose)
+}
+
+/// Somebody else's batch, once this member has checked all of it.
+pub(crate) fn checked(cx: Context, pool: &Pool, batch: &Batch) -> Choice {
+    if pool.has_all(batch) {
+        return Choice::Propose(batch.clone());
+    }
+    pool.awaited(cx, batch.entries()).map_or(Choice::Nothing, Choice::Wait)
+}

@@ -1,0 +1,124 @@
+//! A member's work: agreeing on the next block, and judging the other seats.
+//!
+//! | Module | Its one idea |
+//! |---|---|
+//! | `rules` | Malachite's driver: Tendermint's votes and locks, which are all that safety rests on |
+//! | `choice` | what to propose, so that members agree without a leader |
+//! | `pace` | when to give up on a round |
+//! | `agreement` | one height, from those three |
+//! | `pool` | the entries that this member has checked for itself |
+//! | `motions` | who is dead or lying, and when the term is over |
+//! | `member` | one term in one seat |
+
+mod agreement;
+mod choice;
+mod malachite;
+mod member;
+mod motions;
+mod pace;
+mod pool;
+mod rules;
+
+use cordon_ledger::{
+    Batch, Block, Case, Digest, Entry, Height, HostId, Module, Phase, Quorum, Round, Seal, Seat,
+};
+use serde::{Deserialize, Serialize};
+
+pub use choice::{is_led, leader};
+pub use member::Member;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Ballot(Ballot),
+    Polka { height: Height, polka: Polka },
+    /// Show me why you proposed these.
+    WantProofs(Vec<Entry>),
+    Proof(Entry, Proof),
+    /// I am alive, my log is this long, and I support these motions.
+    Beat { height: Height, motions: Vec<(Entry, Seal)> },
+    Accuse(Equivocation),
+}
+
+/// A member's latest votes at one height. Each ballot repeats the last, which repairs loss.
+///
+/// There is no separate proposal: a prevote names its batch, and a leader leads by prevoting.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub height: Height,
+    pub batches: Vec<Batch>,
+    pub votes: Vec<Vote>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub round: Round,
+    pub phase: Phase,
+    /// A place in the ballot's `batches`, or `None` for a vote for nothing.
+    pub batch: Option<u8>,
+    pub seal: Seal,
+}
+
+/// 2f+1 prevotes for one batch in one round: PBFT's prepared certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Polka {
+    pub round: Round,
+    pub batch: Batch,
+    pub prevotes: Quorum,
+}
+
+/// What lets any member check an entry for itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    Case(Case),
+    Motion(Quorum),
+    /// An order or an acceptance carries its own seals.
+    Inside,
+}
+
+/// Two different votes that one member sealed for the same step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Equivocation {
+    pub seat: Seat,
+    pub height: Height,
+    pub round: Round,
+    pub phase: Phase,
+    pub votes: [(Option<Digest>, Seal); 2],
+}
+
+/// What a member must find on its disk after a restart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    Proof(Entry, Proof),
+    /// Written and synced before the vote is sealed.
+    Vote(Intent),
+    /// Written before the precommit that it justifies.
+    Lock(Polka),
+}
+
+/// A vote that is not sealed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    pub round: Round,
+    pub phase: Phase,
+    pub batch: Option<Batch>,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send(Vec<HostId>, Message),
+    /// Like `Send`, but large and asked for, so it comes out of that peer's allowance.
+    Answer(HostId, Message),
+    /// Append to the disk, for the block at this height.
+    Save(Height, Note),
+    /// Call [`Member::on_synced`], once for each of these, when all saved so far is durable.
+    Sync,
+    /// Check and replay this case, and if it is true call [`Member::admit`].
+    Replay { from: HostId, case: Case },
+    /// Get and check this module, then call [`Member::on_module`].
+    Fetch { from: HostId, module: Module },
+    /// This peer says that its log is this long.
+    Heard(HostId, Height),
+    /// This member has sealed and sent a vote for `batch`.
+    Voted(Phase, Batch),
+    Decided(Block),
+}

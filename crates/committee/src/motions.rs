@@ -1,0 +1,129 @@
+//! Who is dead or lying, and when the term is over.
+//!
+//! These are opinions, from one member's clock and one member's links. They become facts that
+//! anyone can check when 2f+1 members seal the same motion, so f traitors can evict nobody and
+//! can force no draw.
+
+use cordon_ledger::{Context, Entry, Quorum, Seal, Seat, SecretKey, Statement, Time};
+
+pub(crate) const BEAT_EVERY: Time = Time::from_millis(400);
+/// A seat this quiet is not waited for, and does not count towards a quorum in status.
+const ABSENT_AFTER: Time = Time::from_millis(1500);
+/// How long a nominee has to accept. The sitting committee works on meanwhile.
+const ACCEPT_WITHIN: Time = Time::from_secs(2);
+
+/// What this member has seen of each seat.
+pub(crate) struct Peers {
+    heard: Vec<Time>,
+    lying: Vec<bool>,
+    motions: Vec<Vec<(Entry, Seal)>>,
+}
+
+impl Peers {
+    pub fn new(seats: usize, now: Time) -> Self {
+        Self { heard: vec![now; seats], lying: vec![false; seats], motions: vec![Vec::new(); seats] }
+    }
+
+    pub fn on_beat(&mut self, now: Time, seat: Seat, mut motions: Vec<(Entry, Seal)>) {
+        motions.truncate(self.heard.len() + 1);
+        self.heard[seat.index()] = now;
+        self.motions[seat.index()] = motions;
+    }
+
+    /// Whether this is news.
+    pub fn convict(&mut self, seat: Seat) -> bool {
+        !std::mem::replace(&mut self.lying[seat.index()], true)
+    }
+
+    pub fn lies(&self, seat: Seat) -> bool {
+        self.lying[seat.index()]
+    }
+
+    pub fn is_present(&self, now: Time, seat: Seat) -> bool {
+        now < self.heard[seat.index()] + ABSENT_AFTER
+    }
+
+    pub fn is_useful(&self, cx: Context, seat: Seat) -> bool {
+        self.is_present(cx.now, seat) && !self.lies(seat)
+    }
+
+    /// 2f+1 seals for `entry` from members who are present, if there are that many.
+    pub fn carry(&mut self, cx: Context, entry: &Entry) -> Option<Quorum> {
+        let committee = cx.chain.committee();
+        let seal_of = |seat: Seat| {
+            let motion = self.motions[seat.index()].iter().find(|motion| motion.0 == *entry)?;
+            self.is_present(cx.now, seat).then_some((seat, motion.1))
+        };
+        let seals: Vec<_> = committee.seats().filter_map(seal_of).collect();
+        let quorum = committee.gather(seals.iter().copied())?;
+        let statement = Statement::Motion { epoch: committee.epoch(), entry };
+        if cx.chain.verify_quorum(&quorum, &statement) {
+            return Some(quorum);
+        }
+        let key = |seat: Seat| committee.members()[seat.index()].key;
+        let (sound, forged): (Vec<_>, Vec<_>) =
+            seals.into_iter().partition(|&(seat, seal)| cx.chain.verify_seal(key(seat), &statement, seal));
+        forged.iter().for_each(|(seat, _)| self.motions[seat.index()].clear());
+        committee.gather(sound)
+    }
+}
+
+/// This member's own motions.
+pub(crate) struct Motions {
+    seated: Time,
+    /// When this host saw the last whole draw, or else when it started.
+    drawn: Time,
+    /// When the list of nominees last changed.
+    nominated: Time,
+    sealed: Vec<(Entry, Seal)>,
+}
+
+impl Motions {
+    pub fn new(now: Time, drawn: Time) -> Self {
+        Self { seated: now, drawn, nominated: now, sealed: Vec::new() }
+    }
+
+    pub fn on_nominated(&mut self, now: Time, drawn: Time) {
+        (self.nominated, self.drawn) = (now, drawn);
+    }
+
+    /// What this member supports now. `accepted` says whose acceptance it already holds.
+    pub fn review(
+        &mut self,
+        cx: Context,
+        peers: &Peers,
+        key: &SecretKey,
+        accepted: impl Fn(cordon_ledger::HostId) -> bool,
+    ) -> &[(Entry, Seal)] {
+        let (charter, committee) = (cx.chain.fleet().charter(), cx.chain.committee());
+        let (epoch, draw) = (committee.epoch(), cx.chain.draws());
+        let mut failed = Vec::new();
+        // The rate limit: a committee sits for a while before it unseats anyone.
+        if cx.now >= self.seated + charter.replace_after / 3 {
+            let dead = |seat: Seat| cx.now >= peers.heard[seat.index()] + charter.replace_after;
+            let seats = committee.seats().filter(|&seat| dead(seat) || peers.lies(seat));
+            failed.extend(seats.map(|seat| committee.members()[seat.index()].host));
+        }
+        if cx.now >= self.nominated + ACCEPT_WITHIN + 2 * charter.round_trip {
+            let waiting = cx.chain.nominees().iter().filter(|nominee| nominee.key.is_none());
+            failed.extend(waiting.map(|nominee| nominee.host).filter(|&host| !accepted(host)));
+        }
+        failed.sort();
+        failed.dedup();
+        let mut entries: Vec<_> = failed.into_iter().map(|host| Entry::Replace { epoch, draw, host }).collect();
+        // A short term must not cancel each handover before its dead nominees are replaced.
+        let grace = if cx.chain.nominees().is_empty() { Time::ZERO } else { 10 * ACCEPT_WITHIN };
+        if cx.now >= self.drawn + charter.rotate_every.max(grace) {
+            entries = vec![Entry::Draw { epoch, draw }];
+        }
+        entries.retain(|entry| cx.chain.admits(entry).is_ok());
+        let seal = |entry: Entry| {
+            let known = self.sealed.iter().find(|motion| motion.0 == entry).map(|motion| motion.1);
+            let statement = Statement::Motion { epoch, entry: &entry };
+            let seal = known.unwrap_or_else(|| key.seal(cx.chain.fleet().id(), &statement));
+            (entry, seal)
+        };
+        self.sealed = entries.into_iter().map(seal).collect();
+        &self.sealed
+    }
+}

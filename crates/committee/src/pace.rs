@@ -1,0 +1,76 @@
+//! When to give up on a step or a round. This is the view change, and it carries no payload, so
+//! its cost cannot grow with the backlog.
+//!
+//! A member seen at a later step counts as having passed the earlier ones. So those behind always
+//! find a quorum to follow, and nobody has to store or forward proofs of old rounds.
+
+use cordon_ledger::{Context, Phase, Round, Seat, Time};
+
+/// A step of a round. Later steps are greater.
+pub(crate) type Position = (Round, Phase);
+
+/// Covers a sync and a busy scheduler, even where the network takes no time.
+const SLACK: Time = Time::from_millis(20);
+const TIMEOUT_MAX: Time = Time::from_secs(5);
+
+pub(crate) struct Pace {
+    /// The furthest step at which each seat has been seen to vote.
+    positions: Vec<Option<Position>>,
+    round: Round,
+    entered: Time,
+    /// When a quorum was first seen past each phase of the round.
+    passed: [Option<Time>; 2],
+}
+
+impl Pace {
+    pub fn new(seats: usize, now: Time) -> Self {
+        Self { positions: vec![None; seats], round: Round(0), entered: now, passed: [None; 2] }
+    }
+
+    pub fn observe(&mut self, seat: Seat, position: Position) {
+        let known = &mut self.positions[seat.index()];
+        *known = Some(position).max(*known);
+    }
+
+    pub fn has_passed(&self, seat: Seat, phase: Phase) -> bool {
+        self.positions[seat.index()] >= Some((self.round, phase))
+    }
+
+    /// The highest round that f+1 seats, and so one correct member, have reached.
+    pub fn round_of_plurality(&self, cx: Context) -> Round {
+        let mut rounds: Vec<Round> = self.positions.iter().map(|p| p.map_or(Round(0), |p| p.0)).collect();
+        rounds.sort();
+        rounds[rounds.len() - cx.chain.committee().plurality()]
+    }
+
+    /// Whether `round` is new.
+    pub fn enter(&mut self, round: Round, now: Time) -> bool {
+        let new = round != self.round;
+        if new {
+            (self.round, self.entered, self.passed) = (round, now, [None; 2]);
+        }
+        new
+    }
+
+    /// Most of a round trip: the far members may have heard of the case a one-way trip later than
+    /// the near ones, and their votes take another to come back. It grows with each round.
+    pub fn timeout(&self, cx: Context) -> Time {
+        let first = cx.chain.fleet().charter().round_trip * 3 / 4 + SLACK;
+        (first.saturating_mul(self.round.0.saturating_add(4)) / 4).min(TIMEOUT_MAX)
+    }
+
+    /// How long to wait for a leader, or for something to propose.
+    pub fn proposal_deadline(&self, cx: Context) -> Time {
+        self.entered + self.timeout(cx)
+    }
+
+    /// When to stop waiting for more votes of `phase`. No timer runs until a quorum has voted,
+    /// so a committee that agrees never meets one, however slow its network.
+    pub fn vote_deadline(&mut self, cx: Context, phase: Phase) -> Option<Time> {
+        let committee = cx.chain.committee();
+        if committee.seats().filter(|&seat| self.has_passed(seat, phase)).count() >= committee.quorum() {
+            self.passed[phase as usize].get_or_insert(cx.now);
+        }
+        self.passed[phase as usize].map(|passed| passed + self.timeout(cx))
+    }
+}

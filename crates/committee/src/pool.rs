@@ -1,0 +1,193 @@
+//! The entries that this member has checked for itself, and those that it is asking about.
+//!
+//! Whatever a correct member proposes comes with a proof that any other can check. That is why a
+//! height, once begun, can always be finished.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{Batch, Case, Context, Entry, HostId, Replayed, Seat, Signature, Time};
+
+use crate::{Message, Note, Output, Proof};
+
+/// Past either limit a member answers new cases with `Busy`.
+const ENTRIES_MAX: usize = 4096;
+const BYTES_MAX: usize = 48 << 20;
+/// Acceptances wait for each other, so that a handover costs the fleet one certificate.
+const ACCEPTS_WAIT: Time = Time::from_millis(600);
+/// A case usually comes from its detector at about the time that a fellow member names it.
+const ASK_AFTER: Time = Time::from_millis(8);
+const REPLAY_SLACK: Time = Time::from_millis(40);
+pub(crate) const PROOFS_PER_ASK_MAX: usize = 32;
+
+struct Candidate {
+    proof: Proof,
+    /// From when it is reason enough to start a height.
+    due: Time,
+    saved: bool,
+}
+
+struct Wanted {
+    /// The seats that named it, in the order in which to ask them.
+    sources: Vec<Seat>,
+    since: Time,
+    ask_at: Time,
+    asks: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    checked: BTreeMap<Entry, Candidate>,
+    bytes: usize,
+    wanted: BTreeMap<Entry, Wanted>,
+    ask_at: Option<Time>,
+}
+
+impl Pool {
+    pub fn has(&self, entry: &Entry) -> bool {
+        self.checked.contains_key(entry)
+    }
+
+    pub fn has_all(&self, batch: &Batch) -> bool {
+        batch.entries().iter().all(|entry| self.has(entry))
+    }
+
+    pub fn holds(&self, signature: Signature) -> bool {
+        self.has(&Entry::Signature(signature))
+    }
+
+    pub fn len(&self) -> usize {
+        self.checked.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.checked.len() < ENTRIES_MAX && self.bytes < BYTES_MAX
+    }
+
+    pub fn proof(&self, entry: &Entry) -> Option<&Proof> {
+        self.checked.get(entry).map(|candidate| &candidate.proof)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.checked.keys()
+    }
+
+    /// The only way in for a signature.
+    pub fn admit(&mut self, cx: Context, replayed: Replayed) {
+        let case = replayed.into_case();
+        if case.check_reporters(cx.chain).is_ok() {
+            self.insert(cx, Entry::Signature(case.signature), Proof::Case(case));
+        }
+    }
+
+    /// The way in for all else, whose seals the caller has checked.
+    pub fn admit_sealed(&mut self, cx: Context, entry: Entry, proof: Proof) {
+        assert!(entry.signature().is_none(), "a signature needs a replay");
+        self.insert(cx, entry, proof);
+        let is_in = |host| self.entries().any(|e| matches!(e, Entry::Accept(accept) if accept.host == host));
+        if cx.chain.nominees().iter().all(|nominee| nominee.key.is_some() || is_in(nominee.host)) {
+            self.checked.values_mut().for_each(|candidate| candidate.due = candidate.due.min(cx.now));
+        }
+    }
+
+    fn insert(&mut self, cx: Context, entry: Entry, proof: Proof) {
+        if self.has(&entry) || cx.chain.admits(&entry).is_err() {
+            return;
+        }
+        let named = self.wanted.remove(&entry).is_some();
+        let waits = matches!(entry, Entry::Accept(_)) && !named;
+        let due = if waits { cx.now + ACCEPTS_WAIT } else { cx.now };
+        self.bytes += size(&proof);
+        self.checked.insert(entry, Candidate { proof, due, saved: false });
+    }
+
+    /// What to propose in a first round. When one acceptance is due, all go with it.
+    pub fn due(&self, cx: Context) -> impl Iterator<Item = &Entry> {
+        let is_accept = |entry: &Entry| matches!(entry, Entry::Accept(_));
+        let accepts = self.checked.iter().any(|(entry, c)| is_accept(entry) && c.due <= cx.now);
+        self.entries().filter(move |entry| accepts || !is_accept(entry))
+    }
+
+    /// `seat` has voted for `batch`, and so must be able to prove each entry.
+    pub fn want(&mut self, cx: Context, seat: Seat, batch: &Batch) {
+        for entry in batch.entries() {
+            if let Some(candidate) = self.checked.get_mut(entry) {
+                candidate.due = candidate.due.min(cx.now);
+            } else if let Some(wanted) = self.wanted.get_mut(entry) {
+                if !wanted.sources.contains(&seat) {
+                    wanted.sources.push(seat);
+                }
+            } else if cx.chain.admits(entry).is_ok() {
+                let ask_at = cx.now + ASK_AFTER;
+                self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
+                self.wanted.insert(entry.clone(), Wanted { sources: vec![seat], since: cx.now, ask_at, asks: 0 });
+            }
+        }
+    }
+
+    pub fn wants(&self, entry: &Entry, from: Seat) -> bool {
+        self.wanted.get(entry).is_some_and(|wanted| wanted.sources.contains(&from))
+    }
+
+    /// Until when a proof for any of `entries` is worth waiting for: one round trip and a replay.
+    pub fn awaited<'a>(&self, cx: Context, entries: impl IntoIterator<Item = &'a Entry>) -> Option<Time> {
+        let since = entries.into_iter().filter_map(|entry| self.wanted.get(entry)).map(|w| w.since).max()?;
+        Some(since + ASK_AFTER + cx.chain.fleet().charter().round_trip + REPLAY_SLACK).filter(|&at| cx.now < at)
+    }
+
+    pub fn ask(&mut self, cx: Context, out: &mut Vec<Output>) {
+        if self.ask_at.is_none_or(|at| cx.now < at) {
+            return;
+        }
+        let mut asks: BTreeMap<HostId, Vec<Entry>> = BTreeMap::new();
+        let trip = cx.chain.fleet().charter().round_trip / 2 + REPLAY_SLACK;
+        for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now) {
+            // One source at first, then twice as many each time, in case traitors named it first.
+            for _ in 0..wanted.sources.len().min(1 << wanted.asks.min(3)) {
+                let list = asks.entry(cx.chain.committee().members()[wanted.sources[0].index()].host).or_default();
+                list.extend((list.len() < PROOFS_PER_ASK_MAX).then(|| entry.clone()));
+                wanted.sources.rotate_left(1);
+            }
+            wanted.asks += 1;
+            wanted.ask_at = cx.now + trip * wanted.asks.div_ceil(3).min(8);
+        }
+        self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
+        out.extend(asks.into_iter().map(|(to, entries)| Output::Send(vec![to], Message::WantProofs(entries))));
+    }
+
+    pub fn save_proofs(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
+        for entry in batch.entries() {
+            if let Some(candidate) = self.checked.get_mut(entry).filter(|candidate| !candidate.saved) {
+                candidate.saved = true;
+                let note = Note::Proof(entry.clone(), candidate.proof.clone());
+                out.push(Output::Save(cx.chain.height().next(), note));
+            }
+        }
+    }
+
+    /// Keeps the evidence for what was just certified, and forgets what no longer applies.
+    pub fn on_installed(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
+        self.save_proofs(cx, batch, out);
+        self.checked.retain(|entry, _| cx.chain.admits(entry).is_ok());
+        // A note lasts for its height only, so what is still pending will be written again.
+        self.checked.values_mut().for_each(|candidate| candidate.saved = false);
+        self.bytes = self.checked.values().map(|candidate| size(&candidate.proof)).sum();
+        self.wanted.clear();
+        self.ask_at = None;
+    }
+
+    pub fn take_cases(&mut self) -> Vec<Case> {
+        self.bytes = 0;
+        let cases = self.checked.extract_if(.., |entry, _| entry.signature().is_some());
+        cases.filter_map(|(_, c)| if let Proof::Case(case) = c.proof { Some(case) } else { None }).collect()
+    }
+
+    pub fn next_tick(&self, now: Time) -> Option<Time> {
+        // Acceptances sort after every signature, so this does not walk a backlog.
+        let others = self.checked.iter().rev().take_while(|(entry, _)| entry.signature().is_none());
+        others.map(|(_, candidate)| candidate.due).filter(|&due| now < due).chain(self.ask_at).min()
+    }
+}
+
+fn size(proof: &Proof) -> usize {
+    if let Proof::Case(case) = proof { case.input.len() } else { 0 }
+}

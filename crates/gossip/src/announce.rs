@@ -1,0 +1,55 @@
+//! Tells neighbours that the log has grown, once the push has had its turn.
+//!
+//! Announcements are most of gossip's packets and are rarely needed, so they wait, and go in two
+//! waves. Links are symmetric, so whichever end speaks first saves the other from speaking.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cordon_ledger::{Context, Height, HostId, Time};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::{Message, Output, Overlay};
+
+/// When each wave goes, in milliseconds after the install, and how many neighbours it reaches.
+const WAVES: [(Range<u64>, usize); 2] = [(15..45, 4), (60..160, usize::MAX)];
+
+#[derive(Default)]
+pub(crate) struct Announcer {
+    due: [Option<Time>; WAVES.len()],
+    /// The height that each neighbour has claimed or been told.
+    knows: BTreeMap<HostId, Height>,
+}
+
+impl Announcer {
+    pub fn on_height(&mut self, overlay: &Overlay, peer: HostId, height: Height) {
+        if overlay.neighbours.contains(&peer) {
+            self.knows.insert(peer, height);
+        }
+    }
+
+    pub fn on_installed(&mut self, now: Time, rng: &mut StdRng) {
+        for (due, (delay_ms, _)) in self.due.iter_mut().zip(WAVES) {
+            due.get_or_insert(now + Time::from_millis(rng.random_range(delay_ms)));
+        }
+    }
+
+    pub fn on_tick(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+        let height = cx.chain.height();
+        for (due, (_, reach)) in self.due.iter_mut().zip(WAVES) {
+            if due.take_if(|due| *due <= cx.now).is_none() {
+                continue;
+            }
+            self.knows.retain(|peer, _| overlay.neighbours.contains(peer));
+            let mut to: Vec<HostId> = overlay.neighbours.iter().copied().take(reach).collect();
+            to.retain(|peer| self.knows.get(peer).is_none_or(|&known| known < height));
+            self.knows.extend(to.iter().map(|&peer| (peer, height)));
+            out.push(Output::Send(to, Message::Have(height)));
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.due.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,185 @@
+//! Takes each certified block to every host, in three layers, each slower and surer than the last.
+//!
+//! 1. **Push.** Members seed every datacenter, and trees carry the block inside it.
+//! 2. **Announce.** A little later each host tells its neighbours its height; any behind pulls.
+//! 3. **Poll.** Once a second each host compares heights with a privately chosen peer.
+
+mod announce;
+mod overlay;
+mod poll;
+mod pull;
+
+use std::collections::BTreeSet;
+
+use cordon_ledger::{Block, Context, Epoch, Height, HostId, Time};
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+
+use announce::Announcer;
+pub use overlay::Overlay;
+use poll::Poller;
+use pull::Puller;
+
+/// More new blocks than this are a catch-up: children are told, and pull if they need to.
+const PUSH_BLOCKS_MAX: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Consecutive blocks from `first`. `more`: the sender's log goes on after them.
+    Blocks { first: Height, blocks: Vec<Block>, more: bool },
+    Have(Height),
+    /// As `Have`, and asks for the receiver's.
+    Poll(Height),
+    Pull { first: Height },
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send(Vec<HostId>, Message),
+    /// Send this peer a page of the log from disk.
+    Serve { to: HostId, first: Height },
+    /// These peers will be needed in a hurry: derive their keys ahead of time.
+    Warm(Vec<HostId>),
+}
+
+pub struct Gossip {
+    overlay: Overlay,
+    /// What the overlay was derived from.
+    derived_at: (Epoch, u32),
+    announcer: Announcer,
+    poller: Poller,
+    puller: Puller,
+    rng: StdRng,
+}
+
+impl Gossip {
+    pub fn new(cx: Context, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
+        let overlay = Overlay::derive(cx.chain, cx.me);
+        out.push(Output::Warm(overlay.peers().collect()));
+        Self {
+            overlay,
+            derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().ids()),
+            announcer: Announcer::default(),
+            poller: Poller::new(cx, &mut rng),
+            puller: Puller::default(),
+            rng,
+        }
+    }
+
+    pub fn overlay(&self) -> &Overlay {
+        &self.overlay
+    }
+
+    /// Returns the blocks that may come next in the log. The caller checks them, and then calls
+    /// [`Gossip::on_installed`] or [`Gossip::on_forged`].
+    pub fn on_message(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        message: Message,
+        out: &mut Vec<Output>,
+    ) -> Vec<Block> {
+        let height = cx.chain.height();
+        match message {
+            Message::Pull { first } if first <= height => out.push(Output::Serve { to: from, first }),
+            Message::Pull { .. } => out.push(Output::Send(vec![from], Message::Have(height))),
+            Message::Poll(theirs) => {
+                out.push(Output::Send(vec![from], Message::Have(height)));
+                self.on_height(cx, from, theirs, out);
+            }
+            Message::Have(theirs) => {
+                self.poller.on_answer(cx, from, out);
+                self.on_height(cx, from, theirs, out);
+            }
+            Message::Blocks { first, mut blocks, more } => {
+                // A check costs 400 µs, so only those whom we asked or expect get one.
+                let expected = self.puller.on_reply(from) || self.is_source(cx, from);
+                let last = first.0.saturating_add(blocks.len() as u64).saturating_sub(1);
+                let theirs = Height(last.saturating_add(more.into()));
+                self.announcer.on_height(&self.overlay, from, theirs);
+                if !expected || self.puller.shuns(cx, from) {
+                    return Vec::new();
+                }
+                self.puller.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, true);
+                if first <= height.next() && last > height.0 {
+                    return blocks.split_off((height.next().0 - first.0) as usize);
+                }
+                self.puller.pull(cx, out);
+            }
+        }
+        Vec::new()
+    }
+
+    fn is_source(&self, cx: Context, peer: HostId) -> bool {
+        self.overlay.parents.contains(&peer) || cx.chain.committee().has(peer)
+    }
+
+    /// `peer` says that its log is this long. It may be lying.
+    pub fn on_height(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
+        self.announcer.on_height(&self.overlay, peer, theirs);
+        if theirs > cx.chain.height() {
+            let known = self.is_source(cx, peer)
+                || self.overlay.neighbours.contains(&peer)
+                || self.poller.has(peer);
+            self.puller.on_claim(cx, peer, theirs, known);
+            self.puller.pull(cx, out);
+        }
+    }
+
+    /// `blocks` now end the log. `from` sent them, unless this host made the certificate itself.
+    pub fn on_installed(
+        &mut self,
+        cx: Context,
+        from: Option<HostId>,
+        blocks: Vec<Block>,
+        out: &mut Vec<Output>,
+    ) {
+        let height = cx.chain.height();
+        if blocks.len() <= PUSH_BLOCKS_MAX {
+            let to = self.push_targets(cx, from);
+            let first = Height(height.next().0 - blocks.len() as u64);
+            out.push(Output::Send(to, Message::Blocks { first, blocks, more: false }));
+        } else {
+            out.push(Output::Send(self.overlay.children.clone(), Message::Have(height)));
+            self.poller.poll_neighbours(cx, &self.overlay, out);
+        }
+        // Only now: a handover travels by the overlay that its receivers still have.
+        let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
+        if key != self.derived_at {
+            (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), key);
+            out.push(Output::Warm(self.overlay.peers().collect()));
+        }
+        self.announcer.on_installed(cx.now, &mut self.rng);
+        self.puller.on_installed(cx, from);
+        self.puller.pull(cx, out);
+    }
+
+    fn push_targets(&self, cx: Context, from: Option<HostId>) -> Vec<HostId> {
+        let mut to = Vec::new();
+        if !self.overlay.seeds.is_empty() {
+            // Those who must act on the block come first, if they were not just told by another.
+            to.extend(cx.chain.committee().hosts().filter(|_| from.is_none()));
+            to.extend(cx.chain.nominees().iter().map(|nominee| nominee.host));
+        }
+        to.extend(self.overlay.seeds.iter().chain(&self.overlay.children));
+        let mut told: BTreeSet<HostId> = [cx.me].into_iter().chain(from).collect();
+        to.retain(|&host| told.insert(host));
+        to
+    }
+
+    pub fn on_forged(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
+        self.puller.shun(cx, from);
+        self.puller.pull(cx, out);
+    }
+
+    pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.announcer.on_tick(cx, &self.overlay, out);
+        self.poller.on_tick(cx, &mut self.rng, out);
+        self.puller.pull(cx, out);
+    }
+
+    pub fn next_tick(&self) -> Time {
+        let others = [self.announcer.next_tick(), self.puller.next_tick()];
+        others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
+    }
+}

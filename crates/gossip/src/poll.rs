@@ -1,0 +1,89 @@
+//! Anti-entropy: the backstop that needs no overlay, and no honest neighbour.
+//!
+//! Peers are chosen privately from the whole fleet, so nobody can surround a host. They are not
+//! dropped for silence: a cut-off group would end up polling only itself.
+
+use cordon_ledger::{Context, HostId, Time};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::{Message, Output, Overlay};
+
+const PEERS: usize = 8;
+const PERIOD_MS: std::ops::Range<u64> = 900..1100;
+/// Added to a round trip before a poll counts as unanswered and the next peer is tried.
+const PATIENCE: Time = Time::from_millis(200);
+/// A new peer costs both ends a key derivation, so only one poll in this many draws one.
+const REDRAW_EVERY: usize = 17;
+/// After this many silences in a row, the host takes it that it was cut off.
+const MISSES_WHEN_CUT_OFF: u32 = 2;
+
+pub(crate) struct Poller {
+    peers: [HostId; PEERS],
+    polls: usize,
+    due: Time,
+    /// When the last poll will count as unanswered.
+    awaited: Option<Time>,
+    misses: u32,
+    polled_neighbours: Option<Time>,
+}
+
+impl Poller {
+    pub fn new(cx: Context, rng: &mut StdRng) -> Self {
+        let peers = [(); PEERS].map(|()| draw(cx, rng));
+        let due = cx.now + Time::from_millis(rng.random_range(0..PERIOD_MS.start));
+        Self { peers, polls: 0, due, awaited: None, misses: 0, polled_neighbours: None }
+    }
+
+    pub fn has(&self, peer: HostId) -> bool {
+        self.peers.contains(&peer)
+    }
+
+    pub fn on_answer(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
+        if from != self.peers[self.polls % PEERS] || self.awaited.take().is_none() {
+            return;
+        }
+        // Back from a cut. The first to answer may be a liar, or as far behind: ask them all.
+        if std::mem::take(&mut self.misses) >= MISSES_WHEN_CUT_OFF {
+            out.push(Output::Send(self.peers.to_vec(), Message::Poll(cx.chain.height())));
+        }
+    }
+
+    /// A host that is far behind looks for sources nearby.
+    pub fn poll_neighbours(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+        if self.polled_neighbours.is_none_or(|at| cx.now > at + Time::from_secs(1)) {
+            self.polled_neighbours = Some(cx.now);
+            let some = overlay.neighbours.iter().copied().take(PEERS).collect();
+            out.push(Output::Send(some, Message::Poll(cx.chain.height())));
+        }
+    }
+
+    pub fn on_tick(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
+        if cx.now < self.next_tick() {
+            return;
+        }
+        let was_paused = cx.now > self.due + Time::from_secs(1);
+        self.misses = match self.awaited {
+            _ if was_paused => MISSES_WHEN_CUT_OFF,
+            Some(_) => self.misses.saturating_add(1),
+            None => 0,
+        };
+        self.polls += 1;
+        let peer = &mut self.peers[self.polls % PEERS];
+        if self.polls.is_multiple_of(REDRAW_EVERY) {
+            *peer = draw(cx, rng);
+        }
+        out.push(Output::Send(vec![*peer], Message::Poll(cx.chain.height())));
+        self.awaited = Some(cx.now + cx.chain.fleet().charter().round_trip + PATIENCE);
+        self.due = cx.now + Time::from_millis(rng.random_range(PERIOD_MS));
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.awaited.map_or(self.due, |awaited| awaited.min(self.due))
+    }
+}
+
+fn draw(cx: Context, rng: &mut StdRng) -> HostId {
+    let ids = cx.chain.fleet().ids();
+    HostId((cx.me.0 % ids + rng.random_range(1..ids)) % ids)
+}

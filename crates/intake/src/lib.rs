@@ -1,0 +1,359 @@
+//! From one caught input to a case that each member has replayed.
+//!
+//! ```text
+//! detector --Offer--> marshals     is somebody in this datacenter already on it?
+//! detector --Check--> witnesses    they replay, and answer with a Report
+//! detector --Case---> members      each checks the f+1 reports, and replays
+//! ```
+//!
+//! Marshals keep a storm small, ranking keeps junk behind the truth, and every queue is bounded.
+
+mod assign;
+mod bans;
+mod marshal;
+mod pursuit;
+mod queue;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cordon_ledger::{
+    Backed, BugId, BuildId, Case, Context, Digest, Epoch, HostId, Replayed, Seal, SecretKey,
+    Signature, Standing, Statement, Time,
+};
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+
+pub use assign::{marshals, witnesses};
+use bans::Bans;
+use marshal::Marshal;
+use pursuit::Pursuit;
+use queue::{Job, Queue, Rank, Task};
+
+const PURSUITS_MAX: usize = 1024;
+const PURSUIT_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// I have an input for this signature. Asked of marshals and members.
+    Offer(Signature),
+    Want(Signature),
+    /// I have replayed such an input, and will see it through.
+    Held(Signature),
+    /// Answers a marshal's `Want`.
+    Handoff { signature: Signature, input: Bytes },
+    /// Asks a witness to replay.
+    Check { signature: Signature, input: Bytes },
+    Report { signature: Signature, seal: Seal },
+    Case(Case),
+    /// Refused for now, for lack of room.
+    Busy(Signature),
+}
+
+impl Message {
+    pub fn signature(&self) -> Signature {
+        match *self {
+            Self::Offer(signature) | Self::Want(signature) | Self::Held(signature) => signature,
+            Self::Handoff { signature, .. } | Self::Check { signature, .. } => signature,
+            Self::Report { signature, .. } | Self::Busy(signature) => signature,
+            Self::Case(ref case) => case.signature,
+        }
+    }
+}
+
+/// Never prints an input.
+impl std::fmt::Debug for Message {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let name = match self {
+            Self::Offer(_) => "Offer",
+            Self::Want(_) => "Want",
+            Self::Held(_) => "Held",
+            Self::Handoff { .. } => "Handoff",
+            Self::Check { .. } => "Check",
+            Self::Report { .. } => "Report",
+            Self::Case(_) => "Case",
+            Self::Busy(_) => "Busy",
+        };
+        write!(f, "{name}({:?})", self.signature())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId(u64);
+
+pub enum Output {
+    Send(Vec<HostId>, Message),
+    /// Run this in the sandbox, and call [`Intake::on_replayed`].
+    Replay { job: JobId, build: BuildId, input: Bytes },
+    /// This member has replayed the case itself.
+    Admitted(Replayed),
+    /// `from`, a member, vouched for a case that is false.
+    FalseProof { from: HostId },
+    /// This peer is working on something that the log already has.
+    Behind(HostId),
+    /// The marshals have answered. If they `hold` it, this host's copy is not the only one.
+    Marshalled { signature: Signature, hold: bool },
+    /// This host has its f+1 reports.
+    Witnessed(Signature),
+}
+
+/// Reports that reached this member in cases, and what became of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub reports_received: u64,
+    pub reports_queued: u64,
+    /// Answered with `Busy`, at once or on being pushed out of the queue.
+    pub reports_refused: u64,
+    /// Too few, forged, or shown false by replay.
+    pub reports_rejected: u64,
+    pub replays: u64,
+    pub bans: u64,
+}
+
+pub struct Intake {
+    identity: SecretKey,
+    pursuits: BTreeMap<Signature, Pursuit>,
+    epoch: Epoch,
+    marshal: Marshal,
+    queue: Queue,
+    bans: Bans,
+    rng: StdRng,
+    counts: Counts,
+}
+
+/// What intake needs to know of the committee's work on this host.
+pub trait Seated {
+    /// Whether this host is a member that is able to take cases.
+    fn takes_cases(&self) -> bool;
+    /// Whether it has already replayed a case for `signature`.
+    fn holds(&self, signature: Signature) -> bool;
+}
+
+impl Intake {
+    pub fn new(cx: Context, identity: SecretKey, rng: StdRng) -> Self {
+        Self {
+            identity,
+            pursuits: BTreeMap::new(),
+            epoch: cx.chain.committee().epoch(),
+            marshal: Marshal::default(),
+            queue: Queue::default(),
+            bans: Bans::default(),
+            rng,
+            counts: Counts::default(),
+        }
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn pursuing(&self) -> usize {
+        self.pursuits.len()
+    }
+
+    pub fn pursues(&self, signature: Signature) -> bool {
+        self.pursuits.contains_key(&signature)
+    }
+
+    /// Whether there is room to pursue `signatures` more, each with an input of this size.
+    pub fn has_room(&self, signatures: usize, input_bytes: usize) -> bool {
+        let held: usize = self.pursuits.values().map(|pursuit| pursuit.input().len()).sum();
+        self.pursuits.len() + signatures <= PURSUITS_MAX
+            && (held == 0 || held + signatures * input_bytes <= PURSUIT_BYTES_MAX)
+    }
+
+    /// This host's own replay of `input` tripped `signature`. It is pursued until the log has it.
+    pub fn on_caught(&mut self, cx: Context, signature: Signature, input: Bytes, out: &mut Vec<Output>) {
+        if !self.pursues(signature) {
+            let pursuit = Pursuit::caught(cx, signature, input, &self.identity, out);
+            self.pursuits.insert(signature, pursuit);
+        }
+    }
+
+    /// Takes over a case that this host admitted for a committee which has since handed over.
+    pub fn inherit(&mut self, cx: Context, case: Case, out: &mut Vec<Output>) {
+        if cx.chain.is_open(case.signature) && self.has_room(1, case.input.len()) {
+            let identity = &self.identity;
+            let pursuit = || Pursuit::inherited(cx, case.clone(), identity, out);
+            self.pursuits.entry(case.signature).or_insert_with(pursuit);
+        }
+    }
+
+    pub fn on_message(
+        &mut self,
+        cx: Context,
+        seated: &impl Seated,
+        from: HostId,
+        message: Message,
+        out: &mut Vec<Output>,
+    ) {
+        let signature = message.signature();
+        let reply = |out: &mut Vec<Output>, message| out.push(Output::Send(vec![from], message));
+        if let Message::Case(case) = &message {
+            self.counts.reports_received += case.reports.len() as u64;
+        }
+        match (cx.chain.standing(signature), &message) {
+            (Standing::Open, _) => {}
+            (_, Message::Want(_) | Message::Held(_) | Message::Report { .. } | Message::Busy(_)) => return,
+            (Standing::NoSuchBuild, _) => return,
+            (Standing::Enforced(_) | Standing::Revoked, _) => return out.push(Output::Behind(from)),
+        }
+        let member = cx.chain.committee().has(cx.me);
+        match message {
+            Message::Offer(_) | Message::Case(_) if seated.holds(signature) => {
+                reply(out, Message::Held(signature));
+            }
+            Message::Offer(_) if seated.takes_cases() => reply(out, Message::Want(signature)),
+            Message::Case(case) if seated.takes_cases() => self.on_case(cx, from, case, out),
+            Message::Offer(_) if member => reply(out, Message::Busy(signature)),
+            Message::Case(case) => {
+                self.counts.reports_refused += case.reports.len() as u64;
+                reply(out, Message::Busy(signature));
+            }
+            Message::Offer(_) if self.pursues(signature) => reply(out, Message::Held(signature)),
+            Message::Offer(_) if self.marshal.wants(cx.now, signature) => {
+                reply(out, Message::Want(signature));
+            }
+            Message::Handoff { input, .. } if !self.pursues(signature) => {
+                let rank = self.bans.demote(cx.now, from, Rank::marshal(cx, from, signature));
+                self.enqueue(Job { from, rank, task: Task::Marshal { signature, input } }, out);
+            }
+            Message::Check { input, .. } if !member => {
+                let rank = self.bans.demote(cx.now, from, Rank::witness(cx, from));
+                self.enqueue(Job { from, rank, task: Task::Witness { signature, input } }, out);
+            }
+            Message::Offer(_) | Message::Handoff { .. } | Message::Check { .. } => {}
+            answer => {
+                if let Some(pursuit) = self.pursuits.get_mut(&signature) {
+                    pursuit.on_answer(cx, from, &answer, &mut self.rng, out);
+                }
+            }
+        }
+    }
+
+    fn on_case(&mut self, cx: Context, from: HostId, case: Case, out: &mut Vec<Output>) {
+        if case.check_reporters(cx.chain).is_err() {
+            self.counts.reports_rejected += case.reports.len() as u64;
+            return;
+        }
+        let rank = self.bans.demote(cx.now, from, Rank::case(cx, from, &case));
+        self.counts.reports_queued += case.reports.len() as u64;
+        self.enqueue(Job { from, rank, task: Task::Admit(case) }, out);
+    }
+
+    /// A case that a member has proposed, or that this host's own disk recalls. It goes first.
+    pub fn on_proof(&mut self, from: HostId, case: Case, out: &mut Vec<Output>) {
+        self.enqueue(Job { from, rank: Rank::PROOF, task: Task::Admit(case) }, out);
+    }
+
+    fn enqueue(&mut self, job: Job, out: &mut Vec<Output>) {
+        for refused in self.queue.push(job) {
+            if let Task::Admit(case) = &refused.task {
+                self.counts.reports_refused += case.reports.len() as u64;
+            }
+            out.push(Output::Send(vec![refused.from], Message::Busy(refused.task.signature())));
+        }
+    }
+
+    /// Starts what replays it can. Seals are checked only now, so refused junk costs none.
+    pub fn dispatch(&mut self, cx: Context, seated: &impl Seated, out: &mut Vec<Output>) {
+        while let Some(Job { from, rank, task }) = self.queue.pop(cx.now) {
+            let signature = task.signature();
+            if !cx.chain.is_open(signature) {
+                continue;
+            }
+            // Its sender may have been caught lying while it waited.
+            let demoted = self.bans.demote(cx.now, from, rank);
+            let task = match task {
+                task if demoted != rank => {
+                    self.enqueue(Job { from, rank: demoted, task }, out);
+                    continue;
+                }
+                Task::Marshal { .. } if self.pursues(signature) => continue,
+                Task::Admit(_) if seated.holds(signature) => {
+                    out.push(Output::Send(vec![from], Message::Held(signature)));
+                    continue;
+                }
+                Task::Admit(case) => match Backed::verify(case, cx.chain) {
+                    Ok(backed) => Task::Confirm(backed),
+                    Err(_) => {
+                        self.counts.reports_rejected += cx.chain.committee().plurality() as u64;
+                        self.ban(cx, [from]);
+                        self.queue.on_forged(cx.now);
+                        continue;
+                    }
+                },
+                task => task,
+            };
+            let input = task.input().clone();
+            let job = self.queue.start(cx.now, Job { from, rank, task });
+            self.counts.replays += 1;
+            out.push(Output::Replay { job, build: signature.build, input });
+        }
+    }
+
+    /// `bugs` is `None` if this host could not run the replay, which proves nothing of anyone.
+    pub fn on_replayed(&mut self, cx: Context, job: JobId, bugs: Option<&[BugId]>, out: &mut Vec<Output>) {
+        let Some(Job { from, rank, task }) = self.queue.finish(cx.now, job, bugs) else { return };
+        let Some(bugs) = bugs else { return };
+        let signature = task.signature();
+        match task {
+            Task::Confirm(backed) => match backed.replayed(bugs) {
+                Ok(replayed) => {
+                    if rank != Rank::PROOF {
+                        out.push(Output::Send(vec![from], Message::Held(signature)));
+                    }
+                    out.push(Output::Admitted(replayed));
+                }
+                // Replay is deterministic, so all of them lied. The signature is not at fault.
+                Err(backed) => {
+                    self.counts.reports_rejected += backed.case().reports.len() as u64;
+                    self.ban(cx, backed.case().reporters().chain([from]));
+                    out.extend((rank == Rank::PROOF).then_some(Output::FalseProof { from }));
+                }
+            },
+            _ if !bugs.contains(&signature.bug) => self.ban(cx, [from]),
+            Task::Witness { input, .. } => {
+                let seal = report(cx, &self.identity, signature, Digest::of_bytes(&input));
+                out.push(Output::Send(vec![from], Message::Report { signature, seal }));
+            }
+            Task::Marshal { input, .. } => {
+                if cx.chain.is_open(signature) && self.has_room(1, input.len()) {
+                    let (identity, rng) = (&self.identity, &mut self.rng);
+                    let adopted = || Pursuit::adopted(cx, signature, input, identity, rng);
+                    self.pursuits.entry(signature).or_insert_with(adopted);
+                }
+            }
+            Task::Admit(_) => unreachable!("a case is replayed only once its reports are checked"),
+        }
+    }
+
+    fn ban(&mut self, cx: Context, liars: impl IntoIterator<Item = HostId>) {
+        self.counts.bans += liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar)).count() as u64;
+    }
+
+    pub fn on_installed(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.pursuits.retain(|&signature, _| cx.chain.is_open(signature));
+        if std::mem::replace(&mut self.epoch, cx.chain.committee().epoch()) != self.epoch {
+            self.pursuits.values_mut().for_each(|pursuit| pursuit.on_handover(cx, out));
+        }
+    }
+
+    pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
+        for pursuit in self.pursuits.values_mut().filter(|pursuit| pursuit.due() <= cx.now) {
+            pursuit.on_due(cx, &mut self.rng, out);
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.pursuits.values().map(Pursuit::due).chain(self.queue.next_tick()).min()
+    }
+}
+
+fn report(cx: Context, identity: &SecretKey, signature: Signature, input: Digest) -> Seal {
+    identity.seal(cx.chain.fleet().id(), &Statement::Report { signature, input })
+}

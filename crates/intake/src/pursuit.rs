@@ -1,0 +1,271 @@
+//! One host's effort to get one signature into the log. It ends only when the log has it.
+//!
+//! ```text
+//! caught -> Marshals --go--> Witnesses --f+1 reports--> Members <-> Standby
+//!              '--held--> Standby --> Members --nobody has it--> Witnesses
+//! ```
+//!
+//! Only the first attempt sends the input unasked. Later ones offer it, which costs one small
+//! packet a member however long a partition lasts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use cordon_ledger::{
+    Case, Claim, Context, Digest, HostId, Report, Seal, SecretKey, Signature, Statement, Time,
+};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::assign::{NEAR_WITNESSES, marshals, witnesses};
+use crate::{Message, Output, marshal, report};
+
+/// One marshal may lie either way, so it takes two to send a detector on or hold it back.
+const MARSHALS_NEEDED: usize = 2;
+const MARSHAL_WINDOWS: u32 = 2;
+/// How long a marshal, and then a held detector, leave it to those who went ahead.
+const ADOPTED_STANDBY_MS: Range<u64> = 150..250;
+const HELD_STANDBY_MS: Range<u64> = 300..500;
+const RETRY_MAX: Time = Time::from_millis(500);
+/// A wave of witnesses in this datacenter has this long, and longer for a large input.
+const WAVE: Time = Time::from_millis(15);
+const WAVE_BYTES_PER_MS: usize = 2048;
+/// How far down the list a detector goes before it starts again from the top.
+const WITNESSES_MAX: usize = 512;
+
+enum Stage {
+    Marshals { windows: u32 },
+    Witnesses { asked: usize },
+    Members,
+    Standby,
+}
+
+pub(crate) struct Pursuit {
+    signature: Signature,
+    input: Bytes,
+    digest: Digest,
+    stage: Stage,
+    due: Time,
+    attempts: u32,
+    /// Checked only once there are f+1, in one batch.
+    reports: BTreeMap<HostId, Seal>,
+    /// Witnesses that have been asked, and may answer once.
+    asked: BTreeSet<HostId>,
+    /// Who has answered the last offer with `Want`, and who with `Held`.
+    wanting: BTreeSet<HostId>,
+    holding: BTreeSet<HostId>,
+}
+
+impl Pursuit {
+    fn new(cx: Context, signature: Signature, input: Bytes, identity: &SecretKey) -> Self {
+        let digest = Digest::of_bytes(&input);
+        Self {
+            signature,
+            input,
+            digest,
+            stage: Stage::Standby,
+            due: cx.now,
+            attempts: 0,
+            reports: BTreeMap::from([(cx.me, report(cx, identity, signature, digest))]),
+            asked: BTreeSet::new(),
+            wanting: BTreeSet::new(),
+            holding: BTreeSet::new(),
+        }
+    }
+
+    pub fn caught(cx: Context, signature: Signature, input: Bytes, identity: &SecretKey, out: &mut Vec<Output>) -> Self {
+        let mut pursuit = Self::new(cx, signature, input, identity);
+        pursuit.ask_marshals(cx, 1, out);
+        pursuit
+    }
+
+    pub fn adopted(cx: Context, signature: Signature, input: Bytes, identity: &SecretKey, rng: &mut StdRng) -> Self {
+        let due = cx.now + Time::from_millis(rng.random_range(ADOPTED_STANDBY_MS));
+        Self { due, ..Self::new(cx, signature, input, identity) }
+    }
+
+    pub fn inherited(cx: Context, case: Case, identity: &SecretKey, out: &mut Vec<Output>) -> Self {
+        let mut pursuit = Self::new(cx, case.signature, case.input, identity);
+        pursuit.reports.extend(case.reports.iter().map(|report| (report.host, report.seal)));
+        pursuit.offer(cx, out);
+        pursuit
+    }
+
+    pub fn input(&self) -> &Bytes {
+        &self.input
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// The case, if the reports in hand make one for the sitting committee.
+    fn case(&self, cx: Context) -> Option<Case> {
+        let committee = cx.chain.committee();
+        let counts = |host: HostId| !committee.has(host) && cx.chain.fleet().get(host).is_some();
+        let reports = self.reports.iter().map(|(&host, &seal)| Report { host, seal });
+        let reports: Vec<_> = reports.filter(|r| counts(r.host)).take(committee.plurality()).collect();
+        (reports.len() == committee.plurality())
+            .then(|| Case { signature: self.signature, input: self.input.clone(), reports })
+    }
+
+    pub fn on_answer(&mut self, cx: Context, from: HostId, answer: &Message, rng: &mut StdRng, out: &mut Vec<Output>) {
+        let (signature, committee) = (self.signature, cx.chain.committee());
+        let is_marshal = || marshals(cx.chain, cx.me, signature).contains(&from);
+        match answer {
+            Message::Report { seal, .. } if self.asked.remove(&from) => self.on_report(cx, from, *seal, out),
+            Message::Held(_) if committee.has(from) => drop(self.holding.insert(from)),
+            Message::Want(_) if committee.has(from) && self.wanting.insert(from) => match self.case(cx) {
+                Some(case) => out.push(Output::Send(vec![from], Message::Case(case))),
+                None if self.members(cx, &self.wanting) == committee.plurality() => self.gather(cx, out),
+                None => {}
+            },
+            Message::Want(_) if self.attempts == 0 && is_marshal() && self.wanting.insert(from) => {
+                if matches!(self.stage, Stage::Marshals { .. }) && self.wanting.len() == MARSHALS_NEEDED {
+                    self.go_ahead(cx, out);
+                }
+                let input = self.input.clone();
+                out.push(Output::Send(vec![from], Message::Handoff { signature, input }));
+            }
+            Message::Held(_) if matches!(self.stage, Stage::Marshals { .. }) && is_marshal() => {
+                self.holding.insert(from);
+                if self.holding.len() == MARSHALS_NEEDED {
+                    out.push(Output::Marshalled { signature, hold: true });
+                    self.stand_by(cx, Time::from_millis(rng.random_range(HELD_STANDBY_MS)));
+                }
+            }
+            // A busy peer is asked again at the next attempt, like a silent one.
+            _ => {}
+        }
+    }
+
+    fn members(&self, cx: Context, hosts: &BTreeSet<HostId>) -> usize {
+        hosts.iter().filter(|&&host| cx.chain.committee().has(host)).count()
+    }
+
+    fn on_report(&mut self, cx: Context, from: HostId, seal: Seal, out: &mut Vec<Output>) {
+        if !matches!(self.stage, Stage::Witnesses { .. }) {
+            return;
+        }
+        self.reports.insert(from, seal);
+        let Some(case) = self.case(cx) else { return };
+        if !case.is_sealed(cx.chain) {
+            return self.drop_forged_reports(cx);
+        }
+        out.push(Output::Witnessed(self.signature));
+        self.submit(cx, case, out);
+    }
+
+    fn drop_forged_reports(&mut self, cx: Context) {
+        let fleet = cx.chain.fleet();
+        let digest = Statement::Report { signature: self.signature, input: self.digest }.digest(fleet.id());
+        self.reports.retain(|&host, &mut seal| {
+            fleet.get(host).is_some_and(|record| cx.chain.verify(&[Claim { key: record.identity(), digest, seal }]))
+        });
+    }
+
+    pub fn on_due(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
+        match self.stage {
+            Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => self.ask_marshals(cx, windows + 1, out),
+            Stage::Marshals { .. } => self.go_ahead(cx, out),
+            Stage::Witnesses { asked } => self.ask_witnesses(cx, asked, out),
+            Stage::Standby => self.offer(cx, out),
+            Stage::Members => {
+                let wanted = self.members(cx, &self.wanting) > 0;
+                let safe = self.members(cx, &self.holding) >= cx.chain.committee().plurality();
+                match self.case(cx) {
+                    None if wanted && !safe => self.gather(cx, out),
+                    Some(_) if self.attempts == 1 && !safe => self.offer(cx, out),
+                    // A host that never had to gather is one of a crowd, and can be patient.
+                    case => {
+                        let most = if case.is_some() { RETRY_MAX } else { 3 * RETRY_MAX };
+                        let wait = (Time::from_millis(100) * self.attempts).min(most);
+                        self.stand_by(cx, wait.mul_f32(rng.random_range(0.5..1.0)));
+                    }
+                }
+            }
+        }
+    }
+
+    /// The new members have never heard of this, and a reporter may now be one of them.
+    pub fn on_handover(&mut self, cx: Context, out: &mut Vec<Output>) {
+        if matches!(self.stage, Stage::Members | Stage::Standby) && self.reports.len() > 1 {
+            self.drop_forged_reports(cx);
+            match self.case(cx) {
+                Some(case) => self.submit(cx, case, out),
+                None => self.gather(cx, out),
+            }
+        }
+    }
+
+    fn ask_marshals(&mut self, cx: Context, windows: u32, out: &mut Vec<Output>) {
+        let mut to = marshals(cx.chain, cx.me, self.signature);
+        if to.len() < MARSHALS_NEEDED {
+            return self.go_ahead(cx, out);
+        }
+        to.retain(|marshal| !self.wanting.contains(marshal) && !self.holding.contains(marshal));
+        out.push(Output::Send(to, Message::Offer(self.signature)));
+        (self.stage, self.due) = (Stage::Marshals { windows }, cx.now + marshal::WINDOW);
+    }
+
+    fn go_ahead(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.gather(cx, out);
+        out.push(Output::Marshalled { signature: self.signature, hold: false });
+    }
+
+    fn gather(&mut self, cx: Context, out: &mut Vec<Output>) {
+        match self.case(cx) {
+            // Only where one report is enough, and it is this host's own.
+            Some(case) => self.submit(cx, case, out),
+            None if matches!(self.stage, Stage::Witnesses { .. }) => {}
+            None => self.ask_witnesses(cx, 0, out),
+        }
+    }
+
+    /// Asks half as many again as a case needs, so that one wave is enough with 10% dead.
+    fn ask_witnesses(&mut self, cx: Context, asked: usize, out: &mut Vec<Output>) {
+        let wave = cx.chain.committee().plurality() * 3 / 2 + 1;
+        let wave = if asked >= NEAR_WITNESSES { 2 * wave } else { wave };
+        let mut to: Vec<_> = witnesses(cx.chain, cx.me).take(WITNESSES_MAX).skip(asked).take(wave).collect();
+        let fleet = cx.chain.fleet();
+        let far = to.iter().any(|&host| fleet.datacenter_of(host) != fleet.datacenter_of(cx.me));
+        let mut wait = WAVE + Time::from_millis((self.input.len() / WAVE_BYTES_PER_MS) as u64);
+        // Each wave waits longer: if witnesses are slow because they are loaded, more will not help.
+        wait *= 1 + (asked / wave) as u32;
+        if far {
+            wait += fleet.charter().round_trip;
+        }
+        let asked = if to.len() < wave { 0 } else { asked + wave };
+        if asked == 0 {
+            self.attempts += 1;
+            wait = wait.max(WAVE * self.attempts);
+        }
+        (self.stage, self.due) = (Stage::Witnesses { asked }, cx.now + wait.min(RETRY_MAX));
+        to.retain(|host| !self.reports.contains_key(host));
+        self.asked.extend(&to);
+        out.push(Output::Send(to, Message::Check { signature: self.signature, input: self.input.clone() }));
+    }
+
+    fn submit(&mut self, cx: Context, case: Case, out: &mut Vec<Output>) {
+        self.attempts = 0;
+        self.ask_members(cx, Message::Case(case), out);
+    }
+
+    fn offer(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.ask_members(cx, Message::Offer(self.signature), out);
+    }
+
+    fn ask_members(&mut self, cx: Context, message: Message, out: &mut Vec<Output>) {
+        self.wanting.clear();
+        self.holding.clear();
+        self.attempts += 1;
+        let wait = cx.chain.fleet().charter().round_trip * 3 / 2 + 2 * WAVE;
+        (self.stage, self.due) = (Stage::Members, cx.now + wait);
+        out.push(Output::Send(cx.chain.committee().hosts().collect(), message));
+    }
+
+    fn stand_by(&mut self, cx: Context, wait: Time) {
+        (self.stage, self.due) = (Stage::Standby, cx.now + wait);
+    }
+}

@@ -1,0 +1,171 @@
+//! The replays that peers have asked of this host, best first.
+//!
+//! Any f+1 liars can endorse junk, so a case is ranked by how early its reporters come among the
+//! sender's assigned witnesses. An honest detector finds 11 among its first 20 or so. A liar, with
+//! one host in ten on its side, needs about 110.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cordon_ledger::{Backed, BugId, Case, Context, HostId, Signature, Time};
+
+use crate::JobId;
+use crate::assign::{NEAR_WITNESSES, marshals, witnesses};
+
+const JOBS_MAX: usize = 1024;
+const BYTES_MAX: usize = 16 << 20;
+const JOBS_PER_SENDER_MAX: usize = 64;
+/// One of them is kept for trusted jobs, so junk never stands between the truth and the sandbox.
+const RUNNING_MAX: usize = 2;
+/// After a false claim, doubted jobs rest this many times as long as it took: a tenth of a core.
+const REST_FACTOR: u32 = 9;
+const REST_MIN: Time = Time::from_millis(5);
+const REST_MAX: Time = Time::from_millis(250);
+
+/// Lower is better. For a case, the mean place of its reporters among the assigned witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank(u32);
+
+impl Rank {
+    pub const PROOF: Self = Self(0);
+    pub const BANNED: Self = Self(u32::MAX);
+    /// Ranks are kept in sixteenths of a place.
+    const PLACE: u32 = 16;
+    const TRUSTED: Self = Self(24 * Self::PLACE);
+    const UNASSIGNED: Self = Self(NEAR_WITNESSES as u32 * Self::PLACE);
+
+    pub fn case(cx: Context, sender: HostId, case: &Case) -> Self {
+        let assigned: Vec<_> = [sender].into_iter().chain(witnesses(cx.chain, sender)).take(NEAR_WITNESSES).collect();
+        let place = |host| assigned.iter().position(|&other| other == host).unwrap_or(NEAR_WITNESSES);
+        let total: usize = case.reporters().map(place).sum();
+        Self(1 + total as u32 * Self::PLACE / case.reports.len().max(1) as u32)
+    }
+
+    pub fn witness(cx: Context, asker: HostId) -> Self {
+        Self::if_assigned(witnesses(cx.chain, asker).take(NEAR_WITNESSES).any(|host| host == cx.me))
+    }
+
+    pub fn marshal(cx: Context, asker: HostId, signature: Signature) -> Self {
+        // Behind witnessing: a liar can choose a bug to reach the marshal that it wants.
+        let assigned = marshals(cx.chain, asker, signature).contains(&cx.me);
+        if assigned { Self::TRUSTED } else { Self::UNASSIGNED }
+    }
+
+    fn if_assigned(assigned: bool) -> Self {
+        if assigned { Self(Self::PLACE) } else { Self::UNASSIGNED }
+    }
+
+    fn is_trusted(self) -> bool {
+        self <= Self::TRUSTED
+    }
+}
+
+pub(crate) enum Task {
+    Witness { signature: Signature, input: Bytes },
+    Marshal { signature: Signature, input: Bytes },
+    /// A case whose seals are not checked yet.
+    Admit(Case),
+    Confirm(Backed),
+}
+
+impl Task {
+    fn parts(&self) -> (Signature, &Bytes) {
+        match self {
+            Self::Witness { signature, input } | Self::Marshal { signature, input } => (*signature, input),
+            Self::Admit(case) => (case.signature, &case.input),
+            Self::Confirm(backed) => (backed.case().signature, &backed.case().input),
+        }
+    }
+
+    pub fn signature(&self) -> Signature {
+        self.parts().0
+    }
+
+    pub fn input(&self) -> &Bytes {
+        self.parts().1
+    }
+}
+
+pub(crate) struct Job {
+    pub from: HostId,
+    pub rank: Rank,
+    pub task: Task,
+}
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    waiting: BTreeMap<(Rank, u64), Job>,
+    per_sender: BTreeMap<HostId, usize>,
+    bytes: usize,
+    running: BTreeMap<JobId, (Time, Job)>,
+    rest_until: Time,
+    numbered: u64,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Returns the jobs that there is no room for: the worst, which may be this one.
+    #[must_use]
+    pub fn push(&mut self, job: Job) -> Vec<Job> {
+        let senders_jobs = self.per_sender.entry(job.from).or_default();
+        if *senders_jobs >= JOBS_PER_SENDER_MAX {
+            return vec![job];
+        }
+        *senders_jobs += 1;
+        self.bytes += job.task.input().len();
+        self.numbered += 1;
+        self.waiting.insert((job.rank, self.numbered), job);
+        let mut refused = Vec::new();
+        while (self.waiting.len() > JOBS_MAX || self.bytes > BYTES_MAX)
+            && let Some((_, worst)) = self.waiting.pop_last()
+        {
+            refused.push(self.release(worst));
+        }
+        refused
+    }
+
+    fn release(&mut self, job: Job) -> Job {
+        self.bytes -= job.task.input().len();
+        match self.per_sender.get_mut(&job.from) {
+            Some(jobs) if *jobs > 1 => *jobs -= 1,
+            _ => drop(self.per_sender.remove(&job.from)),
+        }
+        job
+    }
+
+    /// When the best job may start, unless it must wait for a replay to end.
+    pub fn next_tick(&self) -> Option<Time> {
+        let (&(rank, _), _) = self.waiting.first_key_value()?;
+        match rank.is_trusted() {
+            true => (self.running.len() < RUNNING_MAX).then_some(Time::ZERO),
+            false => self.running.is_empty().then_some(self.rest_until),
+        }
+    }
+
+    pub fn pop(&mut self, now: Time) -> Option<Job> {
+        self.next_tick().filter(|&start| start <= now)?;
+        let (_, job) = self.waiting.pop_first()?;
+        Some(self.release(job))
+    }
+
+    pub fn start(&mut self, now: Time, job: Job) -> JobId {
+        self.numbered += 1;
+        self.running.insert(JobId(self.numbered), (now, job));
+        JobId(self.numbered)
+    }
+
+    pub fn finish(&mut self, now: Time, id: JobId, bugs: Option<&[BugId]>) -> Option<Job> {
+        let (started, job) = self.running.remove(&id)?;
+        if !bugs.is_some_and(|bugs| bugs.contains(&job.task.signature().bug)) {
+            self.rest_until = now + ((now - started) * REST_FACTOR).clamp(REST_MIN, REST_MAX);
+        }
+        Some(job)
+    }
+
+    pub fn on_forged(&mut self, now: Time) {
+        self.rest_until = self.rest_until.max(now + REST_MIN);
+    }
+}

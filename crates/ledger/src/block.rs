@@ -1,0 +1,53 @@
+//! A batch of entries and the certificate that orders it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Entry, LogIndex, Quorum, Round};
+
+/// Entries in ascending order. A batch holds no reports and no inputs, so members who hold
+/// different variants of one worm still propose the same thing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Batch(pub Arc<[Entry]>);
+
+impl Batch {
+    pub const ENTRIES_MAX: usize = 256;
+
+    /// The batch that every member makes from the same set of entries.
+    pub fn select<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Self> {
+        let mut sorted: Vec<&Entry> = entries.into_iter().collect();
+        sorted.sort();
+        sorted.dedup();
+        // Orders sort last. One at a time, so that each is judged against the state it meets.
+        let through_first_order = sorted.partition_point(|e| !matches!(e, Entry::Order(_))) + 1;
+        sorted.truncate(through_first_order.min(Self::ENTRIES_MAX));
+        (!sorted.is_empty()).then(|| Self(sorted.into_iter().cloned().collect()))
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        let Some((_, before_last)) = self.0.split_last() else { return false };
+        self.0.len() <= Self::ENTRIES_MAX
+            && self.0.is_sorted_by(|a, b| a < b)
+            && !before_last.iter().any(|entry| matches!(entry, Entry::Order(_)))
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.0
+    }
+
+    /// The log's last index and hash once this batch follows `last`.
+    pub fn after(&self, last: (LogIndex, Digest)) -> (LogIndex, Digest) {
+        self.0.iter().fold(last, |(index, hash), entry| (index.next(), entry.hash(hash, index.next())))
+    }
+}
+
+/// Height, epoch and previous hash are sealed but not sent: a host that can install the block
+/// knows them, and without them 21 seals and a few signatures fit one datagram.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub batch: Batch,
+    pub round: Round,
+    /// 2f+1 precommits.
+    pub certificate: Quorum,
+}

@@ -1,0 +1,90 @@
+//! The evidence for a signature, and the two checks that a member makes before it votes.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BugId, Chain, Claim, Digest, HostId, Rejection, Seal, Signature, Statement};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub host: HostId,
+    pub seal: Seal,
+}
+
+/// A captured input, with f+1 hosts' word that it trips the signature's bug.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Case {
+    pub signature: Signature,
+    pub input: Bytes,
+    /// By host, ascending.
+    pub reports: Vec<Report>,
+}
+
+impl Case {
+    pub fn reporters(&self) -> impl Iterator<Item = HostId> {
+        self.reports.iter().map(|report| report.host)
+    }
+
+    /// The checks that cost no cryptography.
+    pub fn check_reporters(&self, chain: &Chain) -> Result<(), Rejection> {
+        let ordinary = |host| chain.fleet().get(host).is_some() && !chain.committee().has(host);
+        let sound = self.reports.len() == chain.committee().plurality()
+            && self.reports.is_sorted_by(|a, b| a.host < b.host)
+            && self.reporters().all(ordinary);
+        if sound { Ok(()) } else { Err(Rejection::TooFewReports) }
+    }
+
+    /// Whether each report was sealed by the enrolled host that it names.
+    pub fn is_sealed(&self, chain: &Chain) -> bool {
+        let input = Digest::of_bytes(&self.input);
+        let digest = Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());
+        let claim = |report: &Report| {
+            let key = chain.fleet().get(report.host)?.identity();
+            Some(Claim { key, digest, seal: report.seal })
+        };
+        self.reports.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|c| chain.verify(&c))
+    }
+}
+
+/// Never prints the input: it is a working exploit, and may hold a customer's data.
+impl fmt::Debug for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Case({:?}, {} bytes, {:?})", self.signature, self.input.len(), self.reports)
+    }
+}
+
+/// A case whose reports have been checked.
+#[derive(Clone, Debug)]
+pub struct Backed(Case);
+
+impl Backed {
+    pub fn verify(case: Case, chain: &Chain) -> Result<Self, Rejection> {
+        case.check_reporters(chain)?;
+        if case.is_sealed(chain) { Ok(Self(case)) } else { Err(Rejection::BadSeal) }
+    }
+
+    pub fn case(&self) -> &Case {
+        &self.0
+    }
+
+    /// `bugs` is what this host's own sandbox found in the input.
+    pub fn replayed(self, bugs: &[BugId]) -> Result<Replayed, Self> {
+        if bugs.contains(&self.0.signature.bug) { Ok(Replayed(self.0)) } else { Err(self) }
+    }
+}
+
+/// A backed case that this host has replayed itself: the only thing a member will vote for.
+#[derive(Clone, Debug)]
+pub struct Replayed(Case);
+
+impl Replayed {
+    pub fn case(&self) -> &Case {
+        &self.0
+    }
+
+    pub fn into_case(self) -> Case {
+        self.0
+    }
+}

@@ -1,0 +1,286 @@
+//! The state that the log builds, and the one way to extend it.
+
+use std::sync::Arc;
+
+use crate::rotation::Rotation;
+use crate::{
+    Block, Claim, Committee, Digest, Entry, Fleet, Height, HostId, LogIndex, Nominee, Order, Phase,
+    PublicKey, Quorum, Rejection, Roster, Round, Seal, Services, Signature, SignedOrder, Statement,
+    Verifier,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It may be certified.
+    Open,
+    Enforced(LogIndex),
+    Revoked,
+    /// The build is retired, or enrolled by an entry that this host does not have yet.
+    NoSuchBuild,
+}
+
+/// A block whose certificate this host has checked. Only [`Chain::certify`] makes one.
+#[derive(Debug)]
+pub struct Certified {
+    block: Block,
+    previous: Digest,
+}
+
+/// A block in its place in the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Installed {
+    pub block: Block,
+    pub height: Height,
+    /// The index and hash of the entry before this block's first.
+    pub previous: (LogIndex, Digest),
+    pub committee: Arc<Committee>,
+}
+
+impl Installed {
+    /// Each entry, with its index and hash.
+    pub fn entries(&self) -> impl Iterator<Item = (LogIndex, Digest, &Entry)> {
+        self.block.batch.entries().iter().scan(self.previous, |last, entry| {
+            *last = (last.0.next(), entry.hash(last.1, last.0.next()));
+            Some((last.0, last.1, entry))
+        })
+    }
+
+    pub fn signers(&self) -> impl Iterator<Item = HostId> {
+        self.block.certificate.iter().map(|(seat, _)| self.committee.members()[seat.index()].host)
+    }
+}
+
+#[derive(Clone)]
+pub struct Chain {
+    verifier: Arc<dyn Verifier>,
+    fleet: Fleet,
+    services: Services,
+    rotation: Rotation,
+    
+    height: Height,
+    last: (LogIndex, Digest),
+    serial: u64,
+}
+
+impl Chain {
+    pub fn new(roster: Arc<Roster>, verifier: Arc<dyn Verifier>) -> Self {
+        let fleet = Fleet::new(roster);
+        let mut services = Services::default();
+        fleet.charter().services.iter().for_each(|module| services.enrol(module.clone()));
+        let rotation = Rotation::first(&fleet);
+        
+        let last = (LogIndex(0), fleet.id());
+        Self { verifier, fleet, services, rotation, height: Height(0), last, serial: 0 }
+    }
+
+    pub fn fleet(&self) -> &Fleet {
+        &self.fleet
+    }
+
+    pub fn services(&self) -> &Services {
+        &self.services
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.rotation.committee
+    }
+
+    /// The next committee, while a handover is under way.
+    pub fn nominees(&self) -> &[Nominee] {
+        &self.rotation.nominees
+    }
+
+    /// Whether `host` is nominated and has yet to accept.
+    pub fn awaits(&self, host: HostId) -> bool {
+        self.rotation.awaits(host)
+    }
+
+    /// How many whole draws there have been since the first committee's.
+    pub fn draws(&self) -> u64 {
+        self.rotation.draws
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// The last entry's index and hash.
+    pub fn last(&self) -> (LogIndex, Digest) {
+        self.last
+    }
+
+    /// The last order's serial number.
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    pub fn standing(&self, signature: Signature) -> Standing {
+        self.services.standing(signature)
+    }
+
+    pub fn is_open(&self, signature: Signature) -> bool {
+        self.standing(signature) == Standing::Open
+    }
+
+    pub fn verify(&self, claims: &[Claim]) -> bool {
+        self.verifier.verify(claims)
+    }
+
+    pub fn verify_seal(&self, key: PublicKey, statement: &Statement, seal: Seal) -> bool {
+        self.verify(&[Claim { key, digest: statement.digest(self.fleet.id()), seal }])
+    }
+
+    /// Whether 2f+1 sitting members sealed `statement`.
+    pub fn verify_quorum(&self, quorum: &Quorum, statement: &Statement) -> bool {
+        let claims = self.committee().claims(quorum, statement.digest(self.fleet.id()));
+        claims.is_ok_and(|claims| self.verify(&claims))
+    }
+
+    /// What a member seals to vote on the next block.
+    pub fn vote(&self, round: Round, phase: Phase, head: Option<Digest>) -> Statement<'static> {
+        let (epoch, height) = (self.committee().epoch(), self.height.next());
+        Statement::Vote { epoch, height, round, phase, head }
+    }
+
+    /// Checks the certificates of the blocks that come next, all in one batch.
+    ///
+    /// Stops after a block that may change the committee: install what is returned, then call
+    /// again with the rest.
+    pub fn certify(&self, blocks: &[Block]) -> Result<Vec<Certified>, Rejection> {
+        let (mut height, mut last) = (self.height, self.last);
+        let (mut claims, mut certified) = (Vec::new(), Vec::new());
+        for block in blocks {
+            if !block.batch.is_well_formed() {
+                return Err(Rejection::MalformedBatch);
+            }
+            certified.push(Certified { block: block.clone(), previous: last.1 });
+            (height, last) = (height.next(), block.batch.after(last));
+            let (epoch, round, head) = (self.committee().epoch(), block.round, Some(last.1));
+            let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
+            claims.extend(self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))?);
+            if block.batch.entries().iter().any(|entry| entry.signature().is_none()) {
+                break;
+            }
+        }
+        if self.verify(&claims) { Ok(certified) } else { Err(Rejection::BadSeal) }
+    }
+
+    pub fn install(&mut self, certified: Certified) -> Installed {
+        assert_eq!(certified.previous, self.last.1, "blocks are installed in log order");
+        self.height = self.height.next();
+        let installed = Installed {
+            block: certified.block,
+            height: self.height,
+            previous: self.last,
+            committee: self.committee().clone(),
+        };
+        for (index, hash, entry) in installed.entries() {
+            self.last = (index, hash);
+            // An entry that an earlier one of its batch has overtaken stays, and does nothing.
+            if self.admits(entry).is_ok() {
+                self.apply(index, entry);
+            }
+        }
+        self.rotation.hand_over_if_complete();
+        
+        installed
+    }
+
+    /// Certifies and installs as many of the next `blocks` as are valid.
+    pub fn extend(
+        &mut self,
+        mut blocks: &[Block],
+        mut each: impl FnMut(&Self, Installed),
+    ) -> Result<(), Rejection> {
+        while !blocks.is_empty() {
+            let run = self.certify(blocks)?;
+            blocks = &blocks[run.len()..];
+            for certified in run {
+                let installed = self.install(certified);
+                each(self, installed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `entry` makes sense now. That it is *true* is for the committee to check.
+    pub fn admits(&self, entry: &Entry) -> Result<(), Rejection> {
+        let current = |epoch, draw| epoch == self.committee().epoch() && draw == self.draws();
+        let sensible = match entry {
+            Entry::Order(signed) => return self.admits_order(signed),
+            Entry::Signature(signature) => self.is_open(*signature),
+            Entry::Accept(accept) => {
+                accept.epoch == self.committee().epoch().next() && self.awaits(accept.host)
+            }
+            Entry::Replace { epoch, draw, host } => {
+                current(*epoch, *draw) && self.rotation.substitute(&self.fleet, *host).is_some()
+            }
+            Entry::Draw { epoch, draw } => current(*epoch, *draw),
+        };
+        if sensible { Ok(()) } else { Err(Rejection::Inadmissible("the log has moved past it")) }
+    }
+
+    fn admits_order(&self, signed: &SignedOrder) -> Result<(), Rejection> {
+        let refuse = |why| Err(Rejection::Inadmissible(why));
+        if signed.serial <= self.serial {
+            return refuse("a later order is already in the log; make this one again");
+        }
+        let committee = self.committee();
+        match &signed.order {
+            Order::Join { first, .. } if first.0 != self.fleet.ids() => {
+                return refuse("other hosts have joined since; make this order again");
+            }
+            Order::Join { hosts, .. }
+                if hosts.len() > Order::JOINS_MAX
+                    || hosts.iter().any(|host| host.datacenter() >= self.fleet.datacenters()) =>
+            {
+                return refuse("at most 256 hosts may join at once, in the roster's datacenters");
+            }
+            Order::Update { host, record }
+                if self.fleet.datacenter_of(*host) != Some(record.datacenter()) =>
+            {
+                return refuse("that host is not enrolled in that datacenter");
+            }
+            Order::Leave(host) if self.fleet.get(*host).is_none() => {
+                return refuse("that host is not enrolled");
+            }
+            Order::Leave(_) if self.fleet.count() <= committee.size() + committee.plurality() => {
+                return refuse("too few hosts would be left to report; have another join first");
+            }
+            order => self.services.check(order)?,
+        }
+        // Every host checks this, so not even a captured committee can speak for the operators.
+        let roster = self.fleet.roster();
+        if roster.sealed_by_operators(&signed.statement(), &signed.seals, &*self.verifier) {
+            Ok(())
+        } else {
+            Err(Rejection::TooFewOperators)
+        }
+    }
+
+    fn apply(&mut self, index: LogIndex, entry: &Entry) {
+        match entry {
+            Entry::Signature(signature) => self.services.enforce(*signature, index),
+            Entry::Accept(accept) => self.rotation.accept(accept),
+            Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
+            Entry::Draw { .. } => self.rotation.draw(&self.fleet, Digest::default()),
+            Entry::Order(signed) => {
+                self.serial = signed.serial;
+                self.obey(&signed.order);
+            }
+        }
+    }
+
+    fn obey(&mut self, order: &Order) {
+        match order {
+            Order::Rotate { entropy } => self.rotation.draw(&self.fleet, *entropy),
+            Order::Join { hosts, .. } => hosts.iter().for_each(|host| self.fleet.join(*host)),
+            Order::Update { host, record } => self.fleet.change(*host, Some(*record)),
+            Order::Leave(host) => {
+                self.fleet.change(*host, None);
+                self.rotation.replace(&self.fleet, *host);
+            }
+            order => self.services.obey(order),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! One epoch's members, and the only place where quorums are counted.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Claim, Digest, Epoch, HostId, PublicKey, Rejection, Seal, Seat};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub host: HostId,
+    /// Made for this term and erased after it, so that a later break-in cannot rewrite history.
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committee {
+    epoch: Epoch,
+    members: Vec<Member>,
+}
+
+impl Committee {
+    pub const SEATS_MAX: usize = 127;
+
+    pub(crate) fn new(epoch: Epoch, members: Vec<Member>) -> Self {
+        Self { epoch, members }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.members.iter().map(|member| member.host)
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        (0..self.members.len() as u8).map(Seat)
+    }
+
+    pub fn size(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn seat_of(&self, host: HostId) -> Option<Seat> {
+        self.hosts().position(|member| member == host).map(|seat| Seat(seat as u8))
+    }
+
+    pub fn has(&self, host: HostId) -> bool {
+        self.seat_of(host).is_some()
+    }
+
+    /// f+1: any this many members include a correct one. Also how many reports a case needs.
+    pub fn plurality(&self) -> usize {
+        self.size() / 3 + 1
+    }
+
+    /// 2f+1: any two sets of this many share a correct member.
+    pub fn quorum(&self) -> usize {
+        2 * (self.size() / 3) + 1
+    }
+
+    /// What must be true for `quorum` to be 2f+1 members' seals over `digest`.
+    pub fn claims(&self, quorum: &Quorum, digest: Digest) -> Result<Vec<Claim>, Rejection> {
+        let signers = quorum.signers.count_ones() as usize;
+        let strangers = quorum.signers >> self.size() != 0;
+        if strangers || signers != self.quorum() || quorum.seals.len() != signers {
+            return Err(Rejection::NoQuorum);
+        }
+        let claim = |(seat, seal): (Seat, Seal)| Claim {
+            key: self.members[seat.index()].key,
+            digest,
+            seal,
+        };
+        Ok(quorum.iter().map(claim).collect())
+    }
+
+    /// The first 2f+1 of these seals, by seat, if there are that many.
+    pub fn gather(&self, seals: impl IntoIterator<Item = (Seat, Seal)>) -> Option<Quorum> {
+        let by_seat: std::collections::BTreeMap<_, _> = seals.into_iter().collect();
+        let mut quorum = Quorum::default();
+        for (seat, seal) in by_seat.into_iter().take(self.quorum()) {
+            quorum.signers |= 1 << seat.0;
+            quorum.seals.push(seal);
+        }
+        (quorum.seals.len() == self.quorum()).then_some(quorum)
+    }
+}
+
+/// Members' seals over one statement. The signers are a bitmap, so none can appear twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub signers: u128,
+    pub seals: Vec<Seal>,
+}
+
+impl Quorum {
+    pub fn iter(&self) -> impl Iterator<Item = (Seat, Seal)> {
+        let seats = (0..128).filter(|seat| self.signers >> seat & 1 == 1).map(Seat);
+        seats.zip(self.seals.iter().copied())
+    }
+}

@@ -1,0 +1,59 @@
+//! What the log holds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BugId, BuildId, Digest, Epoch, HostId, LogIndex, PublicKey, Seal, SignedOrder};
+
+/// Names one bug of one build. It holds no pattern, so a liar has nothing to widen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signature {
+    pub build: BuildId,
+    pub bug: BugId,
+}
+
+/// A nominee takes its seat, with a fresh key for the term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Accept {
+    pub host: HostId,
+    pub epoch: Epoch,
+    pub key: PublicKey,
+    /// By the host's identity key.
+    pub seal: Seal,
+}
+
+/// Entries sort in the order in which a batch holds them: signatures first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Entry {
+    Signature(Signature),
+    Accept(Box<Accept>),
+    /// A member or nominee has failed: draw another host for that seat alone.
+    Replace { epoch: Epoch, draw: u64, host: HostId },
+    /// The term is over: draw a whole committee.
+    Draw { epoch: Epoch, draw: u64 },
+    Order(Box<SignedOrder>),
+}
+
+impl Entry {
+    /// This entry's hash, which commits to the whole log before it.
+    pub fn hash(&self, previous: Digest, index: LogIndex) -> Digest {
+        Digest::of("cordon entry", &(previous, index, self))
+    }
+
+    pub fn signature(&self) -> Option<Signature> {
+        match self {
+            Self::Signature(signature) => Some(*signature),
+            _ => None,
+        }
+    }
+
+    /// The `kind` that the API shows.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Signature(_) => "signature",
+            Self::Accept(_) => "accept",
+            Self::Replace { .. } => "replace",
+            Self::Draw { .. } => "draw",
+            Self::Order(signed) => signed.order.kind(),
+        }
+    }
+}

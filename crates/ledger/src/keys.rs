@@ -1,0 +1,85 @@
+//! Ed25519 under the ZIP-215 rules, by which a batch check and a single check always agree.
+//!
+//! In Cordon a *signature* names a bug, so a cryptographic signature is called a *seal*.
+
+use std::fmt;
+
+use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Statement};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// The two halves of an Ed25519 signature, R and s.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seal(pub [[u8; 32]; 2]);
+
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    pub fn seal(&self, fleet: Digest, statement: &Statement) -> Seal {
+        let signature = self.0.sign(&statement.digest(fleet).0);
+        Seal([*signature.r_bytes(), *signature.s_bytes()])
+    }
+}
+
+/// That `key` made `seal` over `digest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Claim {
+    pub key: PublicKey,
+    pub digest: Digest,
+    pub seal: Seal,
+}
+
+/// Checks seals. A trait, so that the daemon can use several cores and the simulator a memo.
+pub trait Verifier: Send + Sync {
+    /// Whether every claim is true.
+    fn verify(&self, claims: &[Claim]) -> bool;
+}
+
+/// The plain check, on the calling thread.
+pub struct Ed25519;
+
+impl Verifier for Ed25519 {
+    fn verify(&self, claims: &[Claim]) -> bool {
+        let item = |claim: &Claim| {
+            let seal = ed25519_zebra::Signature::from_components(claim.seal.0[0], claim.seal.0[1]);
+            batch::Item::from((VerificationKeyBytes::from(claim.key.0), seal, &claim.digest.0))
+        };
+        if let [claim] = claims {
+            return item(claim).verify_single().is_ok();
+        }
+        let mut batch = batch::Verifier::new();
+        claims.iter().for_each(|claim| batch.queue(item(claim)));
+        batch.verify(rand::rng()).is_ok()
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "key:{}", hex::encode(&self.0[..4]))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "secret of {:?}", self.public())
+    }
+}
+
+impl fmt::Debug for Seal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seal:{}", hex::encode(&self.0[0][..4]))
+    }
+}

@@ -1,0 +1,74 @@
+//! What is valid: the roster, the log, its certificates and the evidence behind them.
+//!
+//! Nothing here does I/O or reads a clock. [`Chain`] is the state that the log builds, and the
+//! same on every correct host at the same height.
+
+mod block;
+mod case;
+mod chain;
+mod committee;
+mod draw;
+mod entry;
+mod fleet;
+mod ids;
+mod keys;
+mod order;
+mod roster;
+mod rotation;
+mod services;
+mod shuffle;
+mod statement;
+
+pub use block::{Batch, Block};
+pub use case::{Backed, Case, Replayed, Report};
+pub use chain::{Certified, Chain, Installed, Standing};
+pub use committee::{Committee, Member, Quorum};
+pub use draw::chance_of_capture;
+pub use entry::{Accept, Entry, Signature};
+pub use fleet::Fleet;
+pub use ids::{BugId, BuildId, Digest, Epoch, Height, HostId, LogIndex, Round, Seat, Time};
+pub use keys::{Claim, Ed25519, PublicKey, Seal, SecretKey, Verifier};
+pub use order::{Order, SignedOrder};
+pub use roster::{Charter, HostRecord, LinkKey, Operator, Roster, RosterError};
+pub use rotation::Nominee;
+pub use services::{Build, Module, Service, Services};
+pub use shuffle::Shuffle;
+pub use statement::{Phase, Statement};
+
+/// What every part of the protocol is told at each step.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now: Time,
+    pub me: HostId,
+    pub chain: &'a Chain,
+}
+
+/// Why something that a peer sent is not valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the batch is empty, too large or out of order")]
+    MalformedBatch,
+    #[error("the signers are not 2f+1 distinct members")]
+    NoQuorum,
+    #[error("a seal does not verify")]
+    BadSeal,
+    #[error("the reports are not from f+1 distinct enrolled hosts outside the committee")]
+    TooFewReports,
+    #[error("too few operators signed the order")]
+    TooFewOperators,
+    #[error("{0}")]
+    Inadmissible(&'static str),
+}
+
+/// The one encoding of everything that is hashed, signed, sent or stored.
+pub fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types hold nothing that postcard cannot encode")
+}
+
+/// The inverse of [`encode`]. Bytes left over are an error.
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Some(value),
+        _ => None,
+    }
+}

@@ -1,0 +1,62 @@
+//! What operators can tell a running fleet.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BuildId, Digest, HostId, HostRecord, LogIndex, Module, Seal, Statement};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Order {
+    /// Adds a service, or stages a new build of one. Signatures can be proved on a staged build.
+    Enrol(Module),
+    /// Puts a staged build in the place of the active one. Refused if the active build has a
+    /// signature after `carried_through`, so no known bug is left behind unseen.
+    Activate { build: BuildId, carried_through: LogIndex },
+    Retire { service: String },
+    /// In observe-only mode guards count what they would block, and allow it.
+    Observe { service: String, only: bool },
+    /// Lifts the signature at this index, and bars it from being certified again.
+    Revoke(LogIndex),
+    /// Lets the revoked signature at this index be certified again.
+    Allow(LogIndex),
+    /// Draws a committee now, and stirs fresh randomness into this draw and all later ones.
+    Rotate { entropy: Digest },
+    /// The hosts get consecutive ids from `first`, which must be the next unused id.
+    Join { first: HostId, hosts: Vec<HostRecord> },
+    /// New keys, address or eligibility. The datacenter stays.
+    Update { host: HostId, record: HostRecord },
+    Leave(HostId),
+}
+
+impl Order {
+    pub const JOINS_MAX: usize = 256;
+
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Enrol(_) => "enrol",
+            Self::Activate { .. } => "activate",
+            Self::Retire { .. } => "retire",
+            Self::Observe { .. } => "observe",
+            Self::Revoke(_) => "revoke",
+            Self::Allow(_) => "allow",
+            Self::Rotate { .. } => "rotate",
+            Self::Join { .. } => "join",
+            Self::Update { .. } => "update",
+            Self::Leave(_) => "leave",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SignedOrder {
+    /// Must exceed that of every order in the log, so that none can be replayed.
+    pub serial: u64,
+    pub order: Order,
+    /// By operator, ascending.
+    pub seals: Vec<(u8, Seal)>,
+}
+
+impl SignedOrder {
+    pub fn statement(&self) -> Statement<'_> {
+        Statement::Order { serial: self.serial, order: &self.order }
+    }
+}

@@ -1,0 +1,263 @@
+//! The signed file that founds a fleet.
+//!
+//! Host records have a fixed size and are read in place, so the processes of one machine share
+//! one mapped copy and none parses 40,000 records.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{
+    Claim, Committee, Digest, Ed25519, HostId, Module, PublicKey, Seal, Statement, Verifier, encode,
+};
+
+const MAGIC: &[u8] = b"cordon roster 1\n";
+
+/// An X25519 public key, which authenticates and encrypts a peer's packets.
+pub type LinkKey = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct HostRecord {
+    identity: [u8; 32],
+    link: LinkKey,
+    first_term: [u8; 32],
+    ip: [u8; 16],
+    port: [u8; 2],
+    datacenter: u8,
+    eligible: u8,
+}
+
+impl HostRecord {
+    /// `first_term` is the key that the host votes with if it is drawn for the first committee.
+    pub fn new(
+        identity: PublicKey,
+        link: LinkKey,
+        first_term: PublicKey,
+        address: SocketAddr,
+        datacenter: u8,
+        eligible: bool,
+    ) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        Self {
+            identity: identity.0,
+            link,
+            first_term: first_term.0,
+            ip: ip.octets(),
+            port: address.port().to_be_bytes(),
+            datacenter,
+            eligible: eligible.into(),
+        }
+    }
+
+    pub fn identity(&self) -> PublicKey {
+        PublicKey(self.identity)
+    }
+
+    pub fn link(&self) -> LinkKey {
+        self.link
+    }
+
+    pub fn first_term(&self) -> PublicKey {
+        PublicKey(self.first_term)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        SocketAddr::new(Ipv6Addr::from(self.ip).to_canonical(), u16::from_be_bytes(self.port))
+    }
+
+    pub fn datacenter(&self) -> u8 {
+        self.datacenter
+    }
+
+    pub fn eligible(&self) -> bool {
+        self.eligible != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operator {
+    pub key: PublicKey,
+    pub link: LinkKey,
+}
+
+/// The rules that a fleet is founded with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub operators: Vec<Operator>,
+    /// How many operators must sign the roster and each order.
+    pub operators_needed: u8,
+    /// 3f+1.
+    pub committee: u8,
+    /// Seeds the committee draws.
+    pub seed: Digest,
+    /// Between the farthest two datacenters. Every timeout derives from it.
+    pub round_trip: Duration,
+    pub rotate_every: Duration,
+    /// How long a member may be silent before it loses its seat.
+    pub replace_after: Duration,
+    pub datacenters: Vec<String>,
+    pub services: Vec<Module>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    #[error("this is not a roster that this version can read; copy it from the operator again")]
+    Malformed,
+    #[error("the roster has {have} of the {need} operators' seals that it needs; have it signed")]
+    Unsigned { have: usize, need: usize },
+    #[error("{0}")]
+    Invalid(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct Roster {
+    id: Digest,
+    charter: Charter,
+    records: Bytes,
+    /// The ids of each datacenter's hosts.
+    ranges: Vec<Range<u32>>,
+    seals: Vec<(u8, Seal)>,
+}
+
+impl Roster {
+    /// A roster that nobody has sealed yet. `hosts` must be grouped by datacenter, in order.
+    pub fn draft(charter: Charter, hosts: &[HostRecord]) -> Result<Self, RosterError> {
+        let last = charter.datacenters.len();
+        if !hosts.is_sorted_by_key(HostRecord::datacenter)
+            || hosts.iter().any(|host| usize::from(host.datacenter) >= last)
+        {
+            return Err(invalid("list the hosts by datacenter, in the order of the datacenters"));
+        }
+        if hosts.iter().filter(|host| host.eligible()).count() < usize::from(charter.committee) {
+            return Err(invalid("fewer hosts are eligible than there are seats; make more so"));
+        }
+        Self::assemble(charter, Bytes::copy_from_slice(hosts.as_bytes()), Vec::new())
+    }
+
+    /// Reads a roster file, sealed or not. Use [`Roster::check_seals`] before trusting it.
+    pub fn read(file: Bytes) -> Result<Self, RosterError> {
+        let rest = file.strip_prefix(MAGIC).ok_or(RosterError::Malformed)?;
+        let ((seals, charter), records) =
+            postcard::take_from_bytes(rest).map_err(|_| RosterError::Malformed)?;
+        Self::assemble(charter, file.slice_ref(records), seals)
+    }
+
+    fn assemble(
+        charter: Charter,
+        records: Bytes,
+        seals: Vec<(u8, Seal)>,
+    ) -> Result<Self, RosterError> {
+        let hosts = <[HostRecord]>::ref_from_bytes(&records).map_err(|_| RosterError::Malformed)?;
+        charter.check(hosts.len())?;
+        let start = |dc| hosts.partition_point(|host| usize::from(host.datacenter) < dc) as u32;
+        let ranges = (0..charter.datacenters.len()).map(|dc| start(dc)..start(dc + 1)).collect();
+        let id = Digest::of("cordon roster", &(&charter, Digest::of_bytes(&records)));
+        Ok(Self { id, charter, records, ranges, seals })
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [MAGIC, &encode(&(&self.seals, &self.charter)), &self.records].concat()
+    }
+
+    /// Adds an operator's seal over [`Statement::Roster`].
+    pub fn add_seal(&mut self, operator: u8, seal: Seal) {
+        self.seals.retain(|(other, _)| *other != operator);
+        self.seals.push((operator, seal));
+        self.seals.sort();
+    }
+
+    pub fn check_seals(&self) -> Result<(), RosterError> {
+        if self.sealed_by_operators(&Statement::Roster, &self.seals, &Ed25519) {
+            return Ok(());
+        }
+        let need = usize::from(self.charter.operators_needed);
+        match self.seals.len() {
+            have if have < need => Err(RosterError::Unsigned { have, need }),
+            _ => Err(invalid("the roster was changed after it was signed; get it again")),
+        }
+    }
+
+    pub(crate) fn sealed_by_operators(
+        &self,
+        statement: &Statement,
+        seals: &[(u8, Seal)],
+        verifier: &dyn Verifier,
+    ) -> bool {
+        let digest = statement.digest(self.id);
+        let claim = |&(operator, seal): &(u8, Seal)| {
+            Some(Claim { key: self.charter.operators.get(usize::from(operator))?.key, digest, seal })
+        };
+        seals.len() >= usize::from(self.charter.operators_needed)
+            && seals.is_sorted_by(|a, b| a.0 < b.0)
+            && seals.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|c| verifier.verify(&c))
+    }
+
+    /// The fleet's identity, and the hash that the log starts from.
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    pub fn hosts(&self) -> &[HostRecord] {
+        <[HostRecord]>::ref_from_bytes(&self.records).expect("checked when the roster was made")
+    }
+
+    pub(crate) fn range(&self, datacenter: u8) -> Range<u32> {
+        self.ranges.get(usize::from(datacenter)).cloned().unwrap_or_default()
+    }
+
+    pub fn find(&self, identity: PublicKey) -> Option<HostId> {
+        self.hosts().iter().position(|host| host.identity == identity.0).map(|i| HostId(i as u32))
+    }
+}
+
+impl Charter {
+    fn check(&self, hosts: usize) -> Result<(), RosterError> {
+        let seats = usize::from(self.committee);
+        if seats % 3 != 1 || seats > Committee::SEATS_MAX {
+            return Err(invalid("the committee must be 3f+1 hosts, such as 4, 7 or 31, up to 127"));
+        }
+        let least = seats + seats / 3 + 1;
+        if hosts < least {
+            return Err(RosterError::Invalid(format!(
+                "a committee of {seats} needs {least} hosts, so that f+1 are left to report; \
+                 add hosts or choose a smaller committee"
+            )));
+        }
+        let needed = usize::from(self.operators_needed);
+        if !(1..=self.operators.len()).contains(&needed) || self.operators.len() > 255 {
+            return Err(invalid("operators_needed must be from 1 to the number of operators"));
+        }
+        if !(1..=255).contains(&self.datacenters.len()) {
+            return Err(invalid("name from 1 to 255 datacenters"));
+        }
+        if self.round_trip > Duration::from_secs(10) {
+            return Err(invalid("round_trip is over 10 s; give the time between the datacenters"));
+        }
+        let period = Duration::from_secs(1)..=Duration::from_secs(100 * 365 * 86_400);
+        if !period.contains(&self.rotate_every) || !period.contains(&self.replace_after) {
+            return Err(invalid("rotate_every and replace_after must be from 1 s to 100 years"));
+        }
+        let names: std::collections::BTreeSet<_> = self.services.iter().map(|s| &s.name).collect();
+        if names.len() != self.services.len() {
+            return Err(invalid("two services have the same name; rename one"));
+        }
+        Ok(())
+    }
+}
+
+fn invalid(advice: &str) -> RosterError {
+    RosterError::Invalid(advice.to_owned())
+}

@@ -1,0 +1,165 @@
+//! The enrolled programs, and the signatures proved on each build.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BugId, BuildId, Digest, LogIndex, Order, Rejection, Signature, Standing};
+
+/// Names the sandboxed copy of one build of a service.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Module {
+    pub name: String,
+    pub digest: Digest,
+    pub bytes: u32,
+}
+
+impl Module {
+    pub const BYTES_MAX: u32 = 64 << 20;
+}
+
+#[derive(Clone, Debug)]
+pub struct Build {
+    pub module: Module,
+    /// The entry that certified each bug, while it is in force.
+    pub enforced: BTreeMap<BugId, LogIndex>,
+    pub revoked: BTreeMap<BugId, LogIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Service {
+    pub active: BuildId,
+    pub staged: Option<BuildId>,
+    pub observe_only: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Services {
+    builds: Vec<Build>,
+    by_name: BTreeMap<String, Service>,
+}
+
+impl Services {
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Service)> {
+        self.by_name.iter().map(|(name, service)| (name.as_str(), service))
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Service> {
+        self.by_name.get(name)
+    }
+
+    /// Any build that was ever enrolled.
+    pub fn build(&self, id: BuildId) -> Option<&Build> {
+        self.builds.get(id.0 as usize)
+    }
+
+    /// The active and staged builds.
+    pub fn live(&self) -> impl Iterator<Item = (BuildId, &Build)> {
+        let ids = self.by_name.values().flat_map(|s| [Some(s.active), s.staged]).flatten();
+        ids.map(|id| (id, &self.builds[id.0 as usize]))
+    }
+
+    fn is_live(&self, id: BuildId) -> bool {
+        let service = self.build(id).and_then(|build| self.get(&build.module.name));
+        service.is_some_and(|service| service.active == id || service.staged == Some(id))
+    }
+
+    pub fn standing(&self, signature: Signature) -> Standing {
+        match self.build(signature.build) {
+            Some(build) if self.is_live(signature.build) => {
+                match build.enforced.get(&signature.bug) {
+                    Some(&index) => Standing::Enforced(index),
+                    None if build.revoked.contains_key(&signature.bug) => Standing::Revoked,
+                    None => Standing::Open,
+                }
+            }
+            _ => Standing::NoSuchBuild,
+        }
+    }
+
+    pub(crate) fn enforce(&mut self, signature: Signature, index: LogIndex) {
+        self.builds[signature.build.0 as usize].enforced.insert(signature.bug, index);
+    }
+
+    pub(crate) fn enrol(&mut self, module: Module) {
+        let id = BuildId(self.builds.len() as u32);
+        self.by_name
+            .entry(module.name.clone())
+            .and_modify(|service| service.staged = Some(id))
+            .or_insert(Service { active: id, staged: None, observe_only: false });
+        self.builds.push(Build { module, enforced: BTreeMap::new(), revoked: BTreeMap::new() });
+    }
+
+    /// The signature that the entry at `index` put among a build's `bugs`.
+    fn find(
+        &self,
+        index: LogIndex,
+        bugs: fn(&Build) -> &BTreeMap<BugId, LogIndex>,
+    ) -> Option<Signature> {
+        self.live().find_map(|(build, state)| {
+            let (&bug, _) = bugs(state).iter().find(|&(_, &at)| at == index)?;
+            Some(Signature { build, bug })
+        })
+    }
+
+    pub(crate) fn check(&self, order: &Order) -> Result<(), Rejection> {
+        let refuse = |why| Err(Rejection::Inadmissible(why));
+        match order {
+            Order::Enrol(module) if module.bytes > Module::BYTES_MAX || module.name.len() > 64 => {
+                refuse("the module is over 64 MiB, or its name over 64 bytes")
+            }
+            Order::Enrol(module) if self.live().any(|(_, b)| b.module.digest == module.digest) => {
+                refuse("that build is already enrolled")
+            }
+            Order::Activate { build, carried_through } => {
+                let Some(service) = self.by_name.values().find(|s| s.staged == Some(*build)) else {
+                    return refuse("that build is not staged");
+                };
+                let known = &self.builds[service.active.0 as usize].enforced;
+                if known.values().any(|index| index > carried_through) {
+                    return refuse("the active build has a newer signature; run the upgrade again");
+                }
+                Ok(())
+            }
+            Order::Retire { service } | Order::Observe { service, .. }
+                if self.get(service).is_none() =>
+            {
+                refuse("no service of that name is enrolled")
+            }
+            Order::Revoke(index) if self.find(*index, |build| &build.enforced).is_none() => {
+                refuse("that entry is not a signature in force")
+            }
+            Order::Allow(index) if self.find(*index, |build| &build.revoked).is_none() => {
+                refuse("that entry is not a revoked signature")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn obey(&mut self, order: &Order) {
+        match order {
+            Order::Enrol(module) => self.enrol(module.clone()),
+            Order::Activate { build, .. } => {
+                if let Some(service) = self.by_name.values_mut().find(|s| s.staged == Some(*build)) {
+                    (service.active, service.staged) = (*build, None);
+                }
+            }
+            Order::Retire { service } => drop(self.by_name.remove(service)),
+            Order::Observe { service, only } => {
+                self.by_name.entry(service.clone()).and_modify(|s| s.observe_only = *only);
+            }
+            Order::Revoke(index) => {
+                if let Some(Signature { build, bug }) = self.find(*index, |build| &build.enforced) {
+                    self.builds[build.0 as usize].enforced.remove(&bug);
+                    self.builds[build.0 as usize].revoked.insert(bug, *index);
+                }
+            }
+            Order::Allow(index) => {
+                if let Some(Signature { build, bug }) = self.find(*index, |build| &build.revoked) {
+                    self.builds[build.0 as usize].revoked.remove(&bug);
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Everything that anyone ever seals, in one type, so that no seal can be put to another use.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Entry, Epoch, Height, Order, PublicKey, Round, Signature};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Phase {
+    /// PBFT's prepare.
+    Prevote,
+    /// PBFT's commit. 2f+1 of one round are a certificate.
+    Precommit,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub enum Statement<'a> {
+    /// A member's vote for the block that would make `head` the log's last hash, or for none.
+    Vote { epoch: Epoch, height: Height, round: Round, phase: Phase, head: Option<Digest> },
+    /// A host's word that it replayed this input and saw the signature's bug.
+    Report { signature: Signature, input: Digest },
+    /// A member's view that a rotation is due, or that a seat has failed.
+    Motion { epoch: Epoch, entry: &'a Entry },
+    /// A nominee's signing key for a term.
+    Accept { epoch: Epoch, key: PublicKey },
+    /// An operator's order.
+    Order { serial: u64, order: &'a Order },
+    /// An operator's approval of the roster, whose hash is the fleet's identity.
+    Roster,
+}
+
+impl Statement<'_> {
+    /// The 32 bytes that Ed25519 signs.
+    pub fn digest(&self, fleet: Digest) -> Digest {
+        Digest::of("cordon statement", &(fleet, self))
+    }
+}

@@ -1,0 +1,71 @@
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+fn key(host: HostId) -> Option<LinkKey> {
+    (host.0 < 3).then(|| LinkSecret::from_seed([host.0 as u8 + 1; 32]).public())
+}
+
+fn link(host: u32) -> Link {
+    Link::new(HostId(host), LinkSecret::from_seed([host as u8 + 1; 32]), 8)
+}
+
+fn send(from: &mut Link, to: u32, message: &[u8]) -> Vec<Vec<u8>> {
+    let key = key(HostId(to)).unwrap();
+    Frame::split(message).iter().map(|frame| from.seal(HostId(to), key, frame)).collect()
+}
+
+#[test]
+fn any_size_arrives_once_despite_loss_and_reordering() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let (mut sender, mut receiver) = (link(0), link(1));
+    for size in [0, 1, FRAME_BYTES_MAX - 1, FRAME_BYTES_MAX, 5000, 45_024, 45_025, 65_536] {
+        let mut message = vec![0; size];
+        rng.fill_bytes(&mut message);
+        let mut datagrams = send(&mut sender, 1, &message);
+        assert!(datagrams.iter().all(|datagram| datagram.len() <= DATAGRAM_BYTES_MAX));
+        datagrams.shuffle(&mut rng);
+        let lost = if datagrams.len() > 1 { 2 } else { 0 };
+        let opened = datagrams[lost..].iter_mut().filter_map(|d| receiver.open(d, key).unwrap().1);
+        assert_eq!(opened.collect::<Vec<_>>(), [message]);
+    }
+}
+
+#[test]
+fn the_message_is_not_on_the_wire() {
+    let datagram = send(&mut link(0), 1, b"a working exploit").remove(0);
+    assert!(!datagram.windows(7).any(|window| window == b"exploit"));
+}
+
+#[test]
+fn bad_packets_are_dropped_for_the_right_reason() {
+    let mut receiver = link(1);
+    let good = send(&mut link(0), 1, b"hello").remove(0);
+    let mut open = |change: fn(&mut Vec<u8>)| {
+        let mut datagram = good.clone();
+        change(&mut datagram);
+        receiver.open(&mut datagram, key).map(drop)
+    };
+    assert_eq!(open(|d| d.truncate(20)), Err(Dropped::Truncated));
+    assert_eq!(open(|d| d.resize(2000, 0)), Err(Dropped::Oversized));
+    assert_eq!(open(|d| d[0] = 9), Err(Dropped::Version));
+    assert_eq!(open(|d| d[1] = 7), Err(Dropped::Stranger));
+    assert_eq!(open(|d| d[1] = 2), Err(Dropped::Forged));
+    assert_eq!(open(|d| d[13] += 1), Err(Dropped::Forged));
+    assert_eq!(open(|d| *d.last_mut().unwrap() ^= 1), Err(Dropped::Forged));
+    assert_eq!(open(|_| ()), Ok(()));
+    assert_eq!(open(|_| ()), Err(Dropped::Replayed));
+    assert_eq!(link(2).open(&mut good.clone(), key), Err(Dropped::Forged));
+    assert_eq!(link(0).open(&mut good.clone(), key), Err(Dropped::Stranger));
+}
+
+#[test]
+fn a_restarted_sender_is_heard_at_once() {
+    let mut receiver = link(1);
+    for _ in 0..5 {
+        let mut datagram = send(&mut link(0), 1, b"again").remove(0);
+        assert_eq!(receiver.open(&mut datagram, key), Ok((HostId(0), Some(b"again".to_vec()))));
+    }
+}
