@@ -73,14 +73,12 @@ impl Agreement {
             }
         }
         self.rules.take_casts();
-        // A lock is written just before its precommit, and the power may have gone in between.
-        let precommit = lock.map(|p| Intent { round: p.round, phase: Phase::Precommit, batch: Some(p.batch) });
-        let missing = precommit.filter(|precommit| !votes.contains(precommit));
+        
         for vote in votes {
             self.unsynced.push_back(vote);
             out.push(Output::Sync);
         }
-        missing.into_iter().for_each(|vote| self.save(cx, vote, out));
+        
     }
 
     pub fn round(&self) -> Round {
@@ -173,7 +171,7 @@ impl Agreement {
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
         let locked = phase == Phase::Precommit && head.is_some();
         self.sealed.push((intent, seal));
-        self.broadcast(cx, 0, locked, out);
+        self.broadcast(cx, 0, locked && self.contested, out);
     }
 
     fn broadcast(&mut self, cx: Context, sent_before: usize, with_polka: bool, out: &mut Vec<Output>) {
@@ -181,7 +179,7 @@ impl Agreement {
         let others: Vec<_> = cx.chain.committee().hosts().filter(|&host| host != cx.me).collect();
         // A traitor can complete a polka at one member alone. Passing it on keeps that member's
         // lock from being a secret that splits the next round.
-        let best = self.rules.polkas().max().filter(|_| with_polka && self.contested);
+        let best = self.rules.polkas().max().filter(|_| with_polka);
         if let Some(polka) = best.and_then(|(round, head)| self.polka(cx, round, head)) {
             out.push(Output::Send(others.clone(), Message::Polka { height, polka }));
         }
@@ -201,7 +199,9 @@ impl Agreement {
     }
 
     fn polka(&self, cx: Context, round: Round, head: Digest) -> Option<Polka> {
-        let prevotes = cx.chain.committee().gather(self.rules.polka_seals(round, head))?;
+        let counted = self.rules.votes(round, Phase::Prevote).filter(|vote| vote.1 == Some(head));
+        let seals = counted.map(|(seat, _, seal)| (seat, seal)).chain(self.rules.polka_seals(round, head));
+        let prevotes = cx.chain.committee().gather(seals)?;
         Some(Polka { round, batch: self.batches.get(&head)?.clone(), prevotes })
     }
 
@@ -235,7 +235,7 @@ impl Agreement {
             return true;
         }
         if let Some((_, sent)) = self.resend.filter(|&(due, _)| due <= cx.now) {
-            self.broadcast(cx, sent, sent > 1, out);
+            self.broadcast(cx, sent, sent > if self.contested { 1 } else { 3 }, out);
         }
         false
     }
@@ -345,18 +345,14 @@ impl Agreement {
         for Cast { round, phase, head } in self.rules.take_casts() {
             let batch = head.map(|head| self.batches[&head].clone());
             batch.iter().for_each(|batch| pool.save_proofs(cx, batch, out));
-            if let (Phase::Precommit, Some(head)) = (phase, head) {
-                let polka = self.polka(cx, round, head).expect("the driver precommits only on a polka");
-                out.push(Output::Save(cx.chain.height().next(), Note::Lock(polka)));
-            }
-            self.save(cx, Intent { round, phase, batch }, out);
+            let intent = Intent { round, phase, batch };
+            let note = match (phase, head) {
+                (Phase::Precommit, Some(head)) => Note::Lock(self.polka(cx, round, head).expect("the driver precommits only on a polka")),
+                _ => Note::Vote(intent.clone()),
+            };
+            out.extend([Output::Save(cx.chain.height().next(), note), Output::Sync]);
+            self.unsynced.push_back(intent);
         }
-    }
-
-    fn save(&mut self, cx: Context, intent: Intent, out: &mut Vec<Output>) {
-        out.push(Output::Save(cx.chain.height().next(), Note::Vote(intent.clone())));
-        out.push(Output::Sync);
-        self.unsynced.push_back(intent);
     }
 
     pub fn next_tick(&self) -> Option<Time> {

@@ -91,7 +91,8 @@ pub enum Note {
     Proof(Entry, Proof),
     /// Written and synced before the vote is sealed.
     Vote(Intent),
-    /// Written before the precommit that it justifies.
+    /// A precommit for a batch is written as the polka that locks it, so that a torn write
+    /// cannot keep the one without the other.
     Lock(Polka),
 }
 

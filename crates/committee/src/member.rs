@@ -3,14 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use cordon_ledger::{
-    Batch, Case, Context, Digest, Entry, Height, HostId, Installed, Order, Replayed, Round, Seat,
+    Batch, Case, Context, Digest, Entry, Height, HostId, Installed, Order, Phase, Replayed, Round, Seat,
     SecretKey, Signature, Statement, Time,
 };
 
 use crate::agreement::{Agreement, BALLOT_VOTES_MAX};
 use crate::motions::{BEAT_EVERY, Motions, Peers};
 use crate::pool::{PROOFS_PER_ASK_MAX, Pool};
-use crate::{Ballot, Equivocation, Message, Note, Output, Proof};
+use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Proof};
 
 /// A member whose disk has been stuck this long stops beating, so that it gets replaced.
 const DISK_STUCK_AFTER: Time = Time::from_secs(5);
@@ -57,7 +57,11 @@ impl Member {
             match note {
                 Note::Proof(entry, proof) => member.check(cx, cx.me, entry, proof, out),
                 Note::Vote(vote) => votes.push(vote),
-                Note::Lock(polka) => lock = Some(polka),
+                Note::Lock(polka) => {
+                    let batch = Some(polka.batch.clone());
+                    votes.push(Intent { round: polka.round, phase: Phase::Precommit, batch });
+                    lock = Some(polka);
+                }
             }
         }
         member.noting_syncs(cx, out, |member, out| member.agreement.restore(cx, votes, lock, out));

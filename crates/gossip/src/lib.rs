@@ -126,6 +126,12 @@ impl Gossip {
         }
     }
 
+    /// As [`Gossip::on_height`], from a peer that this host chose to ask.
+    pub fn on_answer(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
+        self.puller.on_claim(cx, peer, theirs, true);
+        self.puller.pull(cx, out);
+    }
+
     /// `blocks` now end the log. `from` sent them, unless this host made the certificate itself.
     pub fn on_installed(
         &mut self,

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cordon_ledger::{
-    Backed, BugId, BuildId, Case, Context, Digest, Epoch, HostId, Replayed, Seal, SecretKey,
+    Backed, BugId, BuildId, Case, Context, Digest, HostId, Rejection, Replayed, Seal, SecretKey,
     Signature, Standing, Statement, Time,
 };
 use rand::rngs::StdRng;
@@ -113,7 +113,7 @@ pub struct Counts {
 pub struct Intake {
     identity: SecretKey,
     pursuits: BTreeMap<Signature, Pursuit>,
-    epoch: Epoch,
+    
     marshal: Marshal,
     queue: Queue,
     bans: Bans,
@@ -130,11 +130,11 @@ pub trait Seated {
 }
 
 impl Intake {
-    pub fn new(cx: Context, identity: SecretKey, rng: StdRng) -> Self {
+    pub fn new(identity: SecretKey, rng: StdRng) -> Self {
         Self {
             identity,
             pursuits: BTreeMap::new(),
-            epoch: cx.chain.committee().epoch(),
+            
             marshal: Marshal::default(),
             queue: Queue::default(),
             bans: Bans::default(),
@@ -280,6 +280,8 @@ impl Intake {
                 }
                 Task::Admit(case) => match Backed::verify(case, cx.chain) {
                     Ok(backed) => Task::Confirm(backed),
+                    // Honest enough, if a handover came in between.
+                    Err(Rejection::TooFewReports) => continue,
                     Err(_) => {
                         self.counts.reports_rejected += cx.chain.committee().plurality() as u64;
                         self.ban(cx, [from]);
@@ -336,11 +338,13 @@ impl Intake {
         self.counts.bans += liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar)).count() as u64;
     }
 
-    pub fn on_installed(&mut self, cx: Context, out: &mut Vec<Output>) {
+    pub fn on_installed(&mut self, cx: Context) {
         self.pursuits.retain(|&signature, _| cx.chain.is_open(signature));
-        if std::mem::replace(&mut self.epoch, cx.chain.committee().epoch()) != self.epoch {
-            self.pursuits.values_mut().for_each(|pursuit| pursuit.on_handover(cx, out));
-        }
+    }
+
+    /// The committee has changed, or who may report has, so members have dropped their cases.
+    pub fn on_handover(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.pursuits.values_mut().for_each(|pursuit| pursuit.on_handover(cx, out));
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {

@@ -1,0 +1,95 @@
+//! Evidence outlives the committee that signed it: those who signed keep it for good, and each
+//! new member copies what it lacks, slowly, checking it as a signer would.
+
+use std::collections::BTreeSet;
+
+use cordon_ledger::{BugId, Case, Context, HostId, Installed, Signature, Standing, Time};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::{Action, Job, Message, Record};
+
+const PACE: Time = Time::from_millis(40);
+/// A member that has just sat down has better things to do.
+const START_AFTER: Time = Time::from_secs(1);
+const PASS_AGAIN: Time = Time::from_secs(5);
+
+pub(crate) struct Archive {
+    held: BTreeSet<Signature>,
+    /// Empty unless this host is a member.
+    missing: BTreeSet<Signature>,
+    /// Where this pass through `missing` has got to.
+    last_asked: Option<Signature>,
+    replaying: Option<Case>,
+    due: Time,
+}
+
+impl Archive {
+    pub fn new(held: BTreeSet<Signature>) -> Self {
+        Self { held, missing: BTreeSet::new(), last_asked: None, replaying: None, due: Time::ZERO }
+    }
+
+    pub fn on_saved(&mut self, signature: Signature) {
+        self.missing.remove(&signature);
+        self.held.insert(signature);
+    }
+
+    pub fn on_seated(&mut self, cx: Context, seated: bool) {
+        self.missing.clear();
+        for (build, state) in cx.chain.services().live().filter(|_| seated) {
+            let all = state.enforced.keys().map(|&bug| Signature { build, bug });
+            self.missing.extend(all.filter(|signature| !self.held.contains(signature)));
+        }
+        self.due = cx.now + START_AFTER;
+    }
+
+    /// For a member, which may have been left out of the quorum.
+    pub fn on_installed(&mut self, now: Time, installed: &Installed) {
+        let all = installed.block.batch.entries().iter().filter_map(|entry| entry.signature());
+        self.missing.extend(all.filter(|signature| !self.held.contains(signature)));
+        self.due = self.due.max(now + START_AFTER);
+    }
+
+    pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Action>) {
+        if self.next_tick().is_none_or(|due| cx.now < due) {
+            return;
+        }
+        let after = self.last_asked.map_or(std::ops::Bound::Unbounded, std::ops::Bound::Excluded);
+        self.last_asked = self.missing.range((after, std::ops::Bound::Unbounded)).next().copied();
+        self.due = cx.now + if self.last_asked.is_some() { PACE } else { PASS_AGAIN };
+        if let Some(signature) = self.last_asked {
+            match cx.chain.standing(signature) {
+                Standing::Enforced(index) => out.push(Action::FindSigners { signature, index }),
+                _ => drop(self.missing.remove(&signature)),
+            }
+        }
+    }
+
+    /// Asks one signer, and one fellow member in case the signers are long gone.
+    pub fn on_signers(cx: Context, signature: Signature, signers: &[HostId], rng: &mut StdRng, out: &mut Vec<Action>) {
+        let member = cx.chain.committee().members().choose(rng).map(|member| member.host);
+        let to = signers.choose(rng).copied().into_iter().chain(member).filter(|&host| host != cx.me).collect();
+        out.push(Action::Send { to, message: Message::WantEvidence(signature) });
+    }
+
+    pub fn on_evidence(&mut self, cx: Context, case: Case, out: &mut Vec<Action>) {
+        let Some(build) = cx.chain.services().build(case.signature.build) else { return };
+        let whole = case.reports.len() == cx.chain.committee().plurality()
+            && case.reports.is_sorted_by(|a, b| a.host < b.host);
+        if self.missing.contains(&case.signature) && self.replaying.is_none() && whole && case.is_sealed(cx.chain) {
+            out.push(Action::Replay { job: Job::Archive, module: build.module.digest, input: case.input.clone() });
+            self.replaying = Some(case);
+        }
+    }
+
+    pub fn on_replayed(&mut self, bugs: &[BugId], out: &mut Vec<Action>) {
+        if let Some(case) = self.replaying.take().filter(|case| bugs.contains(&case.signature.bug)) {
+            self.on_saved(case.signature);
+            out.push(Action::Save(Record::Evidence(case)));
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        (!self.missing.is_empty()).then_some(self.due)
+    }
+}

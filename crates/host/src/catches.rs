@@ -1,0 +1,87 @@
+//! Answers to detectors, and keeping what they caught until the log has it.
+//!
+//! A captured exploit cannot be recomputed, so `Reported` means that it is safe: synced here, or
+//! known to the marshals to be in other hands too. That spares a storm 5,000 syncs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cordon_ledger::{Context, Signature, Standing, Time};
+
+use crate::{Catch, Reply, Ticket};
+
+/// A catch that others hold is synced too, if the log has not made it moot by then.
+const HELD_SYNC_AFTER: Time = Time::from_secs(1);
+const TICKETS_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Catches {
+    /// Signatures for which the store has an input.
+    saved: BTreeSet<Signature>,
+    /// Detectors who wait for the marshals' word on these signatures.
+    tickets: BTreeMap<Ticket, Vec<Signature>>,
+    sync_at: Option<Time>,
+}
+
+impl Catches {
+    /// The signatures that `catch` still needs, or the reply if it needs none.
+    pub fn needs(cx: Context, catch: &Catch) -> Result<Vec<Signature>, Reply> {
+        let open: Vec<_> = catch.signatures().filter(|&signature| cx.chain.is_open(signature)).collect();
+        if !open.is_empty() {
+            return Ok(open);
+        }
+        let standings = catch.signatures().map(|signature| cx.chain.standing(signature));
+        Err(standings.fold(Reply::Revoked, |reply, standing| match (reply, standing) {
+            (Reply::Revoked, Standing::Enforced(index)) => Reply::Covered(index),
+            // The build was replaced while the input was being replayed. Ask again.
+            (_, Standing::NoSuchBuild) => Reply::Busy,
+            _ => reply,
+        }))
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.tickets.len() < TICKETS_MAX
+    }
+
+    /// Whether any of `signatures` is new to the store.
+    pub fn note_saved(&mut self, signatures: &[Signature]) -> bool {
+        signatures.iter().filter(|&&signature| self.saved.insert(signature)).count() > 0
+    }
+
+    pub fn await_marshals(&mut self, ticket: Ticket, signatures: Vec<Signature>) {
+        self.tickets.insert(ticket, signatures);
+    }
+
+    /// Returns the tickets that can be answered: at once if `held`, and else after a sync.
+    pub fn on_marshalled(&mut self, now: Time, signature: Signature, held: bool) -> Vec<Ticket> {
+        if held {
+            self.sync_at.get_or_insert(now + HELD_SYNC_AFTER);
+        }
+        let done = |_: &Ticket, awaited: &mut Vec<Signature>| {
+            let concerned = awaited.contains(&signature);
+            awaited.retain(|&other| other != signature);
+            concerned && (!held || awaited.is_empty())
+        };
+        self.tickets.extract_if(.., done).map(|(ticket, _)| ticket).collect()
+    }
+
+    /// Returns the tickets that the log has overtaken.
+    pub fn on_installed(&mut self, cx: Context) -> Vec<Ticket> {
+        self.saved.retain(|&signature| cx.chain.is_open(signature));
+        if self.saved.is_empty() {
+            self.sync_at = None;
+        }
+        let done = |_: &Ticket, awaited: &mut Vec<Signature>| {
+            awaited.retain(|&signature| cx.chain.is_open(signature));
+            awaited.is_empty()
+        };
+        self.tickets.extract_if(.., done).map(|(ticket, _)| ticket).collect()
+    }
+
+    pub fn sync_is_due(&mut self, now: Time) -> bool {
+        self.sync_at.take_if(|at| *at <= now).is_some()
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.sync_at
+    }
+}

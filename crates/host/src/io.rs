@@ -1,0 +1,107 @@
+//! The boundary between a host and its shell.
+
+use bytes::Bytes;
+use cordon_intake::JobId;
+use cordon_ledger::{
+    BugId, Digest, Epoch, Height, HostId, Installed, LogIndex, Module, PublicKey, SecretKey,
+    Signature, Time,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catch, Host, Message, Record};
+
+/// What a shell runs. [`Host`] is the honest one; the lab's liars wrap a host to make others.
+pub trait Protocol: Send {
+    fn step(&mut self, now: Time, input: Input, out: &mut Vec<Action>);
+    /// When to send [`Input::Tick`], unless another step comes first.
+    fn next_tick(&self) -> Time;
+    fn host(&self) -> &Host;
+}
+
+/// The shell's name for a detection that awaits its [`Reply`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Job {
+    Intake(JobId),
+    Archive,
+    /// Never issued by a host: for whatever wraps one.
+    Other(u64),
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Tick,
+    /// The link has authenticated `from`.
+    Message { from: HostId, message: Message },
+    /// A detector handed in an input, and the shell's replay of it tripped these bugs.
+    Caught { ticket: Ticket, catch: Catch },
+    /// Answers [`Action::Replay`]. `None` if the sandbox could not be run.
+    Replayed { job: Job, bugs: Option<Vec<BugId>> },
+    /// Answers the oldest unanswered [`Action::Sync`].
+    Synced,
+    /// Answers [`Action::Serve`].
+    Served { to: HostId, message: Message },
+    /// Answers [`Action::FindSigners`].
+    Signers { signature: Signature, signers: Vec<HostId> },
+    /// Answers [`Action::MakeTermKey`].
+    TermKey { epoch: Epoch, key: SecretKey },
+    /// Answers [`Action::LoadModule`].
+    Module { digest: Digest, loaded: bool },
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Send { to: Vec<HostId>, message: Message },
+    /// These peers will be needed in a hurry: derive their keys when there is time.
+    Warm(Vec<HostId>),
+    /// Enforce this block, and save it as a [`Record::Block`].
+    Install(Installed),
+    Replay { job: Job, module: Digest, input: Bytes },
+    /// Append to the store. It need not be durable until the next sync.
+    Save(Record),
+    /// Make all that was saved so far durable. A failed sync is never answered as done.
+    Sync,
+    /// Read this for a peer. If it is not there, say nothing.
+    Serve { to: HostId, query: Query },
+    FindSigners { signature: Signature, index: LogIndex },
+    /// Make a random key for this epoch's term, durably, beside the host's identity.
+    MakeTermKey(Epoch),
+    EraseTermKey(PublicKey),
+    /// Note beside the host's identity that its log was once this long.
+    HighWater(Height),
+    /// Load this module: from `fetched`, which is to be kept, or else from what the host has.
+    /// With `vet`, also check its tolerated faults against its benign requests.
+    LoadModule { module: Module, fetched: Option<Bytes>, vet: bool },
+    Reply(Ticket, Reply),
+    /// For the timeline of an outbreak.
+    Reached(Signature, Stage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// A page of blocks from `first`, up to `last` at most.
+    Blocks { first: Height, last: Height },
+    Evidence(Signature),
+    Module { digest: Digest, offset: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Reported,
+    Covered(LogIndex),
+    Revoked,
+    Busy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Caught,
+    Witnessed,
+    Admitted,
+    Prevoted,
+    Precommitted,
+    Certified,
+}

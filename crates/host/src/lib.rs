@@ -1,0 +1,29 @@
+//! One host as one state machine: intake, committee and gossip around one chain.
+//!
+//! It does no I/O and has no clock. A shell (the daemon, or the simulator) gives it the time and
+//! an [`Input`], and carries out the [`Action`]s that come back, in order.
+
+mod allowance;
+mod archive;
+mod catches;
+mod host;
+mod io;
+mod message;
+mod modules;
+mod record;
+mod recovery;
+mod roll;
+mod route;
+mod term;
+
+pub use cordon_committee as committee;
+pub use cordon_gossip as gossip;
+pub use cordon_intake as intake;
+
+pub use host::{Host, Setup, Status};
+pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
+pub use message::{Message, Presence};
+pub use modules::CHUNK_BYTES;
+pub use record::{Catch, LoggedBlock, Record};
+pub use recovery::Recovery;
+pub use roll::Waiting;

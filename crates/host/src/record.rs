@@ -1,0 +1,75 @@
+//! What a host keeps on its disk.
+
+use bytes::Bytes;
+use cordon_committee::Note;
+use cordon_ledger::{
+    Block, BugId, BuildId, Case, Digest, Epoch, Height, HostId, Installed, LogIndex, Signature,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Block(LoggedBlock),
+    /// A member's proofs, votes and locks for the block at this height.
+    Note(Height, Note),
+    /// Evidence taken over from an earlier committee.
+    Evidence(Case),
+    Catch(Catch),
+    /// Whether this disk is known to have lost something that the host has not yet made good.
+    Lost(bool),
+}
+
+impl Record {
+    pub fn evidence(&self) -> Option<&Case> {
+        match self {
+            Self::Evidence(case) | Self::Note(_, Note::Proof(_, cordon_committee::Proof::Case(case))) => Some(case),
+            _ => None,
+        }
+    }
+}
+
+/// A block, with what it takes to show it without reading the log before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedBlock {
+    pub height: Height,
+    pub epoch: Epoch,
+    pub previous: (LogIndex, Digest),
+    pub block: Block,
+    pub signers: Vec<HostId>,
+    /// By this host's wall clock, since 1970.
+    pub enforced_at_us: u64,
+}
+
+impl LoggedBlock {
+    pub fn new(installed: &Installed, enforced_at_us: u64) -> Self {
+        Self {
+            height: installed.height,
+            epoch: installed.committee.epoch(),
+            previous: installed.previous,
+            block: installed.block.clone(),
+            signers: installed.signers().collect(),
+            enforced_at_us,
+        }
+    }
+}
+
+/// An input that this host's detector caught, and the bugs that it trips.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catch {
+    pub build: BuildId,
+    pub bugs: Vec<BugId>,
+    pub input: Bytes,
+}
+
+impl Catch {
+    pub fn signatures(&self) -> impl Iterator<Item = Signature> {
+        self.bugs.iter().map(|&bug| Signature { build: self.build, bug })
+    }
+}
+
+/// Never prints the input.
+impl std::fmt::Debug for Catch {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Catch({:?}, {} bytes)", self.signatures().collect::<Vec<_>>(), self.input.len())
+    }
+}

@@ -1,0 +1,202 @@
+//! The roll call with which every start begins.
+//!
+//! A host cannot tell that its disk was rolled back, so it always asks. An answer counts only
+//! once this host's log is as long as the answer says, so no lie about a height can make it wait.
+//! A committee that restarts all at once answers its own roll call, and resumes.
+//! `docs/safety.md` has the argument.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{Context, Digest, Height, HostId, Shuffle, Time};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use serde::Serialize;
+
+use crate::{Action, Message, Presence};
+
+/// A member also asks ordinary hosts, in case the whole committee was rolled back.
+const ORDINARY_NEEDED: usize = 8;
+const ORDINARY_PER_CALL: usize = 24;
+const SURVEY_PER_CALL: usize = 2000;
+const SURVEY_AT_LEAST: Time = Time::from_secs(3);
+/// After this long without a quorum of members, f+1 will do for answering, though not for voting.
+const SETTLE_AFTER: Time = Time::from_secs(2);
+/// How long a claim of a longer log has to be made good, beyond two round trips.
+const CLAIM_GRACE: Time = Time::from_millis(300);
+const CALL_FIRST: Time = Time::from_millis(200);
+const CALL_MAX: Time = Time::from_millis(1600);
+
+/// Why a member is not voting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    /// It has started, and too few peers have confirmed that its log is whole.
+    RollCall,
+    /// Its log was once longer, and no host that it can reach has the rest.
+    LogLost,
+    /// More than f members have lost their disks, so it is asking every host for the log.
+    Survey,
+    /// The key for its term is missing.
+    NoKey,
+    /// Fewer than 2f+1 members are in touch.
+    NoQuorum,
+}
+
+pub(crate) struct RollCall {
+    nonce: u64,
+    started: Time,
+    answers: BTreeMap<HostId, Presence>,
+    calls: u32,
+    due: Time,
+    /// Where in this host's own order of the fleet the next ordinary hosts are taken from.
+    cursor: u32,
+    /// Until when somebody's longer log is being waited for.
+    grace: Time,
+    high_water: Height,
+    surveying: Option<Time>,
+    /// It may answer clients.
+    pub ready: bool,
+    /// The height at which 2f+1 members confirmed its log. Only then may it vote.
+    sure: Option<Height>,
+    pub lost: bool,
+}
+
+impl RollCall {
+    pub fn new(cx: Context, rng: &mut StdRng, high_water: Height, lost: bool) -> Self {
+        Self {
+            nonce: rng.random(),
+            started: cx.now,
+            answers: BTreeMap::new(),
+            calls: 0,
+            due: cx.now,
+            cursor: 0,
+            grace: cx.now,
+            high_water,
+            surveying: None,
+            ready: false,
+            sure: None,
+            lost: lost || cx.chain.height() < high_water,
+        }
+    }
+
+    pub fn is_sure(&self) -> bool {
+        self.sure.is_some()
+    }
+
+    pub fn waiting(&self, cx: Context) -> Option<Waiting> {
+        match self.sure {
+            Some(_) => None,
+            None if cx.chain.height() < self.high_water => Some(Waiting::LogLost),
+            None if self.surveying.is_some() => Some(Waiting::Survey),
+            None => Some(Waiting::RollCall),
+        }
+    }
+
+    fn is_open(&self, cx: Context) -> bool {
+        !self.ready || (cx.chain.committee().has(cx.me) && (self.sure.is_none() || self.lost))
+    }
+
+    /// Whether this answers the roll call.
+    pub fn on_present(&mut self, cx: Context, from: HostId, nonce: u64, presence: Presence) -> bool {
+        if nonce != self.nonce || !self.is_open(cx) {
+            return false;
+        }
+        if self.answers.insert(from, presence).is_none() && presence.height > cx.chain.height() {
+            self.extend_grace(cx);
+        }
+        true
+    }
+
+    pub fn on_installed(&mut self, cx: Context, new_committee: bool) {
+        if self.is_open(cx) {
+            self.extend_grace(cx);
+            if new_committee {
+                (self.due, self.calls) = (self.due.min(cx.now + CALL_FIRST / 4), 0);
+            }
+        }
+    }
+
+    fn extend_grace(&mut self, cx: Context) {
+        // Bounded, or a stream of liars could each ask for more.
+        let grace = 2 * cx.chain.fleet().charter().round_trip + CLAIM_GRACE;
+        self.grace = (cx.now + grace).min(self.started + 8 * grace);
+    }
+
+    /// The members whose answer this host's log bears out, and which pass `test`.
+    fn members(&self, cx: Context, test: impl Fn(&Presence) -> bool) -> usize {
+        let answers = cx.chain.committee().hosts().filter_map(|member| self.answers.get(&member));
+        answers.filter(|answer| answer.height <= cx.chain.height() && test(answer)).count()
+    }
+
+    pub fn advance(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
+        if !self.is_open(cx) {
+            self.answers.clear();
+            return;
+        }
+        let (committee, height) = (cx.chain.committee(), cx.chain.height());
+        let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
+        if if seated { self.member_is_current(cx) } else { vouching >= committee.quorum() } {
+            self.sure.get_or_insert(height);
+        }
+        let settled = cx.now >= self.started + SETTLE_AFTER && cx.now >= self.grace;
+        self.ready |= self.sure.is_some() || (settled && vouching >= committee.plurality() && height >= self.high_water);
+        // What a member forgot can matter only at the next height, and only if that had begun.
+        let idle = 1 + self.members(cx, |answer| !answer.voting || answer.height < height);
+        if self.sure.is_some_and(|at| !seated || at < height || idle >= committee.quorum()) {
+            self.lost = false;
+        }
+        if self.due <= cx.now && self.is_open(cx) {
+            self.call(cx, rng, out);
+        }
+    }
+
+    fn member_is_current(&mut self, cx: Context) -> bool {
+        let (committee, height) = (cx.chain.committee(), cx.chain.height());
+        let losses = committee.hosts().filter(|m| self.answers.get(m).is_some_and(|a| a.lost)).count();
+        if losses + usize::from(self.lost) >= committee.plurality() || height < self.high_water {
+            self.surveying.get_or_insert(cx.now);
+        }
+        let members = self.members(cx, |_| true);
+        if height < self.high_water || 1 + members < committee.quorum() {
+            return false;
+        }
+        let others = cx.chain.fleet().count() - 1;
+        let enough = match self.surveying {
+            Some(since) if cx.now >= since + SURVEY_AT_LEAST => others * 2 / 3,
+            Some(_) => others,
+            None => members + ORDINARY_NEEDED.min((others + 1).saturating_sub(committee.size()).div_ceil(2)),
+        };
+        if self.answers.len() < enough {
+            return false;
+        }
+        let borne_out = self.answers.values().filter(|answer| answer.height <= height).count();
+        borne_out >= enough && (borne_out == self.answers.len() || cx.now >= self.grace)
+    }
+
+    fn call(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
+        let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
+        let seated = committee.has(cx.me);
+        let mut to: Vec<HostId> = committee.hosts().collect();
+        if seated && self.sure.is_none() {
+            let count = if self.surveying.is_some() { SURVEY_PER_CALL } else { ORDINARY_PER_CALL << self.calls.min(4) };
+            let order = Shuffle::new(Digest::of("cordon roll call", &self.nonce), fleet.ids());
+            let ranks = (0..count.min(fleet.ids() as usize) as u32).map(|k| (self.cursor + k) % fleet.ids());
+            to.extend(ranks.map(|rank| HostId(order.at(rank))).filter(|&host| !committee.has(host)));
+            self.cursor = (self.cursor + count as u32) % fleet.ids();
+        }
+        let settled = |host: &HostId, answer: &Presence| {
+            let useful = !committee.has(*host) || (answer.ready && !(self.lost && answer.voting));
+            useful && answer.height <= cx.chain.height()
+        };
+        to.retain(|host| *host != cx.me && !self.answers.get(host).is_some_and(|answer| settled(host, answer)));
+        out.push(Action::Send { to, message: Message::Roll { nonce: self.nonce } });
+        // Members are few and everyone waits for them, so they do not back off.
+        let wait = if seated { CALL_FIRST } else { (CALL_FIRST * (1 << self.calls.min(4))).min(CALL_MAX) };
+        self.due = cx.now + fleet.charter().round_trip + wait.mul_f32(rng.random_range(0.5..1.0));
+        self.calls += 1;
+    }
+
+    pub fn next_tick(&self, cx: Context) -> Option<Time> {
+        self.is_open(cx).then_some(self.due)
+    }
+}

@@ -1,0 +1,202 @@
+//! Takes each message to the part that it is for, and each part's output to where it goes.
+
+use cordon_committee::{self as committee, Member, Proof};
+use cordon_gossip as gossip;
+use cordon_intake::{self as intake, Seated};
+use cordon_ledger::{HostId, Phase, Signature};
+
+use crate::host::{AfterSync, Host, cx};
+use crate::{Action, Job, Message, Query, Record, Reply, Stage};
+
+struct Seat<'a>(Option<&'a Member>);
+
+impl Seated for Seat<'_> {
+    fn takes_cases(&self) -> bool {
+        self.0.is_some_and(Member::takes_cases)
+    }
+
+    fn holds(&self, signature: Signature) -> bool {
+        self.0.is_some_and(|member| member.holds(signature))
+    }
+}
+
+impl Host {
+    pub(crate) fn on_message(&mut self, from: HostId, message: Message) {
+        let cx = cx!(self);
+        let operator = from.as_operator().is_some();
+        match message {
+            Message::Gossip(message) => {
+                let blocks = self.gossip.on_message(cx, from, message, &mut self.out.gossip);
+                self.extend(Some(from), &blocks);
+            }
+            Message::Intake(message) => {
+                let seat = Seat(self.member.as_ref());
+                self.intake.on_message(cx, &seat, from, message, &mut self.out.intake);
+            }
+            Message::Committee(message) => {
+                if let Some(member) = &mut self.member {
+                    member.on_message(cx, from, message, &mut self.out.committee);
+                }
+            }
+            Message::Roll { nonce } => {
+                let presence = self.status().presence;
+                self.out.send(vec![from], Message::Present { nonce, presence });
+            }
+            Message::Present { nonce, presence } if !operator && self.roll.on_present(cx, from, nonce, presence) => {
+                self.gossip.on_answer(cx, from, presence.height, &mut self.out.gossip);
+            }
+            Message::Submit(entry) if operator || self.chain.awaits(from) => {
+                if let Some(member) = &mut self.member {
+                    member.submit(cx, from, entry, &mut self.out.committee);
+                }
+            }
+            Message::WantEvidence(signature) if operator || self.chain.committee().has(from) => {
+                self.serve(from, Query::Evidence(signature));
+            }
+            Message::Evidence(case) => self.archive.on_evidence(cx, case, &mut self.out.actions),
+            Message::WantModule { digest, offset } => self.serve(from, Query::Module { digest, offset }),
+            Message::Module { digest, offset, bytes } => {
+                self.modules.on_chunk(cx, from, digest, offset, &bytes, &mut self.out.actions);
+            }
+            Message::Present { .. } | Message::Submit(_) | Message::WantEvidence(_) => {}
+        }
+    }
+
+    fn serve(&mut self, to: HostId, query: Query) {
+        // The newest block is small and urgent, and a flood of catch-ups must not hold it back.
+        let urgent = matches!(query, Query::Blocks { first, last } if first == last);
+        if urgent || self.allowances.allows(cx!(self), to) {
+            self.out.actions.push(Action::Serve { to, query });
+        }
+    }
+
+    pub(crate) fn answer(&mut self, to: HostId, message: Message) {
+        let bytes = match &message {
+            Message::Gossip(gossip::Message::Blocks { blocks, .. }) => {
+                let size = |b: &cordon_ledger::Block| 64 * b.certificate.seals.len() + 20 * b.batch.entries().len();
+                blocks.iter().map(size).sum()
+            }
+            Message::Evidence(case) | Message::Committee(committee::Message::Proof(_, Proof::Case(case))) => {
+                case.input.len() + 68 * case.reports.len()
+            }
+            Message::Module { bytes, .. } => bytes.len(),
+            _ => 0,
+        };
+        self.allowances.charge(cx!(self), to, bytes);
+        self.out.send(vec![to], message);
+    }
+
+    /// Lets the parts act on each other until none has more to say.
+    pub(crate) fn settle(&mut self, out: &mut Vec<Action>) {
+        let mut again = true;
+        while again {
+            let height = self.chain.height();
+            self.route_gossip();
+            self.route_intake();
+            self.route_committee();
+            self.take_stock();
+            self.intake.dispatch(cx!(self), &Seat(self.member.as_ref()), &mut self.out.intake);
+            if let Some(member) = &mut self.member {
+                member.advance(cx!(self), &mut self.out.committee);
+            }
+            again = height != self.chain.height();
+            for mut action in std::mem::take(&mut self.out.actions) {
+                if let Action::Send { to, message } = &mut action {
+                    if to.contains(&self.me) {
+                        to.retain(|&host| host != self.me);
+                        self.on_message(self.me, message.clone());
+                        again = true;
+                    }
+                    if to.is_empty() {
+                        continue;
+                    }
+                }
+                out.push(action);
+            }
+            again |= !(self.out.gossip.is_empty() && self.out.intake.is_empty() && self.out.committee.is_empty());
+        }
+    }
+
+    pub(crate) fn route_gossip(&mut self) {
+        for output in std::mem::take(&mut self.out.gossip) {
+            match output {
+                gossip::Output::Send(to, message) => self.out.send(to, Message::Gossip(message)),
+                gossip::Output::Serve { to, first } => self.serve(to, Query::Blocks { first, last: self.chain.height() }),
+                gossip::Output::Warm(peers) => self.out.actions.push(Action::Warm(peers)),
+            }
+        }
+    }
+
+    fn route_intake(&mut self) {
+        for output in std::mem::take(&mut self.out.intake) {
+            let cx = cx!(self);
+            match output {
+                intake::Output::Send(to, message) => self.out.send(to, Message::Intake(message)),
+                intake::Output::Replay { job, build, input } => {
+                    let build = self.chain.services().build(build).expect("intake replays only for enrolled builds");
+                    self.out.actions.push(Action::Replay { job: Job::Intake(job), module: build.module.digest, input });
+                }
+                intake::Output::Admitted(replayed) => match &mut self.member {
+                    Some(member) => {
+                        self.out.actions.push(Action::Reached(replayed.case().signature, Stage::Admitted));
+                        member.admit(cx, replayed);
+                    }
+                    None => self.intake.inherit(cx, replayed.into_case(), &mut self.out.intake),
+                },
+                intake::Output::FalseProof { from } => self.member.iter_mut().for_each(|member| member.convict(cx, from)),
+                intake::Output::Behind(peer) => {
+                    self.out.send(vec![peer], Message::Gossip(gossip::Message::Have(self.chain.height())));
+                }
+                intake::Output::Marshalled { signature, hold } => {
+                    let tickets = self.catches.on_marshalled(self.now, signature, hold);
+                    if hold {
+                        self.out.actions.extend(tickets.into_iter().map(|t| Action::Reply(t, Reply::Reported)));
+                    } else {
+                        self.sync(AfterSync::Reply(tickets));
+                    }
+                }
+                intake::Output::Witnessed(signature) => self.out.actions.push(Action::Reached(signature, Stage::Witnessed)),
+            }
+        }
+    }
+
+    pub(crate) fn route_committee(&mut self) {
+        // The outputs in hand are this epoch's, even if one of them ends it.
+        let epoch = self.chain.committee().epoch();
+        for output in std::mem::take(&mut self.out.committee) {
+            let cx = cx!(self);
+            match output {
+                committee::Output::Send(to, message) => self.out.send(to, Message::Committee(message)),
+                committee::Output::Answer(to, message) if self.allowances.allows(cx, to) => {
+                    self.answer(to, Message::Committee(message));
+                }
+                committee::Output::Answer(..) => {}
+                committee::Output::Save(height, note) => {
+                    let record = Record::Note(height, note);
+                    record.evidence().inspect(|case| self.archive.on_saved(case.signature));
+                    self.out.actions.push(Action::Save(record));
+                }
+                committee::Output::Sync => self.sync(AfterSync::Vote(epoch)),
+                committee::Output::Replay { from, case } => self.intake.on_proof(from, case, &mut self.out.intake),
+                committee::Output::Fetch { from, module } => match &mut self.member {
+                    Some(member) if self.modules.has(module.digest) => member.on_module(cx, module.digest),
+                    _ => self.modules.want(&module, Some((from, self.now)), &mut self.out.actions),
+                },
+                committee::Output::Heard(peer, height) => self.gossip.on_height(cx, peer, height, &mut self.out.gossip),
+                committee::Output::Voted(phase, batch) => {
+                    let stage = if phase == Phase::Prevote { Stage::Prevoted } else { Stage::Precommitted };
+                    self.reached(&batch, stage);
+                }
+                committee::Output::Decided(block) => {
+                    self.reached(&block.batch, Stage::Certified);
+                    self.extend(None, &[block]);
+                }
+            }
+        }
+    }
+
+    fn reached(&mut self, batch: &cordon_ledger::Batch, stage: Stage) {
+        let signatures = batch.entries().iter().filter_map(|entry| entry.signature());
+        self.out.actions.extend(signatures.map(|signature| Action::Reached(signature, stage)));
+    }
+}

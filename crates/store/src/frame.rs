@@ -1,0 +1,59 @@
+//! One record on the disk: a mark, a version, a length, a keyed hash and the record.
+
+use cordon_host::Record;
+use cordon_ledger::{decode, encode};
+
+const MARK: [u8; 3] = [0xC0, 0xD0, 0x4E];
+const VERSION: u8 = 1;
+const CHECK_BYTES: usize = 16;
+const HEADER_BYTES: usize = MARK.len() + 1 + 4 + CHECK_BYTES;
+/// A damaged length must not make recovery allocate without bound.
+const RECORD_BYTES_MAX: usize = 16 << 20;
+
+pub(crate) enum Frame {
+    /// With the frame's length.
+    Sound(Box<Record>, usize),
+    /// It takes this many bytes to tell.
+    Short(usize),
+    Damaged,
+    /// Sound, but not in a format that this version knows.
+    Newer,
+}
+
+pub(crate) struct Key(pub [u8; 32]);
+
+impl Key {
+    fn check(&self, version: u8, body: &[u8]) -> [u8; CHECK_BYTES] {
+        let mut check = [0; CHECK_BYTES];
+        blake3::Hasher::new_keyed(&self.0).update(&[version]).update(body).finalize_xof().fill(&mut check);
+        check
+    }
+
+    /// Returns the frame's length.
+    pub fn write(&self, record: &Record, into: &mut Vec<u8>) -> usize {
+        let body = encode(record);
+        let length = (body.len() as u32).to_le_bytes();
+        into.extend([&MARK[..], &[VERSION], &length, &self.check(VERSION, &body), &body].concat());
+        HEADER_BYTES + body.len()
+    }
+
+    pub fn read(&self, bytes: &[u8]) -> Frame {
+        let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref check @ ..]) = bytes.first_chunk::<HEADER_BYTES>() else {
+            return Frame::Short(HEADER_BYTES);
+        };
+        let length = u32::from_le_bytes([l0, l1, l2, l3]) as usize;
+        if [m0, m1, m2] != MARK || length > RECORD_BYTES_MAX {
+            return Frame::Damaged;
+        }
+        let Some(body) = bytes.get(HEADER_BYTES..HEADER_BYTES + length) else {
+            return Frame::Short(HEADER_BYTES + length);
+        };
+        if self.check(version, body) != *check {
+            return Frame::Damaged;
+        }
+        match decode(body).filter(|_| version == VERSION) {
+            Some(record) => Frame::Sound(Box::new(record), HEADER_BYTES + length),
+            None => Frame::Newer,
+        }
+    }
+}
