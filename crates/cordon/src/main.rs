@@ -5,8 +5,20 @@ use clap::Parser;
 /// One caught exploit protects a whole fleet.
 #[derive(Parser)]
 #[command(version)]
-struct Cli {}
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
 
-fn main() {
-    Cli::parse();
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start, build and try out a service to protect
+    #[command(subcommand)]
+    Service(cordon_sandbox::cli::Command),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Cli::parse().command {
+        Command::Service(command) => cordon_sandbox::cli::run(command),
+    }
 }

@@ -1,0 +1,20 @@
+/* What the C library needs from the runtime (runtime.c) and from the host (replay/imports.rs). */
+#define _GNU_SOURCE
+#include <stddef.h>
+#include <stdint.h>
+
+void *cordon_allocate(size_t size, size_t alignment);
+void *cordon_allocate_zeroed(size_t size);
+void *cordon_resize(void *block, size_t size);
+void cordon_release(void *block);
+void cordon_copy(void *to, const void *from, size_t size, int may_overlap);
+void cordon_fill(void *to, int byte, size_t size);
+/* Reports a fault unless all `size` bytes may be read. */
+void cordon_read(const void *from, size_t size);
+/* The bytes left in the object. For calls whose over-reads AddressSanitizer does not see. */
+size_t cordon_room(const void *pointer);
+void cordon_longjmp(long frame, int place, int value);
+
+_Noreturn void cordon_exit(void);
+size_t cordon_print_double(char *to, size_t room, double value, int style, int precision, int alternate);
+double cordon_parse_double(const char *text, size_t length);

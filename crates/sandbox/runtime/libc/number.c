@@ -1,0 +1,124 @@
+/* Reading numbers, and the mathematics that takes pointers. The host computes the rest. */
+#include <cordon.h>
+#include <ctype.h>
+#include <errno.h>
+#include <float.h>
+#include <inttypes.h>
+#include <limits.h>
+#include <math.h>
+#include <stdlib.h>
+#include <string.h>
+
+static unsigned digit(int c) { return isdigit(c) ? c - '0' : isalpha(c) ? (c | 32) - 'a' + 10 : 99; }
+
+static unsigned long integer(const char *text, char **end, int base, int is_signed) {
+    const char *s = text;
+    while (isspace(*s)) s++;
+    int negative = *s == '-', overflow = 0;
+    if (negative || *s == '+') s++;
+    if ((!base || base == 16) && *s == '0' && (s[1] | 32) == 'x' && cordon_room(s) > 2 && isxdigit(s[2]))
+        s += 2, base = 16;
+    if (!base) base = *s == '0' ? 8 : 10;
+    unsigned long value = 0, limit = is_signed ? (unsigned long)LONG_MAX + negative : ULONG_MAX;
+    const char *first = s;
+    for (unsigned next; (next = digit(*s)) < base; s++) {
+        overflow |= value >> 56 && value > (limit - next) / base;
+        value = value * base + next;
+    }
+    if (end) *end = (char *)(s == first ? text : s);
+    if (overflow) return errno = ERANGE, limit;
+    return negative ? -value : value;
+}
+
+#define INTEGER(Type, name, is_signed) \
+    Type name(const char *text, char **end, int base) { return integer(text, end, base, is_signed); }
+INTEGER(long, strtol, 1)
+INTEGER(long long, strtoll, 1)
+INTEGER(intmax_t, strtoimax, 1)
+INTEGER(unsigned long, strtoul, 0)
+INTEGER(unsigned long long, strtoull, 0)
+INTEGER(uintmax_t, strtoumax, 0)
+int atoi(const char *text) { return strtol(text, 0, 10); }
+long atol(const char *text) { return strtol(text, 0, 10); }
+long long atoll(const char *text) { return strtol(text, 0, 10); }
+
+/* AddressSanitizer does not look inside strtod, so here the end of the object ends the number. */
+static int peek(const char *s) { return cordon_room(s) || !s ? *s : 0; }
+
+static int skip_word(const char **s, const char *word) {
+    size_t n = strlen(word);
+    return cordon_room(*s) >= n && !strncasecmp(*s, word, n) ? (*s += n, 1) : 0;
+}
+
+static const char *skip_exponent(const char *s, int letter) {
+    if ((peek(s) | 32) != letter) return s;
+    const char *digits = s + 1 + (peek(s + 1) == '-' || peek(s + 1) == '+');
+    while (isdigit(peek(digits))) s = ++digits;
+    return s;
+}
+
+static double magnitude(const char **text) {
+    const char *first = *text, *s = first;
+    if (isalpha(peek(s)))
+        return skip_word(text, "inf") ? (skip_word(text, "inity"), INFINITY) : skip_word(text, "nan") ? NAN : 0;
+    int hex = peek(s) == '0' && (peek(s + 1) | 32) == 'x' && isxdigit(peek(s + 2 + (peek(s + 2) == '.')));
+    int digits = 0, point = 0, places = 0;
+    double value = 0;
+    for (s += 2 * hex; digit(peek(s)) < (hex ? 16 : 10) || (peek(s) == '.' && !point); s++)
+        if (*s == '.') point = 1;
+        else digits++, places += point, value = value * (hex ? 16 : 10) + digit(*s);
+    if (!digits) return 0;
+    *text = skip_exponent(s, hex ? 'p' : 'e');
+    if (!hex && *text == s && !places && digits < 16) return value;
+    int nonzero = value != 0;
+    if (hex) value = ldexp(value, (*text == s ? 0 : cordon_parse_double(s + 1, *text - s - 1)) - 4 * places);
+    else value = cordon_parse_double(first, *text - first);
+    if (isinf(value) || (nonzero && value < DBL_MIN)) errno = ERANGE;
+    return value;
+}
+
+double strtod(const char *text, char **end) {
+    const char *s = text;
+    while (isspace(peek(s))) s++;
+    int negative = peek(s) == '-';
+    const char *first = s += negative || peek(s) == '+';
+    double value = magnitude(&s);
+    if (end) *end = (char *)(s == first ? text : s);
+    return negative && s != first ? -value : value;
+}
+float strtof(const char *text, char **end) { return strtod(text, end); }
+long double strtold(const char *text, char **end) { return strtod(text, end); }
+double atof(const char *text) { return strtod(text, 0); }
+
+int abs(int n) { return n < 0 ? -n : n; }
+long labs(long n) { return n < 0 ? -n : n; }
+long long llabs(long long n) { return labs(n); }
+intmax_t imaxabs(intmax_t n) { return labs(n); }
+div_t div(int a, int b) { return (div_t){a / b, a % b}; }
+ldiv_t ldiv(long a, long b) { return (ldiv_t){a / b, a % b}; }
+lldiv_t lldiv(long long a, long long b) { return (lldiv_t){a / b, a % b}; }
+
+/* One instruction each, which is cheaper than a call to the host. */
+#define INSTRUCTION(name) \
+    double name(double x) { return __builtin_##name(x); } \
+    float name##f(float x) { return __builtin_##name##f(x); }
+INSTRUCTION(fabs)
+INSTRUCTION(floor)
+INSTRUCTION(ceil)
+INSTRUCTION(trunc)
+INSTRUCTION(rint)
+INSTRUCTION(nearbyint)
+INSTRUCTION(sqrt)
+
+#define ANY_PRECISION(Real, f) \
+    long lrint##f(Real x) { return rint(x); } \
+    long long llrint##f(Real x) { return rint(x); } \
+    long lround##f(Real x) { return round(x); } \
+    long long llround##f(Real x) { return round(x); } \
+    Real nan##f(const char *payload) { return NAN; } \
+    Real scalbn##f(Real x, int power) { return ldexp(x, power); } \
+    Real modf##f(Real x, Real *whole) { return *whole = trunc(x), copysign(isinf(x) ? 0 : x - *whole, x); } \
+    Real frexp##f(Real x, int *power) { return *power = x && isfinite(x) ? ilogb(x) + 1 : 0, ldexp(x, -*power); }
+ANY_PRECISION(double, )
+ANY_PRECISION(float, f)
+ANY_PRECISION(long double, l)

@@ -1,0 +1,141 @@
+/* A process with one thread, no files and no environment. Declarations here are by hand because
+ * only the sizes of the arguments matter. */
+#include <cordon.h>
+#include <errno.h>
+#include <string.h>
+
+int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
+int LLVMFuzzerInitialize(int *count, char ***arguments) { return 0; }
+
+void cordon_main(const uint8_t *data, size_t size) {
+    static char *words[] = {"service", 0}, **arguments = words;
+    static int count = 1;
+    LLVMFuzzerInitialize(&count, &arguments);
+    LLVMFuzzerTestOneInput(data, size);
+}
+
+int *__errno_location(void) {
+    static int error;
+    return &error;
+}
+
+/* Giving up is not a memory fault. */
+void abort(void) { cordon_exit(); }
+void exit(int status) { cordon_exit(); }
+void _exit(int status) { cordon_exit(); }
+void _Exit(int status) { cordon_exit(); }
+int raise(int signal) { cordon_exit(); }
+void __assert_fail(char *claim, char *file, unsigned line, char *function) { cordon_exit(); }
+void err(int status, char *format, ...) { cordon_exit(); }
+void errx(int status, char *format, ...) { cordon_exit(); }
+
+/* The instrumenter turns setjmp into a call of this, and a place to resume at. */
+void cordon_setjmp(long *buffer, void *frame, int place) { buffer[0] = (long)frame, buffer[1] = place; }
+void longjmp(long *buffer, int value) { cordon_longjmp(buffer[0], buffer[1], value); }
+void _longjmp(long *buffer, int value) { longjmp(buffer, value); }
+void siglongjmp(long *buffer, int value) { longjmp(buffer, value); }
+
+static char streams[3][216];
+void *stdin = streams[0], *stdout = streams[1], *stderr = streams[2];
+
+int puts(char *text) { return strlen(text) + 1; }
+int fputs(char *text, void *stream) { return strlen(text); }
+size_t fwrite(void *from, size_t size, size_t count, void *stream) { return cordon_read(from, size * count), count; }
+long write(int descriptor, void *from, size_t size) { return cordon_read(from, size), size; }
+
+#define RETURNS(Type, value, name, ...) Type name(__VA_ARGS__) { return value; }
+#define FAILS(Type, value, name, ...) Type name(__VA_ARGS__) { return errno = ENOENT, (Type)value; }
+#define NOTHING(name, ...) void name(__VA_ARGS__) {}
+#define SUCCEEDS(name, ...) RETURNS(int, 0, name, __VA_ARGS__)
+
+RETURNS(int, c, putchar, int c)
+RETURNS(int, c, putc, int c, void *)
+RETURNS(int, c, fputc, int c, void *)
+RETURNS(int, c, putc_unlocked, int c, void *)
+RETURNS(int, -1, getchar, void)
+RETURNS(int, -1, getc, void *)
+RETURNS(int, -1, fgetc, void *)
+RETURNS(int, -1, getc_unlocked, void *)
+RETURNS(int, -1, ungetc, int, void *)
+RETURNS(int, -1, scanf, char *, ...)
+RETURNS(int, -1, fscanf, void *, char *, ...)
+RETURNS(long, -1, getline, char **, size_t *, void *)
+RETURNS(long, -1, getdelim, char **, size_t *, int, void *)
+RETURNS(char *, 0, fgets, char *, int, void *)
+RETURNS(size_t, 0, fread, void *, size_t, size_t, void *)
+RETURNS(long, 0, read, int, void *, size_t)
+RETURNS(int, 1, feof, void *)
+RETURNS(int, 1, fileno, void *)
+SUCCEEDS(ferror, void *)
+SUCCEEDS(fflush, void *)
+SUCCEEDS(fclose, void *)
+SUCCEEDS(close, int)
+SUCCEEDS(isatty, int)
+SUCCEEDS(setvbuf, void *, char *, int, size_t)
+FAILS(void *, 0, fopen, char *, char *)
+FAILS(void *, 0, fdopen, int, char *)
+FAILS(void *, 0, freopen, char *, char *, void *)
+FAILS(void *, 0, tmpfile, void)
+FAILS(int, -1, open, char *, int, ...)
+FAILS(int, -1, access, char *, int)
+FAILS(int, -1, stat, char *, void *)
+FAILS(int, -1, fstat, int, void *)
+FAILS(int, -1, fseek, void *, long, int)
+FAILS(int, -1, fseeko, void *, long, int)
+FAILS(int, -1, fgetpos, void *, void *)
+FAILS(int, -1, fsetpos, void *, void *)
+FAILS(long, -1, ftell, void *)
+FAILS(long, -1, ftello, void *)
+FAILS(long, -1, lseek, int, long, int)
+FAILS(int, -1, remove, char *)
+FAILS(int, -1, unlink, char *)
+FAILS(int, -1, rename, char *, char *)
+NOTHING(perror, char *)
+NOTHING(rewind, void *)
+NOTHING(clearerr, void *)
+NOTHING(setbuf, void *, char *)
+NOTHING(setlinebuf, void *)
+NOTHING(flockfile, void *)
+NOTHING(funlockfile, void *)
+NOTHING(warn, char *, ...)
+NOTHING(warnx, char *, ...)
+NOTHING(openlog, char *, int, int)
+NOTHING(syslog, int, char *, ...)
+NOTHING(vsyslog, int, char *, void *)
+NOTHING(closelog, void)
+
+RETURNS(char *, 0, getenv, char *)
+RETURNS(char *, 0, secure_getenv, char *)
+RETURNS(int, 1, getpid, void)
+RETURNS(int, 4096, getpagesize, void)
+RETURNS(void *, 0, signal, int, void *)
+SUCCEEDS(atexit, void *)
+SUCCEEDS(sched_yield, void)
+
+RETURNS(long, 1, pthread_self, void)
+SUCCEEDS(pthread_mutex_init, void *, void *)
+SUCCEEDS(pthread_mutex_destroy, void *)
+SUCCEEDS(pthread_mutex_lock, void *)
+SUCCEEDS(pthread_mutex_trylock, void *)
+SUCCEEDS(pthread_mutex_unlock, void *)
+SUCCEEDS(pthread_mutexattr_init, void *)
+SUCCEEDS(pthread_mutexattr_settype, void *, int)
+SUCCEEDS(pthread_mutexattr_destroy, void *)
+SUCCEEDS(pthread_rwlock_init, void *, void *)
+SUCCEEDS(pthread_rwlock_destroy, void *)
+SUCCEEDS(pthread_rwlock_rdlock, void *)
+SUCCEEDS(pthread_rwlock_wrlock, void *)
+SUCCEEDS(pthread_rwlock_unlock, void *)
+
+int pthread_once(int *done, void (*function)(void)) {
+    if (!*done) *done = 1, function();
+    return 0;
+}
+
+static void *specifics[32];
+int pthread_key_create(unsigned *key, void *destructor) {
+    static unsigned keys;
+    return keys < 32 ? *key = keys++, 0 : EAGAIN;
+}
+void *pthread_getspecific(unsigned key) { return specifics[key]; }
+int pthread_setspecific(unsigned key, void *value) { return specifics[key] = value, 0; }

@@ -1,0 +1,93 @@
+/* sscanf. As under AddressSanitizer, what it writes is checked, and the text that it reads is not. */
+#include <cordon.h>
+#include <ctype.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+struct input { const char *at, *end; };
+
+static int more(struct input *in) { return in->at < in->end && *in->at; }
+static void skip_space(struct input *in) {
+    while (more(in) && isspace(*in->at)) in->at++;
+}
+
+/* Reads the set of a "%[" conversion, and returns what follows it. */
+static const char *read_set(const char *format, char accepted[256]) {
+    int inverted = *format == '^';
+    const unsigned char *first = (const unsigned char *)format + inverted, *s = first;
+    memset(accepted, inverted, 256);
+    for (; *s && (*s != ']' || s == first); s++)
+        if (*s == '-' && s != first && s[1] != ']' && s[-1] <= s[1]) memset(accepted + s[-1], !inverted, s[1] - s[-1]);
+        else accepted[*s] = !inverted;
+    return (const char *)s + (*s != 0);
+}
+
+static int scan_text(struct input *in, int letter, const char *accepted, size_t width, char *to) {
+    const char *first = in->at;
+    for (; width && more(in); width--, in->at++)
+        if (letter == 's' ? isspace(*in->at) : letter == '[' && !accepted[(unsigned char)*in->at]) break;
+    size_t n = in->at - first;
+    if (to && n) memmove(to, first, n);
+    if (to && n && letter != 'c') to[n] = 0;
+    return n != 0;
+}
+
+static int scan_number(struct input *in, int letter, size_t width, size_t size, void *to) {
+    char digits[512], *end;
+    size_t n = 0;
+    for (; n < width && n < sizeof digits - 1 && in->at + n < in->end; n++)
+        if (!isalnum(digits[n] = in->at[n]) && (!digits[n] || !strchr("+-.", digits[n]))) break;
+    digits[n] = 0;
+    union { unsigned long integer; double wide; float narrow; } value;
+    int base = letter == 'i' ? 0 : letter == 'o' ? 8 : letter == 'd' || letter == 'u' ? 10 : 16;
+    if (letter == 'd' || letter == 'i') value.integer = strtol(digits, &end, base);
+    else if (!strchr("fega", letter | 32)) value.integer = strtoul(digits, &end, base);
+    else if (size == 8) value.wide = strtod(digits, &end);
+    else value.narrow = strtod(digits, &end);
+    in->at += end - digits;
+    if (to && end != digits) memcpy(to, &value, letter == 'p' ? 8 : size);
+    return end != digits;
+}
+
+int vsscanf(const char *text, const char *format, va_list arguments) {
+    if (!text) cordon_read(text, 1);
+    struct input in = {text, text + cordon_room(text)};
+    int assigned = 0;
+    while (*format) {
+        if (isspace(*format)) {
+            skip_space(&in), format++;
+            continue;
+        }
+        if (*format != '%' || *++format == '%') {
+            if (!more(&in)) return assigned ? assigned : EOF;
+            if (*in.at++ != *format++) break;
+            continue;
+        }
+        int keep = *format != '*';
+        size_t width = strtoul(format + !keep, (char **)&format, 10), size = 4;
+        for (; *format && strchr("hlLqjzt", *format); format++) size = *format == 'h' ? size / 2 : 8;
+        if (!*format) break;
+        char letter = *format++, accepted[256];
+        void *to = keep ? va_arg(arguments, void *) : 0;
+        if (letter == 'n') {
+            if (keep) memcpy(to, &(long){in.at - text}, size);
+            continue;
+        }
+        if (letter == '[') format = read_set(format, accepted);
+        else if (letter != 'c') skip_space(&in);
+        if (!more(&in)) return assigned ? assigned : EOF;
+        if (!width) width = letter == 'c' ? 1 : SIZE_MAX;
+        if (!(strchr("sc[", letter) ? scan_text(&in, letter, accepted, width, to) : scan_number(&in, letter, width, size, to)))
+            break;
+        assigned += keep;
+    }
+    return assigned;
+}
+
+int sscanf(const char *text, const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    return vsscanf(text, format, arguments);
+}

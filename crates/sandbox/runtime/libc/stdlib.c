@@ -1,0 +1,80 @@
+/* Memory, sorting and pseudo-random numbers. */
+#include <cordon.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+
+static size_t product(size_t count, size_t size) {
+    return (count | size) >> 32 && size && count > SIZE_MAX / size ? SIZE_MAX : count * size;
+}
+
+void *malloc(size_t size) { return cordon_allocate(size, 0); }
+void *aligned_alloc(size_t alignment, size_t size) {
+    return alignment & (alignment - 1) ? 0 : cordon_allocate(size, alignment);
+}
+void *memalign(size_t alignment, size_t size) { return aligned_alloc(alignment, size); }
+int posix_memalign(void **block, size_t alignment, size_t size) {
+    return (*block = aligned_alloc(alignment, size)) ? 0 : ENOMEM;
+}
+void *calloc(size_t count, size_t size) { return cordon_allocate_zeroed(product(count, size)); }
+void free(void *block) {
+    if (block) cordon_release(block);
+}
+void *realloc(void *block, size_t size) {
+    if (!block) return cordon_allocate(size, 0);
+    return size ? cordon_resize(block, size) : (cordon_release(block), NULL);
+}
+void *reallocarray(void *block, size_t count, size_t size) { return realloc(block, product(count, size)); }
+size_t malloc_usable_size(void *block) { return cordon_room(block); }
+
+/* A merge sort, as in glibc: stable, and with no input that makes it quadratic. */
+static void sort(char *items, char *spare, size_t count, size_t size, __compar_d_fn_t compare, void *context) {
+    if (count < 2) return;
+    char *left = items, *middle = items + count / 2 * size, *right = middle, *end = items + count * size;
+    sort(left, spare, count / 2, size, compare, context);
+    sort(right, spare, count - count / 2, size, compare, context);
+    char *out = spare;
+    for (; left < middle; out += size) {
+        if (right == end || compare(left, right, context) <= 0) memcpy(out, left, size), left += size;
+        else memcpy(out, right, size), right += size;
+    }
+    memcpy(items, spare, out - spare);
+}
+
+void qsort_r(void *items, size_t count, size_t size, __compar_d_fn_t compare, void *context) {
+    if (!size) return;
+    cordon_read(items, product(count, size));
+    if (count > cordon_room(items) / size) count = cordon_room(items) / size;
+    char *spare = cordon_allocate(count * size, 0);
+    sort(items, spare, count, size, compare, context);
+    cordon_release(spare);
+}
+static int without_context(const void *a, const void *b, void *compare) { return ((__compar_fn_t)compare)(a, b); }
+void qsort(void *items, size_t count, size_t size, __compar_fn_t compare) {
+    qsort_r(items, count, size, without_context, compare);
+}
+
+void *bsearch(const void *key, const void *items, size_t count, size_t size, __compar_fn_t compare) {
+    for (size_t low = 0, high = count; low < high;) {
+        size_t middle = (low + high) / 2;
+        int order = compare(key, (char *)items + middle * size);
+        if (!order) return (char *)items + middle * size;
+        if (order < 0) high = middle;
+        else low = middle + 1;
+    }
+    return 0;
+}
+
+/* Every replay must see the same "random" numbers. */
+static unsigned seed = 1;
+int rand_r(unsigned *state) { return (*state = *state * 1103515245 + 12345) >> 1; }
+int rand(void) { return rand_r(&seed); }
+long random(void) { return rand(); }
+void srand(unsigned value) { seed = value; }
+void srandom(unsigned value) { seed = value; }
+uint32_t arc4random(void) { return rand(); }
+void arc4random_buf(void *to, size_t n) {
+    while (n--) ((char *)to)[n] = rand() >> 16;
+}
+long getrandom(void *to, size_t n, unsigned flags) { return arc4random_buf(to, n), n; }
+int getentropy(void *to, size_t n) { return arc4random_buf(to, n), 0; }

@@ -1,0 +1,167 @@
+//! From what a request tripped to the bugs that it proves. `docs/signatures.md` argues the rules.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::layout::label;
+use crate::replay::{Kind, Place, Trip};
+use crate::sites::Sites;
+
+/// Names a bug within one module.
+pub type BugId = [u8; 16];
+
+/// A fault that the owner's benign requests trip: on this line, in this way, at most this far.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tolerated {
+    place: Place,
+    extent: u64,
+}
+
+/// A fault, explained.
+#[derive(Clone, Debug, Serialize)]
+pub struct Fault {
+    #[serde(serialize_with = "as_hex")]
+    pub bug: BugId,
+    /// As AddressSanitizer would call it.
+    pub kind: &'static str,
+    pub write: bool,
+    /// How many bytes outside its object the farthest access reached.
+    pub extent: u64,
+    pub function: String,
+    pub file: String,
+    pub line: u32,
+    pub object: Option<String>,
+    pub tolerated: bool,
+}
+
+fn as_hex<S: serde::Serializer>(bug: &BugId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&hex::encode(bug))
+}
+
+/// What must be tolerated for these trips to be clean.
+pub fn tolerate(trips: impl IntoIterator<Item = Trip>) -> Vec<Tolerated> {
+    let mut extents = BTreeMap::new();
+    for trip in trips {
+        let extent = extents.entry(trip.place).or_insert(0);
+        *extent = trip.extent.max(*extent);
+    }
+    extents.into_iter().map(|(place, extent)| Tolerated { place, extent }).collect()
+}
+
+pub struct Judge<'a> {
+    pub sites: Sites<'a>,
+    pub tolerated: &'a [Tolerated],
+}
+
+impl Judge<'_> {
+    fn tolerates(&self, trip: &Trip) -> bool {
+        self.tolerated.iter().any(|known| known.place == trip.place && trip.extent <= known.extent)
+    }
+
+    /// Each trip's bug. One that only carries on where a bug left off belongs to that bug.
+    fn bugs_of(&self, trips: &[Trip]) -> Vec<BugId> {
+        let mut bugs: Vec<BugId> = Vec::with_capacity(trips.len());
+        for trip in trips {
+            let cause = trip.follows.filter(|earlier| !self.tolerates(&trips[*earlier]));
+            bugs.push(cause.map_or_else(|| self.identify(trip), |earlier| bugs[earlier]));
+        }
+        bugs
+    }
+
+    pub fn bugs(&self, trips: &[Trip]) -> Vec<BugId> {
+        let named = trips.iter().zip(self.bugs_of(trips));
+        let mut bugs: Vec<_> =
+            named.filter(|(trip, _)| !self.tolerates(trip)).map(|(_, bug)| bug).collect();
+        bugs.sort();
+        bugs.dedup();
+        bugs
+    }
+
+    /// A bug is named after the object that it misuses, whichever instruction does so. Where the
+    /// object says nothing (there is none, or it is the request, which all the code reads), it is
+    /// named after the function that is to blame.
+    fn identify(&self, trip: &Trip) -> BugId {
+        let object = trip.label & label::SITE_MASK;
+        let function = self.sites.get(trip.blamed).function_id;
+        let reads_request = trip.label & label::REQUEST != 0 && !trip.place.write;
+        let (class, subject) = match trip.place.kind {
+            Kind::Overrun | Kind::Underrun if reads_request || object == 0 => ("request", function),
+            Kind::Overrun | Kind::Underrun | Kind::StackExhausted => ("bounds", object),
+            Kind::UseAfterFree => ("freed", object),
+            Kind::DoubleFree => ("freed twice", object),
+            Kind::Overlap => ("overlap", function),
+            Kind::BadFree => ("bad free", function),
+            Kind::StaleVariable => ("stale", function),
+            Kind::WildPointer => ("wild", function),
+        };
+        let mut bug = BugId::default();
+        let mut hasher = blake3::Hasher::new();
+        hasher
+            .update(class.as_bytes())
+            .update(&subject.to_le_bytes())
+            .finalize_xof()
+            .fill(&mut bug);
+        bug
+    }
+
+    pub fn explain(&self, trips: &[Trip]) -> Vec<Fault> {
+        let explained = trips.iter().zip(self.bugs_of(trips)).map(|(trip, bug)| {
+            let (site, object) =
+                (self.sites.get(trip.place.site), self.sites.get(trip.label & label::SITE_MASK));
+            let (overrun, object) = match (object.variable, object.function) {
+                _ if trip.label == 0 => ("", None),
+                ("", "") => ("heap-buffer-overflow", Some("the request".to_string())),
+                ("", function) => {
+                    let block =
+                        format!("a block from {function} at {}:{}", object.file, object.line);
+                    ("heap-buffer-overflow", Some(block))
+                }
+                (name, "") => {
+                    ("global-buffer-overflow", Some(format!("`{name}` in {}", object.file)))
+                }
+                (name, function) => {
+                    ("stack-buffer-overflow", Some(format!("`{name}` in {function}")))
+                }
+            };
+            let kind = match trip.place.kind {
+                Kind::Overrun => overrun,
+                Kind::Underrun if overrun.starts_with("stack") => "stack-buffer-underflow",
+                Kind::Underrun => overrun,
+                Kind::UseAfterFree => "heap-use-after-free",
+                Kind::DoubleFree => "double-free",
+                Kind::BadFree => "bad-free",
+                Kind::Overlap => "memcpy-param-overlap",
+                Kind::StaleVariable => "stack-use-after-scope",
+                Kind::StackExhausted => "stack-overflow",
+                Kind::WildPointer => "SEGV",
+            };
+            Fault {
+                bug,
+                kind,
+                write: trip.place.write,
+                extent: trip.extent,
+                function: site.function.to_string(),
+                file: site.file.to_string(),
+                line: site.line,
+                object,
+                tolerated: self.tolerates(trip),
+            }
+        });
+        explained.collect()
+    }
+}
+
+impl std::fmt::Display for Fault {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let access = if self.write { "write" } else { "read" };
+        write!(f, "{} in {} at {}:{}", self.kind, self.function, self.file, self.line)?;
+        match &self.object {
+            Some(object) if self.extent > 0 => {
+                write!(f, ": a {access} to byte {} outside {object}", self.extent)
+            }
+            Some(object) => write!(f, ": {object}"),
+            None => Ok(()),
+        }
+    }
+}

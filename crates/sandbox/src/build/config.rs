@@ -1,0 +1,63 @@
+//! `service.toml`.
+
+use std::path::Path;
+
+use serde::Deserialize;
+
+use crate::Error;
+use crate::module::Budget;
+
+const REQUEST_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    pub sources: Vec<String>,
+    #[serde(default)]
+    pub include: Vec<String>,
+    #[serde(default)]
+    pub defines: Vec<String>,
+    pub max_request_bytes: usize,
+    /// Whether to block requests that are too large or over budget.
+    #[serde(default)]
+    pub block_unchecked: bool,
+    /// Replaces the budget that is worked out from the benign requests.
+    pub(crate) budget: Option<Budget>,
+}
+
+impl Config {
+    pub fn read(service: &Path) -> Result<Config, Error> {
+        let path = service.join("service.toml");
+        let text = std::fs::read_to_string(&path).map_err(|cause| match cause.kind() {
+            std::io::ErrorKind::NotFound => Error::NotAService(service.to_path_buf()),
+            _ => Error::File { path: path.clone(), cause },
+        })?;
+        let config = toml::from_str::<Config>(&text).map_err(|error| error.to_string());
+        config
+            .and_then(|config| config.checked(service))
+            .map_err(|problem| Error::Config { path, problem })
+    }
+
+    /// The name goes into URLs and file names.
+    pub(crate) fn check_name(name: &str) -> Result<(), String> {
+        let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        match plain && (1..=64).contains(&name.len()) && !name.starts_with('.') {
+            true => Ok(()),
+            false => {
+                Err(format!("the name {name:?} must be 1 to 64 letters, digits, `-`, `_` or `.`"))
+            }
+        }
+    }
+
+    fn checked(self, service: &Path) -> Result<Config, String> {
+        Config::check_name(&self.name)?;
+        if !(1..=REQUEST_BYTES_MAX).contains(&self.max_request_bytes) {
+            return Err(format!("max_request_bytes must be from 1 to {REQUEST_BYTES_MAX}"));
+        }
+        match self.sources.iter().find(|source| !service.join(source).is_file()) {
+            Some(source) => Err(format!("`sources` names {source}, which is not a file")),
+            None => Ok(self),
+        }
+    }
+}

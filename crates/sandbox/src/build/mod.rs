@@ -1,0 +1,211 @@
+//! From a service's folder to its module.
+
+mod config;
+mod finish;
+mod toolchain;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub use config::Config;
+
+use crate::Error;
+use crate::bug::{self, Judge};
+use crate::instrument::{Instrumented, instrument};
+use crate::module::{Budget, FORMAT, Manifest, Module};
+use crate::replay::{Code, Run, Runner};
+use toolchain::Toolchain;
+
+/// Parsers take 1 to 30 steps a byte, so padding cannot exhaust this.
+const LEAST_BUDGET: Budget = Budget { steps: 2_000_000, steps_per_byte: 400 };
+/// A heavier service gets this many times what its benign requests need.
+const HEADROOM: u64 = 8;
+const BENIGN_STEPS_MAX: i64 = 2_000_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Built {
+    pub name: String,
+    pub digest: [u8; 32],
+    pub path: PathBuf,
+    pub warnings: Vec<String>,
+}
+
+/// `build/stamp.json`: what the module beside it was built from.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    inputs: Vec<PathBuf>,
+    fingerprint: String,
+    module: String,
+    warnings: Vec<String>,
+}
+
+struct Benign {
+    path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+/// Builds a service into its `build/`. If that is up to date, nothing is written and no compiler is needed.
+pub fn build(service_dir: &Path) -> Result<Built, Error> {
+    let config = Config::read(service_dir)?;
+    let benign = read_benign(service_dir, &config)?;
+    if let Some(built) = up_to_date(service_dir, &config, &benign) {
+        return Ok(built);
+    }
+    let folder = service_dir.join("build");
+    let lock = fs::create_dir_all(&folder)
+        .and_then(|()| File::open(&folder))
+        .map_err(Error::file(&folder))?;
+    lock.lock().map_err(Error::file(&folder))?;
+    if let Some(built) = up_to_date(service_dir, &config, &benign) {
+        return Ok(built);
+    }
+
+    let toolchain = Toolchain::new()?;
+    let (units, mut inputs) = toolchain.front_end(service_dir, &config)?;
+    inputs.push("service.toml".into());
+    inputs.sort();
+    inputs.dedup();
+    let fingerprint = fingerprint(service_dir, &inputs, &benign)?;
+    let (module, warnings) = assemble(&toolchain, &config, instrument(&units)?, &benign)?;
+
+    let digest = blake3::hash(&module);
+    let path = folder.join(format!("{digest}.module"));
+    replace(&path, &module)?;
+    let stamp = Stamp { inputs, fingerprint, module: digest.to_string(), warnings };
+    replace(
+        &folder.join("stamp.json"),
+        &serde_json::to_vec_pretty(&stamp).map_err(Error::engine)?,
+    )?;
+    for old in files_in(&folder)? {
+        if old != path && old.extension().is_some_and(|extension| extension == "module") {
+            fs::remove_file(&old).map_err(Error::file(&old))?;
+        }
+    }
+    Ok(Built { name: config.name, digest: digest.into(), path, warnings: stamp.warnings })
+}
+
+/// Compiles the program, and learns its budget and what to tolerate from the benign requests.
+fn assemble(
+    toolchain: &Toolchain,
+    config: &Config,
+    program: Instrumented,
+    benign: &[Benign],
+) -> Result<(Vec<u8>, Vec<String>), Error> {
+    let (wasm, memory) = finish::finish(&toolchain.back_end(&program.ir)?, program.static_slots)?;
+    let runner = Runner::new(Code::cached(&wasm, toolchain.folder())?, memory);
+    // Even with no benign request, find out now if the module cannot run.
+    runner.run(&[], 1)?;
+    let mut runs = Vec::new();
+    for Benign { path, bytes } in benign {
+        let steps =
+            config.budget.map_or(BENIGN_STEPS_MAX, |budget| budget.for_request(bytes.len()));
+        let problem =
+            "cannot be replayed to its end. Remove it, or see the limits in docs/signatures.md";
+        let run = Some(runner.run(bytes, steps)?).filter(|run| run.finished);
+        runs.push(run.ok_or_else(|| Error::Benign { path: path.clone(), problem })?);
+    }
+
+    let tolerated = bug::tolerate(runs.iter().flat_map(|run| run.trips.iter().copied()));
+    let judge = Judge { sites: program.sites.sites(), tolerated: &tolerated };
+    let warnings = warnings(&judge, benign, &runs);
+    let manifest = Manifest {
+        name: config.name.clone(),
+        max_request_bytes: config.max_request_bytes,
+        blocks_unchecked: config.block_unchecked,
+        budget: config.budget.unwrap_or_else(|| budget_for(benign, &runs)),
+        memory,
+        tolerated,
+    };
+    let benign = benign.iter().map(|request| request.bytes.as_slice()).collect();
+    Ok((Module { sites: program.sites.sites(), manifest, wasm: &wasm, benign }.encode(), warnings))
+}
+
+fn budget_for(benign: &[Benign], runs: &[Run]) -> Budget {
+    let cheapest = runs.iter().map(|run| run.steps).min().unwrap_or(0);
+    let costs =
+        benign.iter().zip(runs).map(|(request, run)| (run.steps, request.bytes.len() as u64));
+    costs.fold(LEAST_BUDGET, |budget, (steps, bytes)| {
+        // What every request costs is not a cost for each byte; but one request cannot show that.
+        let variable = if runs.len() > 1 { steps - cheapest } else { steps };
+        let steps_per_byte = budget.steps_per_byte.max(HEADROOM * variable / bytes.max(64));
+        Budget { steps: budget.steps.max(HEADROOM * steps), steps_per_byte }
+    })
+}
+
+fn warnings(judge: &Judge, benign: &[Benign], runs: &[Run]) -> Vec<String> {
+    let mut worst = std::collections::BTreeMap::new();
+    for (request, run) in benign.iter().zip(runs) {
+        for (trip, fault) in run.trips.iter().zip(judge.explain(&run.trips)) {
+            if worst.get(&trip.place).is_none_or(|(extent, _)| *extent < trip.extent) {
+                let name = request.path.file_name().unwrap_or_default().display();
+                let warning = format!(
+                    "benign/{name} trips a fault, so it is tolerated and will never become a signature: {fault}"
+                );
+                worst.insert(trip.place, (trip.extent, warning));
+            }
+        }
+    }
+    let none = "benign/ has no requests, so a harmless fault in legitimate traffic could become a signature. Add some";
+    worst
+        .into_values()
+        .map(|(_, warning)| warning)
+        .chain(benign.is_empty().then(|| none.to_string()))
+        .collect()
+}
+
+fn up_to_date(service: &Path, config: &Config, benign: &[Benign]) -> Option<Built> {
+    let stamp: Stamp =
+        serde_json::from_slice(&fs::read(service.join("build/stamp.json")).ok()?).ok()?;
+    let digest = blake3::Hash::from_hex(&stamp.module).ok()?;
+    let path = service.join(format!("build/{digest}.module"));
+    let current = fingerprint(service, &stamp.inputs, benign).ok()? == stamp.fingerprint
+        && blake3::hash(&fs::read(&path).ok()?) == digest;
+    current.then(|| Built {
+        name: config.name.clone(),
+        digest: digest.into(),
+        path,
+        warnings: stamp.warnings,
+    })
+}
+
+fn fingerprint(service: &Path, inputs: &[PathBuf], benign: &[Benign]) -> Result<String, Error> {
+    let mut hasher = blake3::Hasher::new();
+    let mut add = |bytes: &[u8]| _ = hasher.update(blake3::hash(bytes).as_bytes());
+    add(FORMAT);
+    toolchain::RUNTIME.iter().for_each(|(_, text)| add(text.as_bytes()));
+    benign.iter().for_each(|request| add(&request.bytes));
+    for input in inputs.iter().map(|input| service.join(input)) {
+        add(&fs::read(&input).map_err(Error::file(&input))?);
+    }
+    Ok(hasher.finalize().to_string())
+}
+
+fn read_benign(service: &Path, config: &Config) -> Result<Vec<Benign>, Error> {
+    let folder = service.join("benign");
+    let paths = if folder.exists() { files_in(&folder)? } else { Vec::new() };
+    let read = paths.into_iter().map(|path| match fs::read(&path).map_err(Error::file(&path))? {
+        bytes if bytes.len() <= config.max_request_bytes => Ok(Benign { path, bytes }),
+        _ => Err(Error::Benign {
+            path,
+            problem: "is larger than max_request_bytes. Raise that, or remove it",
+        }),
+    });
+    read.collect()
+}
+
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+    let entries =
+        fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<_> = entries.map_err(Error::file(folder))?;
+    paths.retain(|path| path.is_file());
+    paths.sort();
+    Ok(paths)
+}
+
+/// Readers take no lock, so they must never see half a file.
+fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path)).map_err(Error::file(path))
+}

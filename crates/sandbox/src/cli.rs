@@ -1,0 +1,90 @@
+//! `cordon service`.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use serde::Serialize;
+
+use crate::{Config, Error, Fault, Program};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a service's folder, with a harness to fill in
+    New { dir: PathBuf },
+    /// Build the sandboxed copy of a service, into DIR/build/
+    Build { dir: PathBuf },
+    /// Replay requests, and print a line of JSON for each: its verdict, and what it tripped
+    Replay {
+        dir: PathBuf,
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    file: std::borrow::Cow<'a, str>,
+    verdict: &'static str,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    faults: Vec<Fault>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    note: Option<String>,
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::New { dir } => new(&dir),
+        Command::Build { dir } => {
+            let built = crate::build(&dir)?;
+            built.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+            Ok(writeln!(std::io::stdout(), "built {}: {}", built.name, built.path.display())?)
+        }
+        Command::Replay { dir, files } => replay(&dir, &files),
+    }
+}
+
+fn replay(dir: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
+    // Native code is never taken from a service's folder, which may have come from anywhere.
+    let code = tempfile::tempdir().context("cannot make a temporary folder")?;
+    let program = Program::load(&crate::build(dir)?.path, code.path())?;
+    for file in files {
+        let request = fs::read(file).map_err(Error::file(file))?;
+        let (verdict, faults, note) = match program.run(&request) {
+            Ok(outcome) if !outcome.bugs.is_empty() => ("fault", program.explain(&request)?, None),
+            Ok(outcome) if outcome.over_budget => ("over_budget", Vec::new(), None),
+            Ok(_) => ("clean", program.explain(&request)?, None),
+            Err(error @ Error::TooLarge { .. }) => {
+                ("over_budget", Vec::new(), Some(error.to_string()))
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let line = Line { file: file.to_string_lossy(), verdict, faults, note };
+        writeln!(std::io::stdout(), "{}", serde_json::to_string(&line)?)?;
+    }
+    Ok(())
+}
+
+fn new(dir: &Path) -> anyhow::Result<()> {
+    let absolute = std::path::absolute(dir)?;
+    let name = absolute.file_name().unwrap_or_default().to_string_lossy();
+    Config::check_name(&name).map_err(|problem| anyhow!("{problem}: choose another folder"))?;
+    let config = include_str!("../template/service.toml").replace("NAME", &name);
+    let files = [
+        ("service.toml", config.as_str()),
+        ("harness.c", include_str!("../template/harness.c")),
+        ("benign/hello", "hello\n"),
+    ];
+    for path in files.map(|(file, _)| dir.join(file)) {
+        ensure!(!path.exists(), "{} already exists: choose another folder", path.display());
+    }
+    fs::create_dir_all(dir.join("benign")).map_err(Error::file(dir))?;
+    for (file, text) in files {
+        fs::write(dir.join(file), text).map_err(Error::file(dir))?;
+    }
+    let dir = dir.display();
+    println!("Started {dir}. Fill in harness.c, put legitimate requests in benign/, then run:");
+    println!("    cordon service build {dir}");
+    Ok(())
+}

@@ -1,0 +1,57 @@
+//! Everything that can go wrong, each with what to do about it.
+
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {}: {cause}", path.display())]
+    File { path: PathBuf, cause: std::io::Error },
+    #[error("{} is not a service: it has no service.toml. `cordon service new` starts one", .0.display())]
+    NotAService(PathBuf),
+    #[error("fix {}: {problem}", path.display())]
+    Config { path: PathBuf, problem: String },
+    #[error("{0} is not installed. On Debian: apt-get install clang-19 lld-19")]
+    MissingTool(&'static str),
+    #[error(
+        "{file} does not compile. Fix it, or `include` and `defines` in service.toml:\n{output}"
+    )]
+    Compile { file: String, output: String },
+    #[error("`{name}` is defined in both {} and {}: remove one from `sources`", files[0], files[1])]
+    DefinedTwice { name: String, files: [String; 2] },
+    #[error(
+        "no source defines `int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)`: add the harness to `sources`"
+    )]
+    NoHarness,
+    #[error(
+        "the service uses {0}, which no source defines and the sandbox does not support: it has no \
+         files, network, threads or processes. Add the defining file to `sources`, or write a \
+         stand-in in the harness"
+    )]
+    UnsupportedCalls(String),
+    #[error(
+        "{file} uses something that the sandbox cannot check; rewrite it in plain C: {construct}"
+    )]
+    UnsupportedConstruct { file: String, construct: String },
+    #[error("the benign request {} {problem}", path.display())]
+    Benign { path: PathBuf, problem: &'static str },
+    #[error("{} is not a usable module: {problem}. Build or fetch it again", path.display())]
+    BadModule { path: PathBuf, problem: &'static str },
+    #[error(
+        "the module of {0} tolerates faults other than those of its benign requests. Build it again"
+    )]
+    Tolerance(String),
+    #[error("the request has {size} bytes, and the service's max_request_bytes is {limit}")]
+    TooLarge { size: usize, limit: usize },
+    #[error("the sandbox failed on this machine: {0}")]
+    Engine(String),
+}
+
+impl Error {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(std::io::Error) -> Error {
+        move |cause| Error::File { path: path.to_path_buf(), cause }
+    }
+
+    pub(crate) fn engine(cause: impl std::fmt::Display) -> Error {
+        Error::Engine(format!("{cause:#}"))
+    }
+}

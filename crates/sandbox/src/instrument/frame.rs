@@ -1,0 +1,90 @@
+//! A function's variables: which accesses name one, and which need an object because their
+//! address travels.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::syntax::{Call, Function, Instruction, Op};
+use super::text::{self, names};
+
+pub struct Frame<'a> {
+    /// The types of the variables whose size is fixed.
+    pub variables: HashMap<&'a str, &'a str>,
+    pub escaping: BTreeSet<&'a str>,
+    pub has_dynamic: bool,
+    /// The base of each `getelementptr`.
+    bases: HashMap<&'a str, &'a str>,
+}
+
+impl<'a> Frame<'a> {
+    pub fn new(function: &'a Function) -> Self {
+        let mut frame = Frame {
+            variables: HashMap::new(),
+            escaping: BTreeSet::new(),
+            has_dynamic: false,
+            bases: HashMap::new(),
+        };
+        for instruction in &function.body {
+            match (&instruction.result, &instruction.op) {
+                (Some(name), Op::Alloca { ty, count: None, .. }) => {
+                    _ = frame.variables.insert(name, ty)
+                }
+                (Some(name), Op::Offset { base, .. }) => _ = frame.bases.insert(name, base),
+                (_, Op::Alloca { .. }) => frame.has_dynamic = true,
+                _ => {}
+            }
+        }
+        let travelling = function.body.iter().flat_map(travelling).flat_map(names);
+        let roots = travelling.map(|(_, name)| frame.root(name));
+        frame.escaping = roots.filter(|root| frame.variables.contains_key(root)).collect();
+        frame
+    }
+
+    /// What an address is an offset from.
+    pub fn root(&self, mut address: &'a str) -> &'a str {
+        while let Some(base) = self.bases.get(address) {
+            address = base;
+        }
+        let global = names(address).find(|(_, name)| name.starts_with('@'));
+        match global {
+            Some((_, name)) if address.starts_with("getelementptr") => name,
+            _ => address,
+        }
+    }
+
+    /// The same address, counted from its root.
+    pub fn offset(&self, address: &'a str) -> String {
+        if self.bases.contains_key(address) {
+            return text::derived(address, "offset");
+        }
+        let root = self.root(address);
+        text::rename(address, |name| (name == root).then(|| "null".to_string()))
+    }
+
+    /// About how much stack a native build with AddressSanitizer gives this frame, as an expression.
+    pub fn native_bytes(&self) -> String {
+        let in_memory =
+            |(name, ty): &(&&str, &&str)| self.escaping.contains(*name) || ty.starts_with('[');
+        let kept: BTreeMap<_, _> = self.variables.iter().filter(in_memory).collect();
+        let overhead = if kept.is_empty() { 48 } else { 128 + 32 * kept.len() };
+        let fields: String = kept.values().map(|ty| format!(", {ty}")).collect();
+        text::size_of(&format!("{{ [{overhead} x i8]{fields} }}"))
+    }
+}
+
+/// The operands whose value is kept or compared, and not merely accessed through.
+fn travelling(instruction: &Instruction) -> Vec<&str> {
+    match &instruction.op {
+        Op::Access { before, after, .. } => vec![before, after],
+        Op::Offset { .. } => Vec::new(),
+        Op::Call(call) if call.callee.starts_with("@llvm.lifetime") => Vec::new(),
+        Op::Call(call) if is_fixed_transfer(call) && instruction.result.is_none() => Vec::new(),
+        _ => vec![&instruction.text],
+    }
+}
+
+/// A copy or fill of a constant size, such as an assignment of a struct.
+pub fn is_fixed_transfer(call: &Call) -> bool {
+    let size = call.arguments.get(2).map(|size| size.value.as_str()).unwrap_or_default();
+    let fixed = size.starts_with("ptrtoint") || matches!(size.parse(), Ok(1..=256));
+    call.callee.starts_with("@llvm.mem") && fixed
+}

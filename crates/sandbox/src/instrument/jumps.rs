@@ -1,0 +1,90 @@
+//! setjmp and longjmp, which WebAssembly lacks. longjmp sets a flag and returns; after each call
+//! that could have reached it, a function returns too, or resumes at its own setjmp.
+
+use std::collections::HashMap;
+
+use super::syntax::Call;
+use super::text::rename;
+
+/// A variable whose address tells one call of a function from another.
+pub const FRAME: &str = "%\":frame\"";
+
+pub fn is_setjmp(call: &Call) -> bool {
+    ["@setjmp", "@_setjmp", "@__sigsetjmp"].contains(&call.callee.as_str())
+}
+
+#[derive(Default)]
+pub struct Jumps {
+    places: usize,
+    unwinds: bool,
+    /// The block being written, unless it is the entry.
+    block: Option<String>,
+    /// For each block that was split, its last part: that is where a `phi` is now entered from.
+    tails: HashMap<String, String>,
+}
+
+impl Jumps {
+    pub fn enter(&mut self, block: &str) {
+        self.block = Some(block.to_string());
+    }
+
+    fn split(&mut self, lines: &mut Vec<String>, tail: String) {
+        lines.push(format!("{}:", &tail[1..]));
+        self.tails.insert(self.block.clone().unwrap_or("%entry".to_string()), tail);
+    }
+
+    pub fn set(
+        &mut self,
+        lines: &mut Vec<String>,
+        result: &Option<String>,
+        setjmp: &str,
+        buffer: &str,
+    ) {
+        self.places += 1;
+        let place = self.places;
+        let [set, landed, resume, value] =
+            ["set", "landed", "resume", "value"].map(|name| format!("%\":{name}{place}\""));
+        lines.extend([
+            format!("call void {setjmp}(ptr {buffer}, ptr {FRAME}, i32 {place})"),
+            format!("br label {set}\n{}:\nbr label {resume}", &set[1..]),
+            format!(
+                "{}:\n{value} = call i32 @cordon_jump_value()\nbr label {resume}",
+                &landed[1..]
+            ),
+        ]);
+        self.split(lines, resume);
+        lines.extend(
+            result.iter().map(|name| format!("{name} = phi i32 [0, {set}], [{value}, {landed}]")),
+        );
+    }
+
+    /// A call can land only at a setjmp above it, so values computed before one stay valid.
+    pub fn follow_call(&mut self, lines: &mut Vec<String>) {
+        self.unwinds = true;
+        let [jumping, catch, place, tail] = ["jumping", "catch", "place", "tail"]
+            .map(|name| format!("%\":{name}{}\"", lines.len()));
+        lines.push(format!("{jumping} = call i1 @cordon_jumping()"));
+        lines.push(format!("br i1 {jumping}, label {catch}, label {tail}\n{}:", &catch[1..]));
+        if self.places == 0 {
+            lines.push("br label %\":unwind\"".to_string());
+        } else {
+            let cases = (1..=self.places).map(|n| format!(" i32 {n}, label %\":landed{n}\""));
+            let cases: String = cases.collect();
+            lines.push(format!("{place} = call i32 @cordon_land(ptr {FRAME})"));
+            lines.push(format!("switch i32 {place}, label %\":unwind\" [{cases} ]"));
+        }
+        self.split(lines, tail);
+    }
+
+    pub fn finish(&self, lines: &mut Vec<String>, epilogue: Vec<String>, returns: &str) {
+        for phi in lines.iter_mut().filter(|line| line.contains(" = phi ")) {
+            *phi = rename(phi, |block| self.tails.get(block).cloned());
+        }
+        if self.unwinds {
+            lines.push("\":unwind\":".to_string());
+            lines.extend(epilogue);
+            let value = if returns == "void" { "" } else { "zeroinitializer" };
+            lines.push(format!("ret {returns} {value}"));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Turns the LLVM IR of a service, the C library and the runtime into one checked program.
+//!
+//! The checks go in before any optimization, so no fault is optimized away and a bug's name does
+//! not depend on what was inlined.
+
+mod frame;
+mod jumps;
+mod link;
+mod rewrite;
+mod roles;
+mod syntax;
+mod text;
+
+use std::collections::HashMap;
+
+pub use link::Unit;
+pub use syntax::Origin;
+
+use crate::layout::{self, FIRST_GLOBAL_SLOT, STACK_TOP, VARARGS_SLOT};
+use crate::sites::SiteTable;
+use crate::{Error, replay};
+use link::Linked;
+use roles::Roles;
+use syntax::{Function, Global, Instruction, Op};
+
+/// A checked access cannot touch the table of objects. Saying so lets bounds stay in registers.
+const PROGRAM_MEMORY: &str = "!tbaa !3";
+const RUNTIME_MEMORY: &str = "!tbaa !4";
+
+const PREAMBLE: &str = r#"
+target triple = "wasm64-unknown-unknown"
+!0 = !{!"memory"}
+!1 = !{!"program", !0, i64 0}
+!2 = !{!"runtime", !0, i64 0}
+!3 = !{!1, !1, i64 0}
+!4 = !{!2, !2, i64 0}
+attributes #0 = { nounwind noredzone "no-builtins" }
+attributes #1 = { nounwind cold memory(read, inaccessiblemem: readwrite) }
+@__heap_base = external global i8
+declare void @llvm.memmove.p0.p0.i64(ptr, ptr, i64, i1)
+declare ptr @llvm.stacksave.p0()
+"#;
+
+struct Object<'a> {
+    global: &'a Global,
+    slot: u64,
+    label: u32,
+}
+
+/// What rewriting one function needs to know about the whole program.
+struct Context<'a> {
+    linked: &'a Linked,
+    roles: Roles<'a>,
+    objects: HashMap<&'a str, Object<'a>>,
+    setjmp: &'a str,
+}
+
+impl Context<'_> {
+    /// Gives every mention of a global the tag of its object.
+    fn tagged(&self, text: &str) -> String {
+        text::rename(text, |name| {
+            let tag = layout::tag(self.objects.get(name)?.slot);
+            Some(format!("getelementptr (i8, ptr {name}, i64 {tag})"))
+        })
+    }
+}
+
+pub struct Instrumented {
+    pub ir: String,
+    pub sites: SiteTable,
+    pub static_slots: u64,
+}
+
+pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
+    let mut linked = link::link(units)?;
+    check_supported(&linked)?;
+    inline_small_copies(&mut linked);
+    let mut sites = SiteTable::default();
+    for function in linked.functions.values() {
+        sites.declare(&function.name, &function.source_name, &function.file, function.line);
+    }
+    let mut globals: Vec<_> =
+        linked.globals.values().filter(|g| g.origin != Origin::Runtime).collect();
+    globals.sort_by_key(|global| !global.constant);
+    let objects = globals.iter().zip(FIRST_GLOBAL_SLOT..).map(|(global, slot)| {
+        let name = text::bare(&global.name).split(':').next().unwrap_or_default();
+        (global.name.as_str(), Object { global, slot, label: sites.global(&global.file, name) })
+    });
+    let setjmp = linked.functions.values().find(|f| f.source_name == "cordon_setjmp");
+    let setjmp = &setjmp.expect("the C library defines it").name;
+    let context =
+        Context { linked: &linked, roles: Roles::new(&linked), objects: objects.collect(), setjmp };
+
+    let mut ir = vec![PREAMBLE.to_string()];
+    ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
+    ir.push(object_table(&globals, &context));
+    ir.extend(linked.globals.values().map(|global| define_global(global, &context)));
+    ir.extend(linked.declarations.values().filter_map(declare));
+    ir.extend(linked.functions.values().map(|function| define(function, &context, &mut sites)));
+    let constructors = linked.constructors.iter().map(|(_, name)| format!("call void {name}()\n"));
+    let constructors: String = constructors.collect();
+    ir.push(format!("define internal void @cordon_construct() #0 {{\n{constructors}ret void\n}}"));
+    let static_slots = FIRST_GLOBAL_SLOT + globals.len() as u64;
+    Ok(Instrumented { ir: ir.join("\n"), sites, static_slots })
+}
+
+fn check_supported(linked: &Linked) -> Result<(), Error> {
+    let provided = |name: &str| {
+        linked.functions.contains_key(name)
+            || linked.globals.contains_key(name)
+            || ["@llvm.", "@cordon_", "@__heap_base"].iter().any(|prefix| name.starts_with(prefix))
+            || name.ends_with("setjmp")
+            || replay::is_math(text::bare(name))
+    };
+    let functions = linked.functions.values().map(|function| (&function.name, &function.file));
+    let globals = linked.globals.values().map(|global| (&global.name, &global.file));
+    let mut missing = std::collections::BTreeMap::new();
+    for (user, file) in functions.chain(globals) {
+        missing
+            .extend(linked.mentions(user).filter(|name| !provided(name)).map(|name| (name, file)));
+    }
+    if missing.contains_key("@LLVMFuzzerTestOneInput") {
+        return Err(Error::NoHarness);
+    }
+    let missing = missing.iter().map(|(name, file)| format!("`{}` (in {file})", text::bare(name)));
+    let missing: Vec<_> = missing.collect();
+    if missing.is_empty() { Ok(()) } else { Err(Error::UnsupportedCalls(missing.join(", "))) }
+}
+
+/// `memcpy(&word, p, 4)` is how C spells a load. As an intrinsic it compiles to one.
+fn inline_small_copies(linked: &mut Linked) {
+    let library = linked.functions.values().filter(|function| function.origin == Origin::Library);
+    let memcpy = library.into_iter().find(|f| f.source_name == "memcpy").map(|f| f.name.clone());
+    for function in linked.functions.values_mut() {
+        let bodies = function.body.iter().flat_map(|instruction| text::names(&instruction.text));
+        let used: std::collections::HashSet<_> = bodies.map(|(_, name)| name.to_string()).collect();
+        for Instruction { result, op, .. } in &mut function.body {
+            if let Op::Call(call) = op
+                && Some(&call.callee) == memcpy.as_ref()
+                && call.arguments.get(2).is_some_and(|size| matches!(size.value.parse(), Ok(1..=8)))
+                && result.take_if(|result| !used.contains(result)).is_some()
+            {
+                call.callee = "@llvm.memcpy".to_string();
+            }
+        }
+    }
+}
+
+/// The objects of the globals, last slot first: the table grows down from here.
+fn object_table(globals: &[&Global], context: &Context) -> String {
+    const OBJECT: &str = "{ ptr, i32, i32 }";
+    let mut entries = vec![format!("{OBJECT} zeroinitializer"); VARARGS_SLOT as usize];
+    let stack = layout::tag(VARARGS_SLOT);
+    entries
+        .push(format!("{OBJECT} {{ ptr inttoptr (i64 {stack} to ptr), i32 {STACK_TOP}, i32 0 }}"));
+    entries.extend(globals.iter().map(|Global { name, ty, .. }| {
+        let (start, label) = (context.tagged(name), context.objects[name.as_str()].label);
+        let size = format!("ptrtoint (ptr getelementptr ({ty}, ptr null, i32 1) to i32)");
+        format!("{OBJECT} {{ ptr {start}, i32 {size}, i32 {label} }}")
+    }));
+    entries.reverse();
+    let (slots, entries) = (entries.len(), entries.join(",\n"));
+    let read_only = FIRST_GLOBAL_SLOT as usize + globals.iter().filter(|g| g.constant).count();
+    format!(
+        "@cordon_objects = constant [{slots} x {OBJECT}] [{entries}], align 16\n\
+         @cordon_static_slots = internal constant i32 {slots}\n\
+         @cordon_read_only_slots = internal constant i32 {read_only}"
+    )
+}
+
+fn define_global(global: &Global, context: &Context) -> String {
+    let Global { name, ty, value, align, .. } = global;
+    let linkage = if name == "@cordon_state" { "" } else { "internal" };
+    let kind = if global.constant { "constant" } else { "global" };
+    format!("{name} = {linkage} {kind} {ty} {}, {align}", context.tagged(value))
+}
+
+fn declare(function: &Function) -> Option<String> {
+    let attributes = match function.source_name.as_str() {
+        "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
+        "cordon_fault" | "cordon_overrun" | "cordon_misuse" => "#1",
+        _ => "",
+    };
+    Some(format!("declare {} {attributes}", function.signature()))
+}
+
+fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
+    let linkage = if function.name == "@cordon_run" { "" } else { "internal" };
+    let signature = function.signature();
+    if function.origin != Origin::Runtime {
+        let body = rewrite::rewrite(function, context, sites);
+        return format!("define {linkage} {signature} #0 {{\n{body}\n}}");
+    }
+    let body = function.body.iter().map(|instruction| {
+        let result =
+            instruction.result.as_ref().map(|name| format!("{name} = ")).unwrap_or_default();
+        match &instruction.op {
+            Op::Call(call) => format!("{result}{call}\n"),
+            Op::Access { .. } => format!("{result}{}, {RUNTIME_MEMORY}\n", instruction.text),
+            _ => format!("{result}{}\n", instruction.text),
+        }
+    });
+    let inline = if function.always_inline { "alwaysinline" } else { "" };
+    format!("define {linkage} {signature} {inline} #0 {{\n{}}}", body.collect::<String>())
+}

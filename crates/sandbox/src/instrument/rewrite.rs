@@ -1,0 +1,315 @@
+//! Rewrites one function so that every access goes through a check in `runtime.c`.
+
+use std::collections::HashMap;
+
+use super::frame::{Frame, is_fixed_transfer};
+use super::jumps::{self, Jumps};
+use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
+use super::text::{self, derived, size_of};
+use super::{Context, PROGRAM_MEMORY};
+use crate::layout::access;
+use crate::sites::SiteTable;
+
+pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
+    let mut rewriter = Rewriter {
+        function,
+        context,
+        sites,
+        frame: Frame::new(function),
+        jumps: Jumps::default(),
+        labels: HashMap::new(),
+        lines: Vec::new(),
+        line: function.line,
+    };
+    rewriter.lines.push("entry:".to_string());
+    rewriter.prologue();
+    for instruction in &function.body[1..] {
+        rewriter.line = if instruction.line == 0 { function.line } else { instruction.line };
+        rewriter.instruction(instruction);
+    }
+    let epilogue = rewriter.epilogue();
+    rewriter.jumps.finish(&mut rewriter.lines, epilogue, &function.returns);
+    rewriter.lines.join("\n")
+}
+
+struct Rewriter<'a> {
+    function: &'a Function,
+    context: &'a Context<'a>,
+    sites: &'a mut SiteTable,
+    frame: Frame<'a>,
+    jumps: Jumps,
+    /// The site that names each variable.
+    labels: HashMap<&'a str, u32>,
+    lines: Vec<String>,
+    line: u32,
+}
+
+impl<'a> Rewriter<'a> {
+    /// Adds an instruction, and returns the name of its value.
+    fn value(&mut self, text: String) -> String {
+        let name = format!("%\":{}\"", self.lines.len());
+        self.lines.push(format!("{name} = {text}"));
+        name
+    }
+
+    fn define(&mut self, result: &Option<String>, text: String) {
+        self.lines.push(result.as_ref().map_or(text.clone(), |name| format!("{name} = {text}")));
+    }
+
+    fn site(&mut self) -> u32 {
+        match self.function.origin {
+            Origin::Service => self.sites.code(&self.function.name, self.line),
+            _ => 0,
+        }
+    }
+
+    fn label(&mut self, variable: &'a str) -> u32 {
+        let (function, line) = (&self.function.name, self.function.line);
+        let name = text::bare(variable).trim_end_matches(".addr");
+        *self.labels.entry(variable).or_insert_with(|| self.sites.variable(function, line, name))
+    }
+
+    fn is_obedient(&self) -> bool {
+        self.context.roles.obedient.contains(self.function.name.as_str())
+    }
+
+    fn is_allocator(&self) -> bool {
+        self.function.origin == Origin::Service
+            && self.context.roles.allocators.contains(self.function.name.as_str())
+    }
+
+    fn has_objects(&self) -> bool {
+        self.frame.has_dynamic || !self.frame.escaping.is_empty()
+    }
+
+    fn prologue(&mut self) {
+        if self.function.calls().any(jumps::is_setjmp) {
+            self.lines.push(format!("{} = alloca i8", jumps::FRAME));
+        }
+        if self.has_objects() {
+            self.lines.push("%\":mark\" = call i32 @cordon_mark()".to_string());
+        }
+        if self.is_allocator() {
+            self.lines.push("%\":origin\" = call i64 @cordon_origin()".to_string());
+        }
+        if let Some(first) = self.context.roles.cycles.get(self.function.name.as_str()) {
+            let (bytes, label) = (self.frame.native_bytes(), self.sites.entrance(first));
+            self.lines.push(format!("call void @cordon_enter(i64 {bytes}, i32 {label})"));
+        }
+    }
+
+    fn epilogue(&self) -> Vec<String> {
+        let recursive = self.context.roles.cycles.contains_key(self.function.name.as_str());
+        let leave = || format!("call void @cordon_leave(i64 {})", self.frame.native_bytes());
+        let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
+        self.has_objects().then(pop).into_iter().chain(recursive.then(leave)).collect()
+    }
+
+    fn instruction(&mut self, instruction: &'a Instruction) {
+        let Instruction { result, op, text, .. } = instruction;
+        match (result, op) {
+            (_, Op::Label(label)) => {
+                self.jumps.enter(label);
+                self.lines.push(text.clone());
+            }
+            (Some(name), Op::Alloca { ty, count: None, .. }) => self.variable(name, ty, text),
+            (Some(name), Op::Alloca { ty, count: Some(count), align }) => {
+                self.dynamic_variable(name, ty, count, align);
+            }
+            (_, Op::Access { ty, address, stored, before, after }) => {
+                let flags = match stored {
+                    Some(_) => access::WRITE,
+                    None if ty == "ptr" => access::LOADS_POINTER,
+                    None => 0,
+                };
+                let address = match self.frame.variables.get(address.as_str()) {
+                    Some(whole) if whole == ty => derived(address, "place"),
+                    _ => self.check(address, &size_of(ty), flags),
+                };
+                let (before, after) = (self.context.tagged(before), self.context.tagged(after));
+                self.define(result, format!("{before}{address}{after}, {PROGRAM_MEMORY}"));
+            }
+            (Some(name), Op::Offset { ty, base, indices }) => {
+                self.define(result, self.context.tagged(text));
+                if self.is_known(self.frame.root(base)) {
+                    let (offset, base) = (derived(name, "offset"), self.frame.offset(base));
+                    let indices = self.context.tagged(indices);
+                    self.lines.push(format!("{offset} = getelementptr {ty}, ptr {base}{indices}"));
+                }
+            }
+            (_, Op::Call(call)) if call.callee.starts_with("@llvm.") => {
+                self.intrinsic(result, call)
+            }
+            (_, Op::Call(call)) => self.call(result, call),
+            (_, Op::Return) => {
+                if self.is_allocator() {
+                    let block = self.context.tagged(text.trim_start_matches("ret "));
+                    self.lines
+                        .push(format!("call void @cordon_hand_over({block}, i64 %\":origin\")"));
+                }
+                self.lines.extend(self.epilogue());
+                self.lines.push(self.context.tagged(text));
+            }
+            _ => self.define(result, self.context.tagged(text)),
+        }
+    }
+
+    /// The variable's own name becomes the tagged pointer; its memory is `name:place`.
+    fn variable(&mut self, name: &'a str, ty: &str, alloca: &str) {
+        let place = derived(name, "place");
+        self.lines.push(format!("{place} = {alloca}"));
+        if !ty.starts_with(['[', '%', '{', '<']) {
+            // The optimizer may do anything with an uninitialised scalar.
+            self.lines.push(format!("store {ty} zeroinitializer, ptr {place}"));
+        }
+        let pointer = if self.frame.escaping.contains(name) {
+            let (size, label) = (size_of(ty), self.label(name));
+            format!("call ptr @cordon_push(ptr {place}, i64 {size}, i32 {label})")
+        } else {
+            format!("getelementptr i8, ptr {place}, i64 0")
+        };
+        self.lines.push(format!("{name} = {pointer}"));
+    }
+
+    fn dynamic_variable(&mut self, name: &'a str, ty: &str, count: &Operand, align: &str) {
+        let label = self.sites.variable(&self.function.name, self.line, "alloca");
+        let end = self.value(format!("getelementptr {ty}, ptr null, {} {}", count.ty, count.value));
+        let size = self.value(format!("ptrtoint ptr {end} to i64"));
+        let stack = self.value("call ptr @llvm.stacksave.p0()".to_string());
+        let size =
+            self.value(format!("call i64 @cordon_fit(ptr {stack}, i64 {size}, i32 {label})"));
+        let place = self.value(format!("alloca i8, i64 {size}, {align}"));
+        self.lines
+            .push(format!("{name} = call ptr @cordon_push(ptr {place}, i64 {size}, i32 {label})"));
+    }
+
+    fn is_known(&self, root: &str) -> bool {
+        self.frame.variables.contains_key(root) || self.context.objects.contains_key(root)
+    }
+
+    /// Checks an access, and returns the address at which to make it.
+    fn check(&mut self, address: &'a str, size: &str, flags: u32) -> String {
+        let access = self.access(flags);
+        let root = self.frame.root(address);
+        let (place, ty, label) =
+            match (self.frame.variables.get(root), self.context.objects.get(root)) {
+                (Some(&ty), _) => (derived(root, "place"), ty, self.label(root)),
+                (_, Some(object)) if !object.global.constant || flags & access::WRITE == 0 => {
+                    (root.to_string(), object.global.ty.as_str(), object.label)
+                }
+                _ => {
+                    let pointer = self.context.tagged(address);
+                    return self.value(format!(
+                        "call ptr @cordon_check(ptr {pointer}, i64 {size}, i32 {access})"
+                    ));
+                }
+            };
+        let (room, offset) = (size_of(ty), self.frame.offset(address));
+        self.value(format!(
+            "call ptr @cordon_within(ptr {place}, i64 {room}, ptr {offset}, i64 {size}, i32 {label}, i32 {access})"
+        ))
+    }
+
+    fn access(&mut self, flags: u32) -> u32 {
+        self.site() << access::SITE_SHIFT
+            | flags
+            | if self.is_obedient() { access::OBEDIENT } else { 0 }
+    }
+
+    /// Leaves word of where a call came from, for a callee that does not answer for itself.
+    fn announce(&mut self, at: bool, blame: bool) {
+        if self.function.origin != Origin::Service || !(at || blame) {
+            return;
+        }
+        let site = self.site();
+        if at {
+            self.lines.push(format!("call void @cordon_at(i32 {site})"));
+        }
+        if blame && !self.is_obedient() {
+            self.lines.push(format!("call void @cordon_blame(i32 {site})"));
+        }
+    }
+
+    fn call(&mut self, result: &Option<String>, call: &Call) {
+        let (roles, callee) = (&self.context.roles, call.callee.as_str());
+        if jumps::is_setjmp(call) {
+            self.announce(true, true);
+            let buffer = self.context.tagged(&call.arguments[0].value);
+            return self.jumps.set(&mut self.lines, result, self.context.setjmp, &buffer);
+        }
+        let indirect = !callee.starts_with('@');
+        if indirect {
+            let (function, access) = (self.context.tagged(callee), self.access(access::RANGE));
+            self.lines.push(format!("call void @cordon_callee(ptr {function}, i32 {access})"));
+        }
+        let origin = self.context.linked.functions.get(callee).map(|callee| callee.origin);
+        self.announce(
+            indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),
+            indirect || roles.obedient.contains(callee),
+        );
+        self.define(result, self.context.tagged(&call.to_string()));
+        if roles.may_jump(call) {
+            self.jumps.follow_call(&mut self.lines);
+        }
+    }
+
+    fn intrinsic(&mut self, result: &Option<String>, call: &'a Call) {
+        let name = call.callee.split('.').nth(1).unwrap_or_default();
+        let argument = |index: usize| call.arguments[index].value.as_str();
+        let text = match name {
+            "memcpy" | "memmove" | "memset" => self.transfer(name, call),
+            "lifetime" if self.frame.escaping.contains(argument(1)) => {
+                match call.callee.contains("start") {
+                    true => {
+                        format!("call void @cordon_open(ptr {}, i64 {})", argument(1), argument(0))
+                    }
+                    false => format!("call void @cordon_close(ptr {})", argument(1)),
+                }
+            }
+            "lifetime" | "assume" | "va_end" => return,
+            "threadlocal" => {
+                format!("getelementptr i8, ptr {}, i64 0", self.context.tagged(argument(0)))
+            }
+            "stacksave" => format!("call ptr @cordon_save(ptr {})", self.value(call.to_string())),
+            "stackrestore" => {
+                let stack = self.value(format!("call ptr @cordon_restore(ptr {})", argument(0)));
+                format!("call void {}(ptr {stack})", call.callee)
+            }
+            "va_start" => {
+                let list = self.check(argument(0), "8", access::WRITE);
+                self.lines.push(format!("call void {}(ptr {list})", call.callee));
+                format!("call void @cordon_varargs(ptr {list})")
+            }
+            "va_copy" => self.fixed_copy(argument(0), argument(1), "8"),
+            _ => self.context.tagged(&call.to_string()),
+        };
+        self.define(result, text);
+    }
+
+    fn transfer(&mut self, name: &str, call: &'a Call) -> String {
+        let [to, from, size] = [0, 1, 2].map(|index| call.arguments[index].value.as_str());
+        if !is_fixed_transfer(call) {
+            self.announce(true, true);
+            let may_overlap = u8::from(name == "memmove");
+            let text = if name == "memset" {
+                let byte = self.value(format!("zext i8 {from} to i32"));
+                format!("call void @cordon_fill(ptr {to}, i32 {byte}, i64 {size})")
+            } else {
+                format!(
+                    "call void @cordon_copy(ptr {to}, ptr {from}, i64 {size}, i32 {may_overlap})"
+                )
+            };
+            return self.context.tagged(&text);
+        }
+        if name != "memset" {
+            return self.fixed_copy(to, from, size);
+        }
+        let to = self.check(to, size, access::WRITE);
+        format!("call void @llvm.memset.p0.i64(ptr {to}, i8 {from}, i64 {size}, i1 false)")
+    }
+
+    fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) -> String {
+        let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
+        format!("call void @llvm.memmove.p0.p0.i64(ptr {to}, ptr {from}, i64 {size}, i1 false)")
+    }
+}

@@ -1,0 +1,110 @@
+//! Just enough lexing for the LLVM IR that clang prints.
+
+/// Splits at `separator` wherever it is outside brackets and quotes, and trims the pieces.
+pub fn split(text: &str, separator: u8) -> Vec<&str> {
+    let (mut pieces, mut start, mut depth, mut quoted) = (Vec::new(), 0, 0, false);
+    for (index, byte) in text.bytes().enumerate() {
+        match byte {
+            b'"' => quoted = !quoted,
+            _ if quoted => {}
+            b'(' | b'[' | b'{' | b'<' => depth += 1,
+            b')' | b']' | b'}' | b'>' => depth -= 1,
+            _ if byte == separator && depth == 0 => {
+                pieces.push(text[start..index].trim());
+                start = index + 1;
+            }
+            _ => {}
+        }
+    }
+    pieces.push(text[start..].trim());
+    pieces.retain(|piece| !piece.is_empty());
+    pieces
+}
+
+/// The words of `text`, less the attributes. Attributes are promises to the optimizer, which a
+/// program with a bug does not keep.
+pub fn words(text: &str) -> Vec<&str> {
+    const ATTRIBUTES: &str = "noundef nonnull noalias nocapture readonly readnone writeonly \
+        signext zeroext returned immarg writable dead_on_unwind allocptr allocalign nofree inreg \
+        sret byval dereferenceable dereferenceable_or_null range nofpclass";
+    let mut after_align = false;
+    let mut words = split(text, b' ');
+    words.retain(|word| {
+        let head = word.split('(').next().unwrap_or(word);
+        let skip = std::mem::replace(&mut after_align, head == "align");
+        !(skip || after_align || ATTRIBUTES.split_whitespace().any(|known| known == head))
+    });
+    words
+}
+
+/// Every `@global` and `%local` outside quotes, with its offset.
+pub fn names(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    let bytes = text.as_bytes();
+    let closing = move |from: usize| text[from..].find('"').map_or(text.len(), |at| from + at + 1);
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let start = next;
+            next += 1;
+            match bytes.get(start)? {
+                b'"' => next = closing(next),
+                b'@' | b'%' => {
+                    let plain = |byte: &&u8| byte.is_ascii_alphanumeric() || b"_.$-".contains(byte);
+                    next = match bytes.get(next) {
+                        Some(b'"') => closing(next + 1),
+                        _ => next + bytes[next..].iter().take_while(plain).count(),
+                    };
+                    return Some((start, &text[start..next]));
+                }
+                _ => {}
+            }
+        }
+    })
+}
+
+/// Replaces the names for which `replacement` gives something.
+pub fn rename(text: &str, mut replacement: impl FnMut(&str) -> Option<String>) -> String {
+    let (mut renamed, mut copied) = (String::with_capacity(text.len()), 0);
+    for (start, name) in names(text) {
+        if let Some(new) = replacement(name) {
+            renamed += &text[copied..start];
+            renamed += &new;
+            copied = start + name.len();
+        }
+    }
+    renamed + &text[copied..]
+}
+
+/// A name without its sigil or quotes.
+pub fn bare(name: &str) -> &str {
+    name[1..].trim_matches('"').trim_start_matches("\\01")
+}
+
+/// A new name made from an old one.
+pub fn derived(name: &str, suffix: &str) -> String {
+    format!("{}\"{}:{suffix}\"", &name[..1], bare(name))
+}
+
+/// The value of `key` in a metadata node such as `!DILocation(line: 3, scope: !6)`.
+pub fn field<'a>(node: &'a str, key: &str) -> Option<&'a str> {
+    let fields = node.split_once('(')?.1.strip_suffix(')')?;
+    let value = |field: &'a str| field.strip_prefix(key)?.strip_prefix(": ");
+    split(fields, b',').into_iter().find_map(value).map(|value| value.trim_matches('"'))
+}
+
+/// A constant expression for the size of a type. LLVM knows the layout, so we need not.
+pub fn size_of(ty: &str) -> String {
+    format!("ptrtoint (ptr getelementptr ({ty}, ptr null, i32 1) to i64)")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strings_and_brackets_hide_what_is_in_them() {
+        let text = r#"{ ptr @a, [4 x i8] c"@b,(" }, ptr noundef align 4 %"c d""#;
+        assert_eq!(names(text).map(|(_, name)| name).collect::<Vec<_>>(), ["@a", "%\"c d\""]);
+        assert_eq!(words(split(text, b',')[1]), ["ptr", "%\"c d\""]);
+    }
+}

@@ -1,0 +1,97 @@
+//! How the sandboxed copy lays out pointers and memory. The instrumenter, the C runtime and the
+//! host all work from these constants.
+//!
+//! A pointer says which object it was derived from, so an access is judged against that object
+//! however far it strays, and the fault can be named after it:
+//!
+//! ```text
+//! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
+//! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap ->
+//! ```
+
+pub const SLOT_SHIFT: u64 = 42;
+pub const GENERATION_SHIFT: u64 = 34;
+/// Keeps arithmetic that strays in either direction from carrying into the slot.
+pub const BIAS: u64 = 1 << (SLOT_SHIFT - 1);
+pub const OBJECT_BYTES: u64 = 16;
+
+/// Pointers that were loaded out of bounds. Using one is not a second bug. Slot 0 is null's.
+pub const POISON_SLOT: u64 = 1;
+pub const VARARGS_SLOT: u64 = 2;
+/// Constants come first, then variables, then the heap's blocks.
+pub const FIRST_GLOBAL_SLOT: u64 = 3;
+pub const SLOTS: u64 = 1 << (64 - SLOT_SHIFT);
+pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 18);
+
+/// Where a faulting access is sent instead.
+pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
+pub const STACK_TOP: u64 = 32 << 20;
+/// The objects of globals are the first constants, and the table grows down from them.
+pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
+pub const MEMORY_BYTES: u64 = 384 << 20;
+/// The stack that Linux gives a program by default.
+pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
+
+pub const fn tag(slot: u64) -> u64 {
+    slot << SLOT_SHIFT | BIAS
+}
+
+/// An object's label is the site that made it, and these flags.
+pub mod label {
+    pub const DEAD: u32 = 1 << 31;
+    /// A huge block, of which only the start is backed by memory.
+    pub const PARTIAL: u32 = 1 << 30;
+    /// The request, or a copy of the whole of it.
+    pub const REQUEST: u32 = 1 << 29;
+    /// An allocator's wrapper may not rename it.
+    pub const SETTLED: u32 = 1 << 28;
+    pub const SITE_MASK: u32 = SETTLED - 1;
+}
+
+/// An access is described by its site (0 inside the C library) and these flags.
+pub mod access {
+    pub const WRITE: u32 = 1;
+    /// Made by a routine that only does as it is told, so its caller is to blame.
+    pub const OBEDIENT: u32 = 2;
+    pub const LOADS_POINTER: u32 = 4;
+    /// The runtime shortens the access by itself, and needs no scratch.
+    pub const RANGE: u32 = 8;
+    pub const SITE_SHIFT: u32 = 4;
+}
+
+/// Faults that are not accesses.
+pub mod misuse {
+    pub const BAD_FREE: u32 = 0;
+    pub const OVERLAP: u32 = 1;
+    pub const STACK_OVERFLOW: u32 = 2;
+}
+
+/// The compiler flags that give `runtime.c` these constants.
+pub fn defines() -> Vec<String> {
+    let wide = [
+        ("SLOT_SHIFT", SLOT_SHIFT),
+        ("GENERATION_SHIFT", GENERATION_SHIFT),
+        ("BIAS", BIAS),
+        ("VARARGS_SLOT", VARARGS_SLOT),
+        ("FIRST_STACK_SLOT", FIRST_STACK_SLOT),
+        ("STACK_TOP", STACK_TOP),
+        ("DATA_START", DATA_START),
+        ("MEMORY_BYTES", MEMORY_BYTES),
+        ("NATIVE_STACK_BYTES", NATIVE_STACK_BYTES),
+    ];
+    let narrow = [
+        ("DEAD", label::DEAD),
+        ("PARTIAL", label::PARTIAL),
+        ("REQUEST", label::REQUEST),
+        ("SETTLED", label::SETTLED),
+        ("SITE_MASK", label::SITE_MASK),
+        ("WRITE", access::WRITE),
+        ("RANGE", access::RANGE),
+        ("BAD_FREE", misuse::BAD_FREE),
+        ("OVERLAP", misuse::OVERLAP),
+        ("STACK_OVERFLOW", misuse::STACK_OVERFLOW),
+    ];
+    let wide = wide.iter().map(|(name, value)| format!("-D{name}={value}ull"));
+    wide.chain(narrow.iter().map(|(name, value)| format!("-D{name}={value}u"))).collect()
+}

@@ -1,0 +1,77 @@
+//! The module file: everything that a host needs to judge a service's requests. It is read in place.
+
+use serde::{Deserialize, Serialize};
+
+use crate::bug::Tolerated;
+use crate::sites::Sites;
+
+/// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
+/// change there that could alter a verdict needs a new number.
+pub const FORMAT: &[u8] = b"cordon module 1\n";
+
+#[derive(Serialize, Deserialize)]
+pub struct Module<'a> {
+    pub sites: Sites<'a>,
+    pub manifest: Manifest,
+    pub wasm: &'a [u8],
+    /// The owner's legitimate requests, from which anyone can work out `manifest.tolerated` again.
+    #[serde(borrow)]
+    pub benign: Vec<&'a [u8]>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub name: String,
+    pub max_request_bytes: usize,
+    pub blocks_unchecked: bool,
+    pub budget: Budget,
+    pub memory: MemoryMap,
+    pub tolerated: Vec<Tolerated>,
+}
+
+/// Work allowed for one request. A step is a call, a turn of a loop, or 16 bytes copied.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Budget {
+    pub steps: u64,
+    pub steps_per_byte: u64,
+}
+
+impl Budget {
+    pub fn for_request(&self, bytes: usize) -> i64 {
+        let steps = self.steps_per_byte.saturating_mul(bytes as u64).saturating_add(self.steps);
+        steps.try_into().unwrap_or(i64::MAX)
+    }
+}
+
+/// Where the linker put things.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct MemoryMap {
+    pub static_slots: u32,
+    /// `cordon_state` in `runtime.c`.
+    pub state: u32,
+    /// Variables with initial values run from here, then those that start as zero, then the heap.
+    pub variables: u32,
+    pub zeroed: u32,
+    pub heap: u32,
+}
+
+impl<'a> Module<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, FORMAT.to_vec()).expect("a vector takes any module")
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Module<'a>, &'static str> {
+        decode_first(bytes)
+    }
+
+    /// The sites come first, so that naming a bug costs no parsing.
+    pub fn decode_sites(bytes: &'a [u8]) -> Result<Sites<'a>, &'static str> {
+        decode_first(bytes)
+    }
+}
+
+fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, &'static str> {
+    let body = bytes.strip_prefix(FORMAT).ok_or("it was not built by this version of Cordon")?;
+    postcard::from_bytes(body).map_err(|_| "it is malformed")
+}

@@ -1,0 +1,107 @@
+//! A loaded module, ready to judge requests.
+
+use std::path::{Path, PathBuf};
+
+use memmap2::Mmap;
+
+use crate::Error;
+use crate::bug::{self, BugId, Fault, Judge};
+use crate::module::{Manifest, Module};
+use crate::replay::{self, Code, Run, Runner};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// Every distinct bug that the request tripped and that is not tolerated: sorted, and at most
+    /// [`BUGS_MAX`](crate::BUGS_MAX).
+    pub bugs: Vec<BugId>,
+    /// The replay could not be finished. That is never an exploit, but `bugs` found before are.
+    pub over_budget: bool,
+}
+
+/// Until its first request a program is little more than a mapped file. Threads may share it.
+pub struct Program {
+    path: PathBuf,
+    bytes: Mmap,
+    digest: [u8; 32],
+    manifest: Manifest,
+    runner: Runner,
+}
+
+impl Program {
+    /// Loads a module. Its native code is compiled here, once for each machine, into `code_cache`.
+    pub fn load(module: &Path, code_cache: &Path) -> Result<Program, Error> {
+        let bad = |problem| Error::BadModule { path: module.to_path_buf(), problem };
+        let bytes = std::fs::File::open(module).and_then(|file| replay::map(&file));
+        let bytes = bytes.map_err(Error::file(module))?;
+        let digest = blake3::hash(&bytes);
+        let claimed =
+            module.file_stem().map(|stem| blake3::Hash::from_hex(stem.as_encoded_bytes()));
+        if matches!(claimed, Some(Ok(claimed)) if claimed != digest) {
+            return Err(bad("its contents do not match its name"));
+        }
+        let Module { manifest, wasm, .. } = Module::decode(&bytes).map_err(bad)?;
+        let runner = Runner::new(Code::cached(wasm, code_cache)?, manifest.memory);
+        Ok(Program { path: module.to_path_buf(), bytes, digest: digest.into(), manifest, runner })
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        self.digest
+    }
+
+    pub fn name(&self) -> &str {
+        &self.manifest.name
+    }
+
+    pub fn max_request_bytes(&self) -> usize {
+        self.manifest.max_request_bytes
+    }
+
+    /// Whether the owner wants requests that are too large or over budget to be blocked.
+    pub fn blocks_unchecked(&self) -> bool {
+        self.manifest.blocks_unchecked
+    }
+
+    /// Replays the benign requests, and confirms that exactly their faults are tolerated.
+    pub fn check_tolerance(&self) -> Result<(), Error> {
+        let mut trips = Vec::new();
+        for request in self.module()?.benign {
+            trips.extend(self.replay(request)?.trips);
+        }
+        match bug::tolerate(trips) == self.manifest.tolerated {
+            true => Ok(()),
+            false => Err(Error::Tolerance(self.manifest.name.clone())),
+        }
+    }
+
+    /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
+    pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
+        let Run { trips, finished, .. } = self.replay(input)?;
+        let bugs = if trips.is_empty() { Vec::new() } else { self.judge()?.bugs(&trips) };
+        Ok(Outcome { bugs, over_budget: !finished })
+    }
+
+    /// The faults that a request trips, tolerated ones included, in the order of their first trip.
+    pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {
+        Ok(self.judge()?.explain(&self.replay(input)?.trips))
+    }
+
+    fn replay(&self, input: &[u8]) -> Result<Run, Error> {
+        let (size, limit) = (input.len(), self.manifest.max_request_bytes);
+        if size > limit {
+            return Err(Error::TooLarge { size, limit });
+        }
+        self.runner.run(input, self.manifest.budget.for_request(size))
+    }
+
+    fn module(&self) -> Result<Module<'_>, Error> {
+        Module::decode(&self.bytes)
+            .map_err(|problem| Error::BadModule { path: self.path.clone(), problem })
+    }
+
+    fn judge(&self) -> Result<Judge<'_>, Error> {
+        let sites = Module::decode_sites(&self.bytes);
+        let sites =
+            sites.map_err(|problem| Error::BadModule { path: self.path.clone(), problem })?;
+        Ok(Judge { sites, tolerated: &self.manifest.tolerated })
+    }
+}

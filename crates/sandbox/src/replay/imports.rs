@@ -1,0 +1,126 @@
+//! All that a module can ask of the host: to note a fault, to stop, and arithmetic. None of it
+//! touches anything outside the instance.
+
+use wasmtime::{Caller, Func, FuncType, Result, Store, Val, ValType, format_err};
+
+use super::memory::Memory;
+use super::numbers;
+use super::recorder::{Recorder, Stop};
+use crate::module::MemoryMap;
+
+pub struct Host {
+    pub recorder: Recorder,
+    pub map: MemoryMap,
+    /// Known once the instance exists.
+    pub memory: Option<wasmtime::Memory>,
+}
+
+type Guest<'a> = Caller<'a, Host>;
+
+fn enter<'a>(guest: &'a mut Guest) -> Result<(&'a mut Recorder, Memory<'a>), Stop> {
+    let (bytes, host) = guest.data().memory.ok_or(Stop::Exit)?.data_and_store_mut(guest);
+    Ok((&mut host.recorder, Memory { bytes, map: host.map }))
+}
+
+pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func> {
+    Ok(match name {
+        "cordon_fault" => Func::wrap(store, fault),
+        "cordon_overrun" => Func::wrap(store, overrun),
+        "cordon_misuse" => Func::wrap(store, misuse),
+        "cordon_exit" => Func::wrap(store, || -> Result<()> { Err(Stop::Exit.into()) }),
+        "cordon_out_of_memory" => {
+            Func::wrap(store, || -> Result<()> { Err(Stop::Exhausted.into()) })
+        }
+        "cordon_print_double" => Func::wrap(store, print_double),
+        "cordon_parse_double" => Func::wrap(store, parse_double),
+        _ => match (numbers::math(name), numbers::wide(name)) {
+            (Some(function), _) => math(store, ty, function),
+            (_, Some(function)) => wide(store, ty, function),
+            _ => {
+                return Err(format_err!(
+                    "the service needs `{name}`, which the sandbox lacks; define it in the harness"
+                ));
+            }
+        },
+    })
+}
+
+fn fault(mut guest: Guest, pointer: u64, size: u64, flags: u32) -> Result<u64> {
+    let (recorder, mut memory) = enter(&mut guest)?;
+    Ok(recorder.fault(&mut memory, pointer, size, flags)?)
+}
+
+fn overrun(
+    mut guest: Guest,
+    room: u64,
+    offset: u64,
+    size: u64,
+    label: u32,
+    flags: u32,
+) -> Result<u64> {
+    let (recorder, mut memory) = enter(&mut guest)?;
+    Ok(recorder.overrun(&mut memory, [room, offset, size], label, flags)?)
+}
+
+fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {
+    let (recorder, mut memory) = enter(&mut guest)?;
+    Ok(recorder.misuse(&mut memory, misuse, subject)?)
+}
+
+fn print_double(
+    mut guest: Guest,
+    to: u64,
+    room: u64,
+    value: f64,
+    letter: u32,
+    precision: i32,
+    alternate: u32,
+) -> Result<u64> {
+    let text = numbers::print(value, letter as u8, precision, alternate != 0);
+    let size = room.min(text.len() as u64);
+    let (_, mut memory) = enter(&mut guest)?;
+    memory.at(to, size).ok_or(Stop::Exit)?.copy_from_slice(&text.as_bytes()[..size as usize]);
+    Ok(size)
+}
+
+fn parse_double(mut guest: Guest, text: u64, size: u64) -> Result<f64> {
+    let (_, mut memory) = enter(&mut guest)?;
+    let text = memory.at(text, size).and_then(|bytes| str::from_utf8(bytes).ok());
+    Ok(text.and_then(|text| text.parse().ok()).unwrap_or(0.0))
+}
+
+fn math(store: &mut Store<Host>, ty: FuncType, function: numbers::Math) -> Func {
+    let returns = ty.results().next();
+    Func::new(store, ty, move |_, arguments, results| {
+        let [x, y, z] = [0, 1, 2].map(|index| match arguments.get(index) {
+            Some(Val::F64(bits)) => f64::from_bits(*bits),
+            Some(Val::F32(bits)) => f32::from_bits(*bits).into(),
+            Some(Val::I32(whole)) => (*whole).into(),
+            _ => 0.0,
+        });
+        // Processors differ in the bits of a NaN.
+        let result = Some(function(x, y, z)).filter(|result| !result.is_nan()).unwrap_or(f64::NAN);
+        results.fill(match returns {
+            Some(ValType::F32) => (result as f32).into(),
+            Some(ValType::I32) => (result as i32).into(),
+            _ => result.into(),
+        });
+        Ok(())
+    })
+}
+
+/// The arguments are where to put the result, then each operand's halves, low first.
+fn wide(store: &mut Store<Host>, ty: FuncType, function: fn(u128, u128) -> Option<u128>) -> Func {
+    Func::new(store, ty, move |mut guest, arguments, _| {
+        let [to, a_low, a_high, b_low, b_high] =
+            [0, 1, 2, 3, 4].map(|index| match arguments.get(index) {
+                Some(Val::I64(half)) => u128::from(*half as u64),
+                Some(Val::I32(shift)) => u128::from(*shift as u32),
+                _ => 0,
+            });
+        let result = function(a_high << 64 | a_low, b_high << 64 | b_low).ok_or(Stop::Exit)?;
+        let (_, mut memory) = enter(&mut guest)?;
+        memory.at(to as u64, 16).ok_or(Stop::Exit)?.copy_from_slice(&result.to_le_bytes());
+        Ok(())
+    })
+}

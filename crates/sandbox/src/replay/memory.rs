@@ -1,0 +1,90 @@
+//! The host's view of an instance's memory. Addresses come from the guest, so all are checked.
+
+use std::ops::Range;
+
+use crate::layout::{DATA_START, FIRST_STACK_SLOT, OBJECT_BYTES, SLOTS, STACK_TOP};
+use crate::module::MemoryMap;
+
+/// Of each area, this much stays resident between requests. Clearing it is cheaper than faulting it in.
+const RESIDENT_BYTES: usize = 512 << 10;
+/// A multiple of any machine's page size.
+const PAGE_BYTES: usize = 64 << 10;
+
+pub struct Memory<'a> {
+    pub bytes: &'a mut [u8],
+    pub map: MemoryMap,
+}
+
+#[derive(Default)]
+pub struct Object {
+    pub start: u64,
+    pub size: u64,
+    pub label: u32,
+}
+
+/// `cordon_state` in `runtime.c`.
+pub struct State {
+    pub at: u32,
+    pub caller: u32,
+    pub heap_top: u32,
+}
+
+impl Memory<'_> {
+    /// The bytes that a pointer leads to, whatever its tag.
+    pub fn at(&mut self, pointer: u64, size: u64) -> Option<&mut [u8]> {
+        self.bytes.get_mut(pointer as u32 as usize..)?.get_mut(..size as usize)
+    }
+
+    fn words<const N: usize>(&self, address: usize) -> [u32; N] {
+        let (words, _) = self.bytes.get(address..).unwrap_or_default().as_chunks();
+        std::array::from_fn(|index| words.get(index).map_or(0, |word| u32::from_le_bytes(*word)))
+    }
+
+    pub fn state(&self) -> State {
+        let [at, caller, heap_top] = self.words(self.map.state as usize);
+        State { at, caller, heap_top }
+    }
+
+    fn address_of(&self, slot: u64) -> usize {
+        (DATA_START + OBJECT_BYTES * u64::from(self.map.static_slots) - OBJECT_BYTES * (slot + 1))
+            as usize
+    }
+
+    pub fn object(&self, slot: u64) -> Object {
+        let [low, high, size, label] = self.words(self.address_of(slot));
+        Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
+    }
+
+    /// Undoes all that a request can have written, so that the next one sees nothing of it.
+    pub fn reset(&mut self, variables: &[u8], lowest_stack: u64) {
+        let heap_top = self.state().heap_top.max(self.map.heap) as usize;
+        for slots in [self.map.static_slots.into()..FIRST_STACK_SLOT, FIRST_STACK_SLOT..SLOTS] {
+            let unused =
+                slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end);
+            self.clear(self.address_of(unused - 1)..self.address_of(slots.start - 1));
+        }
+        self.clear(lowest_stack.min(STACK_TOP) as usize..STACK_TOP as usize);
+        self.clear(self.map.zeroed as usize..self.map.heap as usize);
+        self.clear(self.map.heap as usize..heap_top);
+        if let Some(bytes) = self.at(self.map.variables.into(), variables.len() as u64) {
+            bytes.copy_from_slice(variables);
+        }
+    }
+
+    #[expect(unsafe_code)]
+    fn clear(&mut self, range: Range<usize>) {
+        let Some(bytes) = self.bytes.get_mut(range) else { return };
+        if bytes.len() <= RESIDENT_BYTES + PAGE_BYTES {
+            return bytes.fill(0);
+        }
+        let (head, rest) = bytes.split_at_mut(bytes.as_ptr().align_offset(PAGE_BYTES));
+        let (pages, tail) = rest.split_at_mut(rest.len() / PAGE_BYTES * PAGE_BYTES);
+        head.fill(0);
+        tail.fill(0);
+        let advice = rustix::mm::Advice::LinuxDontNeed;
+        // SAFETY: the pages are ours alone, and private mappings of zeros, so this only clears them.
+        if unsafe { rustix::mm::madvise(pages.as_mut_ptr().cast(), pages.len(), advice) }.is_err() {
+            pages.fill(0);
+        }
+    }
+}

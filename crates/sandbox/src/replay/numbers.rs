@@ -1,0 +1,79 @@
+//! The arithmetic that the host does for the C library. It is all pure Rust, so it gives the same
+//! bits on every machine.
+
+/// A function of `math.h`, with all its arguments and its result as doubles.
+pub type Math = fn(f64, f64, f64) -> f64;
+
+macro_rules! table {
+    ($name:expr; $($unary:ident)*; $($binary:ident)*; $($other:pat => $function:expr,)*) => {
+        match $name {
+            $(stringify!($unary) => Some(|x, _, _| libm::$unary(x)),)*
+            $(stringify!($binary) => Some(|x, y, _| libm::$binary(x, y)),)*
+            $($other => Some($function),)*
+            _ => None,
+        }
+    };
+}
+
+fn double(name: &str) -> Option<Math> {
+    table! { name;
+        acos acosh asin asinh atan atanh cbrt ceil cos cosh erf erfc exp exp2 exp10 expm1 fabs floor
+        lgamma log log10 log1p log2 rint round sin sinh sqrt tan tanh tgamma trunc;
+        atan2 copysign fdim fmax fmin fmod hypot nextafter pow remainder;
+        "fma" => libm::fma,
+        "ldexp" => |x, power, _| libm::ldexp(x, power as i32),
+        "ilogb" | "logb" => |x, _, _| libm::ilogb(x).into(),
+    }
+}
+
+/// Finds `pow`, and serves `powf` and `powl` with it too.
+pub fn math(name: &str) -> Option<Math> {
+    double(name).or_else(|| double(name.strip_suffix(['f', 'l'])?))
+}
+
+pub fn is_math(name: &str) -> bool {
+    math(name).is_some()
+}
+
+/// The 128-bit operations that compilers leave to a library.
+pub fn wide(name: &str) -> Option<fn(u128, u128) -> Option<u128>> {
+    Some(match name {
+        "__multi3" => |a, b| Some(a.wrapping_mul(b)),
+        "__udivti3" => u128::checked_div,
+        "__umodti3" => u128::checked_rem,
+        "__divti3" => |a, b| Some((a as i128).checked_div(b as i128)? as u128),
+        "__modti3" => |a, b| Some((a as i128).checked_rem(b as i128)? as u128),
+        "__ashlti3" => |a, b| Some(a.wrapping_shl(b as u32)),
+        "__lshrti3" => |a, b| Some(a.wrapping_shr(b as u32)),
+        "__ashrti3" => |a, b| Some((a as i128).wrapping_shr(b as u32) as u128),
+        _ => return None,
+    })
+}
+
+/// What printf's `%f`, `%e` or `%g` makes of a number that is not negative. `%a` is taken as `%e`.
+pub fn print(value: f64, letter: u8, precision: i32, alternate: bool) -> String {
+    let precision = usize::try_from(precision).map_or(6, |digits| digits.min(1100));
+    let scientific = |digits: usize| {
+        let text = format!("{value:.digits$e}");
+        let (mantissa, exponent) = text.split_once('e').unwrap_or_default();
+        (mantissa.to_string(), exponent.parse::<i32>().unwrap_or(0))
+    };
+    let general = letter.eq_ignore_ascii_case(&b'g');
+    let (mut digits, exponent) = match letter.to_ascii_lowercase() {
+        _ if !value.is_finite() => (value.to_string().to_lowercase(), None),
+        b'f' => (format!("{value:.precision$}"), None),
+        _ => match scientific(precision.saturating_sub(general.into())) {
+            (_, exponent) if general && (-4..precision.max(1) as i32).contains(&exponent) => {
+                (format!("{value:.*}", (precision.max(1) as i32 - 1 - exponent) as usize), None)
+            }
+            (mantissa, exponent) => (mantissa, Some(exponent)),
+        },
+    };
+    if general && !alternate && digits.contains('.') {
+        digits.truncate(digits.trim_end_matches('0').trim_end_matches('.').len());
+    } else if alternate && value.is_finite() && !digits.contains('.') {
+        digits.push('.');
+    }
+    digits.extend(exponent.map(|exponent| format!("e{exponent:+03}")));
+    if letter.is_ascii_uppercase() { digits.to_uppercase() } else { digits }
+}
