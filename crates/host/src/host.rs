@@ -24,6 +24,7 @@ use crate::{
 };
 
 /// What a host keeps outside its data folder.
+#[derive(Clone)]
 pub struct Setup {
     pub me: HostId,
     pub identity: SecretKey,

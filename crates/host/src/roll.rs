@@ -56,8 +56,10 @@ pub(crate) struct RollCall {
     surveying: Option<Time>,
     /// It may answer clients.
     pub ready: bool,
-    /// The height at which 2f+1 members confirmed its log. Only then may it vote.
-    sure: Option<Height>,
+    /// 2f+1 members have confirmed its log. Only then may it vote.
+    sure: bool,
+    /// No vote that it may have forgotten can matter any more.
+    recovered: bool,
     pub lost: bool,
 }
 
@@ -74,26 +76,27 @@ impl RollCall {
             high_water,
             surveying: None,
             ready: false,
-            sure: None,
+            sure: false,
+            recovered: false,
             lost: lost || cx.chain.height() < high_water,
         }
     }
 
     pub fn is_sure(&self) -> bool {
-        self.sure.is_some()
+        self.sure
     }
 
     pub fn waiting(&self, cx: Context) -> Option<Waiting> {
         match self.sure {
-            Some(_) => None,
-            None if cx.chain.height() < self.high_water => Some(Waiting::LogLost),
-            None if self.surveying.is_some() => Some(Waiting::Survey),
-            None => Some(Waiting::RollCall),
+            true => None,
+            false if cx.chain.height() < self.high_water => Some(Waiting::LogLost),
+            false if self.surveying.is_some() => Some(Waiting::Survey),
+            false => Some(Waiting::RollCall),
         }
     }
 
     fn is_open(&self, cx: Context) -> bool {
-        !self.ready || (cx.chain.committee().has(cx.me) && (self.sure.is_none() || self.lost))
+        !self.ready || (cx.chain.committee().has(cx.me) && (!self.sure || self.lost))
     }
 
     /// Whether this answers the roll call.
@@ -108,6 +111,11 @@ impl RollCall {
     }
 
     pub fn on_installed(&mut self, cx: Context, new_committee: bool) {
+        // A block that was under way at the roll call ends the doubt, unless it was a handover:
+        // the old committee could not speak for the new one, which must be asked in its turn.
+        if self.sure && !self.recovered {
+            (self.sure, self.recovered) = (!new_committee, !new_committee);
+        }
         if self.is_open(cx) {
             self.extend_grace(cx);
             if new_committee {
@@ -135,16 +143,13 @@ impl RollCall {
         }
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
-        if if seated { self.member_is_current(cx) } else { vouching >= committee.quorum() } {
-            self.sure.get_or_insert(height);
-        }
+        self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouching >= committee.quorum() };
         let settled = cx.now >= self.started + SETTLE_AFTER && cx.now >= self.grace;
-        self.ready |= self.sure.is_some() || (settled && vouching >= committee.plurality() && height >= self.high_water);
+        self.ready |= self.sure || (settled && vouching >= committee.plurality() && height >= self.high_water);
         // What a member forgot can matter only at the next height, and only if that had begun.
-        let idle = 1 + self.members(cx, |answer| !answer.voting || answer.height < height);
-        if self.sure.is_some_and(|at| !seated || at < height || idle >= committee.quorum()) {
-            self.lost = false;
-        }
+        let idle = usize::from(seated) + self.members(cx, |answer| !answer.voting || answer.height < height);
+        self.recovered |= self.sure && idle >= committee.quorum();
+        self.lost &= !self.recovered;
         if self.due <= cx.now && self.is_open(cx) {
             self.call(cx, rng, out);
         }
@@ -177,7 +182,7 @@ impl RollCall {
         let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
         let seated = committee.has(cx.me);
         let mut to: Vec<HostId> = committee.hosts().collect();
-        if seated && self.sure.is_none() {
+        if seated && !self.sure {
             let count = if self.surveying.is_some() { SURVEY_PER_CALL } else { ORDINARY_PER_CALL << self.calls.min(4) };
             let order = Shuffle::new(Digest::of("cordon roll call", &self.nonce), fleet.ids());
             let ranks = (0..count.min(fleet.ids() as usize) as u32).map(|k| (self.cursor + k) % fleet.ids());

@@ -38,7 +38,15 @@ impl Batch {
 
     /// The log's last index and hash once this batch follows `last`.
     pub fn after(&self, last: (LogIndex, Digest)) -> (LogIndex, Digest) {
-        self.0.iter().fold(last, |(index, hash), entry| (index.next(), entry.hash(hash, index.next())))
+        self.hashed(last).last().map_or(last, |(index, hash, _)| (index, hash))
+    }
+
+    /// Each entry with its index and hash, if this batch follows `last`.
+    pub fn hashed(&self, last: (LogIndex, Digest)) -> impl Iterator<Item = (LogIndex, Digest, &Entry)> {
+        self.0.iter().scan(last, |last, entry| {
+            *last = (last.0.next(), entry.hash(last.1, last.0.next()));
+            Some((last.0, last.1, entry))
+        })
     }
 }
 

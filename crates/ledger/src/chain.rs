@@ -39,10 +39,7 @@ pub struct Installed {
 impl Installed {
     /// Each entry, with its index and hash.
     pub fn entries(&self) -> impl Iterator<Item = (LogIndex, Digest, &Entry)> {
-        self.block.batch.entries().iter().scan(self.previous, |last, entry| {
-            *last = (last.0.next(), entry.hash(last.1, last.0.next()));
-            Some((last.0, last.1, entry))
-        })
+        self.block.batch.hashed(self.previous)
     }
 
     pub fn signers(&self) -> impl Iterator<Item = HostId> {

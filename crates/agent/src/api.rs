@@ -1,0 +1,162 @@
+//! HTTP on a Unix socket: the only way in for detectors, guarded services and the lab.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cordon_host::Reply;
+use cordon_ledger::LogIndex;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::header::{ALLOW, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use serde_json::json;
+use tokio::net::UnixListener;
+use tokio::sync::Semaphore;
+
+use crate::{Agent, Detection, Verdict, views};
+
+const CONNECTIONS_MAX: usize = 512;
+
+type Response = hyper::Response<Full<Bytes>>;
+
+pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let agent = agent.clone();
+        tokio::spawn(async move {
+            let service = hyper::service::service_fn(|request| async { Ok::<_, Infallible>(route(&agent, request).await) });
+            let mut http = hyper::server::conn::http1::Builder::new();
+            http.auto_date_header(false).half_close(true).serve_connection(TokioIo::new(stream), service).await.ok();
+            drop(place);
+        });
+    }
+}
+
+async fn route(agent: &Agent, request: Request<Incoming>) -> Response {
+    let (head, body) = request.into_parts();
+    let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
+    match (&head.method, path.as_slice()) {
+        (&Method::POST, ["v1", "services", service, call @ ("check" | "detections")]) => {
+            match read(body, agent.request_bytes_max(service).unwrap_or(0)).await {
+                Ok(body) if *call == "check" => checked(service, agent.check(service, body.as_deref())),
+                Ok(body) => detected(service, agent.detect(service, body).await),
+                Err(_) => refuse(StatusCode::BAD_REQUEST, "bad_request", "the body was cut short; send it again"),
+            }
+        }
+        (&Method::GET, ["v1", "log"]) => log(agent, head.uri.query().unwrap_or("")),
+        (&Method::GET, ["v1", "status"]) => reply(StatusCode::OK, &views::status(agent)),
+        (&Method::GET, ["metrics"]) => {
+            let mut response = Response::new(agent.metrics.render(agent).into());
+            response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
+            response
+        }
+        (_, ["v1", "services", _, "check" | "detections"]) => wrong_method("POST"),
+        (_, ["v1", "log" | "status"] | ["metrics"]) => wrong_method("GET"),
+        _ => refuse(
+            StatusCode::NOT_FOUND,
+            "not_found",
+            "use POST /v1/services/NAME/check or /detections, or GET /v1/log, /v1/status or /metrics",
+        ),
+    }
+}
+
+/// `None` if the body is over `bytes_max`. It is read to its end all the same, and thrown away,
+/// so that the client gets its answer and not a broken pipe.
+async fn read(mut body: Incoming, bytes_max: usize) -> Result<Option<Bytes>, hyper::Error> {
+    let mut kept = Some(Vec::new());
+    while let Some(frame) = body.frame().await {
+        if let Some(data) = frame?.data_ref() {
+            kept = kept.filter(|kept| kept.len() + data.len() <= bytes_max);
+            kept.iter_mut().for_each(|kept| kept.extend_from_slice(data));
+        }
+    }
+    Ok(kept.map(Bytes::from))
+}
+
+fn checked(service: &str, verdict: Verdict) -> Response {
+    let body = match verdict {
+        Verdict::Allow => json!({"verdict": "allow"}),
+        Verdict::Block(entry) => json!({"verdict": "block", "entry": entry}),
+        Verdict::Observed(entry) => json!({"verdict": "allow", "would_block": entry}),
+        Verdict::Unchecked { block } => json!({"verdict": if block { "block" } else { "allow" }, "unchecked": true}),
+        Verdict::CatchingUp => return catching_up(),
+        Verdict::UnknownService => return unknown_service(service),
+    };
+    reply(StatusCode::OK, &body)
+}
+
+fn detected(service: &str, detection: Detection) -> Response {
+    match detection {
+        Detection::Taken(Reply::Reported) => reply(StatusCode::ACCEPTED, &json!({"status": "reported"})),
+        Detection::Taken(Reply::Covered(entry)) => reply(StatusCode::OK, &json!({"status": "covered", "entry": entry})),
+        Detection::Taken(Reply::Busy) => retry_later(StatusCode::TOO_MANY_REQUESTS, "busy"),
+        Detection::Taken(Reply::Revoked) => {
+            let advice = "an operator revoked this signature; `cordon allow INDEX` lets it be certified again";
+            refuse(StatusCode::UNPROCESSABLE_ENTITY, "revoked", advice)
+        }
+        Detection::NotAnExploit => {
+            let advice = "the input trips no fault, or only tolerated ones; `cordon service replay` shows what it does";
+            refuse(StatusCode::UNPROCESSABLE_ENTITY, "not_an_exploit", advice)
+        }
+        Detection::TooLarge { bytes_max } => {
+            let advice = format!("send at most {bytes_max} bytes, or raise the service's max_request_bytes");
+            refuse(StatusCode::PAYLOAD_TOO_LARGE, "too_large", &advice)
+        }
+        Detection::UnknownService => unknown_service(service),
+    }
+}
+
+fn log(agent: &Agent, query: &str) -> Response {
+    let from = if query.is_empty() { Some(1) } else { query.strip_prefix("from=").and_then(|n| n.parse().ok()) };
+    match from {
+        None => refuse(StatusCode::BAD_REQUEST, "bad_request", "use /v1/log?from=INDEX; the first entry is 1"),
+        Some(_) if !agent.is_ready() => catching_up(),
+        Some(from) => match views::log(agent, LogIndex(from)) {
+            Some(page) => reply(StatusCode::OK, &page),
+            None => refuse(StatusCode::INTERNAL_SERVER_ERROR, "damaged", "the store is damaged; restart the agent to repair it"),
+        },
+    }
+}
+
+fn reply(status: StatusCode, body: &impl serde::Serialize) -> Response {
+    let mut response = Response::new(serde_json::to_vec(body).expect("views are plain data").into());
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
+
+fn refuse(status: StatusCode, name: &str, advice: &str) -> Response {
+    reply(status, &json!({"status": name, "error": advice}))
+}
+
+fn retry_later(status: StatusCode, name: &str) -> Response {
+    let mut response = reply(status, &json!({"status": name}));
+    response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    response
+}
+
+fn catching_up() -> Response {
+    retry_later(StatusCode::SERVICE_UNAVAILABLE, "catching_up")
+}
+
+fn unknown_service(service: &str) -> Response {
+    let advice = format!("no service named `{service}` is enrolled; /v1/status lists those that are");
+    refuse(StatusCode::NOT_FOUND, "unknown_service", &advice)
+}
+
+fn wrong_method(allowed: &'static str) -> Response {
+    let mut response = refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", &format!("use {allowed}"));
+    response.headers_mut().insert(ALLOW, HeaderValue::from_static(allowed));
+    response
+}

@@ -1,0 +1,51 @@
+//! A host's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The roster's hash, in hex. It is all that the host takes on trust.
+    pub fleet: String,
+    pub roster: PathBuf,
+    /// The host's keys. Never restore this folder from a backup.
+    pub keys: PathBuf,
+    /// The log. It may be lost or restored from a backup.
+    pub data: PathBuf,
+    /// The API's Unix socket.
+    pub api: PathBuf,
+    /// Needed only by a host that joined later or changed its keys, and so is not in the roster.
+    pub host: Option<u32>,
+    /// The UDP address to listen on, if not the roster's.
+    pub listen: Option<SocketAddr>,
+    /// Folders that may hold modules already. Others are fetched from peers into `data`.
+    #[serde(default)]
+    pub modules: Vec<PathBuf>,
+    /// Where modules are compiled to, if not under `data`. Hosts on one machine may share it.
+    pub code_cache: Option<PathBuf>,
+    /// How many requests the guard can run at once. One, if not given.
+    pub api_threads: Option<usize>,
+}
+
+impl Config {
+    /// Paths in the file are relative to it.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}; give the host's TOML file with --config", path.display()))?;
+        let mut config: Self = toml::from_str(&text).with_context(|| format!("fix {}", path.display()))?;
+        let base = path.parent().unwrap_or(Path::new(""));
+        let Self { roster, keys, data, api, modules, code_cache, .. } = &mut config;
+        for path in [roster, keys, data, api].into_iter().chain(modules).chain(code_cache) {
+            *path = base.join(&path);
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+}

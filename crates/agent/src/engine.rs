@@ -1,0 +1,239 @@
+//! The loop that feeds the protocol and carries out what it asks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use cordon_host::{Action, Input, LoggedBlock, Protocol, Query, Record, Reply, Ticket};
+use cordon_ledger::{Chain, Entry, Epoch, Installed, Time};
+use cordon_store::Flushed;
+use mio::{Events, Poll};
+use tokio::sync::oneshot;
+
+use crate::KeyFolder;
+use crate::agent::{Agent, Event, lock};
+use crate::disk::Flusher;
+use crate::net::Net;
+use crate::timeline::wall_clock_us;
+
+/// From each socket in each turn. A stranger's packet can cost 100 µs, and votes wait for a turn.
+const DATAGRAMS_PER_TURN: usize = 16;
+/// An agent whose disk has refused this much stops, rather than grow without bound.
+const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
+
+pub(crate) struct Engine {
+    pub agent: Arc<Agent>,
+    pub poll: Poll,
+    pub net: Net,
+    pub keys: Arc<KeyFolder>,
+    /// Lends threads for whatever may block.
+    pub workers: tokio::runtime::Handle,
+    pub started: Instant,
+    pub state: State,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    flusher: Flusher,
+    tickets: BTreeMap<Ticket, oneshot::Sender<Reply>>,
+    last_ticket: u64,
+    /// The epoch and the order that the sockets were last set up for.
+    followed: Option<(Epoch, u64)>,
+    /// Blocks to be logged once the hurry is over.
+    unlogged: Option<(u64, u64)>,
+    stopping: bool,
+}
+
+impl Engine {
+    pub fn run(mut self) -> Result<()> {
+        let agent = self.agent.clone();
+        let mut events = Events::with_capacity(64);
+        let mut due = Time::ZERO;
+        while !self.state.stopping || self.state.flusher.is_running() {
+            match self.poll.poll(&mut events, Some(due.saturating_sub(self.now()))) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+                _ => events.iter().for_each(|event| self.net.on_readable(event.token())),
+            }
+            let mut protocol = lock(&agent.protocol);
+            self.turn(&mut **protocol)?;
+            let others = [self.net.next_tick(self.now()), self.state.flusher.next_tick()];
+            due = others.into_iter().flatten().fold(protocol.next_tick(), Time::min);
+        }
+        let flush = lock(&agent.store).flush();
+        flush.run(true)?;
+        Ok(())
+    }
+
+    fn now(&self) -> Time {
+        self.started.elapsed()
+    }
+
+    fn turn(&mut self, protocol: &mut dyn Protocol) -> Result<()> {
+        let events = std::mem::take(&mut *lock(&self.agent.events));
+        for event in events {
+            self.on_event(protocol, event)?;
+        }
+        // Members' own sockets come after the first, and are read before it.
+        for inlet in (0..self.net.inlets()).rev() {
+            for _ in 0..DATAGRAMS_PER_TURN {
+                let Some(received) = self.net.receive(inlet, protocol.host().chain().fleet()) else { break };
+                if let Some((from, message)) = received {
+                    self.step(protocol, Input::Message { from, message });
+                }
+            }
+        }
+        if protocol.next_tick() <= self.now() {
+            self.step(protocol, Input::Tick);
+        }
+        let host = protocol.host();
+        self.net.turn(self.now(), host.chain().fleet());
+        self.flush();
+        let version = Some((host.chain().committee().epoch(), host.chain().serial()));
+        if std::mem::replace(&mut self.state.followed, version) != version {
+            self.net.follow_committee(host.chain(), host.id(), self.poll.registry());
+        }
+        if host.is_ready() && !self.agent.is_ready() {
+            self.agent.ready_at_us.store(wall_clock_us(), SeqCst);
+            tracing::info!(host = host.id().0, entries = host.chain().last().0.0, "caught up");
+        }
+        Ok(())
+    }
+
+    fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) -> Result<()> {
+        match event {
+            Event::Input(input) => self.step(protocol, input),
+            Event::Caught(catch, reply) => {
+                self.state.last_ticket += 1;
+                let ticket = Ticket(self.state.last_ticket);
+                self.state.tickets.insert(ticket, reply);
+                self.step(protocol, Input::Caught { ticket, catch });
+            }
+            Event::Flushed(outcome) => {
+                for _ in 0..self.on_flushed(outcome)? {
+                    self.step(protocol, Input::Synced);
+                }
+            }
+            Event::Stop => self.state.stopping = true,
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, protocol: &mut dyn Protocol, input: Input) {
+        let (mut inputs, mut actions) = (VecDeque::from([input]), Vec::new());
+        while let Some(input) = inputs.pop_front() {
+            protocol.step(self.now(), input, &mut actions);
+            let chain = protocol.host().chain();
+            let is_order = |entry: &Entry| matches!(entry, Entry::Order(_));
+            if actions.iter().any(|a| matches!(a, Action::Install(new) if new.block.batch.entries().iter().any(is_order))) {
+                self.agent.guard.rebuild(chain).into_iter().for_each(|module| self.agent.programs.unload(module));
+            }
+            inputs.extend(actions.drain(..).filter_map(|action| self.act(chain, action)));
+        }
+    }
+
+    /// Returns the action's answer, if it has one at once.
+    fn act(&mut self, chain: &Chain, action: Action) -> Option<Input> {
+        let (agent, keys) = (&self.agent, &self.keys);
+        match action {
+            Action::Send { to, message } => self.net.send(self.now(), chain.fleet(), &to, &message),
+            Action::Warm(peers) => self.net.warm(self.now(), peers),
+            Action::Install(installed) => self.install(chain, &installed),
+            Action::Save(record) => self.save(&record),
+            Action::Sync => {
+                self.state.flusher.on_sync(self.now());
+                self.flush();
+            }
+            Action::Serve { to, query } => {
+                let message = match query {
+                    Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
+                    query => lock(&agent.store).serve(query),
+                };
+                return message.map(|message| Input::Served { to, message });
+            }
+            Action::FindSigners { signature, index } => {
+                let store = lock(&agent.store);
+                return store.block(store.height_of(index)).map(|block| Input::Signers { signature, signers: block.signers });
+            }
+            Action::Reply(ticket, reply) => drop(self.state.tickets.remove(&ticket).map(|sender| sender.send(reply))),
+            Action::Reached(signature, stage) => lock(&agent.timeline).mark(signature, stage),
+            Action::Replay { job, module, input } => self.offload(move |agent| {
+                let outcome = agent.programs.get(module).and_then(|program| program.run(&input).ok());
+                Some(Input::Replayed { job, bugs: outcome.map(|outcome| outcome.bugs) })
+            }),
+            Action::LoadModule { module, fetched, vet } => self.offload(move |agent| {
+                let loaded = complain("load a module", agent.programs.load(&module, fetched, vet));
+                Some(Input::Module { digest: module.digest, loaded: loaded == Some(true) })
+            }),
+            Action::MakeTermKey(epoch) => {
+                let keys = keys.clone();
+                self.offload(move |_| Some(Input::TermKey { epoch, key: complain("make a term key", keys.make_term_key(epoch))? }));
+            }
+            Action::EraseTermKey(key) => {
+                let keys = keys.clone();
+                self.workers.spawn_blocking(move || complain("erase a term key", keys.erase_term_key(key)));
+            }
+            Action::HighWater(height) => {
+                let keys = keys.clone();
+                self.workers.spawn_blocking(move || complain("note the log's height", keys.raise_high_water(height)));
+            }
+        }
+        None
+    }
+
+    fn offload(&self, work: impl FnOnce(&Agent) -> Option<Input> + Send + 'static) {
+        let agent = self.agent.clone();
+        self.workers.spawn_blocking(move || work(&agent).map(|input| agent.post(Event::Input(input))));
+    }
+
+    fn install(&mut self, chain: &Chain, installed: &Installed) {
+        self.agent.guard.add_signatures(chain, installed);
+        self.save(&Record::Block(LoggedBlock::new(installed, wall_clock_us())));
+        let first = self.state.unlogged.map_or(installed.previous.0.0 + 1, |(first, _)| first);
+        self.state.unlogged = Some((first, chain.last().0.0));
+    }
+
+    fn save(&mut self, record: &Record) {
+        if *record == Record::Lost(true) {
+            tracing::warn!("this host's disk has lost data; recovering it from peers");
+        }
+        let mut store = lock(&self.agent.store);
+        store.append(record);
+        self.state.flusher.on_append(self.started.elapsed(), store.unflushed_bytes());
+    }
+
+    fn flush(&mut self) {
+        if self.state.stopping {
+            return;
+        }
+        if let Some(sync) = self.state.flusher.start(self.now()) {
+            let (agent, flush) = (self.agent.clone(), lock(&self.agent.store).flush());
+            let unlogged = self.state.unlogged.take();
+            self.workers.spawn_blocking(move || {
+                agent.post(Event::Flushed(flush.run(sync)));
+                unlogged.inspect(|(first, last)| tracing::info!(first, last, "installed entries"));
+            });
+        }
+    }
+
+    /// Returns how many syncs are done.
+    fn on_flushed(&mut self, outcome: io::Result<Flushed>) -> Result<usize> {
+        let syncs = self.state.flusher.finish(self.now(), outcome.is_ok());
+        let mut store = lock(&self.agent.store);
+        match outcome {
+            Ok(flushed) => store.on_flushed(flushed),
+            Err(error) => {
+                self.agent.metrics.disk_errors.inc();
+                tracing::error!(%error, "cannot write the store; still guarding, but not voting");
+                ensure!(store.unflushed_bytes() < UNFLUSHED_BYTES_MAX, "the disk keeps failing: {error}; repair it");
+            }
+        }
+        Ok(syncs)
+    }
+}
+
+fn complain<T, E: std::fmt::Display>(what: &str, outcome: Result<T, E>) -> Option<T> {
+    outcome.inspect_err(|error| tracing::error!("cannot {what}: {error:#}")).ok()
+}

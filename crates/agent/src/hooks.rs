@@ -1,0 +1,33 @@
+//! The two places where the lab wraps an agent: around its sockets, and around its protocol.
+
+use std::net::SocketAddr;
+
+use cordon_host::{Host, Protocol, Setup};
+use cordon_ledger::{HostId, Time};
+
+pub struct Datagram {
+    pub to: HostId,
+    pub address: SocketAddr,
+    pub bytes: Vec<u8>,
+}
+
+/// Stands between the agent and its socket.
+pub trait Wire {
+    /// Returns the datagram if it is to be sent now. Otherwise it is held, or lost.
+    fn outgoing(&mut self, now: Time, datagram: Datagram) -> Option<Datagram>;
+    /// A held datagram whose time has come.
+    fn release(&mut self, now: Time) -> Option<Datagram>;
+    fn next_release(&self) -> Option<Time>;
+    fn admits(&mut self, from: HostId) -> bool;
+}
+
+type Wrap = Box<dyn FnOnce(Host, &Setup) -> Box<dyn Protocol>>;
+
+/// `Hooks::default()` is an agent in production.
+#[derive(Default)]
+pub struct Hooks {
+    pub wire: Option<Box<dyn Wire>>,
+    pub protocol: Option<Wrap>,
+    /// Told the length of the data file after each sync, before anything relies on it.
+    pub synced: Option<Box<dyn Fn(u64) + Send + Sync>>,
+}

@@ -1,0 +1,107 @@
+//! What a host keeps outside its data folder: its identity, its term keys, its high-water mark.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use anyhow::{Context, Result};
+use cordon_ledger::{Epoch, Height, PublicKey, SecretKey};
+
+use crate::setup::{Card, Secret};
+
+const IDENTITY: &str = "identity.key";
+/// Apart from the identity, so that the data stays readable when the identity is changed.
+const DISK: &str = "disk.key";
+const HIGH_WATER: &str = "high-water";
+
+pub struct KeyFolder {
+    path: PathBuf,
+    high_water: Mutex<Height>,
+}
+
+impl KeyFolder {
+    pub fn at(path: &Path) -> Self {
+        Self { path: path.to_owned(), high_water: Mutex::default() }
+    }
+
+    /// Makes a host's keys, and returns what the roster needs of them. Nothing is synced.
+    pub fn create(&self, identity: &Secret, first_term: [u8; 32]) -> Result<Card> {
+        let create = || -> io::Result<()> {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+            self.write(IDENTITY, identity.0)?;
+            self.write(DISK, rand::random())?;
+            self.write(&term_name(Epoch(0)), first_term).map(drop)
+        };
+        create().with_context(|| format!("cannot make keys in {}; choose an empty folder", self.path.display()))?;
+        Ok(Card::new(identity, first_term))
+    }
+
+    fn write(&self, name: &str, secret: [u8; 32]) -> io::Result<File> {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(self.path.join(name))?;
+        file.write_all(format!("{}\n", hex::encode(secret)).as_bytes())?;
+        Ok(file)
+    }
+
+    pub fn identity(&self) -> Result<Secret> {
+        Secret::load(&self.path.join(IDENTITY))
+    }
+
+    pub fn disk_key(&self) -> Result<[u8; 32]> {
+        Ok(Secret::load(&self.path.join(DISK))?.0)
+    }
+
+    fn term_files(&self) -> io::Result<Vec<(Epoch, SecretKey, PathBuf)>> {
+        let term = |path: PathBuf| {
+            let epoch = path.file_name()?.to_str()?.strip_prefix("term-")?.strip_suffix(".key")?.parse().ok()?;
+            Some((Epoch(epoch), SecretKey::from_seed(Secret::load(&path).ok()?.0), path))
+        };
+        Ok(fs::read_dir(&self.path)?.flatten().filter_map(|entry| term(entry.path())).collect())
+    }
+
+    pub fn term_keys(&self) -> io::Result<Vec<(Epoch, SecretKey)>> {
+        Ok(self.term_files()?.into_iter().map(|(epoch, key, _)| (epoch, key)).collect())
+    }
+
+    /// Durable before it returns: a member that accepted with a key must still have it.
+    pub(crate) fn make_term_key(&self, epoch: Epoch) -> io::Result<SecretKey> {
+        let (secret, name) = (rand::random(), term_name(epoch));
+        // Any file of that name is the unreadable remains of an attempt that was cut short.
+        fs::remove_file(self.path.join(&name)).ok();
+        self.write(&name, secret)?.sync_all()?;
+        File::open(&self.path)?.sync_all()?;
+        Ok(SecretKey::from_seed(secret))
+    }
+
+    pub(crate) fn erase_term_key(&self, public: PublicKey) -> io::Result<()> {
+        for (_, _, path) in self.term_files()?.into_iter().filter(|(_, key, _)| key.public() == public) {
+            let file = OpenOptions::new().write(true).open(&path)?;
+            file.write_all_at(&[0; 65], 0)?;
+            file.sync_data()?;
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn high_water(&self) -> Height {
+        let text = fs::read_to_string(self.path.join(HIGH_WATER)).unwrap_or_default();
+        Height(text.trim().parse().unwrap_or(0))
+    }
+
+    pub(crate) fn raise_high_water(&self, height: Height) -> io::Result<()> {
+        let mut mark = self.high_water.lock().expect("a panic aborts");
+        if height > *mark {
+            let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(HIGH_WATER))?;
+            // One sector, of one length, so it is either the old mark or the new.
+            file.write_all_at(format!("{:020}\n", height.0).as_bytes(), 0)?;
+            file.sync_data()?;
+            *mark = height;
+        }
+        Ok(())
+    }
+}
+
+fn term_name(epoch: Epoch) -> String {
+    format!("term-{epoch}.key")
+}

@@ -1,0 +1,30 @@
+//! The daemon: sockets, disk, sandbox and API around one [`cordon_host::Host`].
+//!
+//! An idle agent has two threads. The *engine* runs the protocol and never waits for a disk or a
+//! sandbox. The *API* thread runs the guard, at a lower priority. Replays and syncs borrow
+//! further threads, which end when they have had nothing to do for a moment.
+
+mod agent;
+mod api;
+mod config;
+mod disk;
+mod engine;
+mod guard;
+mod hooks;
+mod keys;
+mod metrics;
+mod net;
+mod programs;
+pub mod setup;
+mod start;
+mod timeline;
+mod verifier;
+mod views;
+
+pub use agent::{Agent, Detection};
+pub use config::Config;
+pub use guard::Verdict;
+pub use hooks::{Datagram, Hooks, Wire};
+pub use keys::KeyFolder;
+pub use start::run;
+pub use verifier::Parallel;

@@ -1,0 +1,128 @@
+//! Prometheus metrics. The registry is built at each scrape, so an idle host does not keep one.
+
+use std::sync::Arc;
+
+use cordon_host::Reply;
+use cordon_link::Dropped;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::agent::lock;
+use crate::{Agent, Detection, Verdict};
+
+type Labelled<T> = Family<[(&'static str, T); 1], Counter>;
+
+#[derive(Default)]
+pub(crate) struct Traffic {
+    packets_sent: Counter,
+    packets_received: Counter,
+    bytes_sent: Counter,
+    bytes_received: Counter,
+    dropped: Labelled<String>,
+    pub unsent: Counter,
+}
+
+impl Traffic {
+    pub fn on_sent(&self, bytes: usize) {
+        self.packets_sent.inc();
+        self.bytes_sent.inc_by(bytes as u64);
+    }
+
+    pub fn on_received(&self, bytes: usize) {
+        self.packets_received.inc();
+        self.bytes_received.inc_by(bytes as u64);
+    }
+
+    pub fn on_dropped(&self, why: Dropped) {
+        self.dropped.get_or_create(&[("reason", why.to_string())]).inc();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub traffic: Arc<Traffic>,
+    pub disk_errors: Counter,
+    checks: Labelled<&'static str>,
+    detections: Labelled<&'static str>,
+}
+
+impl Metrics {
+    pub fn on_check(&self, verdict: Verdict) {
+        let name = match verdict {
+            Verdict::Allow => "allow",
+            Verdict::Block(_) => "block",
+            Verdict::Observed(_) => "observed",
+            Verdict::Unchecked { block: false } => "unchecked_allow",
+            Verdict::Unchecked { block: true } => "unchecked_block",
+            Verdict::CatchingUp => "catching_up",
+            Verdict::UnknownService => "unknown_service",
+        };
+        self.checks.get_or_create(&[("verdict", name)]).inc();
+    }
+
+    pub fn on_detection(&self, detection: Detection) {
+        let name = match detection {
+            Detection::Taken(Reply::Reported) => "reported",
+            Detection::Taken(Reply::Covered(_)) => "covered",
+            Detection::Taken(Reply::Revoked) => "revoked",
+            Detection::Taken(Reply::Busy) => "busy",
+            Detection::NotAnExploit => "not_an_exploit",
+            Detection::TooLarge { .. } => "too_large",
+            Detection::UnknownService => "unknown_service",
+        };
+        self.detections.get_or_create(&[("status", name)]).inc();
+    }
+
+    pub fn render(&self, agent: &Agent) -> String {
+        let mut registry = Registry::with_prefix("cordon");
+        let traffic = &self.traffic;
+        for (name, help, counter) in [
+            ("packets_sent", "Datagrams sent", &traffic.packets_sent),
+            ("packets_received", "Datagrams received", &traffic.packets_received),
+            ("sent_bytes", "Bytes sent in datagrams", &traffic.bytes_sent),
+            ("received_bytes", "Bytes received in datagrams", &traffic.bytes_received),
+            ("packets_unsent", "Datagrams that the socket refused", &traffic.unsent),
+            ("disk_errors", "Failed writes and syncs of the store", &self.disk_errors),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register("packets_dropped", "Datagrams dropped unread", traffic.dropped.clone());
+        registry.register("checks", "Requests put to the guard", self.checks.clone());
+        registry.register("detections", "Inputs handed in by detectors", self.detections.clone());
+        register_protocol(&mut registry, agent);
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+}
+
+fn register_protocol(registry: &mut Registry, agent: &Agent) {
+    let status = lock(&agent.protocol).host().status();
+    let (presence, counts) = (status.presence, status.counts);
+    for (name, help, value) in [
+        ("reports_received", "Reports that reached this member", counts.reports_received),
+        ("reports_queued", "Reports put in the replay queue", counts.reports_queued),
+        ("reports_refused", "Reports answered with a busy reply", counts.reports_refused),
+        ("reports_rejected", "Reports that were too few, forged or false", counts.reports_rejected),
+        ("replays", "Replays run for peers", counts.replays),
+        ("bans", "Hosts caught lying", counts.bans),
+        ("forged_blocks", "Blocks whose certificate did not verify", status.forged_blocks),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, help, value) in [
+        ("ready", "Whether this host has caught up since it started", presence.ready.into()),
+        ("log_entries", "Entries in the log", presence.entries.0),
+        ("log_certificates", "Certificates in the log", presence.height.0),
+        ("epoch", "The sitting committee's number", presence.epoch.0),
+        ("paused", "Whether this host is a member that cannot confirm", presence.paused.into()),
+        ("disk_lost", "Whether this host is recovering from a loss of data", presence.lost.into()),
+        ("pending_entries", "Entries that this member has checked and the log lacks", status.pending as u64),
+        ("replay_queue", "Replays waiting", status.queued as u64),
+        ("pursuits", "Signatures that this host is trying to get certified", status.pursuing as u64),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}

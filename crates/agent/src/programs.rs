@@ -1,0 +1,82 @@
+//! The modules on this host's disk, and those of them that are loaded.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use cordon_host::{CHUNK_BYTES, Message};
+use cordon_ledger::{Digest, Module};
+use cordon_sandbox::Program;
+
+use crate::Config;
+
+pub(crate) struct Programs {
+    /// The first is this host's own, where fetched modules go.
+    folders: Vec<PathBuf>,
+    code_cache: PathBuf,
+    loaded: RwLock<BTreeMap<Digest, (Arc<Program>, PathBuf)>>,
+}
+
+impl Programs {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            folders: [config.data.join("modules")].into_iter().chain(config.modules.iter().cloned()).collect(),
+            code_cache: config.code_cache.clone().unwrap_or_else(|| config.data.join("code")),
+            loaded: RwLock::default(),
+        }
+    }
+
+    pub fn get(&self, digest: Digest) -> Option<Arc<Program>> {
+        Some(self.loaded.read().expect("a panic aborts").get(&digest)?.0.clone())
+    }
+
+    /// Whether the module is now loaded. It may have to be compiled first, which takes a while.
+    pub fn load(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
+        let name = format!("{}.module", module.digest);
+        if let Some(bytes) = fetched {
+            let partial = self.folders[0].join(format!("{name}.part"));
+            fs::create_dir_all(&self.folders[0])?;
+            fs::write(&partial, bytes)?;
+            if vet {
+                // A member's vote to enrol it is a promise that it can be had.
+                File::open(&partial)?.sync_all()?;
+            }
+            fs::rename(partial, self.folders[0].join(&name))?;
+        }
+        let mut outcome = Ok(false);
+        for path in self.folders.iter().map(|folder| folder.join(&name)).filter(|path| path.exists()) {
+            outcome = self.load_file(module, path, vet).map(|()| true);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    fn load_file(&self, module: &Module, path: PathBuf, vet: bool) -> Result<()> {
+        let program = Program::load(&path, &self.code_cache)?;
+        ensure!(program.digest() == module.digest.0, "{} is damaged", path.display());
+        ensure!(program.name() == module.name, "the module is of {}, not {}", program.name(), module.name);
+        if vet {
+            program.check_tolerance()?;
+        }
+        self.loaded.write().expect("a panic aborts").insert(module.digest, (Arc::new(program), path));
+        Ok(())
+    }
+
+    pub fn unload(&self, digest: Digest) {
+        self.loaded.write().expect("a panic aborts").remove(&digest);
+    }
+
+    pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
+        let file = File::open(&self.loaded.read().expect("a panic aborts").get(&digest)?.1).ok()?;
+        let mut bytes = vec![0; CHUNK_BYTES];
+        let length = file.read_at(&mut bytes, offset.into()).ok()?;
+        bytes.truncate(length);
+        Some(Message::Module { digest, offset, bytes: bytes.into() })
+    }
+}

@@ -1,0 +1,104 @@
+//! What it takes to found a fleet: secrets, the hosts' cards and the roster file.
+
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cordon_ledger::{Charter, HostRecord, LinkKey, Operator, PublicKey, Roster, SecretKey, Statement};
+use cordon_link::LinkSecret;
+use serde::{Deserialize, Serialize};
+
+/// A host's or an operator's one secret, from which its signing key and its link key derive.
+#[derive(Clone)]
+pub struct Secret(pub [u8; 32]);
+
+impl Secret {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the key {}; make it with `cordon keygen`", path.display()))?;
+        let secret = hex::FromHex::from_hex(text.trim());
+        Ok(Self(secret.with_context(|| format!("{} is not a key: expected 64 hex digits", path.display()))?))
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+        file.and_then(|mut file| writeln!(file, "{}", hex::encode(self.0)))
+            .with_context(|| format!("cannot write the key {}; a key is never overwritten", path.display()))
+    }
+
+    pub fn signing(&self) -> SecretKey {
+        SecretKey::from_seed(blake3::derive_key("cordon signing key", &self.0))
+    }
+
+    pub fn link(&self) -> LinkSecret {
+        LinkSecret::from_seed(blake3::derive_key("cordon link key", &self.0))
+    }
+
+    pub fn operator(&self) -> Operator {
+        Operator { key: self.signing().public(), link: self.link().public() }
+    }
+}
+
+/// A host's public keys, which it hands to the operator to be enrolled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    #[serde(with = "hex")]
+    pub identity: [u8; 32],
+    #[serde(with = "hex")]
+    pub link: LinkKey,
+    #[serde(with = "hex")]
+    pub first_term: [u8; 32],
+}
+
+impl Card {
+    pub fn new(identity: &Secret, first_term: [u8; 32]) -> Self {
+        let first_term = SecretKey::from_seed(first_term).public().0;
+        Self { identity: identity.signing().public().0, link: identity.link().public(), first_term }
+    }
+
+    pub fn record(&self, address: SocketAddr, datacenter: u8, eligible: bool) -> HostRecord {
+        HostRecord::new(PublicKey(self.identity), self.link, PublicKey(self.first_term), address, datacenter, eligible)
+    }
+}
+
+/// Drafts a roster and seals it as one of the charter's operators.
+pub fn sign_roster(charter: Charter, hosts: &[HostRecord], operator: &Secret) -> Result<Roster> {
+    let mut roster = Roster::draft(charter, hosts)?;
+    add_seal(&mut roster, operator)?;
+    Ok(roster)
+}
+
+pub fn add_seal(roster: &mut Roster, operator: &Secret) -> Result<()> {
+    let seal = operator.signing().seal(roster.id(), &Statement::Roster);
+    roster.add_seal(operator_number(roster, operator)?, seal);
+    Ok(())
+}
+
+pub fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
+    let number = roster.charter().operators.iter().position(|listed| *listed == operator.operator());
+    Ok(number.context("this key is not one of the roster's operators; use one that is")? as u8)
+}
+
+/// Maps the roster and checks it against `fleet`, its hash in hex.
+pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
+    let advice = || format!("cannot use the roster {}", path.display());
+    let file = File::open(path).with_context(|| format!("{}; copy it from the operator", advice()))?;
+    // SAFETY: a roster is written once and never changed in place. Mapping it lets every agent on
+    // a machine share one copy.
+    #[allow(unsafe_code)]
+    let map = unsafe { memmap2::Mmap::map(&file) }.with_context(advice)?;
+    let roster = Roster::read(Bytes::from_owner(map)).with_context(advice)?;
+    roster.check_seals().with_context(advice)?;
+    let id = roster.id();
+    ensure!(id.to_string() == fleet, "{}: it is fleet {id}, and the configuration says `fleet = \"{fleet}\"`", advice());
+    Ok(roster)
+}

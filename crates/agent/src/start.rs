@@ -1,0 +1,134 @@
+//! Puts an agent together, and runs it until it is told to stop.
+
+use std::io;
+use std::os::unix::net::UnixListener;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use cordon_host::{Host, Protocol, Recovery, Setup};
+use cordon_ledger::{Chain, HostId, Time};
+use cordon_link::Link;
+use cordon_store::Store;
+use mio::{Poll, Token, Waker};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::prelude::*;
+
+use crate::agent::{Agent, Event};
+use crate::disk::FileDisk;
+use crate::engine::{Engine, State};
+use crate::guard::Guard;
+use crate::metrics::Metrics;
+use crate::net::Net;
+use crate::programs::Programs;
+use crate::{Config, Hooks, KeyFolder, Parallel, api, setup};
+
+/// Guard traffic yields to votes and gossip when cores are short.
+const API_NICENESS: i32 = 5;
+const WORKERS_MAX: usize = 16;
+const WORKER_LINGER: Duration = Duration::from_millis(150);
+
+pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
+    start_logging();
+    let keys = KeyFolder::at(&config.keys);
+    let secret = keys.identity()?;
+    let roster = setup::load_roster(&config.roster, &config.fleet)?;
+    let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public())).context(
+        "this host's key is not in the roster; if it joined later, set `host` to the id that it was given",
+    )?;
+    let disk = Arc::new(FileDisk::open(&config.data, hooks.synced)?);
+    let mut recovery = Recovery::new(Chain::new(Arc::new(roster), Arc::new(Parallel)));
+    let store = Store::open(disk, keys.disk_key()?, |record| recovery.add(record))
+        .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
+    let address = config.listen.or_else(|| Some(recovery.chain().fleet().get(me)?.address()));
+    let address = address.context("this host is not in the roster; set `listen` to its UDP address")?;
+
+    let setup = Setup {
+        me,
+        identity: secret.signing(),
+        term_keys: keys.term_keys()?,
+        high_water: keys.high_water(),
+        seed: rand::random(),
+    };
+    let host = Host::new(Time::ZERO, setup.clone(), recovery);
+    let guard = Guard::default();
+    guard.rebuild(host.chain());
+    let protocol: Box<dyn Protocol> = match hooks.protocol {
+        Some(wrap) => wrap(host, &setup),
+        None => Box::new(host),
+    };
+    // Term keys are to live only where they can be erased.
+    drop(setup);
+
+    let poll = Poll::new()?;
+    let metrics = Metrics::default();
+    let link = Link::new(me, secret.link(), usize::MAX);
+    let net = Net::bind(address, link, hooks.wire, metrics.traffic.clone(), poll.registry())?;
+    let agent = Arc::new(Agent {
+        protocol: Mutex::new(protocol),
+        store: Mutex::new(store),
+        guard,
+        programs: Programs::new(config),
+        timeline: Mutex::default(),
+        metrics,
+        ready_at_us: 0.into(),
+        events: Mutex::default(),
+        waker: Waker::new(poll.registry(), Token(usize::MAX))?,
+    });
+    let workers = start_api(config, &agent)?;
+    tracing::info!(host = me.0, %address, "started");
+    let engine = Engine { agent, poll, net, keys: Arc::new(keys), workers, started: Instant::now(), state: State::default() };
+    let outcome = engine.run();
+    std::fs::remove_file(&config.api).ok();
+    tracing::info!("stopped");
+    outcome
+}
+
+fn start_logging() {
+    let ours = tracing_subscriber::filter::Targets::new().with_target("cordon", tracing::Level::INFO);
+    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_target(false).with_writer(io::stderr);
+    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(ours).try_init().ok();
+}
+
+/// Returns the pool from which the engine borrows threads.
+fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Handle> {
+    // The lock on the store says that no other agent owns this socket.
+    std::fs::remove_file(&config.api).ok();
+    let listener = UnixListener::bind(&config.api).with_context(|| {
+        format!("cannot listen on {}; `api` must be a path of under 108 bytes in a writable folder", config.api.display())
+    })?;
+    listener.set_nonblocking(true)?;
+    let mut workers = None;
+    for _ in 0..config.api_threads.unwrap_or(1).max(1) {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .max_io_events_per_tick(64)
+            .max_blocking_threads(WORKERS_MAX)
+            .thread_keep_alive(WORKER_LINGER)
+            .build()?;
+        if workers.is_none() {
+            workers = Some(runtime.handle().clone());
+            stop_on_signal(&runtime, agent)?;
+        }
+        let listener = runtime.block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
+        let agent = agent.clone();
+        std::thread::Builder::new().name("api".into()).spawn(move || {
+            rustix::process::nice(API_NICENESS).ok();
+            runtime.block_on(api::serve(agent, listener));
+        })?;
+    }
+    Ok(workers.expect("there is at least one"))
+}
+
+fn stop_on_signal(runtime: &Runtime, agent: &Arc<Agent>) -> io::Result<()> {
+    let _inside = runtime.enter();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signal, agent) = (signal(kind)?, agent.clone());
+        runtime.spawn(async move {
+            signal.recv().await;
+            agent.post(Event::Stop);
+        });
+    }
+    Ok(())
+}

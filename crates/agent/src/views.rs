@@ -1,0 +1,146 @@
+//! What `/v1/status` and `/v1/log` show. A captured input is never part of it.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use cordon_host::committee::leader;
+use cordon_host::{LoggedBlock, Waiting};
+use cordon_ledger::{Epoch, Height, HostId, LogIndex, Round};
+use serde::Serialize;
+
+use crate::agent::{Agent, lock};
+use crate::timeline::Stages;
+
+const PAGE_ENTRIES: usize = 500;
+
+#[derive(Serialize)]
+pub(crate) struct Status {
+    host: HostId,
+    ready: bool,
+    /// Counts entries. `certificates` counts blocks.
+    height: LogIndex,
+    head: String,
+    certificates: Height,
+    epoch: Epoch,
+    committee: Vec<HostId>,
+    nominees: Vec<HostId>,
+    services: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ready_at_us: Option<u64>,
+    #[serde(flatten)]
+    member: Option<MemberStatus>,
+}
+
+#[derive(Serialize)]
+struct MemberStatus {
+    leader: HostId,
+    leaders: Vec<HostId>,
+    round: Round,
+    pending: usize,
+    paused: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    paused_because: Option<Waiting>,
+}
+
+pub(crate) fn status(agent: &Agent) -> Status {
+    let protocol = lock(&agent.protocol);
+    let (host, chain) = (protocol.host(), protocol.host().chain());
+    let committee: Vec<HostId> = chain.committee().hosts().collect();
+    let member = chain.committee().has(host.id()).then(|| {
+        let status = host.status();
+        let round = status.round.unwrap_or_default();
+        let mut leaders = committee.clone();
+        leaders.rotate_left(leader(chain.committee(), chain.height().next(), round).index());
+        let (paused, paused_because) = (status.waiting.is_some(), status.waiting);
+        MemberStatus { leader: leaders[0], leaders, round, pending: status.pending, paused, paused_because }
+    });
+    Status {
+        host: host.id(),
+        ready: agent.is_ready(),
+        height: chain.last().0,
+        head: chain.last().1.to_string(),
+        certificates: chain.height(),
+        epoch: chain.committee().epoch(),
+        committee,
+        nominees: chain.nominees().iter().map(|nominee| nominee.host).collect(),
+        services: chain.services().iter().map(|(name, _)| name.to_owned()).collect(),
+        ready_at_us: Some(agent.ready_at_us.load(SeqCst)).filter(|&at| at != 0),
+        member,
+    }
+}
+
+#[derive(Serialize)]
+pub(crate) struct Page {
+    entries: Vec<Entry>,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    index: LogIndex,
+    hash: String,
+    kind: &'static str,
+    signers: Vec<HostId>,
+    certificate: Height,
+    epoch: Epoch,
+    round: Round,
+    enforced_at_us: u64,
+    #[serde(flatten)]
+    signature: Option<SignatureEntry>,
+}
+
+#[derive(Serialize)]
+struct SignatureEntry {
+    service: String,
+    bug: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reporters: Option<Vec<HostId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timeline: Option<Stages>,
+}
+
+/// `None` if the first block wanted has rotted on the disk.
+pub(crate) fn log(agent: &Agent, from: LogIndex) -> Option<Page> {
+    // The engine appends each block before it lets go of the protocol, so the store has them all.
+    let (services, last) = {
+        let protocol = lock(&agent.protocol);
+        let chain = protocol.host().chain();
+        let builds = (0..).map_while(|id| chain.services().build(cordon_ledger::BuildId(id)));
+        (builds.map(|build| build.module.name.clone()).collect::<Vec<_>>(), chain.height())
+    };
+    let first = lock(&agent.store).height_of(from).0.max(1);
+    let mut entries = Vec::new();
+    for height in first..=last.0 {
+        let Some(logged) = lock(&agent.store).block(Height(height)) else {
+            return (!entries.is_empty()).then_some(Page { entries });
+        };
+        add_block(agent, &logged, from, &services, &mut entries);
+        if entries.len() >= PAGE_ENTRIES {
+            break;
+        }
+    }
+    Some(Page { entries })
+}
+
+fn add_block(agent: &Agent, logged: &LoggedBlock, from: LogIndex, services: &[String], entries: &mut Vec<Entry>) {
+    for (index, hash, entry) in logged.block.batch.hashed(logged.previous).filter(|entry| entry.0 >= from) {
+        let signature = entry.signature().map(|signature| {
+            let reporters = lock(&agent.store).evidence(signature).map(|case| case.reporters().collect());
+            SignatureEntry {
+                service: services.get(signature.build.0 as usize).cloned().unwrap_or_default(),
+                bug: hex::encode(signature.bug),
+                reporters,
+                timeline: lock(&agent.timeline).of(signature),
+            }
+        });
+        entries.push(Entry {
+            index,
+            hash: hash.to_string(),
+            kind: entry.kind(),
+            signers: logged.signers.clone(),
+            certificate: logged.height,
+            epoch: logged.epoch,
+            round: logged.block.round,
+            enforced_at_us: logged.enforced_at_us,
+            signature,
+        });
+    }
+}
