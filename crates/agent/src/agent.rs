@@ -102,8 +102,14 @@ impl Agent {
         let target = self.guard.target(service).ok_or(unknown)?;
         let program = self.programs.get(target.module).ok_or(busy)?;
         let bytes_max = program.max_request_bytes();
-        let input = input.filter(|input| input.len() <= bytes_max).ok_or(Detection::TooLarge { bytes_max })?;
+        let input = input
+            .filter(|input| input.len() <= bytes_max)
+            .ok_or(Detection::TooLarge { bytes_max })?;
         let bugs = program.run(&input).map_err(|_| busy)?.bugs;
-        if bugs.is_empty() { Err(Detection::NotAnExploit) } else { Ok(Catch { build: target.build, bugs, input }) }
+        if bugs.is_empty() {
+            Err(Detection::NotAnExploit)
+        } else {
+            Ok(Catch { build: target.build, bugs, input })
+        }
     }
 }

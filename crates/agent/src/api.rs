@@ -35,9 +35,15 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
         };
         let agent = agent.clone();
         tokio::spawn(async move {
-            let service = hyper::service::service_fn(|request| async { Ok::<_, Infallible>(route(&agent, request).await) });
+            let service = hyper::service::service_fn(|request| async {
+                Ok::<_, Infallible>(route(&agent, request).await)
+            });
             let mut http = hyper::server::conn::http1::Builder::new();
-            http.auto_date_header(false).half_close(true).serve_connection(TokioIo::new(stream), service).await.ok();
+            http.auto_date_header(false)
+                .half_close(true)
+                .serve_connection(TokioIo::new(stream), service)
+                .await
+                .ok();
             drop(place);
         });
     }
@@ -49,16 +55,24 @@ async fn route(agent: &Agent, request: Request<Incoming>) -> Response {
     match (&head.method, path.as_slice()) {
         (&Method::POST, ["v1", "services", service, call @ ("check" | "detections")]) => {
             match read(body, agent.request_bytes_max(service).unwrap_or(0)).await {
-                Ok(body) if *call == "check" => checked(service, agent.check(service, body.as_deref())),
+                Ok(body) if *call == "check" => {
+                    checked(service, agent.check(service, body.as_deref()))
+                }
                 Ok(body) => detected(service, agent.detect(service, body).await),
-                Err(_) => refuse(StatusCode::BAD_REQUEST, "bad_request", "the body was cut short; send it again"),
+                Err(_) => refuse(
+                    StatusCode::BAD_REQUEST,
+                    "bad_request",
+                    "the body was cut short; send it again",
+                ),
             }
         }
         (&Method::GET, ["v1", "log"]) => log(agent, head.uri.query().unwrap_or("")),
         (&Method::GET, ["v1", "status"]) => reply(StatusCode::OK, &views::status(agent)),
         (&Method::GET, ["metrics"]) => {
             let mut response = Response::new(agent.metrics.render(agent).into());
-            response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
+            response
+                .headers_mut()
+                .insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
             response
         }
         (_, ["v1", "services", _, "check" | "detections"]) => wrong_method("POST"),
@@ -89,7 +103,9 @@ fn checked(service: &str, verdict: Verdict) -> Response {
         Verdict::Allow => json!({"verdict": "allow"}),
         Verdict::Block(entry) => json!({"verdict": "block", "entry": entry}),
         Verdict::Observed(entry) => json!({"verdict": "allow", "would_block": entry}),
-        Verdict::Unchecked { block } => json!({"verdict": if block { "block" } else { "allow" }, "unchecked": true}),
+        Verdict::Unchecked { block } => {
+            json!({"verdict": if block { "block" } else { "allow" }, "unchecked": true})
+        }
         Verdict::CatchingUp => return catching_up(),
         Verdict::UnknownService => return unknown_service(service),
     };
@@ -98,8 +114,12 @@ fn checked(service: &str, verdict: Verdict) -> Response {
 
 fn detected(service: &str, detection: Detection) -> Response {
     match detection {
-        Detection::Taken(Reply::Reported) => reply(StatusCode::ACCEPTED, &json!({"status": "reported"})),
-        Detection::Taken(Reply::Covered(entry)) => reply(StatusCode::OK, &json!({"status": "covered", "entry": entry})),
+        Detection::Taken(Reply::Reported) => {
+            reply(StatusCode::ACCEPTED, &json!({"status": "reported"}))
+        }
+        Detection::Taken(Reply::Covered(entry)) => {
+            reply(StatusCode::OK, &json!({"status": "covered", "entry": entry}))
+        }
         Detection::Taken(Reply::Busy) => retry_later(StatusCode::TOO_MANY_REQUESTS, "busy"),
         Detection::Taken(Reply::Revoked) => {
             let advice = "an operator revoked this signature; `cordon allow INDEX` lets it be certified again";
@@ -110,7 +130,8 @@ fn detected(service: &str, detection: Detection) -> Response {
             refuse(StatusCode::UNPROCESSABLE_ENTITY, "not_an_exploit", advice)
         }
         Detection::TooLarge { bytes_max } => {
-            let advice = format!("send at most {bytes_max} bytes, or raise the service's max_request_bytes");
+            let advice =
+                format!("send at most {bytes_max} bytes, or raise the service's max_request_bytes");
             refuse(StatusCode::PAYLOAD_TOO_LARGE, "too_large", &advice)
         }
         Detection::UnknownService => unknown_service(service),
@@ -118,19 +139,32 @@ fn detected(service: &str, detection: Detection) -> Response {
 }
 
 fn log(agent: &Agent, query: &str) -> Response {
-    let from = if query.is_empty() { Some(1) } else { query.strip_prefix("from=").and_then(|n| n.parse().ok()) };
+    let from = if query.is_empty() {
+        Some(1)
+    } else {
+        query.strip_prefix("from=").and_then(|n| n.parse().ok())
+    };
     match from {
-        None => refuse(StatusCode::BAD_REQUEST, "bad_request", "use /v1/log?from=INDEX; the first entry is 1"),
+        None => refuse(
+            StatusCode::BAD_REQUEST,
+            "bad_request",
+            "use /v1/log?from=INDEX; the first entry is 1",
+        ),
         Some(_) if !agent.is_ready() => catching_up(),
         Some(from) => match views::log(agent, LogIndex(from)) {
             Some(page) => reply(StatusCode::OK, &page),
-            None => refuse(StatusCode::INTERNAL_SERVER_ERROR, "damaged", "the store is damaged; restart the agent to repair it"),
+            None => refuse(
+                StatusCode::INTERNAL_SERVER_ERROR,
+                "damaged",
+                "the store is damaged; restart the agent to repair it",
+            ),
         },
     }
 }
 
 fn reply(status: StatusCode, body: &impl serde::Serialize) -> Response {
-    let mut response = Response::new(serde_json::to_vec(body).expect("views are plain data").into());
+    let mut response =
+        Response::new(serde_json::to_vec(body).expect("views are plain data").into());
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
@@ -151,12 +185,14 @@ fn catching_up() -> Response {
 }
 
 fn unknown_service(service: &str) -> Response {
-    let advice = format!("no service named `{service}` is enrolled; /v1/status lists those that are");
+    let advice =
+        format!("no service named `{service}` is enrolled; /v1/status lists those that are");
     refuse(StatusCode::NOT_FOUND, "unknown_service", &advice)
 }
 
 fn wrong_method(allowed: &'static str) -> Response {
-    let mut response = refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", &format!("use {allowed}"));
+    let mut response =
+        refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", &format!("use {allowed}"));
     response.headers_mut().insert(ALLOW, HeaderValue::from_static(allowed));
     response
 }

@@ -34,9 +34,11 @@ pub struct Config {
 impl Config {
     /// Paths in the file are relative to it.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read {}; give the host's TOML file with --config", path.display()))?;
-        let mut config: Self = toml::from_str(&text).with_context(|| format!("fix {}", path.display()))?;
+        let text = std::fs::read_to_string(path).with_context(|| {
+            format!("cannot read {}; give the host's TOML file with --config", path.display())
+        })?;
+        let mut config: Self =
+            toml::from_str(&text).with_context(|| format!("fix {}", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
         let Self { roster, keys, data, api, modules, code_cache, .. } = &mut config;
         for path in [roster, keys, data, api].into_iter().chain(modules).chain(code_cache) {
@@ -46,6 +48,7 @@ impl Config {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+        std::fs::write(path, toml::to_string(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -28,8 +28,14 @@ impl FileDisk {
         let path = folder.join(STORE_FILE);
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder).and_then(|()| options.open(&path));
-        let file = file.with_context(|| format!("cannot open {}; check `data` and its owner", path.display()))?;
+        let file = fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)
+            .and_then(|()| options.open(&path));
+        let file = file.with_context(|| {
+            format!("cannot open {}; check `data` and its owner", path.display())
+        })?;
         if let Err(TryLockError::WouldBlock) = file.try_lock() {
             bail!("another agent is using {}; stop it first", folder.display());
         }

@@ -54,7 +54,9 @@ impl Engine {
         let mut due = Time::ZERO;
         while !self.state.stopping || self.state.flusher.is_running() {
             match self.poll.poll(&mut events, Some(due.saturating_sub(self.now()))) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                    return Err(error.into());
+                }
                 _ => events.iter().for_each(|event| self.net.on_readable(event.token())),
             }
             let mut protocol = lock(&agent.protocol);
@@ -79,7 +81,10 @@ impl Engine {
         // Members' own sockets come after the first, and are read before it.
         for inlet in (0..self.net.inlets()).rev() {
             for _ in 0..DATAGRAMS_PER_TURN {
-                let Some(received) = self.net.receive(inlet, protocol.host().chain().fleet()) else { break };
+                let Some(received) = self.net.receive(inlet, protocol.host().chain().fleet())
+                else {
+                    break;
+                };
                 if let Some((from, message)) = received {
                     self.step(protocol, Input::Message { from, message });
                 }
@@ -155,12 +160,17 @@ impl Engine {
             }
             Action::FindSigners { signature, index } => {
                 let store = lock(&agent.store);
-                return store.block(store.height_of(index)).map(|block| Input::Signers { signature, signers: block.signers });
+                return store
+                    .block(store.height_of(index))
+                    .map(|block| Input::Signers { signature, signers: block.signers });
             }
-            Action::Reply(ticket, reply) => drop(self.state.tickets.remove(&ticket).map(|sender| sender.send(reply))),
+            Action::Reply(ticket, reply) => {
+                drop(self.state.tickets.remove(&ticket).map(|sender| sender.send(reply)))
+            }
             Action::Reached(signature, stage) => lock(&agent.timeline).mark(signature, stage),
             Action::Replay { job, module, input } => self.offload(move |agent| {
-                let outcome = agent.programs.get(module).and_then(|program| program.run(&input).ok());
+                let outcome =
+                    agent.programs.get(module).and_then(|program| program.run(&input).ok());
                 Some(Input::Replayed { job, bugs: outcome.map(|outcome| outcome.bugs) })
             }),
             Action::LoadModule { module, fetched, vet } => self.offload(move |agent| {
@@ -169,15 +179,23 @@ impl Engine {
             }),
             Action::MakeTermKey(epoch) => {
                 let keys = keys.clone();
-                self.offload(move |_| Some(Input::TermKey { epoch, key: complain("make a term key", keys.make_term_key(epoch))? }));
+                self.offload(move |_| {
+                    Some(Input::TermKey {
+                        epoch,
+                        key: complain("make a term key", keys.make_term_key(epoch))?,
+                    })
+                });
             }
             Action::EraseTermKey(key) => {
                 let keys = keys.clone();
-                self.workers.spawn_blocking(move || complain("erase a term key", keys.erase_term_key(key)));
+                self.workers
+                    .spawn_blocking(move || complain("erase a term key", keys.erase_term_key(key)));
             }
             Action::HighWater(height) => {
                 let keys = keys.clone();
-                self.workers.spawn_blocking(move || complain("note the log's height", keys.raise_high_water(height)));
+                self.workers.spawn_blocking(move || {
+                    complain("note the log's height", keys.raise_high_water(height))
+                });
             }
         }
         None
@@ -185,7 +203,8 @@ impl Engine {
 
     fn offload(&self, work: impl FnOnce(&Agent) -> Option<Input> + Send + 'static) {
         let agent = self.agent.clone();
-        self.workers.spawn_blocking(move || work(&agent).map(|input| agent.post(Event::Input(input))));
+        self.workers
+            .spawn_blocking(move || work(&agent).map(|input| agent.post(Event::Input(input))));
     }
 
     fn install(&mut self, chain: &Chain, installed: &Installed) {
@@ -227,7 +246,10 @@ impl Engine {
             Err(error) => {
                 self.agent.metrics.disk_errors.inc();
                 tracing::error!(%error, "cannot write the store; still guarding, but not voting");
-                ensure!(store.unflushed_bytes() < UNFLUSHED_BYTES_MAX, "the disk keeps failing: {error}; repair it");
+                ensure!(
+                    store.unflushed_bytes() < UNFLUSHED_BYTES_MAX,
+                    "the disk keeps failing: {error}; repair it"
+                );
             }
         }
         Ok(syncs)

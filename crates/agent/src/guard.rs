@@ -17,7 +17,9 @@ pub enum Verdict {
     Observed(LogIndex),
     /// It is too large or over budget, so it could not be checked to its end. `block` is the
     /// service's policy for that.
-    Unchecked { block: bool },
+    Unchecked {
+        block: bool,
+    },
     /// This host may not know every signature yet.
     CatchingUp,
     UnknownService,
@@ -49,8 +51,14 @@ impl Guard {
         for (id, build) in chain.services().live() {
             table.modules.push(build.module.digest);
             table.signatures.insert(id, build.enforced.clone());
-            if let Some(service) = chain.services().get(&build.module.name).filter(|service| service.active == id) {
-                let target = Target { build: id, module: build.module.digest, observe_only: service.observe_only };
+            if let Some(service) =
+                chain.services().get(&build.module.name).filter(|service| service.active == id)
+            {
+                let target = Target {
+                    build: id,
+                    module: build.module.digest,
+                    observe_only: service.observe_only,
+                };
                 table.services.insert(build.module.name.clone(), target);
             }
         }
@@ -62,7 +70,9 @@ impl Guard {
     /// `chain` may be further on than `installed`, and has the last word.
     pub fn add_signatures(&self, chain: &Chain, installed: &Installed) {
         let mut table = self.table.write().expect("a panic aborts");
-        for signature in installed.block.batch.entries().iter().filter_map(|entry| entry.signature()) {
+        for signature in
+            installed.block.batch.entries().iter().filter_map(|entry| entry.signature())
+        {
             if let Standing::Enforced(index) = chain.standing(signature) {
                 table.signatures.entry(signature.build).or_default().insert(signature.bug, index);
             }
@@ -73,7 +83,11 @@ impl Guard {
         self.table.read().expect("a panic aborts").services.get(service).copied()
     }
 
-    fn signatures<T>(&self, build: BuildId, look: impl FnOnce(&BTreeMap<BugId, LogIndex>) -> Option<T>) -> Option<T> {
+    fn signatures<T>(
+        &self,
+        build: BuildId,
+        look: impl FnOnce(&BTreeMap<BugId, LogIndex>) -> Option<T>,
+    ) -> Option<T> {
         self.table.read().expect("a panic aborts").signatures.get(&build).and_then(look)
     }
 
@@ -84,8 +98,10 @@ impl Guard {
             return Verdict::Allow;
         }
         let Some(program) = programs.get(target.module) else { return Verdict::CatchingUp };
-        let unchecked = Verdict::Unchecked { block: program.blocks_unchecked() && !target.observe_only };
-        let Some(request) = request.filter(|request| request.len() <= program.max_request_bytes()) else {
+        let unchecked =
+            Verdict::Unchecked { block: program.blocks_unchecked() && !target.observe_only };
+        let Some(request) = request.filter(|request| request.len() <= program.max_request_bytes())
+        else {
             return unchecked;
         };
         let outcome = match program.run(request) {
@@ -95,7 +111,9 @@ impl Guard {
                 return Verdict::CatchingUp;
             }
         };
-        match self.signatures(target.build, |all| outcome.bugs.iter().filter_map(|bug| all.get(bug)).min().copied()) {
+        match self.signatures(target.build, |all| {
+            outcome.bugs.iter().filter_map(|bug| all.get(bug)).min().copied()
+        }) {
             Some(entry) if target.observe_only => Verdict::Observed(entry),
             Some(entry) => Verdict::Block(entry),
             None if outcome.over_budget => unchecked,

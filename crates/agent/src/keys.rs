@@ -34,12 +34,18 @@ impl KeyFolder {
             self.write(DISK, rand::random())?;
             self.write(&term_name(Epoch(0)), first_term).map(drop)
         };
-        create().with_context(|| format!("cannot make keys in {}; choose an empty folder", self.path.display()))?;
+        create().with_context(|| {
+            format!("cannot make keys in {}; choose an empty folder", self.path.display())
+        })?;
         Ok(Card::new(identity, first_term))
     }
 
     fn write(&self, name: &str, secret: [u8; 32]) -> io::Result<File> {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(self.path.join(name))?;
+        let mut file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(self.path.join(name))?;
         file.write_all(format!("{}\n", hex::encode(secret)).as_bytes())?;
         Ok(file)
     }
@@ -54,7 +60,13 @@ impl KeyFolder {
 
     fn term_files(&self) -> io::Result<Vec<(Epoch, SecretKey, PathBuf)>> {
         let term = |path: PathBuf| {
-            let epoch = path.file_name()?.to_str()?.strip_prefix("term-")?.strip_suffix(".key")?.parse().ok()?;
+            let epoch = path
+                .file_name()?
+                .to_str()?
+                .strip_prefix("term-")?
+                .strip_suffix(".key")?
+                .parse()
+                .ok()?;
             Some((Epoch(epoch), SecretKey::from_seed(Secret::load(&path).ok()?.0), path))
         };
         Ok(fs::read_dir(&self.path)?.flatten().filter_map(|entry| term(entry.path())).collect())
@@ -75,7 +87,9 @@ impl KeyFolder {
     }
 
     pub(crate) fn erase_term_key(&self, public: PublicKey) -> io::Result<()> {
-        for (_, _, path) in self.term_files()?.into_iter().filter(|(_, key, _)| key.public() == public) {
+        for (_, _, path) in
+            self.term_files()?.into_iter().filter(|(_, key, _)| key.public() == public)
+        {
             let file = OpenOptions::new().write(true).open(&path)?;
             file.write_all_at(&[0; 65], 0)?;
             file.sync_data()?;
@@ -92,7 +106,11 @@ impl KeyFolder {
     pub(crate) fn raise_high_water(&self, height: Height) -> io::Result<()> {
         let mut mark = self.high_water.lock().expect("a panic aborts");
         if height > *mark {
-            let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(HIGH_WATER))?;
+            let file = OpenOptions::new()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(self.path.join(HIGH_WATER))?;
             // One sector, of one length, so it is either the old mark or the new.
             file.write_all_at(format!("{:020}\n", height.0).as_bytes(), 0)?;
             file.sync_data()?;

@@ -93,7 +93,8 @@ impl Metrics {
         registry.register("detections", "Inputs handed in by detectors", self.detections.clone());
         register_protocol(&mut registry, agent);
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("a string takes any text");
         text
     }
 }
@@ -119,9 +120,17 @@ fn register_protocol(registry: &mut Registry, agent: &Agent) {
         ("epoch", "The sitting committee's number", presence.epoch.0),
         ("paused", "Whether this host is a member that cannot confirm", presence.paused.into()),
         ("disk_lost", "Whether this host is recovering from a loss of data", presence.lost.into()),
-        ("pending_entries", "Entries that this member has checked and the log lacks", status.pending as u64),
+        (
+            "pending_entries",
+            "Entries that this member has checked and the log lacks",
+            status.pending as u64,
+        ),
         ("replay_queue", "Replays waiting", status.queued as u64),
-        ("pursuits", "Signatures that this host is trying to get certified", status.pursuing as u64),
+        (
+            "pursuits",
+            "Signatures that this host is trying to get certified",
+            status.pursuing as u64,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }

@@ -58,9 +58,16 @@ pub(crate) struct Net {
 }
 
 impl Net {
-    pub fn bind(address: SocketAddr, link: Link, wire: Option<Box<dyn Wire>>, traffic: Arc<Traffic>, registry: &Registry) -> Result<Self> {
-        let mut socket = open(address, None)
-            .with_context(|| format!("cannot listen on {address}; free that UDP port, or set `listen`"))?;
+    pub fn bind(
+        address: SocketAddr,
+        link: Link,
+        wire: Option<Box<dyn Wire>>,
+        traffic: Arc<Traffic>,
+        registry: &Registry,
+    ) -> Result<Self> {
+        let mut socket = open(address, None).with_context(|| {
+            format!("cannot listen on {address}; free that UDP port, or set `listen`")
+        })?;
         // Only now, so that a second agent on this address fails above and does not share it.
         SockRef::from(&socket).set_reuse_address(true)?;
         registry.register(&mut socket, Token(0), Interest::READABLE)?;
@@ -82,7 +89,8 @@ impl Net {
         let seated = chain.committee().has(me);
         self.link.set_peers_max(if seated { PEERS_CACHED_BY_MEMBER } else { PEERS_CACHED });
         let others = chain.committee().hosts().filter(|&host| seated && host != me);
-        let mut peers: Vec<_> = others.filter_map(|host| Some(chain.fleet().get(host)?.address())).collect();
+        let mut peers: Vec<_> =
+            others.filter_map(|host| Some(chain.fleet().get(host)?.address())).collect();
         self.inlets.retain(|inlet| inlet.peer.is_none_or(|peer| peers.contains(&peer)));
         peers.retain(|&peer| self.inlets.iter().all(|inlet| inlet.peer != Some(peer)));
         for peer in peers {
@@ -91,7 +99,9 @@ impl Net {
                     registry.register(&mut socket, Token(0), Interest::READABLE).ok();
                     self.inlets.push(Inlet { socket, peer: Some(peer), readable: true });
                 }
-                Err(error) => tracing::warn!(%peer, %error, "a member's votes will share the main socket"),
+                Err(error) => {
+                    tracing::warn!(%peer, %error, "a member's votes will share the main socket")
+                }
             }
         }
         for (token, inlet) in self.inlets.iter_mut().enumerate() {
@@ -127,12 +137,15 @@ impl Net {
             return Some(None);
         }
         self.traffic.on_received(length);
-        let opened = self.link.open(datagram, |peer| fleet.link_key(peer)).and_then(|(from, message)| {
-            if from.as_operator().is_some() {
-                self.operators.insert(from, source);
-            }
-            message.map(|bytes| Ok((from, decode(&bytes).ok_or(Dropped::Malformed)?))).transpose()
-        });
+        let opened =
+            self.link.open(datagram, |peer| fleet.link_key(peer)).and_then(|(from, message)| {
+                if from.as_operator().is_some() {
+                    self.operators.insert(from, source);
+                }
+                message
+                    .map(|bytes| Ok((from, decode(&bytes).ok_or(Dropped::Malformed)?)))
+                    .transpose()
+            });
         Some(opened.inspect_err(|&why| self.traffic.on_dropped(why)).ok().flatten())
     }
 
@@ -141,7 +154,9 @@ impl Net {
         for &peer in to {
             if frames.len() <= PROMPT_FRAMES_MAX {
                 frames.iter().for_each(|frame| self.send_frame(now, fleet, peer, frame));
-            } else if self.bulk_frames + frames.len() <= BULK_FRAMES_MAX.max(frames.len() * to.len()) {
+            } else if self.bulk_frames + frames.len()
+                <= BULK_FRAMES_MAX.max(frames.len() * to.len())
+            {
                 self.bulk_frames += frames.len();
                 self.bulk.push_back((peer, frames.clone(), 0));
             } else {
@@ -151,7 +166,8 @@ impl Net {
     }
 
     fn send_frame(&mut self, now: Time, fleet: &Fleet, to: HostId, frame: &Frame) {
-        let address = fleet.get(to).map(|host| host.address()).or_else(|| self.operators.get(&to).copied());
+        let address =
+            fleet.get(to).map(|host| host.address()).or_else(|| self.operators.get(&to).copied());
         let (Some(address), Some(key)) = (address, fleet.link_key(to)) else { return };
         let datagram = Datagram { to, address, bytes: self.link.seal(to, key, frame) };
         self.traffic.on_sent(datagram.bytes.len());
@@ -165,7 +181,10 @@ impl Net {
     fn transmit(&mut self, datagram: Datagram) {
         match self.inlets[0].socket.send_to(&datagram.bytes, datagram.address) {
             Ok(_) => {}
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock && self.blocked.len() < BLOCKED_MAX => {
+            Err(error)
+                if error.kind() == io::ErrorKind::WouldBlock
+                    && self.blocked.len() < BLOCKED_MAX =>
+            {
                 self.blocked.push_back(datagram);
             }
             Err(_) => drop(self.traffic.unsent.inc()),
@@ -201,7 +220,8 @@ impl Net {
     }
 
     pub fn next_tick(&self, now: Time) -> Option<Time> {
-        let busy = self.inlets.iter().any(|inlet| inlet.readable) || (self.blocked.is_empty() && !self.bulk.is_empty());
+        let busy = self.inlets.iter().any(|inlet| inlet.readable)
+            || (self.blocked.is_empty() && !self.bulk.is_empty());
         let times = [
             busy.then_some(now),
             (!self.blocked.is_empty()).then(|| now + Time::from_millis(1)),

@@ -24,7 +24,10 @@ pub(crate) struct Programs {
 impl Programs {
     pub fn new(config: &Config) -> Self {
         Self {
-            folders: [config.data.join("modules")].into_iter().chain(config.modules.iter().cloned()).collect(),
+            folders: [config.data.join("modules")]
+                .into_iter()
+                .chain(config.modules.iter().cloned())
+                .collect(),
             code_cache: config.code_cache.clone().unwrap_or_else(|| config.data.join("code")),
             loaded: RwLock::default(),
         }
@@ -48,7 +51,9 @@ impl Programs {
             fs::rename(partial, self.folders[0].join(&name))?;
         }
         let mut outcome = Ok(false);
-        for path in self.folders.iter().map(|folder| folder.join(&name)).filter(|path| path.exists()) {
+        for path in
+            self.folders.iter().map(|folder| folder.join(&name)).filter(|path| path.exists())
+        {
             outcome = self.load_file(module, path, vet).map(|()| true);
             if outcome.is_ok() {
                 break;
@@ -60,11 +65,19 @@ impl Programs {
     fn load_file(&self, module: &Module, path: PathBuf, vet: bool) -> Result<()> {
         let program = Program::load(&path, &self.code_cache)?;
         ensure!(program.digest() == module.digest.0, "{} is damaged", path.display());
-        ensure!(program.name() == module.name, "the module is of {}, not {}", program.name(), module.name);
+        ensure!(
+            program.name() == module.name,
+            "the module is of {}, not {}",
+            program.name(),
+            module.name
+        );
         if vet {
             program.check_tolerance()?;
         }
-        self.loaded.write().expect("a panic aborts").insert(module.digest, (Arc::new(program), path));
+        self.loaded
+            .write()
+            .expect("a panic aborts")
+            .insert(module.digest, (Arc::new(program), path));
         Ok(())
     }
 

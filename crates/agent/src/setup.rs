@@ -8,7 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cordon_ledger::{Charter, HostRecord, LinkKey, Operator, PublicKey, Roster, SecretKey, Statement};
+use cordon_ledger::{
+    Charter, HostRecord, LinkKey, Operator, PublicKey, Roster, SecretKey, Statement,
+};
 use cordon_link::LinkSecret;
 use serde::{Deserialize, Serialize};
 
@@ -22,16 +24,22 @@ impl Secret {
     }
 
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the key {}; make it with `cordon keygen`", path.display()))?;
+        let text = std::fs::read_to_string(path).with_context(|| {
+            format!("cannot read the key {}; make it with `cordon keygen`", path.display())
+        })?;
         let secret = hex::FromHex::from_hex(text.trim());
-        Ok(Self(secret.with_context(|| format!("{} is not a key: expected 64 hex digits", path.display()))?))
+        Ok(Self(
+            secret.with_context(|| {
+                format!("{} is not a key: expected 64 hex digits", path.display())
+            })?,
+        ))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-        file.and_then(|mut file| writeln!(file, "{}", hex::encode(self.0)))
-            .with_context(|| format!("cannot write the key {}; a key is never overwritten", path.display()))
+        file.and_then(|mut file| writeln!(file, "{}", hex::encode(self.0))).with_context(|| {
+            format!("cannot write the key {}; a key is never overwritten", path.display())
+        })
     }
 
     pub fn signing(&self) -> SecretKey {
@@ -66,7 +74,14 @@ impl Card {
     }
 
     pub fn record(&self, address: SocketAddr, datacenter: u8, eligible: bool) -> HostRecord {
-        HostRecord::new(PublicKey(self.identity), self.link, PublicKey(self.first_term), address, datacenter, eligible)
+        HostRecord::new(
+            PublicKey(self.identity),
+            self.link,
+            PublicKey(self.first_term),
+            address,
+            datacenter,
+            eligible,
+        )
     }
 }
 
@@ -84,14 +99,16 @@ pub fn add_seal(roster: &mut Roster, operator: &Secret) -> Result<()> {
 }
 
 pub fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
-    let number = roster.charter().operators.iter().position(|listed| *listed == operator.operator());
+    let number =
+        roster.charter().operators.iter().position(|listed| *listed == operator.operator());
     Ok(number.context("this key is not one of the roster's operators; use one that is")? as u8)
 }
 
 /// Maps the roster and checks it against `fleet`, its hash in hex.
 pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
     let advice = || format!("cannot use the roster {}", path.display());
-    let file = File::open(path).with_context(|| format!("{}; copy it from the operator", advice()))?;
+    let file =
+        File::open(path).with_context(|| format!("{}; copy it from the operator", advice()))?;
     // SAFETY: a roster is written once and never changed in place. Mapping it lets every agent on
     // a machine share one copy.
     #[allow(unsafe_code)]
@@ -99,6 +116,10 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
     let roster = Roster::read(Bytes::from_owner(map)).with_context(advice)?;
     roster.check_seals().with_context(advice)?;
     let id = roster.id();
-    ensure!(id.to_string() == fleet, "{}: it is fleet {id}, and the configuration says `fleet = \"{fleet}\"`", advice());
+    ensure!(
+        id.to_string() == fleet,
+        "{}: it is fleet {id}, and the configuration says `fleet = \"{fleet}\"`",
+        advice()
+    );
     Ok(roster)
 }

@@ -42,7 +42,8 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     let store = Store::open(disk, keys.disk_key()?, |record| recovery.add(record))
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
     let address = config.listen.or_else(|| Some(recovery.chain().fleet().get(me)?.address()));
-    let address = address.context("this host is not in the roster; set `listen` to its UDP address")?;
+    let address =
+        address.context("this host is not in the roster; set `listen` to its UDP address")?;
 
     let setup = Setup {
         me,
@@ -78,7 +79,15 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     });
     let workers = start_api(config, &agent)?;
     tracing::info!(host = me.0, %address, "started");
-    let engine = Engine { agent, poll, net, keys: Arc::new(keys), workers, started: Instant::now(), state: State::default() };
+    let engine = Engine {
+        agent,
+        poll,
+        net,
+        keys: Arc::new(keys),
+        workers,
+        started: Instant::now(),
+        state: State::default(),
+    };
     let outcome = engine.run();
     std::fs::remove_file(&config.api).ok();
     tracing::info!("stopped");
@@ -86,9 +95,18 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
 }
 
 fn start_logging() {
-    let ours = tracing_subscriber::filter::Targets::new().with_target("cordon", tracing::Level::INFO);
-    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_target(false).with_writer(io::stderr);
-    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(ours).try_init().ok();
+    let ours =
+        tracing_subscriber::filter::Targets::new().with_target("cordon", tracing::Level::INFO);
+    let lines = tracing_subscriber::fmt::layer()
+        .json()
+        .flatten_event(true)
+        .with_target(false)
+        .with_writer(io::stderr);
+    tracing_subscriber::registry()
+        .with(lines.log_internal_errors(false))
+        .with(ours)
+        .try_init()
+        .ok();
 }
 
 /// Returns the pool from which the engine borrows threads.
@@ -96,7 +114,10 @@ fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Hand
     // The lock on the store says that no other agent owns this socket.
     std::fs::remove_file(&config.api).ok();
     let listener = UnixListener::bind(&config.api).with_context(|| {
-        format!("cannot listen on {}; `api` must be a path of under 108 bytes in a writable folder", config.api.display())
+        format!(
+            "cannot listen on {}; `api` must be a path of under 108 bytes in a writable folder",
+            config.api.display()
+        )
     })?;
     listener.set_nonblocking(true)?;
     let mut workers = None;
@@ -111,7 +132,8 @@ fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Hand
             workers = Some(runtime.handle().clone());
             stop_on_signal(&runtime, agent)?;
         }
-        let listener = runtime.block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
+        let listener = runtime
+            .block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
         let agent = agent.clone();
         std::thread::Builder::new().name("api".into()).spawn(move || {
             rustix::process::nice(API_NICENESS).ok();

@@ -14,7 +14,12 @@ impl Verifier for Parallel {
             return Ed25519.verify(claims);
         }
         std::thread::scope(|scope| {
-            let spawn = |part| (part, std::thread::Builder::new().spawn_scoped(scope, move || Ed25519.verify(part)));
+            let spawn = |part| {
+                (
+                    part,
+                    std::thread::Builder::new().spawn_scoped(scope, move || Ed25519.verify(part)),
+                )
+            };
             let checks: Vec<_> = claims.chunks(claims.len().div_ceil(threads)).map(spawn).collect();
             checks.into_iter().all(|(part, thread)| match thread {
                 Ok(thread) => thread.join().unwrap_or(false),

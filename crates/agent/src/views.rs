@@ -51,7 +51,14 @@ pub(crate) fn status(agent: &Agent) -> Status {
         let mut leaders = committee.clone();
         leaders.rotate_left(leader(chain.committee(), chain.height().next(), round).index());
         let (paused, paused_because) = (status.waiting.is_some(), status.waiting);
-        MemberStatus { leader: leaders[0], leaders, round, pending: status.pending, paused, paused_because }
+        MemberStatus {
+            leader: leaders[0],
+            leaders,
+            round,
+            pending: status.pending,
+            paused,
+            paused_because,
+        }
     });
     Status {
         host: host.id(),
@@ -120,10 +127,19 @@ pub(crate) fn log(agent: &Agent, from: LogIndex) -> Option<Page> {
     Some(Page { entries })
 }
 
-fn add_block(agent: &Agent, logged: &LoggedBlock, from: LogIndex, services: &[String], entries: &mut Vec<Entry>) {
-    for (index, hash, entry) in logged.block.batch.hashed(logged.previous).filter(|entry| entry.0 >= from) {
+fn add_block(
+    agent: &Agent,
+    logged: &LoggedBlock,
+    from: LogIndex,
+    services: &[String],
+    entries: &mut Vec<Entry>,
+) {
+    for (index, hash, entry) in
+        logged.block.batch.hashed(logged.previous).filter(|entry| entry.0 >= from)
+    {
         let signature = entry.signature().map(|signature| {
-            let reporters = lock(&agent.store).evidence(signature).map(|case| case.reporters().collect());
+            let reporters =
+                lock(&agent.store).evidence(signature).map(|case| case.reporters().collect());
             SignatureEntry {
                 service: services.get(signature.build.0 as usize).cloned().unwrap_or_default(),
                 bug: hex::encode(signature.bug),

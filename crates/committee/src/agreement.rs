@@ -58,7 +58,13 @@ impl Agreement {
 
     /// Puts the driver back where it was, lock included. What it says on the way is thrown away:
     /// the votes that count are those on the disk, and they are sealed again after a sync.
-    pub fn restore(&mut self, cx: Context, votes: Vec<Intent>, lock: Option<Polka>, out: &mut Vec<Output>) {
+    pub fn restore(
+        &mut self,
+        cx: Context,
+        votes: Vec<Intent>,
+        lock: Option<Polka>,
+        out: &mut Vec<Output>,
+    ) {
         if let Some(polka) = &lock {
             let head = self.remember(cx, &polka.batch);
             self.rules.advance_to(polka.round);
@@ -67,18 +73,19 @@ impl Agreement {
         }
         if let Some((round, phase)) = votes.iter().map(|vote| (vote.round, vote.phase)).max() {
             self.rules.advance_to(round);
-            let behind = |step| step == Step::Propose || (step == Step::Prevote && phase == Phase::Precommit);
+            let behind = |step| {
+                step == Step::Propose || (step == Step::Prevote && phase == Phase::Precommit)
+            };
             while self.rules.round() == round && behind(self.rules.step()) {
                 self.rules.give_up_step();
             }
         }
         self.rules.take_casts();
-        
+
         for vote in votes {
             self.unsynced.push_back(vote);
             out.push(Output::Sync);
         }
-        
     }
 
     pub fn round(&self) -> Round {
@@ -99,14 +106,24 @@ impl Agreement {
         head
     }
 
-    pub fn on_ballot(&mut self, cx: Context, seat: Seat, ballot: &Ballot, pool: &mut Pool, peers: &Peers) {
-        let heads: Vec<Digest> = ballot.batches.iter().map(|batch| batch.after(cx.chain.last()).1).collect();
+    pub fn on_ballot(
+        &mut self,
+        cx: Context,
+        seat: Seat,
+        ballot: &Ballot,
+        pool: &mut Pool,
+        peers: &Peers,
+    ) {
+        let heads: Vec<Digest> =
+            ballot.batches.iter().map(|batch| batch.after(cx.chain.last()).1).collect();
         ballot.votes.iter().for_each(|vote| self.pace.observe(seat, (vote.round, vote.phase)));
         for &Vote { round, phase, batch, seal } in &ballot.votes {
             let cast = Cast { round, phase, head: batch.map(|at| heads[usize::from(at)]) };
             let earlier = self.rules.vote_of(seat, round, phase);
             // Far rounds are not stored, which bounds memory; the ballot is read again later.
-            if round > self.round().next() || earlier.is_some_and(|(head, _)| head == cast.head || peers.lies(seat)) {
+            if round > self.round().next()
+                || earlier.is_some_and(|(head, _)| head == cast.head || peers.lies(seat))
+            {
                 continue;
             }
             let key = cx.chain.committee().members()[seat.index()].key;
@@ -133,18 +150,28 @@ impl Agreement {
         self.rules.add_vote(seat, cast, seal);
     }
 
-    fn check_equivocation(&mut self, cx: Context, seat: Seat, Cast { round, phase, head }: Cast, seal: Seal) {
-        if let Some(earlier) = self.rules.vote_of(seat, round, phase).filter(|vote| vote.0 != head) {
+    fn check_equivocation(
+        &mut self,
+        cx: Context,
+        seat: Seat,
+        Cast { round, phase, head }: Cast,
+        seal: Seal,
+    ) {
+        if let Some(earlier) = self.rules.vote_of(seat, round, phase).filter(|vote| vote.0 != head)
+        {
             let (height, votes) = (cx.chain.height().next(), [earlier, (head, seal)]);
             self.equivocations.push(Equivocation { seat, height, round, phase, votes });
         }
     }
 
     pub fn on_polka(&mut self, cx: Context, seat: Seat, polka: &Polka, pool: &mut Pool) {
-        if self.rules.polkas().any(|(round, _)| round == polka.round) || !polka.batch.is_well_formed() {
+        if self.rules.polkas().any(|(round, _)| round == polka.round)
+            || !polka.batch.is_well_formed()
+        {
             return;
         }
-        let (round, phase, head) = (polka.round, Phase::Prevote, polka.batch.after(cx.chain.last()).1);
+        let (round, phase, head) =
+            (polka.round, Phase::Prevote, polka.batch.after(cx.chain.last()).1);
         if !cx.chain.verify_quorum(&polka.prevotes, &cx.chain.vote(round, phase, Some(head))) {
             return;
         }
@@ -174,7 +201,13 @@ impl Agreement {
         self.broadcast(cx, 0, locked && self.contested, out);
     }
 
-    fn broadcast(&mut self, cx: Context, sent_before: usize, with_polka: bool, out: &mut Vec<Output>) {
+    fn broadcast(
+        &mut self,
+        cx: Context,
+        sent_before: usize,
+        with_polka: bool,
+        out: &mut Vec<Output>,
+    ) {
         let height = cx.chain.height().next();
         let others: Vec<_> = cx.chain.committee().hosts().filter(|&host| host != cx.me).collect();
         // A traitor can complete a polka at one member alone. Passing it on keeps that member's
@@ -191,7 +224,12 @@ impl Agreement {
                     ballot.batches.len() - 1
                 }) as u8
             });
-            ballot.votes.push(Vote { round: intent.round, phase: intent.phase, batch, seal: *seal });
+            ballot.votes.push(Vote {
+                round: intent.round,
+                phase: intent.phase,
+                batch,
+                seal: *seal,
+            });
         }
         out.push(Output::Send(others, Message::Ballot(ballot)));
         let wait = Time::from_millis(RESEND_MS[sent_before.min(RESEND_MS.len() - 1)]);
@@ -200,13 +238,20 @@ impl Agreement {
 
     fn polka(&self, cx: Context, round: Round, head: Digest) -> Option<Polka> {
         let counted = self.rules.votes(round, Phase::Prevote).filter(|vote| vote.1 == Some(head));
-        let seals = counted.map(|(seat, _, seal)| (seat, seal)).chain(self.rules.polka_seals(round, head));
+        let seals =
+            counted.map(|(seat, _, seal)| (seat, seal)).chain(self.rules.polka_seals(round, head));
         let prevotes = cx.chain.committee().gather(seals)?;
         Some(Polka { round, batch: self.batches.get(&head)?.clone(), prevotes })
     }
 
     /// Does all that can be done now. Returns early, with `true`, on entering a new round.
-    pub fn advance(&mut self, cx: Context, pool: &mut Pool, peers: &Peers, out: &mut Vec<Output>) -> bool {
+    pub fn advance(
+        &mut self,
+        cx: Context,
+        pool: &mut Pool,
+        peers: &Peers,
+        out: &mut Vec<Output>,
+    ) -> bool {
         self.wake = None;
         if self.decided {
             return false;
@@ -243,8 +288,10 @@ impl Agreement {
     fn certificate(&self, cx: Context) -> Option<Block> {
         (0..=self.round().next().0).rev().map(Round).find_map(|round| {
             let head = self.front_runner(round, Phase::Precommit)?.1;
-            let votes = self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
-            let certificate = cx.chain.committee().gather(votes.map(|(seat, _, seal)| (seat, seal)))?;
+            let votes =
+                self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
+            let certificate =
+                cx.chain.committee().gather(votes.map(|(seat, _, seal)| (seat, seal)))?;
             Some(Block { batch: self.batches.get(&head)?.clone(), round, certificate })
         })
     }
@@ -273,12 +320,18 @@ impl Agreement {
     fn choose(&self, cx: Context, pool: &Pool, peers: &Peers, deadline: Time) -> Choice {
         let (round, best) = (self.round(), self.rules.polkas().max());
         let leader = choice::leader(cx.chain.committee(), cx.chain.height().next(), round);
-        let follow = |head| self.batches.get(&head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
+        let follow = |head| {
+            self.batches.get(&head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b))
+        };
         let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
         if choice::is_led(round) && leader != self.me && !settled {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
-                Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => return follow(head),
-                None if cx.now < deadline && peers.is_useful(cx, leader) => return Choice::Wait(deadline),
+                Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => {
+                    return follow(head);
+                }
+                None if cx.now < deadline && peers.is_useful(cx, leader) => {
+                    return Choice::Wait(deadline);
+                }
                 _ => {}
             }
         }
@@ -301,14 +354,18 @@ impl Agreement {
     fn precommit(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
         let round = self.round();
         let polka = self.rules.polkas().find(|polka| polka.0 == round);
-        match polka.and_then(|(_, head)| self.batches.get(&head)).map(|b| choice::checked(cx, pool, b)) {
+        match polka
+            .and_then(|(_, head)| self.batches.get(&head))
+            .map(|b| choice::checked(cx, pool, b))
+        {
             Some(Choice::Propose(batch)) => self.hand_to_driver(cx, &batch),
             Some(Choice::Wait(until)) => return self.wake_at(until),
             _ => {}
         }
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Prevote) else { return };
         let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
-        let hopeless = leading + self.yet_to_vote(cx, peers, Phase::Prevote) < cx.chain.committee().quorum();
+        let hopeless =
+            leading + self.yet_to_vote(cx, peers, Phase::Prevote) < cx.chain.committee().quorum();
         if self.rules.step() == Step::Prevote && (hopeless || self.has_come(cx, deadline)) {
             self.rules.give_up_step();
         }
@@ -316,13 +373,21 @@ impl Agreement {
 
     fn yet_to_vote(&self, cx: Context, peers: &Peers, phase: Phase) -> usize {
         let expected = |&seat: &Seat| seat == self.me || peers.is_useful(cx, seat);
-        cx.chain.committee().seats().filter(expected).filter(|&seat| !self.pace.has_passed(seat, phase)).count()
+        cx.chain
+            .committee()
+            .seats()
+            .filter(expected)
+            .filter(|&seat| !self.pace.has_passed(seat, phase))
+            .count()
     }
 
     fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {
         // A split first round is the common failure, and leaving it at once saves a trip. Later
         // rounds wait, so that any lock taken in them is known to all before the next.
-        if self.round() == Round(0) && self.rules.step() == Step::Precommit && self.rules.lock().is_none() {
+        if self.round() == Round(0)
+            && self.rules.step() == Step::Precommit
+            && self.rules.lock().is_none()
+        {
             return true;
         }
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Precommit) else { return false };
@@ -347,7 +412,9 @@ impl Agreement {
             batch.iter().for_each(|batch| pool.save_proofs(cx, batch, out));
             let intent = Intent { round, phase, batch };
             let note = match (phase, head) {
-                (Phase::Precommit, Some(head)) => Note::Lock(self.polka(cx, round, head).expect("the driver precommits only on a polka")),
+                (Phase::Precommit, Some(head)) => Note::Lock(
+                    self.polka(cx, round, head).expect("the driver precommits only on a polka"),
+                ),
                 _ => Note::Vote(intent.clone()),
             };
             out.extend([Output::Save(cx.chain.height().next(), note), Output::Sync]);

@@ -42,7 +42,10 @@ pub(crate) struct Named(BTreeMap<Entry, Round>);
 impl Named {
     pub fn add(&mut self, round: Round, batch: &Batch) {
         for entry in batch.entries() {
-            self.0.entry(entry.clone()).and_modify(|first| *first = round.min(*first)).or_insert(round);
+            self.0
+                .entry(entry.clone())
+                .and_modify(|first| *first = round.min(*first))
+                .or_insert(round);
         }
     }
 
@@ -52,7 +55,8 @@ impl Named {
         if let Some(until) = pool.awaited(cx, earlier()) {
             return Choice::Wait(until);
         }
-        Batch::select(earlier().filter(|entry| pool.has(entry))).map_or_else(|| own(cx, pool), Choice::Propose)
+        Batch::select(earlier().filter(|entry| pool.has(entry)))
+            .map_or_else(|| own(cx, pool), Choice::Propose)
     }
 }
 

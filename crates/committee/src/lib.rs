@@ -30,12 +30,18 @@ pub use member::Member;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     Ballot(Ballot),
-    Polka { height: Height, polka: Polka },
+    Polka {
+        height: Height,
+        polka: Polka,
+    },
     /// Show me why you proposed these.
     WantProofs(Vec<Entry>),
     Proof(Entry, Proof),
     /// I am alive, my log is this long, and I support these motions.
-    Beat { height: Height, motions: Vec<(Entry, Seal)> },
+    Beat {
+        height: Height,
+        motions: Vec<(Entry, Seal)>,
+    },
     Accuse(Equivocation),
 }
 
@@ -114,9 +120,15 @@ pub enum Output {
     /// Call [`Member::on_synced`], once for each of these, when all saved so far is durable.
     Sync,
     /// Check and replay this case, and if it is true call [`Member::admit`].
-    Replay { from: HostId, case: Case },
+    Replay {
+        from: HostId,
+        case: Case,
+    },
     /// Get and check this module, then call [`Member::on_module`].
-    Fetch { from: HostId, module: Module },
+    Fetch {
+        from: HostId,
+        module: Module,
+    },
     /// This peer says that its log is this long.
     Heard(HostId, Height),
     /// This member has sealed and sent a vote for `batch`.

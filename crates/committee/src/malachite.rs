@@ -61,7 +61,14 @@ impl types::Context for Cordon {
         &seats.0[0]
     }
 
-    fn new_proposal(&self, _: Number, round: Round, head: Head, pol_round: Round, by: Number) -> Proposal {
+    fn new_proposal(
+        &self,
+        _: Number,
+        round: Round,
+        head: Head,
+        pol_round: Round,
+        by: Number,
+    ) -> Proposal {
         Proposal { round, head, pol_round, by }
     }
 

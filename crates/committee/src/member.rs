@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use cordon_ledger::{
-    Batch, Case, Context, Digest, Entry, Height, HostId, Installed, Order, Phase, Replayed, Round, Seat,
-    SecretKey, Signature, Statement, Time,
+    Batch, Case, Context, Digest, Entry, Height, HostId, Installed, Order, Phase, Replayed, Round,
+    Seat, SecretKey, Signature, Statement, Time,
 };
 
 use crate::agreement::{Agreement, BALLOT_VOTES_MAX};
@@ -36,7 +36,14 @@ pub struct Member {
 
 impl Member {
     /// `notes` is what the disk holds for the next height. `drawn` is when the term began.
-    pub fn new(cx: Context, seat: Seat, key: SecretKey, drawn: Time, notes: Vec<Note>, out: &mut Vec<Output>) -> Self {
+    pub fn new(
+        cx: Context,
+        seat: Seat,
+        key: SecretKey,
+        drawn: Time,
+        notes: Vec<Note>,
+        out: &mut Vec<Output>,
+    ) -> Self {
         let seats = cx.chain.committee().size();
         let mut member = Self {
             seat,
@@ -91,7 +98,8 @@ impl Member {
     /// Whether 2f+1 members, this one included, have been heard from lately.
     pub fn sees_quorum(&self, cx: Context) -> bool {
         let committee = cx.chain.committee();
-        committee.seats().filter(|&seat| self.peers.is_present(cx.now, seat)).count() >= committee.quorum()
+        committee.seats().filter(|&seat| self.peers.is_present(cx.now, seat)).count()
+            >= committee.quorum()
     }
 
     pub fn admit(&mut self, cx: Context, replayed: Replayed) {
@@ -101,7 +109,8 @@ impl Member {
     /// An operator's order or a nominee's acceptance.
     pub fn submit(&mut self, cx: Context, from: HostId, entry: Entry, out: &mut Vec<Output>) {
         // A nominee could seal any number of keys. One is enough.
-        let again = matches!(&entry, Entry::Accept(accept) if has_accepted(&self.pool, accept.host));
+        let again =
+            matches!(&entry, Entry::Accept(accept) if has_accepted(&self.pool, accept.host));
         if !again && self.pool.has_room() {
             self.check(cx, from, entry, Proof::Inside, out);
         }
@@ -122,7 +131,14 @@ impl Member {
         }
     }
 
-    fn check(&mut self, cx: Context, from: HostId, entry: Entry, proof: Proof, out: &mut Vec<Output>) {
+    fn check(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        entry: Entry,
+        proof: Proof,
+        out: &mut Vec<Output>,
+    ) {
         if self.pool.has(&entry) || cx.chain.admits(&entry).is_err() {
             return;
         }
@@ -133,10 +149,12 @@ impl Member {
             (Entry::Draw { epoch, .. } | Entry::Replace { epoch, .. }, Proof::Motion(quorum)) => {
                 cx.chain.verify_quorum(quorum, &Statement::Motion { epoch: *epoch, entry: &entry })
             }
-            (Entry::Accept(accept), Proof::Inside) => cx.chain.fleet().get(accept.host).is_some_and(|host| {
-                let statement = Statement::Accept { epoch: accept.epoch, key: accept.key };
-                cx.chain.verify_seal(host.identity(), &statement, accept.seal)
-            }),
+            (Entry::Accept(accept), Proof::Inside) => {
+                cx.chain.fleet().get(accept.host).is_some_and(|host| {
+                    let statement = Statement::Accept { epoch: accept.epoch, key: accept.key };
+                    cx.chain.verify_seal(host.identity(), &statement, accept.seal)
+                })
+            }
             // The chain has checked an order's seals. A module must also be here to be voted for,
             // so that f+1 correct members can serve it.
             (Entry::Order(signed), Proof::Inside) => match &signed.order {
@@ -155,7 +173,13 @@ impl Member {
         }
     }
 
-    pub fn on_message(&mut self, cx: Context, from: HostId, message: Message, out: &mut Vec<Output>) {
+    pub fn on_message(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        message: Message,
+        out: &mut Vec<Output>,
+    ) {
         let Some(seat) = cx.chain.committee().seat_of(from) else { return };
         let next = cx.chain.height().next();
         match message {
@@ -165,7 +189,9 @@ impl Member {
                 } else {
                     out.push(Output::Heard(from, Height(ballot.height.0 - 1)));
                 }
-                let reach = |b: &Ballot| (b.height, b.votes.iter().map(|vote| (vote.round, vote.phase)).max());
+                let reach = |b: &Ballot| {
+                    (b.height, b.votes.iter().map(|vote| (vote.round, vote.phase)).max())
+                };
                 let kept = &mut self.ballots[seat.index()];
                 if kept.as_ref().is_none_or(|kept| reach(kept) < reach(&ballot)) {
                     *kept = Some(ballot);
@@ -177,22 +203,30 @@ impl Member {
             Message::WantProofs(entries) => {
                 for entry in entries.into_iter().take(PROOFS_PER_ASK_MAX) {
                     let proof = self.pool.proof(&entry).cloned();
-                    out.extend(proof.map(|proof| Output::Answer(from, Message::Proof(entry, proof))));
+                    out.extend(
+                        proof.map(|proof| Output::Answer(from, Message::Proof(entry, proof))),
+                    );
                 }
             }
-            Message::Proof(entry, proof) if self.pool.wants(&entry, seat) => self.check(cx, from, entry, proof, out),
+            Message::Proof(entry, proof) if self.pool.wants(&entry, seat) => {
+                self.check(cx, from, entry, proof, out)
+            }
             Message::Beat { height, motions } => {
                 out.push(Output::Heard(from, height));
                 self.on_beat(cx, seat, motions);
             }
-            Message::Accuse(proof) if self.is_news(cx, &proof) && is_proved(cx, &proof) => self.accuse(cx, proof, out),
+            Message::Accuse(proof) if self.is_news(cx, &proof) && is_proved(cx, &proof) => {
+                self.accuse(cx, proof, out)
+            }
             _ => {}
         }
     }
 
     fn on_beat(&mut self, cx: Context, seat: Seat, motions: Vec<(Entry, cordon_ledger::Seal)>) {
-        let is_motion = |entry: &&Entry| matches!(entry, Entry::Draw { .. } | Entry::Replace { .. });
-        let entries: Vec<Entry> = motions.iter().map(|motion| &motion.0).filter(is_motion).cloned().collect();
+        let is_motion =
+            |entry: &&Entry| matches!(entry, Entry::Draw { .. } | Entry::Replace { .. });
+        let entries: Vec<Entry> =
+            motions.iter().map(|motion| &motion.0).filter(is_motion).cloned().collect();
         self.peers.on_beat(cx.now, seat, motions);
         for entry in entries.into_iter().take(cx.chain.committee().size() + 1) {
             if !self.pool.has(&entry)
@@ -204,7 +238,9 @@ impl Member {
     }
 
     fn is_news(&self, cx: Context, proof: &Equivocation) -> bool {
-        proof.seat.index() < cx.chain.committee().size() && proof.seat != self.seat && !self.peers.lies(proof.seat)
+        proof.seat.index() < cx.chain.committee().size()
+            && proof.seat != self.seat
+            && !self.peers.lies(proof.seat)
     }
 
     fn accuse(&mut self, cx: Context, proof: Equivocation, out: &mut Vec<Output>) {
@@ -221,7 +257,13 @@ impl Member {
     }
 
     /// The same committee has certified another block.
-    pub fn on_installed(&mut self, cx: Context, installed: &Installed, drawn: Time, out: &mut Vec<Output>) {
+    pub fn on_installed(
+        &mut self,
+        cx: Context,
+        installed: &Installed,
+        drawn: Time,
+        out: &mut Vec<Output>,
+    ) {
         let batch = &installed.block.batch;
         self.pool.on_installed(cx, batch, out);
         self.agreement = Agreement::new(cx, self.seat);
@@ -232,14 +274,21 @@ impl Member {
     }
 
     /// `batch` has changed who may report. Returns the cases that are left, to be made again.
-    pub fn give_up_cases(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) -> Vec<Case> {
+    pub fn give_up_cases(
+        &mut self,
+        cx: Context,
+        batch: &Batch,
+        out: &mut Vec<Output>,
+    ) -> Vec<Case> {
         self.pool.save_proofs(cx, batch, out);
         self.pool.take_cases()
     }
 
     fn read_ballots(&mut self, cx: Context) {
         for (seat, ballot) in cx.chain.committee().seats().zip(&self.ballots) {
-            if let Some(ballot) = ballot.as_ref().filter(|ballot| ballot.height == cx.chain.height().next()) {
+            if let Some(ballot) =
+                ballot.as_ref().filter(|ballot| ballot.height == cx.chain.height().next())
+            {
                 self.agreement.on_ballot(cx, seat, ballot, &mut self.pool, &self.peers);
             }
         }
@@ -262,7 +311,12 @@ impl Member {
         }
     }
 
-    fn noting_syncs(&mut self, cx: Context, out: &mut Vec<Output>, act: impl FnOnce(&mut Self, &mut Vec<Output>)) {
+    fn noting_syncs(
+        &mut self,
+        cx: Context,
+        out: &mut Vec<Output>,
+        act: impl FnOnce(&mut Self, &mut Vec<Output>),
+    ) {
         let before = out.len();
         act(self, out);
         let syncs = out[before..].iter().filter(|output| matches!(output, Output::Sync));
@@ -307,7 +361,11 @@ fn is_well_formed(ballot: &Ballot) -> bool {
     ballot.votes.len() <= BALLOT_VOTES_MAX
         && ballot.batches.len() <= BALLOT_VOTES_MAX
         && ballot.batches.iter().all(Batch::is_well_formed)
-        && ballot.votes.iter().filter_map(|vote| vote.batch).all(|at| usize::from(at) < ballot.batches.len())
+        && ballot
+            .votes
+            .iter()
+            .filter_map(|vote| vote.batch)
+            .all(|at| usize::from(at) < ballot.batches.len())
 }
 
 fn is_proved(cx: Context, proof: &Equivocation) -> bool {

@@ -21,7 +21,11 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(seats: usize, now: Time) -> Self {
-        Self { heard: vec![now; seats], lying: vec![false; seats], motions: vec![Vec::new(); seats] }
+        Self {
+            heard: vec![now; seats],
+            lying: vec![false; seats],
+            motions: vec![Vec::new(); seats],
+        }
     }
 
     pub fn on_beat(&mut self, now: Time, seat: Seat, mut motions: Vec<(Entry, Seal)>) {
@@ -61,8 +65,9 @@ impl Peers {
             return Some(quorum);
         }
         let key = |seat: Seat| committee.members()[seat.index()].key;
-        let (sound, forged): (Vec<_>, Vec<_>) =
-            seals.into_iter().partition(|&(seat, seal)| cx.chain.verify_seal(key(seat), &statement, seal));
+        let (sound, forged): (Vec<_>, Vec<_>) = seals
+            .into_iter()
+            .partition(|&(seat, seal)| cx.chain.verify_seal(key(seat), &statement, seal));
         forged.iter().for_each(|(seat, _)| self.motions[seat.index()].clear());
         committee.gather(sound)
     }
@@ -110,7 +115,8 @@ impl Motions {
         }
         failed.sort();
         failed.dedup();
-        let mut entries: Vec<_> = failed.into_iter().map(|host| Entry::Replace { epoch, draw, host }).collect();
+        let mut entries: Vec<_> =
+            failed.into_iter().map(|host| Entry::Replace { epoch, draw, host }).collect();
         // A short term must not cancel each handover before its dead nominees are replaced.
         let grace = if cx.chain.nominees().is_empty() { Time::ZERO } else { 10 * ACCEPT_WITHIN };
         if cx.now >= self.drawn + charter.rotate_every.max(grace) {

@@ -38,7 +38,8 @@ impl Pace {
 
     /// The highest round that f+1 seats, and so one correct member, have reached.
     pub fn round_of_plurality(&self, cx: Context) -> Round {
-        let mut rounds: Vec<Round> = self.positions.iter().map(|p| p.map_or(Round(0), |p| p.0)).collect();
+        let mut rounds: Vec<Round> =
+            self.positions.iter().map(|p| p.map_or(Round(0), |p| p.0)).collect();
         rounds.sort();
         rounds[rounds.len() - cx.chain.committee().plurality()]
     }
@@ -68,7 +69,9 @@ impl Pace {
     /// so a committee that agrees never meets one, however slow its network.
     pub fn vote_deadline(&mut self, cx: Context, phase: Phase) -> Option<Time> {
         let committee = cx.chain.committee();
-        if committee.seats().filter(|&seat| self.has_passed(seat, phase)).count() >= committee.quorum() {
+        if committee.seats().filter(|&seat| self.has_passed(seat, phase)).count()
+            >= committee.quorum()
+        {
             self.passed[phase as usize].get_or_insert(cx.now);
         }
         self.passed[phase as usize].map(|passed| passed + self.timeout(cx))

@@ -83,9 +83,13 @@ impl Pool {
     pub fn admit_sealed(&mut self, cx: Context, entry: Entry, proof: Proof) {
         assert!(entry.signature().is_none(), "a signature needs a replay");
         self.insert(cx, entry, proof);
-        let is_in = |host| self.entries().any(|e| matches!(e, Entry::Accept(accept) if accept.host == host));
+        let is_in = |host| {
+            self.entries().any(|e| matches!(e, Entry::Accept(accept) if accept.host == host))
+        };
         if cx.chain.nominees().iter().all(|nominee| nominee.key.is_some() || is_in(nominee.host)) {
-            self.checked.values_mut().for_each(|candidate| candidate.due = candidate.due.min(cx.now));
+            self.checked
+                .values_mut()
+                .for_each(|candidate| candidate.due = candidate.due.min(cx.now));
         }
     }
 
@@ -119,7 +123,10 @@ impl Pool {
             } else if cx.chain.admits(entry).is_ok() {
                 let ask_at = cx.now + ASK_AFTER;
                 self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
-                self.wanted.insert(entry.clone(), Wanted { sources: vec![seat], since: cx.now, ask_at, asks: 0 });
+                self.wanted.insert(
+                    entry.clone(),
+                    Wanted { sources: vec![seat], since: cx.now, ask_at, asks: 0 },
+                );
             }
         }
     }
@@ -129,9 +136,18 @@ impl Pool {
     }
 
     /// Until when a proof for any of `entries` is worth waiting for: one round trip and a replay.
-    pub fn awaited<'a>(&self, cx: Context, entries: impl IntoIterator<Item = &'a Entry>) -> Option<Time> {
-        let since = entries.into_iter().filter_map(|entry| self.wanted.get(entry)).map(|w| w.since).max()?;
-        Some(since + ASK_AFTER + cx.chain.fleet().charter().round_trip + REPLAY_SLACK).filter(|&at| cx.now < at)
+    pub fn awaited<'a>(
+        &self,
+        cx: Context,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Option<Time> {
+        let since = entries
+            .into_iter()
+            .filter_map(|entry| self.wanted.get(entry))
+            .map(|w| w.since)
+            .max()?;
+        Some(since + ASK_AFTER + cx.chain.fleet().charter().round_trip + REPLAY_SLACK)
+            .filter(|&at| cx.now < at)
     }
 
     pub fn ask(&mut self, cx: Context, out: &mut Vec<Output>) {
@@ -140,10 +156,13 @@ impl Pool {
         }
         let mut asks: BTreeMap<HostId, Vec<Entry>> = BTreeMap::new();
         let trip = cx.chain.fleet().charter().round_trip / 2 + REPLAY_SLACK;
-        for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now) {
+        for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
+        {
             // One source at first, then twice as many each time, in case traitors named it first.
             for _ in 0..wanted.sources.len().min(1 << wanted.asks.min(3)) {
-                let list = asks.entry(cx.chain.committee().members()[wanted.sources[0].index()].host).or_default();
+                let list = asks
+                    .entry(cx.chain.committee().members()[wanted.sources[0].index()].host)
+                    .or_default();
                 list.extend((list.len() < PROOFS_PER_ASK_MAX).then(|| entry.clone()));
                 wanted.sources.rotate_left(1);
             }
@@ -151,12 +170,17 @@ impl Pool {
             wanted.ask_at = cx.now + trip * wanted.asks.div_ceil(3).min(8);
         }
         self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
-        out.extend(asks.into_iter().map(|(to, entries)| Output::Send(vec![to], Message::WantProofs(entries))));
+        out.extend(
+            asks.into_iter()
+                .map(|(to, entries)| Output::Send(vec![to], Message::WantProofs(entries))),
+        );
     }
 
     pub fn save_proofs(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
         for entry in batch.entries() {
-            if let Some(candidate) = self.checked.get_mut(entry).filter(|candidate| !candidate.saved) {
+            if let Some(candidate) =
+                self.checked.get_mut(entry).filter(|candidate| !candidate.saved)
+            {
                 candidate.saved = true;
                 let note = Note::Proof(entry.clone(), candidate.proof.clone());
                 out.push(Output::Save(cx.chain.height().next(), note));
@@ -178,7 +202,9 @@ impl Pool {
     pub fn take_cases(&mut self) -> Vec<Case> {
         self.bytes = 0;
         let cases = self.checked.extract_if(.., |entry, _| entry.signature().is_some());
-        cases.filter_map(|(_, c)| if let Proof::Case(case) = c.proof { Some(case) } else { None }).collect()
+        cases
+            .filter_map(|(_, c)| if let Proof::Case(case) = c.proof { Some(case) } else { None })
+            .collect()
     }
 
     pub fn next_tick(&self, now: Time) -> Option<Time> {

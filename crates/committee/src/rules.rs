@@ -33,7 +33,8 @@ pub(crate) struct Rules {
 impl Rules {
     pub fn new(seats: usize, me: Seat) -> Self {
         let all = Seats((0..seats as u8).map(Number).collect());
-        let driver = Driver::new(Cordon, HEIGHT, all, Number(me.0), types::ThresholdParams::default());
+        let driver =
+            Driver::new(Cordon, HEIGHT, all, Number(me.0), types::ThresholdParams::default());
         let proposer = Number((me.0 + 1) % seats as u8);
         let mut rules = Self { driver, proposer, casts: Vec::new() };
         rules.process(Input::NewRound(HEIGHT, theirs(Round(0)), proposer));
@@ -41,10 +42,13 @@ impl Rules {
     }
 
     fn process(&mut self, input: Input<Cordon>) {
-        let outputs = self.driver.process(input).expect("inputs are of this height, from known seats");
+        let outputs =
+            self.driver.process(input).expect("inputs are of this height, from known seats");
         for output in outputs {
             match output {
-                Output::NewRound(_, round) => self.process(Input::NewRound(HEIGHT, round, self.proposer)),
+                Output::NewRound(_, round) => {
+                    self.process(Input::NewRound(HEIGHT, round, self.proposer))
+                }
                 Output::Vote(vote) => self.casts.push(cast(&vote)),
                 // The pacemaker keeps the timers, and a decision is read off the precommits.
                 _ => {}
@@ -73,7 +77,8 @@ impl Rules {
         // Stricter than line 29: a polka of the lock's own round does not unlock. There can be
         // two only if a member forgot a prevote, and this makes such a lapse harmless.
         let unlocks = |round| self.lock().is_none_or(|lock| lock.0 != round || lock.1 == head);
-        let earlier = self.polkas().filter(|&(round, for_head)| for_head == head && round < self.round());
+        let earlier =
+            self.polkas().filter(|&(round, for_head)| for_head == head && round < self.round());
         let pol_round = earlier.map(|(round, _)| round).filter(|&round| unlocks(round)).max();
         let proposal = Proposal {
             round: self.driver.round(),
@@ -81,12 +86,16 @@ impl Rules {
             pol_round: pol_round.map_or(types::Round::Nil, theirs),
             by: self.proposer,
         };
-        self.process(Input::Proposal(SignedProposal::new(proposal, Seal::default()), Validity::Valid));
+        self.process(Input::Proposal(
+            SignedProposal::new(proposal, Seal::default()),
+            Validity::Valid,
+        ));
     }
 
     /// Votes for nothing in the current step.
     pub fn give_up_step(&mut self) {
-        let kind = if self.step() == Step::Propose { TimeoutKind::Propose } else { TimeoutKind::Prevote };
+        let kind =
+            if self.step() == Step::Propose { TimeoutKind::Propose } else { TimeoutKind::Prevote };
         self.process(Input::TimeoutElapsed(Timeout::new(self.driver.round(), kind)));
     }
 
@@ -99,7 +108,8 @@ impl Rules {
     /// The seal has been checked.
     pub fn add_vote(&mut self, seat: Seat, cast: Cast, seal: Seal) {
         let head = cast.head.map_or(NilOrVal::Nil, NilOrVal::Val);
-        let vote = Vote { kind: kind(cast.phase), round: theirs(cast.round), head, by: Number(seat.0) };
+        let vote =
+            Vote { kind: kind(cast.phase), round: theirs(cast.round), head, by: Number(seat.0) };
         self.process(Input::Vote(SignedVote::new(vote, seal)));
     }
 
@@ -115,13 +125,27 @@ impl Rules {
     }
 
     /// The first vote of each seat in one step.
-    pub fn votes(&self, round: Round, phase: Phase) -> impl Iterator<Item = (Seat, Option<Digest>, Seal)> {
-        let all = self.driver.votes().per_round(theirs(round)).into_iter().flat_map(|r| r.received_votes());
+    pub fn votes(
+        &self,
+        round: Round,
+        phase: Phase,
+    ) -> impl Iterator<Item = (Seat, Option<Digest>, Seal)> {
+        let all = self
+            .driver
+            .votes()
+            .per_round(theirs(round))
+            .into_iter()
+            .flat_map(|r| r.received_votes());
         all.filter(move |vote| vote.kind == kind(phase))
             .map(|vote| (Seat(vote.by.0), cast(vote).head, vote.signature))
     }
 
-    pub fn vote_of(&self, seat: Seat, round: Round, phase: Phase) -> Option<(Option<Digest>, Seal)> {
+    pub fn vote_of(
+        &self,
+        seat: Seat,
+        round: Round,
+        phase: Phase,
+    ) -> Option<(Option<Digest>, Seal)> {
         self.votes(round, phase).find(|vote| vote.0 == seat).map(|(_, head, seal)| (head, seal))
     }
 
@@ -131,7 +155,10 @@ impl Rules {
 
     pub fn polka_seals(&self, round: Round, head: Digest) -> impl Iterator<Item = (Seat, Seal)> {
         let polka = self.driver.polka_certificate(theirs(round), &head);
-        polka.into_iter().flat_map(|p| &p.polka_signatures).map(|s| (Seat(s.address.0), s.signature))
+        polka
+            .into_iter()
+            .flat_map(|p| &p.polka_signatures)
+            .map(|s| (Seat(s.address.0), s.signature))
     }
 }
 

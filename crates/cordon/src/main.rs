@@ -12,6 +12,12 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Run one host
+    Agent {
+        /// The host's TOML file
+        #[arg(long, value_name = "FILE")]
+        config: std::path::PathBuf,
+    },
     /// Start, build and try out a service to protect
     #[command(subcommand)]
     Service(cordon_sandbox::cli::Command),
@@ -19,6 +25,9 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
+        Command::Agent { config } => {
+            cordon_agent::run(&cordon_agent::Config::load(&config)?, cordon_agent::Hooks::default())
+        }
         Command::Service(command) => cordon_sandbox::cli::run(command),
     }
 }

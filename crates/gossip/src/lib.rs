@@ -26,18 +26,27 @@ const PUSH_BLOCKS_MAX: usize = 2;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Consecutive blocks from `first`. `more`: the sender's log goes on after them.
-    Blocks { first: Height, blocks: Vec<Block>, more: bool },
+    Blocks {
+        first: Height,
+        blocks: Vec<Block>,
+        more: bool,
+    },
     Have(Height),
     /// As `Have`, and asks for the receiver's.
     Poll(Height),
-    Pull { first: Height },
+    Pull {
+        first: Height,
+    },
 }
 
 #[derive(Debug)]
 pub enum Output {
     Send(Vec<HostId>, Message),
     /// Send this peer a page of the log from disk.
-    Serve { to: HostId, first: Height },
+    Serve {
+        to: HostId,
+        first: Height,
+    },
     /// These peers will be needed in a hurry: derive their keys ahead of time.
     Warm(Vec<HostId>),
 }
@@ -81,7 +90,9 @@ impl Gossip {
     ) -> Vec<Block> {
         let height = cx.chain.height();
         match message {
-            Message::Pull { first } if first <= height => out.push(Output::Serve { to: from, first }),
+            Message::Pull { first } if first <= height => {
+                out.push(Output::Serve { to: from, first })
+            }
             Message::Pull { .. } => out.push(Output::Send(vec![from], Message::Have(height))),
             Message::Poll(theirs) => {
                 out.push(Output::Send(vec![from], Message::Have(height)));

@@ -44,7 +44,8 @@ impl Overlay {
             let seed = seed(chain, TREES + ring, if local { datacenter } else { 0 });
             let offset = 1 + (seed.word(0) % u64::from(len.max(2) - 1)) as u32;
             for side in [position + offset, position + len - offset % len] {
-                let host = if local { fleet.at(datacenter, side % len) } else { HostId(side % len) };
+                let host =
+                    if local { fleet.at(datacenter, side % len) } else { HostId(side % len) };
                 if host != me && !overlay.neighbours.contains(&host) {
                     overlay.neighbours.push(host);
                 }
@@ -55,7 +56,10 @@ impl Overlay {
     }
 
     pub fn peers(&self) -> impl Iterator<Item = HostId> {
-        [&self.parents, &self.children, &self.seeds, &self.neighbours].into_iter().flatten().copied()
+        [&self.parents, &self.children, &self.seeds, &self.neighbours]
+            .into_iter()
+            .flatten()
+            .copied()
     }
 }
 
@@ -80,7 +84,8 @@ fn seeds(chain: &Chain, me: HostId, home: u8) -> Vec<HostId> {
             roots.extend(ranks.map(|rank| (datacenter, fleet.at(datacenter, shuffle.at(rank)))));
         }
     }
-    let mine = |root: usize| (0..SEEDERS).any(|k| (root + k * seats / SEEDERS) % seats == seat.index());
+    let mine =
+        |root: usize| (0..SEEDERS).any(|k| (root + k * seats / SEEDERS) % seats == seat.index());
     let far = roots.iter().enumerate().filter(|(root, (dc, _))| *dc != home && mine(*root));
     let near = roots.iter().filter(|(dc, _)| *dc == home);
     far.map(|(_, root)| root).chain(near).map(|(_, host)| *host).collect()

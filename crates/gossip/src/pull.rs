@@ -49,7 +49,11 @@ impl Puller {
     /// Whether `peer` was asked.
     pub fn on_reply(&mut self, peer: HostId) -> bool {
         self.racing.retain(|racer| racer.0 != peer);
-        self.asked.iter().position(|&asked| asked == peer).and_then(|at| self.asked.remove(at)).is_some()
+        self.asked
+            .iter()
+            .position(|&asked| asked == peer)
+            .and_then(|at| self.asked.remove(at))
+            .is_some()
     }
 
     /// The winner of the last race runs in the next.
@@ -70,7 +74,10 @@ impl Puller {
                 self.racing.push((peer, cx.now + HEDGE));
                 self.asked.truncate(ASKED_MAX - 1);
                 self.asked.push_front(peer);
-                out.push(Output::Send(vec![peer], Message::Pull { first: cx.chain.height().next() }));
+                out.push(Output::Send(
+                    vec![peer],
+                    Message::Pull { first: cx.chain.height().next() },
+                ));
             }
         }
     }

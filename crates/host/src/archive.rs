@@ -66,9 +66,21 @@ impl Archive {
     }
 
     /// Asks one signer, and one fellow member in case the signers are long gone.
-    pub fn on_signers(cx: Context, signature: Signature, signers: &[HostId], rng: &mut StdRng, out: &mut Vec<Action>) {
+    pub fn on_signers(
+        cx: Context,
+        signature: Signature,
+        signers: &[HostId],
+        rng: &mut StdRng,
+        out: &mut Vec<Action>,
+    ) {
         let member = cx.chain.committee().members().choose(rng).map(|member| member.host);
-        let to = signers.choose(rng).copied().into_iter().chain(member).filter(|&host| host != cx.me).collect();
+        let to = signers
+            .choose(rng)
+            .copied()
+            .into_iter()
+            .chain(member)
+            .filter(|&host| host != cx.me)
+            .collect();
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
     }
 
@@ -76,14 +88,23 @@ impl Archive {
         let Some(build) = cx.chain.services().build(case.signature.build) else { return };
         let whole = case.reports.len() == cx.chain.committee().plurality()
             && case.reports.is_sorted_by(|a, b| a.host < b.host);
-        if self.missing.contains(&case.signature) && self.replaying.is_none() && whole && case.is_sealed(cx.chain) {
-            out.push(Action::Replay { job: Job::Archive, module: build.module.digest, input: case.input.clone() });
+        if self.missing.contains(&case.signature)
+            && self.replaying.is_none()
+            && whole
+            && case.is_sealed(cx.chain)
+        {
+            out.push(Action::Replay {
+                job: Job::Archive,
+                module: build.module.digest,
+                input: case.input.clone(),
+            });
             self.replaying = Some(case);
         }
     }
 
     pub fn on_replayed(&mut self, bugs: &[BugId], out: &mut Vec<Action>) {
-        if let Some(case) = self.replaying.take().filter(|case| bugs.contains(&case.signature.bug)) {
+        if let Some(case) = self.replaying.take().filter(|case| bugs.contains(&case.signature.bug))
+        {
             self.on_saved(case.signature);
             out.push(Action::Save(Record::Evidence(case)));
         }

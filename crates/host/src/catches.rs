@@ -25,7 +25,8 @@ pub(crate) struct Catches {
 impl Catches {
     /// The signatures that `catch` still needs, or the reply if it needs none.
     pub fn needs(cx: Context, catch: &Catch) -> Result<Vec<Signature>, Reply> {
-        let open: Vec<_> = catch.signatures().filter(|&signature| cx.chain.is_open(signature)).collect();
+        let open: Vec<_> =
+            catch.signatures().filter(|&signature| cx.chain.is_open(signature)).collect();
         if !open.is_empty() {
             return Ok(open);
         }

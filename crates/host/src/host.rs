@@ -115,7 +115,9 @@ impl Host {
         let mut rng = StdRng::from_seed(setup.seed);
         let mut out = Outbox::default();
         let cx = Context { now, me: setup.me, chain: &disk.chain };
-        setup.term_keys.retain(|(epoch, _)| *epoch > Epoch(0) || disk.first_committee.contains(&cx.me));
+        setup
+            .term_keys
+            .retain(|(epoch, _)| *epoch > Epoch(0) || disk.first_committee.contains(&cx.me));
         let mut modules = Modules::default();
         modules.follow_log(cx, &mut out.actions);
         Self {
@@ -182,7 +184,8 @@ impl Host {
             epoch: self.chain.committee().epoch(),
             ready: self.ready,
             lost: self.roll.lost,
-            voting: self.voted_through > self.chain.height() || self.member.as_ref().is_some_and(Member::has_voted),
+            voting: self.voted_through > self.chain.height()
+                || self.member.as_ref().is_some_and(Member::has_voted),
             paused: waiting.is_some(),
             overridden: self.overridden,
         };
@@ -204,7 +207,12 @@ impl Host {
             Input::Tick => {
                 self.gossip.on_tick(cx, &mut self.out.gossip);
                 self.intake.on_tick(cx, &mut self.out.intake);
-                self.modules.on_tick(cx, &self.gossip.overlay().neighbours, &mut self.rng, &mut self.out.actions);
+                self.modules.on_tick(
+                    cx,
+                    &self.gossip.overlay().neighbours,
+                    &mut self.rng,
+                    &mut self.out.actions,
+                );
                 self.archive.on_tick(cx, &mut self.out.actions);
                 if self.catches.sync_is_due(self.now) {
                     self.sync(AfterSync::Reply(Vec::new()));
@@ -239,9 +247,11 @@ impl Host {
             Ok(open) => open,
             Err(reply) => return self.out.actions.push(Action::Reply(ticket, reply)),
         };
-        let new: Vec<Signature> = open.iter().copied().filter(|&s| !self.intake.pursues(s)).collect();
+        let new: Vec<Signature> =
+            open.iter().copied().filter(|&s| !self.intake.pursues(s)).collect();
         let stuck = self.syncs.len() >= SYNCS_MAX;
-        if stuck || !self.catches.has_room() || !self.intake.has_room(new.len(), catch.input.len()) {
+        if stuck || !self.catches.has_room() || !self.intake.has_room(new.len(), catch.input.len())
+        {
             return self.out.actions.push(Action::Reply(ticket, Reply::Busy));
         }
         if self.catches.note_saved(&open) {
@@ -266,14 +276,20 @@ impl Host {
     fn on_synced(&mut self) {
         let actions = &mut self.out.actions;
         match (self.syncs.pop_front(), &mut self.member) {
-            (Some(AfterSync::Vote(epoch)), Some(member)) if epoch == self.chain.committee().epoch() => {
+            (Some(AfterSync::Vote(epoch)), Some(member))
+                if epoch == self.chain.committee().epoch() =>
+            {
                 member.on_synced(cx!(self), &mut self.out.committee);
             }
             (Some(AfterSync::Reply(tickets)), _) => {
-                actions.extend(tickets.into_iter().map(|ticket| Action::Reply(ticket, Reply::Reported)));
+                actions.extend(
+                    tickets.into_iter().map(|ticket| Action::Reply(ticket, Reply::Reported)),
+                );
             }
             (Some(AfterSync::HighWater(height)), _) => actions.push(Action::HighWater(height)),
-            (Some(AfterSync::Erase(keys)), _) => actions.extend(keys.into_iter().map(Action::EraseTermKey)),
+            (Some(AfterSync::Erase(keys)), _) => {
+                actions.extend(keys.into_iter().map(Action::EraseTermKey))
+            }
             _ => {}
         }
     }
@@ -309,7 +325,11 @@ impl Host {
         if reporters_changed {
             self.intake.on_handover(cx, &mut self.out.intake);
         }
-        if blocks.iter().flat_map(|block| block.batch.entries()).any(|entry| matches!(entry, Entry::Order(_))) {
+        if blocks
+            .iter()
+            .flat_map(|block| block.batch.entries())
+            .any(|entry| matches!(entry, Entry::Order(_)))
+        {
             self.modules.follow_log(cx, &mut self.out.actions);
         }
         let replies = self.catches.on_installed(cx).into_iter();
@@ -326,18 +346,22 @@ impl Host {
     fn on_installed(&mut self, installed: Installed) -> bool {
         let cx = cx!(self);
         // This host's seal on a block that its disk has no vote for.
-        if !self.roll.is_sure() && installed.height > self.voted_through && installed.signers().any(|s| s == self.me) {
+        if !self.roll.is_sure()
+            && installed.height > self.voted_through
+            && installed.signers().any(|s| s == self.me)
+        {
             self.roll.lost = true;
         }
         let handover = installed.committee.epoch() != self.chain.committee().epoch();
-        let changes_hosts = |entry: &Entry| {
-            matches!(entry, Entry::Order(signed) if matches!(signed.order, Order::Leave(_) | Order::Update { .. }))
-        };
-        let reporters_changed = handover || installed.block.batch.entries().iter().any(changes_hosts);
+        let changes_hosts = |entry: &Entry| matches!(entry, Entry::Order(signed) if matches!(signed.order, Order::Leave(_) | Order::Update { .. }));
+        let reporters_changed =
+            handover || installed.block.batch.entries().iter().any(changes_hosts);
         self.out.actions.push(Action::Install(installed.clone()));
         if let Some(member) = &mut self.member {
             if reporters_changed {
-                for case in member.give_up_cases(cx, &installed.block.batch, &mut self.out.committee) {
+                for case in
+                    member.give_up_cases(cx, &installed.block.batch, &mut self.out.committee)
+                {
                     self.intake.inherit(cx, case, &mut self.out.intake);
                 }
             }
@@ -377,7 +401,10 @@ impl Host {
             let (height, notes) = std::mem::take(&mut self.notes);
             let notes = if height == self.chain.height().next() { notes } else { Vec::new() };
             let out = &mut self.out.committee;
-            self.member = self.keys.seat(cx).map(|(seat, key)| Member::new(cx, seat, key, self.drawn, notes, out));
+            self.member = self
+                .keys
+                .seat(cx)
+                .map(|(seat, key)| Member::new(cx, seat, key, self.drawn, notes, out));
             self.archive.on_seated(cx, self.member.is_some());
             if seated {
                 self.out.actions.push(Action::Warm(self.chain.committee().hosts().collect()));

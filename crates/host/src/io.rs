@@ -34,38 +34,72 @@ pub enum Job {
 pub enum Input {
     Tick,
     /// The link has authenticated `from`.
-    Message { from: HostId, message: Message },
+    Message {
+        from: HostId,
+        message: Message,
+    },
     /// A detector handed in an input, and the shell's replay of it tripped these bugs.
-    Caught { ticket: Ticket, catch: Catch },
+    Caught {
+        ticket: Ticket,
+        catch: Catch,
+    },
     /// Answers [`Action::Replay`]. `None` if the sandbox could not be run.
-    Replayed { job: Job, bugs: Option<Vec<BugId>> },
+    Replayed {
+        job: Job,
+        bugs: Option<Vec<BugId>>,
+    },
     /// Answers the oldest unanswered [`Action::Sync`].
     Synced,
     /// Answers [`Action::Serve`].
-    Served { to: HostId, message: Message },
+    Served {
+        to: HostId,
+        message: Message,
+    },
     /// Answers [`Action::FindSigners`].
-    Signers { signature: Signature, signers: Vec<HostId> },
+    Signers {
+        signature: Signature,
+        signers: Vec<HostId>,
+    },
     /// Answers [`Action::MakeTermKey`].
-    TermKey { epoch: Epoch, key: SecretKey },
+    TermKey {
+        epoch: Epoch,
+        key: SecretKey,
+    },
     /// Answers [`Action::LoadModule`].
-    Module { digest: Digest, loaded: bool },
+    Module {
+        digest: Digest,
+        loaded: bool,
+    },
 }
 
 #[derive(Debug)]
 pub enum Action {
-    Send { to: Vec<HostId>, message: Message },
+    Send {
+        to: Vec<HostId>,
+        message: Message,
+    },
     /// These peers will be needed in a hurry: derive their keys when there is time.
     Warm(Vec<HostId>),
     /// Enforce this block, and save it as a [`Record::Block`].
     Install(Installed),
-    Replay { job: Job, module: Digest, input: Bytes },
+    Replay {
+        job: Job,
+        module: Digest,
+        input: Bytes,
+    },
     /// Append to the store. It need not be durable until the next sync.
     Save(Record),
     /// Make all that was saved so far durable. A failed sync is never answered as done.
     Sync,
     /// Read this for a peer. If it is not there, say nothing.
-    Serve { to: HostId, query: Query },
-    FindSigners { signature: Signature, index: LogIndex },
+    Serve {
+        to: HostId,
+        query: Query,
+    },
+    FindSigners {
+        signature: Signature,
+        index: LogIndex,
+    },
     /// Make a random key for this epoch's term, durably, beside the host's identity.
     MakeTermKey(Epoch),
     EraseTermKey(PublicKey),
@@ -73,7 +107,11 @@ pub enum Action {
     HighWater(Height),
     /// Load this module: from `fetched`, which is to be kept, or else from what the host has.
     /// With `vet`, also check its tolerated faults against its benign requests.
-    LoadModule { module: Module, fetched: Option<Bytes>, vet: bool },
+    LoadModule {
+        module: Module,
+        fetched: Option<Bytes>,
+        vet: bool,
+    },
     Reply(Ticket, Reply),
     /// For the timeline of an outbreak.
     Reached(Signature, Stage),
@@ -82,9 +120,15 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
     /// A page of blocks from `first`, up to `last` at most.
-    Blocks { first: Height, last: Height },
+    Blocks {
+        first: Height,
+        last: Height,
+    },
     Evidence(Signature),
-    Module { digest: Digest, offset: u32 },
+    Module {
+        digest: Digest,
+        offset: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

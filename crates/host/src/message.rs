@@ -12,15 +12,27 @@ pub enum Message {
     Intake(cordon_intake::Message),
     Committee(cordon_committee::Message),
     /// A host that has just started asks where the log stands. So does `cordon status`.
-    Roll { nonce: u64 },
-    Present { nonce: u64, presence: Presence },
+    Roll {
+        nonce: u64,
+    },
+    Present {
+        nonce: u64,
+        presence: Presence,
+    },
     /// An order or an acceptance, for a member to propose.
     Submit(Entry),
     /// Answered for members and operators only.
     WantEvidence(Signature),
     Evidence(Case),
-    WantModule { digest: Digest, offset: u32 },
-    Module { digest: Digest, offset: u32, bytes: Bytes },
+    WantModule {
+        digest: Digest,
+        offset: u32,
+    },
+    Module {
+        digest: Digest,
+        offset: u32,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,13 +55,30 @@ impl Modules {
     }
 
     /// `proposed`: who offers a module that is not enrolled yet, and when.
-    pub fn want(&mut self, module: &Module, proposed: Option<(HostId, Time)>, out: &mut Vec<Action>) {
+    pub fn want(
+        &mut self,
+        module: &Module,
+        proposed: Option<(HostId, Time)>,
+        out: &mut Vec<Action>,
+    ) {
         if let Some(fetch) = self.fetches.get_mut(&module.digest) {
             fetch.proposed = fetch.proposed.and(proposed);
         } else if !self.has(module.digest) {
             let module = module.clone();
-            out.push(Action::LoadModule { module: module.clone(), fetched: None, vet: proposed.is_some() });
-            let fetch = Fetch { module, proposed, source: None, bytes: Vec::new(), tries: 0, fetched: false, due: None };
+            out.push(Action::LoadModule {
+                module: module.clone(),
+                fetched: None,
+                vet: proposed.is_some(),
+            });
+            let fetch = Fetch {
+                module,
+                proposed,
+                source: None,
+                bytes: Vec::new(),
+                tries: 0,
+                fetched: false,
+                due: None,
+            };
             self.fetches.insert(fetch.module.digest, fetch);
         }
     }
@@ -75,11 +92,22 @@ impl Modules {
         }
     }
 
-    pub fn on_chunk(&mut self, cx: Context, from: HostId, digest: Digest, offset: u32, chunk: &[u8], out: &mut Vec<Action>) {
+    pub fn on_chunk(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        digest: Digest,
+        offset: u32,
+        chunk: &[u8],
+        out: &mut Vec<Action>,
+    ) {
         let Some(fetch) = self.fetches.get_mut(&digest) else { return };
         let left = (fetch.module.bytes as usize).saturating_sub(fetch.bytes.len());
         // Whole chunks only, or a liar could drip a byte at a time.
-        if fetch.source != Some(from) || offset as usize != fetch.bytes.len() || chunk.len() != left.min(CHUNK_BYTES) {
+        if fetch.source != Some(from)
+            || offset as usize != fetch.bytes.len()
+            || chunk.len() != left.min(CHUNK_BYTES)
+        {
             return;
         }
         fetch.bytes.extend_from_slice(chunk);
@@ -92,21 +120,37 @@ impl Modules {
         if Digest::of_bytes(&bytes) == digest {
             (fetch.fetched, fetch.due) = (true, None);
             let vet = fetch.proposed.is_some();
-            out.push(Action::LoadModule { module: fetch.module.clone(), fetched: Some(bytes), vet });
+            out.push(Action::LoadModule {
+                module: fetch.module.clone(),
+                fetched: Some(bytes),
+                vet,
+            });
         }
     }
 
-    pub fn on_tick(&mut self, cx: Context, neighbours: &[HostId], rng: &mut StdRng, out: &mut Vec<Action>) {
-        self.fetches.retain(|_, fetch| fetch.proposed.is_none_or(|(_, since)| cx.now < since + PROPOSED_FOR));
-        for fetch in self.fetches.values_mut().filter(|fetch| fetch.due.is_some_and(|due| due <= cx.now)) {
+    pub fn on_tick(
+        &mut self,
+        cx: Context,
+        neighbours: &[HostId],
+        rng: &mut StdRng,
+        out: &mut Vec<Action>,
+    ) {
+        self.fetches.retain(|_, fetch| {
+            fetch.proposed.is_none_or(|(_, since)| cx.now < since + PROPOSED_FOR)
+        });
+        for fetch in
+            self.fetches.values_mut().filter(|fetch| fetch.due.is_some_and(|due| due <= cx.now))
+        {
             fetch.tries += 1;
             let source = match (fetch.source, fetch.proposed) {
                 // A source that has begun well gets a few more chances: packets are lost.
                 (Some(source), _) if !fetch.bytes.is_empty() && fetch.tries < 4 => source,
                 (_, proposed) => {
                     fetch.bytes.clear();
-                    let member = cx.chain.committee().members().choose(rng).map(|member| member.host);
-                    let near = proposed.map(|(offerer, _)| offerer).or(neighbours.choose(rng).copied());
+                    let member =
+                        cx.chain.committee().members().choose(rng).map(|member| member.host);
+                    let near =
+                        proposed.map(|(offerer, _)| offerer).or(neighbours.choose(rng).copied());
                     // Members have it first, but are few. Most hosts get it from a neighbour.
                     let from_member = fetch.tries % 4 == 3;
                     near.filter(|_| !from_member).or(member).unwrap_or(cx.me)
@@ -125,7 +169,8 @@ impl Fetch {
     fn ask(&mut self, cx: Context, source: HostId, out: &mut Vec<Action>) {
         let wait = cx.chain.fleet().charter().round_trip + PATIENCE * (1 + self.tries / 8).min(16);
         (self.source, self.due) = (Some(source), Some(cx.now + wait));
-        let message = Message::WantModule { digest: self.module.digest, offset: self.bytes.len() as u32 };
+        let message =
+            Message::WantModule { digest: self.module.digest, offset: self.bytes.len() as u32 };
         out.push(Action::Send { to: vec![source], message });
     }
 }

@@ -22,7 +22,8 @@ pub enum Record {
 impl Record {
     pub fn evidence(&self) -> Option<&Case> {
         match self {
-            Self::Evidence(case) | Self::Note(_, Note::Proof(_, cordon_committee::Proof::Case(case))) => Some(case),
+            Self::Evidence(case)
+            | Self::Note(_, Note::Proof(_, cordon_committee::Proof::Case(case))) => Some(case),
             _ => None,
         }
     }

@@ -100,7 +100,13 @@ impl RollCall {
     }
 
     /// Whether this answers the roll call.
-    pub fn on_present(&mut self, cx: Context, from: HostId, nonce: u64, presence: Presence) -> bool {
+    pub fn on_present(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        nonce: u64,
+        presence: Presence,
+    ) -> bool {
         if nonce != self.nonce || !self.is_open(cx) {
             return false;
         }
@@ -143,11 +149,14 @@ impl RollCall {
         }
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
-        self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouching >= committee.quorum() };
+        self.sure = self.sure
+            || if seated { self.member_is_current(cx) } else { vouching >= committee.quorum() };
         let settled = cx.now >= self.started + SETTLE_AFTER && cx.now >= self.grace;
-        self.ready |= self.sure || (settled && vouching >= committee.plurality() && height >= self.high_water);
+        self.ready |= self.sure
+            || (settled && vouching >= committee.plurality() && height >= self.high_water);
         // What a member forgot can matter only at the next height, and only if that had begun.
-        let idle = usize::from(seated) + self.members(cx, |answer| !answer.voting || answer.height < height);
+        let idle = usize::from(seated)
+            + self.members(cx, |answer| !answer.voting || answer.height < height);
         self.recovered |= self.sure && idle >= committee.quorum();
         self.lost &= !self.recovered;
         if self.due <= cx.now && self.is_open(cx) {
@@ -157,7 +166,8 @@ impl RollCall {
 
     fn member_is_current(&mut self, cx: Context) -> bool {
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
-        let losses = committee.hosts().filter(|m| self.answers.get(m).is_some_and(|a| a.lost)).count();
+        let losses =
+            committee.hosts().filter(|m| self.answers.get(m).is_some_and(|a| a.lost)).count();
         if losses + usize::from(self.lost) >= committee.plurality() || height < self.high_water {
             self.surveying.get_or_insert(cx.now);
         }
@@ -169,7 +179,10 @@ impl RollCall {
         let enough = match self.surveying {
             Some(since) if cx.now >= since + SURVEY_AT_LEAST => others * 2 / 3,
             Some(_) => others,
-            None => members + ORDINARY_NEEDED.min((others + 1).saturating_sub(committee.size()).div_ceil(2)),
+            None => {
+                members
+                    + ORDINARY_NEEDED.min((others + 1).saturating_sub(committee.size()).div_ceil(2))
+            }
         };
         if self.answers.len() < enough {
             return false;
@@ -183,20 +196,30 @@ impl RollCall {
         let seated = committee.has(cx.me);
         let mut to: Vec<HostId> = committee.hosts().collect();
         if seated && !self.sure {
-            let count = if self.surveying.is_some() { SURVEY_PER_CALL } else { ORDINARY_PER_CALL << self.calls.min(4) };
+            let count = if self.surveying.is_some() {
+                SURVEY_PER_CALL
+            } else {
+                ORDINARY_PER_CALL << self.calls.min(4)
+            };
             let order = Shuffle::new(Digest::of("cordon roll call", &self.nonce), fleet.ids());
-            let ranks = (0..count.min(fleet.ids() as usize) as u32).map(|k| (self.cursor + k) % fleet.ids());
-            to.extend(ranks.map(|rank| HostId(order.at(rank))).filter(|&host| !committee.has(host)));
+            let ranks = (0..count.min(fleet.ids() as usize) as u32)
+                .map(|k| (self.cursor + k) % fleet.ids());
+            to.extend(
+                ranks.map(|rank| HostId(order.at(rank))).filter(|&host| !committee.has(host)),
+            );
             self.cursor = (self.cursor + count as u32) % fleet.ids();
         }
         let settled = |host: &HostId, answer: &Presence| {
             let useful = !committee.has(*host) || (answer.ready && !(self.lost && answer.voting));
             useful && answer.height <= cx.chain.height()
         };
-        to.retain(|host| *host != cx.me && !self.answers.get(host).is_some_and(|answer| settled(host, answer)));
+        to.retain(|host| {
+            *host != cx.me && !self.answers.get(host).is_some_and(|answer| settled(host, answer))
+        });
         out.push(Action::Send { to, message: Message::Roll { nonce: self.nonce } });
         // Members are few and everyone waits for them, so they do not back off.
-        let wait = if seated { CALL_FIRST } else { (CALL_FIRST * (1 << self.calls.min(4))).min(CALL_MAX) };
+        let wait =
+            if seated { CALL_FIRST } else { (CALL_FIRST * (1 << self.calls.min(4))).min(CALL_MAX) };
         self.due = cx.now + fleet.charter().round_trip + wait.mul_f32(rng.random_range(0.5..1.0));
         self.calls += 1;
     }

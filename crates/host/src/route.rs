@@ -42,7 +42,9 @@ impl Host {
                 let presence = self.status().presence;
                 self.out.send(vec![from], Message::Present { nonce, presence });
             }
-            Message::Present { nonce, presence } if !operator && self.roll.on_present(cx, from, nonce, presence) => {
+            Message::Present { nonce, presence }
+                if !operator && self.roll.on_present(cx, from, nonce, presence) =>
+            {
                 self.gossip.on_answer(cx, from, presence.height, &mut self.out.gossip);
             }
             Message::Submit(entry) if operator || self.chain.awaits(from) => {
@@ -54,7 +56,9 @@ impl Host {
                 self.serve(from, Query::Evidence(signature));
             }
             Message::Evidence(case) => self.archive.on_evidence(cx, case, &mut self.out.actions),
-            Message::WantModule { digest, offset } => self.serve(from, Query::Module { digest, offset }),
+            Message::WantModule { digest, offset } => {
+                self.serve(from, Query::Module { digest, offset })
+            }
             Message::Module { digest, offset, bytes } => {
                 self.modules.on_chunk(cx, from, digest, offset, &bytes, &mut self.out.actions);
             }
@@ -73,10 +77,13 @@ impl Host {
     pub(crate) fn answer(&mut self, to: HostId, message: Message) {
         let bytes = match &message {
             Message::Gossip(gossip::Message::Blocks { blocks, .. }) => {
-                let size = |b: &cordon_ledger::Block| 64 * b.certificate.seals.len() + 20 * b.batch.entries().len();
+                let size = |b: &cordon_ledger::Block| {
+                    64 * b.certificate.seals.len() + 20 * b.batch.entries().len()
+                };
                 blocks.iter().map(size).sum()
             }
-            Message::Evidence(case) | Message::Committee(committee::Message::Proof(_, Proof::Case(case))) => {
+            Message::Evidence(case)
+            | Message::Committee(committee::Message::Proof(_, Proof::Case(case))) => {
                 case.input.len() + 68 * case.reports.len()
             }
             Message::Module { bytes, .. } => bytes.len(),
@@ -113,7 +120,9 @@ impl Host {
                 }
                 out.push(action);
             }
-            again |= !(self.out.gossip.is_empty() && self.out.intake.is_empty() && self.out.committee.is_empty());
+            again |= !(self.out.gossip.is_empty()
+                && self.out.intake.is_empty()
+                && self.out.committee.is_empty());
         }
     }
 
@@ -121,7 +130,9 @@ impl Host {
         for output in std::mem::take(&mut self.out.gossip) {
             match output {
                 gossip::Output::Send(to, message) => self.out.send(to, Message::Gossip(message)),
-                gossip::Output::Serve { to, first } => self.serve(to, Query::Blocks { first, last: self.chain.height() }),
+                gossip::Output::Serve { to, first } => {
+                    self.serve(to, Query::Blocks { first, last: self.chain.height() })
+                }
                 gossip::Output::Warm(peers) => self.out.actions.push(Action::Warm(peers)),
             }
         }
@@ -133,29 +144,48 @@ impl Host {
             match output {
                 intake::Output::Send(to, message) => self.out.send(to, Message::Intake(message)),
                 intake::Output::Replay { job, build, input } => {
-                    let build = self.chain.services().build(build).expect("intake replays only for enrolled builds");
-                    self.out.actions.push(Action::Replay { job: Job::Intake(job), module: build.module.digest, input });
+                    let build = self
+                        .chain
+                        .services()
+                        .build(build)
+                        .expect("intake replays only for enrolled builds");
+                    self.out.actions.push(Action::Replay {
+                        job: Job::Intake(job),
+                        module: build.module.digest,
+                        input,
+                    });
                 }
                 intake::Output::Admitted(replayed) => match &mut self.member {
                     Some(member) => {
-                        self.out.actions.push(Action::Reached(replayed.case().signature, Stage::Admitted));
+                        self.out
+                            .actions
+                            .push(Action::Reached(replayed.case().signature, Stage::Admitted));
                         member.admit(cx, replayed);
                     }
                     None => self.intake.inherit(cx, replayed.into_case(), &mut self.out.intake),
                 },
-                intake::Output::FalseProof { from } => self.member.iter_mut().for_each(|member| member.convict(cx, from)),
+                intake::Output::FalseProof { from } => {
+                    self.member.iter_mut().for_each(|member| member.convict(cx, from))
+                }
                 intake::Output::Behind(peer) => {
-                    self.out.send(vec![peer], Message::Gossip(gossip::Message::Have(self.chain.height())));
+                    self.out.send(
+                        vec![peer],
+                        Message::Gossip(gossip::Message::Have(self.chain.height())),
+                    );
                 }
                 intake::Output::Marshalled { signature, hold } => {
                     let tickets = self.catches.on_marshalled(self.now, signature, hold);
                     if hold {
-                        self.out.actions.extend(tickets.into_iter().map(|t| Action::Reply(t, Reply::Reported)));
+                        self.out
+                            .actions
+                            .extend(tickets.into_iter().map(|t| Action::Reply(t, Reply::Reported)));
                     } else {
                         self.sync(AfterSync::Reply(tickets));
                     }
                 }
-                intake::Output::Witnessed(signature) => self.out.actions.push(Action::Reached(signature, Stage::Witnessed)),
+                intake::Output::Witnessed(signature) => {
+                    self.out.actions.push(Action::Reached(signature, Stage::Witnessed))
+                }
             }
         }
     }
@@ -166,7 +196,9 @@ impl Host {
         for output in std::mem::take(&mut self.out.committee) {
             let cx = cx!(self);
             match output {
-                committee::Output::Send(to, message) => self.out.send(to, Message::Committee(message)),
+                committee::Output::Send(to, message) => {
+                    self.out.send(to, Message::Committee(message))
+                }
                 committee::Output::Answer(to, message) if self.allowances.allows(cx, to) => {
                     self.answer(to, Message::Committee(message));
                 }
@@ -177,14 +209,21 @@ impl Host {
                     self.out.actions.push(Action::Save(record));
                 }
                 committee::Output::Sync => self.sync(AfterSync::Vote(epoch)),
-                committee::Output::Replay { from, case } => self.intake.on_proof(from, case, &mut self.out.intake),
+                committee::Output::Replay { from, case } => {
+                    self.intake.on_proof(from, case, &mut self.out.intake)
+                }
                 committee::Output::Fetch { from, module } => match &mut self.member {
-                    Some(member) if self.modules.has(module.digest) => member.on_module(cx, module.digest),
+                    Some(member) if self.modules.has(module.digest) => {
+                        member.on_module(cx, module.digest)
+                    }
                     _ => self.modules.want(&module, Some((from, self.now)), &mut self.out.actions),
                 },
-                committee::Output::Heard(peer, height) => self.gossip.on_height(cx, peer, height, &mut self.out.gossip),
+                committee::Output::Heard(peer, height) => {
+                    self.gossip.on_height(cx, peer, height, &mut self.out.gossip)
+                }
                 committee::Output::Voted(phase, batch) => {
-                    let stage = if phase == Phase::Prevote { Stage::Prevoted } else { Stage::Precommitted };
+                    let stage =
+                        if phase == Phase::Prevote { Stage::Prevoted } else { Stage::Precommitted };
                     self.reached(&batch, stage);
                 }
                 committee::Output::Decided(block) => {

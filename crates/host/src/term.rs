@@ -32,8 +32,10 @@ impl TermKeys {
     /// host that is reading the log again after losing its disk does not erase the one it needs.
     pub fn take_expired(&mut self, cx: Context) -> Vec<PublicKey> {
         let committee = cx.chain.committee();
-        let in_use = |key: &SecretKey| committee.members().iter().any(|member| member.key == key.public());
-        let expired = self.keys.extract_if(.., |(epoch, key)| *epoch <= committee.epoch() && !in_use(key));
+        let in_use =
+            |key: &SecretKey| committee.members().iter().any(|member| member.key == key.public());
+        let expired =
+            self.keys.extract_if(.., |(epoch, key)| *epoch <= committee.epoch() && !in_use(key));
         expired.map(|(_, key)| key.public()).collect()
     }
 
@@ -54,7 +56,10 @@ impl TermKeys {
             let key = key.public();
             let seal = identity.seal(cx.chain.fleet().id(), &Statement::Accept { epoch, key });
             let entry = Entry::Accept(Box::new(Accept { host: cx.me, epoch, key, seal }));
-            out.push(Action::Send { to: cx.chain.committee().hosts().collect(), message: Message::Submit(entry) });
+            out.push(Action::Send {
+                to: cx.chain.committee().hosts().collect(),
+                message: Message::Submit(entry),
+            });
             self.accept_at = Some(cx.now + ACCEPT_AGAIN);
         }
     }

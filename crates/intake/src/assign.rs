@@ -16,7 +16,8 @@ pub fn witnesses(chain: &Chain, detector: HostId) -> impl Iterator<Item = HostId
     let near = in_datacenter(chain, detector, seed).take(NEAR_WITNESSES).collect::<Vec<_>>();
     let far = Shuffle::new(seed, fleet.ids()).iter().map(HostId);
     let asked = near.clone();
-    let far = far.filter(move |host| !asked.contains(host) && is_other_ordinary(chain, detector, *host));
+    let far =
+        far.filter(move |host| !asked.contains(host) && is_other_ordinary(chain, detector, *host));
     near.into_iter().chain(far)
 }
 

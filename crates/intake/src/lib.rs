@@ -41,10 +41,19 @@ pub enum Message {
     /// I have replayed such an input, and will see it through.
     Held(Signature),
     /// Answers a marshal's `Want`.
-    Handoff { signature: Signature, input: Bytes },
+    Handoff {
+        signature: Signature,
+        input: Bytes,
+    },
     /// Asks a witness to replay.
-    Check { signature: Signature, input: Bytes },
-    Report { signature: Signature, seal: Seal },
+    Check {
+        signature: Signature,
+        input: Bytes,
+    },
+    Report {
+        signature: Signature,
+        seal: Seal,
+    },
     Case(Case),
     /// Refused for now, for lack of room.
     Busy(Signature),
@@ -84,15 +93,24 @@ pub struct JobId(u64);
 pub enum Output {
     Send(Vec<HostId>, Message),
     /// Run this in the sandbox, and call [`Intake::on_replayed`].
-    Replay { job: JobId, build: BuildId, input: Bytes },
+    Replay {
+        job: JobId,
+        build: BuildId,
+        input: Bytes,
+    },
     /// This member has replayed the case itself.
     Admitted(Replayed),
     /// `from`, a member, vouched for a case that is false.
-    FalseProof { from: HostId },
+    FalseProof {
+        from: HostId,
+    },
     /// This peer is working on something that the log already has.
     Behind(HostId),
     /// The marshals have answered. If they `hold` it, this host's copy is not the only one.
-    Marshalled { signature: Signature, hold: bool },
+    Marshalled {
+        signature: Signature,
+        hold: bool,
+    },
     /// This host has its f+1 reports.
     Witnessed(Signature),
 }
@@ -113,7 +131,7 @@ pub struct Counts {
 pub struct Intake {
     identity: SecretKey,
     pursuits: BTreeMap<Signature, Pursuit>,
-    
+
     marshal: Marshal,
     queue: Queue,
     bans: Bans,
@@ -134,7 +152,7 @@ impl Intake {
         Self {
             identity,
             pursuits: BTreeMap::new(),
-            
+
             marshal: Marshal::default(),
             queue: Queue::default(),
             bans: Bans::default(),
@@ -167,7 +185,13 @@ impl Intake {
     }
 
     /// This host's own replay of `input` tripped `signature`. It is pursued until the log has it.
-    pub fn on_caught(&mut self, cx: Context, signature: Signature, input: Bytes, out: &mut Vec<Output>) {
+    pub fn on_caught(
+        &mut self,
+        cx: Context,
+        signature: Signature,
+        input: Bytes,
+        out: &mut Vec<Output>,
+    ) {
         if !self.pursues(signature) {
             let pursuit = Pursuit::caught(cx, signature, input, &self.identity, out);
             self.pursuits.insert(signature, pursuit);
@@ -198,9 +222,14 @@ impl Intake {
         }
         match (cx.chain.standing(signature), &message) {
             (Standing::Open, _) => {}
-            (_, Message::Want(_) | Message::Held(_) | Message::Report { .. } | Message::Busy(_)) => return,
+            (
+                _,
+                Message::Want(_) | Message::Held(_) | Message::Report { .. } | Message::Busy(_),
+            ) => return,
             (Standing::NoSuchBuild, _) => return,
-            (Standing::Enforced(_) | Standing::Revoked, _) => return out.push(Output::Behind(from)),
+            (Standing::Enforced(_) | Standing::Revoked, _) => {
+                return out.push(Output::Behind(from));
+            }
         }
         let member = cx.chain.committee().has(cx.me);
         match message {
@@ -299,7 +328,13 @@ impl Intake {
     }
 
     /// `bugs` is `None` if this host could not run the replay, which proves nothing of anyone.
-    pub fn on_replayed(&mut self, cx: Context, job: JobId, bugs: Option<&[BugId]>, out: &mut Vec<Output>) {
+    pub fn on_replayed(
+        &mut self,
+        cx: Context,
+        job: JobId,
+        bugs: Option<&[BugId]>,
+        out: &mut Vec<Output>,
+    ) {
         let Some(Job { from, rank, task }) = self.queue.finish(cx.now, job, bugs) else { return };
         let Some(bugs) = bugs else { return };
         let signature = task.signature();
@@ -335,7 +370,8 @@ impl Intake {
     }
 
     fn ban(&mut self, cx: Context, liars: impl IntoIterator<Item = HostId>) {
-        self.counts.bans += liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar)).count() as u64;
+        self.counts.bans +=
+            liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar)).count() as u64;
     }
 
     pub fn on_installed(&mut self, cx: Context) {

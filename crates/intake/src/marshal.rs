@@ -22,7 +22,8 @@ impl Marshal {
     pub fn wants(&mut self, now: Time, signature: Signature) -> bool {
         let recent = self.wants.partition_point(|&(at, _)| now < at + WINDOW);
         self.wants.truncate(recent.min(WANTS_MAX));
-        let wanted = self.wants.iter().filter(|want| want.1 == signature).count() < WANTS_PER_WINDOW;
+        let wanted =
+            self.wants.iter().filter(|want| want.1 == signature).count() < WANTS_PER_WINDOW;
         if wanted {
             self.wants.push_front((now, signature));
         }

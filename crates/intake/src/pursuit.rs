@@ -74,13 +74,25 @@ impl Pursuit {
         }
     }
 
-    pub fn caught(cx: Context, signature: Signature, input: Bytes, identity: &SecretKey, out: &mut Vec<Output>) -> Self {
+    pub fn caught(
+        cx: Context,
+        signature: Signature,
+        input: Bytes,
+        identity: &SecretKey,
+        out: &mut Vec<Output>,
+    ) -> Self {
         let mut pursuit = Self::new(cx, signature, input, identity);
         pursuit.ask_marshals(cx, 1, out);
         pursuit
     }
 
-    pub fn adopted(cx: Context, signature: Signature, input: Bytes, identity: &SecretKey, rng: &mut StdRng) -> Self {
+    pub fn adopted(
+        cx: Context,
+        signature: Signature,
+        input: Bytes,
+        identity: &SecretKey,
+        rng: &mut StdRng,
+    ) -> Self {
         let due = cx.now + Time::from_millis(rng.random_range(ADOPTED_STANDBY_MS));
         Self { due, ..Self::new(cx, signature, input, identity) }
     }
@@ -105,24 +117,43 @@ impl Pursuit {
         let committee = cx.chain.committee();
         let counts = |host: HostId| !committee.has(host) && cx.chain.fleet().get(host).is_some();
         let reports = self.reports.iter().map(|(&host, &seal)| Report { host, seal });
-        let reports: Vec<_> = reports.filter(|r| counts(r.host)).take(committee.plurality()).collect();
-        (reports.len() == committee.plurality())
-            .then(|| Case { signature: self.signature, input: self.input.clone(), reports })
+        let reports: Vec<_> =
+            reports.filter(|r| counts(r.host)).take(committee.plurality()).collect();
+        (reports.len() == committee.plurality()).then(|| Case {
+            signature: self.signature,
+            input: self.input.clone(),
+            reports,
+        })
     }
 
-    pub fn on_answer(&mut self, cx: Context, from: HostId, answer: &Message, rng: &mut StdRng, out: &mut Vec<Output>) {
+    pub fn on_answer(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        answer: &Message,
+        rng: &mut StdRng,
+        out: &mut Vec<Output>,
+    ) {
         let (signature, committee) = (self.signature, cx.chain.committee());
         let is_marshal = || marshals(cx.chain, cx.me, signature).contains(&from);
         match answer {
-            Message::Report { seal, .. } if self.asked.remove(&from) => self.on_report(cx, from, *seal, out),
+            Message::Report { seal, .. } if self.asked.remove(&from) => {
+                self.on_report(cx, from, *seal, out)
+            }
             Message::Held(_) if committee.has(from) => drop(self.holding.insert(from)),
-            Message::Want(_) if committee.has(from) && self.wanting.insert(from) => match self.case(cx) {
-                Some(case) => out.push(Output::Send(vec![from], Message::Case(case))),
-                None if self.members(cx, &self.wanting) == committee.plurality() => self.gather(cx, out),
-                None => {}
-            },
+            Message::Want(_) if committee.has(from) && self.wanting.insert(from) => {
+                match self.case(cx) {
+                    Some(case) => out.push(Output::Send(vec![from], Message::Case(case))),
+                    None if self.members(cx, &self.wanting) == committee.plurality() => {
+                        self.gather(cx, out)
+                    }
+                    None => {}
+                }
+            }
             Message::Want(_) if self.attempts == 0 && is_marshal() && self.wanting.insert(from) => {
-                if matches!(self.stage, Stage::Marshals { .. }) && self.wanting.len() == MARSHALS_NEEDED {
+                if matches!(self.stage, Stage::Marshals { .. })
+                    && self.wanting.len() == MARSHALS_NEEDED
+                {
                     self.go_ahead(cx, out);
                 }
                 let input = self.input.clone();
@@ -159,15 +190,20 @@ impl Pursuit {
 
     fn drop_forged_reports(&mut self, cx: Context) {
         let fleet = cx.chain.fleet();
-        let digest = Statement::Report { signature: self.signature, input: self.digest }.digest(fleet.id());
+        let digest =
+            Statement::Report { signature: self.signature, input: self.digest }.digest(fleet.id());
         self.reports.retain(|&host, &mut seal| {
-            fleet.get(host).is_some_and(|record| cx.chain.verify(&[Claim { key: record.identity(), digest, seal }]))
+            fleet.get(host).is_some_and(|record| {
+                cx.chain.verify(&[Claim { key: record.identity(), digest, seal }])
+            })
         });
     }
 
     pub fn on_due(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
         match self.stage {
-            Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => self.ask_marshals(cx, windows + 1, out),
+            Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => {
+                self.ask_marshals(cx, windows + 1, out)
+            }
             Stage::Marshals { .. } => self.go_ahead(cx, out),
             Stage::Witnesses { asked } => self.ask_witnesses(cx, asked, out),
             Stage::Standby => self.offer(cx, out),
@@ -227,7 +263,8 @@ impl Pursuit {
     fn ask_witnesses(&mut self, cx: Context, asked: usize, out: &mut Vec<Output>) {
         let wave = cx.chain.committee().plurality() * 3 / 2 + 1;
         let wave = if asked >= NEAR_WITNESSES { 2 * wave } else { wave };
-        let mut to: Vec<_> = witnesses(cx.chain, cx.me).take(WITNESSES_MAX).skip(asked).take(wave).collect();
+        let mut to: Vec<_> =
+            witnesses(cx.chain, cx.me).take(WITNESSES_MAX).skip(asked).take(wave).collect();
         let fleet = cx.chain.fleet();
         let far = to.iter().any(|&host| fleet.datacenter_of(host) != fleet.datacenter_of(cx.me));
         let mut wait = WAVE + Time::from_millis((self.input.len() / WAVE_BYTES_PER_MS) as u64);
@@ -244,7 +281,10 @@ impl Pursuit {
         (self.stage, self.due) = (Stage::Witnesses { asked }, cx.now + wait.min(RETRY_MAX));
         to.retain(|host| !self.reports.contains_key(host));
         self.asked.extend(&to);
-        out.push(Output::Send(to, Message::Check { signature: self.signature, input: self.input.clone() }));
+        out.push(Output::Send(
+            to,
+            Message::Check { signature: self.signature, input: self.input.clone() },
+        ));
     }
 
     fn submit(&mut self, cx: Context, case: Case, out: &mut Vec<Output>) {

@@ -35,8 +35,10 @@ impl Rank {
     const UNASSIGNED: Self = Self(NEAR_WITNESSES as u32 * Self::PLACE);
 
     pub fn case(cx: Context, sender: HostId, case: &Case) -> Self {
-        let assigned: Vec<_> = [sender].into_iter().chain(witnesses(cx.chain, sender)).take(NEAR_WITNESSES).collect();
-        let place = |host| assigned.iter().position(|&other| other == host).unwrap_or(NEAR_WITNESSES);
+        let assigned: Vec<_> =
+            [sender].into_iter().chain(witnesses(cx.chain, sender)).take(NEAR_WITNESSES).collect();
+        let place =
+            |host| assigned.iter().position(|&other| other == host).unwrap_or(NEAR_WITNESSES);
         let total: usize = case.reporters().map(place).sum();
         Self(1 + total as u32 * Self::PLACE / case.reports.len().max(1) as u32)
     }
@@ -61,8 +63,14 @@ impl Rank {
 }
 
 pub(crate) enum Task {
-    Witness { signature: Signature, input: Bytes },
-    Marshal { signature: Signature, input: Bytes },
+    Witness {
+        signature: Signature,
+        input: Bytes,
+    },
+    Marshal {
+        signature: Signature,
+        input: Bytes,
+    },
     /// A case whose seals are not checked yet.
     Admit(Case),
     Confirm(Backed),
@@ -71,7 +79,9 @@ pub(crate) enum Task {
 impl Task {
     fn parts(&self) -> (Signature, &Bytes) {
         match self {
-            Self::Witness { signature, input } | Self::Marshal { signature, input } => (*signature, input),
+            Self::Witness { signature, input } | Self::Marshal { signature, input } => {
+                (*signature, input)
+            }
             Self::Admit(case) => (case.signature, &case.input),
             Self::Confirm(backed) => (backed.case().signature, &backed.case().input),
         }

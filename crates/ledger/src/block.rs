@@ -42,7 +42,10 @@ impl Batch {
     }
 
     /// Each entry with its index and hash, if this batch follows `last`.
-    pub fn hashed(&self, last: (LogIndex, Digest)) -> impl Iterator<Item = (LogIndex, Digest, &Entry)> {
+    pub fn hashed(
+        &self,
+        last: (LogIndex, Digest),
+    ) -> impl Iterator<Item = (LogIndex, Digest, &Entry)> {
         self.0.iter().scan(last, |last, entry| {
             *last = (last.0.next(), entry.hash(last.1, last.0.next()));
             Some((last.0, last.1, entry))

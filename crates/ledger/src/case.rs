@@ -39,7 +39,8 @@ impl Case {
     /// Whether each report was sealed by the enrolled host that it names.
     pub fn is_sealed(&self, chain: &Chain) -> bool {
         let input = Digest::of_bytes(&self.input);
-        let digest = Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());
+        let digest =
+            Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());
         let claim = |report: &Report| {
             let key = chain.fleet().get(report.host)?.identity();
             Some(Claim { key, digest, seal: report.seal })

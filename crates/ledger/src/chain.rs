@@ -53,7 +53,7 @@ pub struct Chain {
     fleet: Fleet,
     services: Services,
     rotation: Rotation,
-    
+
     height: Height,
     last: (LogIndex, Digest),
     serial: u64,
@@ -65,7 +65,7 @@ impl Chain {
         let mut services = Services::default();
         fleet.charter().services.iter().for_each(|module| services.enrol(module.clone()));
         let rotation = Rotation::first(&fleet);
-        
+
         let last = (LogIndex(0), fleet.id());
         Self { verifier, fleet, services, rotation, height: Height(0), last, serial: 0 }
     }
@@ -154,7 +154,8 @@ impl Chain {
             (height, last) = (height.next(), block.batch.after(last));
             let (epoch, round, head) = (self.committee().epoch(), block.round, Some(last.1));
             let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
-            claims.extend(self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))?);
+            claims
+                .extend(self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))?);
             if block.batch.entries().iter().any(|entry| entry.signature().is_none()) {
                 break;
             }
@@ -179,7 +180,7 @@ impl Chain {
             }
         }
         self.rotation.hand_over_if_complete();
-        
+
         installed
     }
 

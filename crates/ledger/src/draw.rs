@@ -31,7 +31,8 @@ pub(crate) fn one(fleet: &Fleet, seed: Digest, taken: &BTreeSet<HostId>) -> Opti
         load[usize::from(datacenter)] += 1;
     }
     let mut datacenters: Vec<u8> = (0..fleet.datacenters()).collect();
-    datacenters.sort_by_cached_key(|&dc| (load[usize::from(dc)], Digest::of("cordon tie", &(seed, dc))));
+    datacenters
+        .sort_by_cached_key(|&dc| (load[usize::from(dc)], Digest::of("cordon tie", &(seed, dc))));
     let free = |host: &HostId| {
         !taken.contains(host) && fleet.get(*host).is_some_and(|record| record.eligible())
     };

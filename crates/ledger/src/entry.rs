@@ -27,9 +27,16 @@ pub enum Entry {
     Signature(Signature),
     Accept(Box<Accept>),
     /// A member or nominee has failed: draw another host for that seat alone.
-    Replace { epoch: Epoch, draw: u64, host: HostId },
+    Replace {
+        epoch: Epoch,
+        draw: u64,
+        host: HostId,
+    },
     /// The term is over: draw a whole committee.
-    Draw { epoch: Epoch, draw: u64 },
+    Draw {
+        epoch: Epoch,
+        draw: u64,
+    },
     Order(Box<SignedOrder>),
 }
 

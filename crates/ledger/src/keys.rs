@@ -17,15 +17,15 @@ pub struct PublicKey(pub [u8; 32]);
 pub struct Seal(pub [[u8; 32]; 2]);
 
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey(Box<SigningKey>);
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
+        Self(Box::new(SigningKey::from(seed)))
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&self.0).into())
+        PublicKey(VerificationKeyBytes::from(&*self.0).into())
     }
 
     pub fn seal(&self, fleet: Digest, statement: &Statement) -> Seal {

@@ -10,20 +10,36 @@ pub enum Order {
     Enrol(Module),
     /// Puts a staged build in the place of the active one. Refused if the active build has a
     /// signature after `carried_through`, so no known bug is left behind unseen.
-    Activate { build: BuildId, carried_through: LogIndex },
-    Retire { service: String },
+    Activate {
+        build: BuildId,
+        carried_through: LogIndex,
+    },
+    Retire {
+        service: String,
+    },
     /// In observe-only mode guards count what they would block, and allow it.
-    Observe { service: String, only: bool },
+    Observe {
+        service: String,
+        only: bool,
+    },
     /// Lifts the signature at this index, and bars it from being certified again.
     Revoke(LogIndex),
     /// Lets the revoked signature at this index be certified again.
     Allow(LogIndex),
     /// Draws a committee now, and stirs fresh randomness into this draw and all later ones.
-    Rotate { entropy: Digest },
+    Rotate {
+        entropy: Digest,
+    },
     /// The hosts get consecutive ids from `first`, which must be the next unused id.
-    Join { first: HostId, hosts: Vec<HostRecord> },
+    Join {
+        first: HostId,
+        hosts: Vec<HostRecord>,
+    },
     /// New keys, address or eligibility. The datacenter stays.
-    Update { host: HostId, record: HostRecord },
+    Update {
+        host: HostId,
+        record: HostRecord,
+    },
     Leave(HostId),
 }
 

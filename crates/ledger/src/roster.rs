@@ -20,8 +20,21 @@ const MAGIC: &[u8] = b"cordon roster 1\n";
 /// An X25519 public key, which authenticates and encrypts a peer's packets.
 pub type LinkKey = [u8; 32];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+)]
 #[repr(C)]
 pub struct HostRecord {
     identity: [u8; 32],
@@ -194,11 +207,19 @@ impl Roster {
     ) -> bool {
         let digest = statement.digest(self.id);
         let claim = |&(operator, seal): &(u8, Seal)| {
-            Some(Claim { key: self.charter.operators.get(usize::from(operator))?.key, digest, seal })
+            Some(Claim {
+                key: self.charter.operators.get(usize::from(operator))?.key,
+                digest,
+                seal,
+            })
         };
         seals.len() >= usize::from(self.charter.operators_needed)
             && seals.is_sorted_by(|a, b| a.0 < b.0)
-            && seals.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|c| verifier.verify(&c))
+            && seals
+                .iter()
+                .map(claim)
+                .collect::<Option<Vec<_>>>()
+                .is_some_and(|c| verifier.verify(&c))
     }
 
     /// The fleet's identity, and the hash that the log starts from.

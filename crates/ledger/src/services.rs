@@ -140,7 +140,8 @@ impl Services {
         match order {
             Order::Enrol(module) => self.enrol(module.clone()),
             Order::Activate { build, .. } => {
-                if let Some(service) = self.by_name.values_mut().find(|s| s.staged == Some(*build)) {
+                if let Some(service) = self.by_name.values_mut().find(|s| s.staged == Some(*build))
+                {
                     (service.active, service.staged) = (*build, None);
                 }
             }

@@ -17,8 +17,8 @@ use lru::LruCache;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-pub use parcel::{Frame, MESSAGE_BYTES_MAX};
 use parcel::Parcels;
+pub use parcel::{Frame, MESSAGE_BYTES_MAX};
 use session::Seen;
 
 /// Fits an MTU of 1500 under IPv6 too.

@@ -131,7 +131,8 @@ impl Parcels {
         if let [WHOLE, message @ ..] = frame {
             return Ok(Some(message.to_vec()));
         }
-        let (header, shard) = ShardHeader::ref_from_prefix(frame).map_err(|_| Dropped::Malformed)?;
+        let (header, shard) =
+            ShardHeader::ref_from_prefix(frame).map_err(|_| Dropped::Malformed)?;
         let message_bytes = header.message_bytes.get() as usize;
         let name = Name { from, parcel: header.parcel.get(), message_bytes };
         let data = name.data_shards(header.group.get());
@@ -168,7 +169,8 @@ impl Parcels {
         if let Some(at) = self.partial.iter().rposition(|partial| partial.name == name) {
             return at;
         }
-        let senders = || (0..self.partial.len()).filter(|&i| self.partial[i].name.from == name.from);
+        let senders =
+            || (0..self.partial.len()).filter(|&i| self.partial[i].name.from == name.from);
         if senders().count() >= PARCELS_PER_SENDER_MAX {
             self.remove(senders().next().unwrap_or(0));
         } else if self.partial.len() >= PARCELS_MAX {

@@ -25,7 +25,11 @@ pub(crate) struct Key(pub [u8; 32]);
 impl Key {
     fn check(&self, version: u8, body: &[u8]) -> [u8; CHECK_BYTES] {
         let mut check = [0; CHECK_BYTES];
-        blake3::Hasher::new_keyed(&self.0).update(&[version]).update(body).finalize_xof().fill(&mut check);
+        blake3::Hasher::new_keyed(&self.0)
+            .update(&[version])
+            .update(body)
+            .finalize_xof()
+            .fill(&mut check);
         check
     }
 
@@ -38,7 +42,9 @@ impl Key {
     }
 
     pub fn read(&self, bytes: &[u8]) -> Frame {
-        let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref check @ ..]) = bytes.first_chunk::<HEADER_BYTES>() else {
+        let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref check @ ..]) =
+            bytes.first_chunk::<HEADER_BYTES>()
+        else {
             return Frame::Short(HEADER_BYTES);
         };
         let length = u32::from_le_bytes([l0, l1, l2, l3]) as usize;

@@ -111,7 +111,8 @@ impl<D: Disk> Store<D> {
 
     fn index(&mut self, record: &Record, place: Place) {
         if let Record::Block(logged) = record
-            && let Some(before) = (logged.height.0 as usize).checked_sub(1).filter(|&n| n <= self.blocks.len())
+            && let Some(before) =
+                (logged.height.0 as usize).checked_sub(1).filter(|&n| n <= self.blocks.len())
         {
             self.blocks.truncate(before);
             self.blocks.push((logged.previous.0, place));
@@ -171,7 +172,10 @@ impl<D: Disk> Store<D> {
             Query::Blocks { first, last } => {
                 let (mut blocks, mut bytes) = (Vec::new(), 0);
                 for height in first.0.max(1)..=last.0 {
-                    let Some(logged) = self.block(Height(height)).filter(|_| bytes < PAGE_BYTES) else { break };
+                    let Some(logged) = self.block(Height(height)).filter(|_| bytes < PAGE_BYTES)
+                    else {
+                        break;
+                    };
                     bytes += self.blocks[height as usize - 1].1.bytes as usize;
                     blocks.push(logged.block);
                 }
