@@ -165,7 +165,8 @@ impl Engine {
                     .map(|block| Input::Signers { signature, signers: block.signers });
             }
             Action::Reply(ticket, reply) => {
-                drop(self.state.tickets.remove(&ticket).map(|sender| sender.send(reply)))
+                // The client may have hung up.
+                self.state.tickets.remove(&ticket).map(|sender| sender.send(reply));
             }
             Action::Reached(signature, stage) => lock(&agent.timeline).mark(signature, stage),
             Action::Replay { job, module, input } => self.offload(move |agent| {

@@ -1,0 +1,26 @@
+# The link: boxes and parity instead of connections
+
+**The problem.** A detector must get up to 64 KB to 16 witnesses and then 31 members whom it may
+never have spoken to, encrypted, at 1% loss. Idle hosts must cost almost nothing.
+
+| Option (reasoned, at 80 ms round trip) | Time for 64 KB to a stranger | Idle cost |
+|---|---|---|
+| TCP and Noise | 2 handshakes and 3 trips of slow start: about 360 ms | A socket for each peer |
+| QUIC | 1 handshake and the same slow start: about 280 ms | Keep-alives, or a handshake each time |
+| **A NaCl box in each datagram, Reed-Solomon parity** | **40 ms** | 150 bytes a peer |
+
+The roster already gives everyone everyone's key, so a handshake would learn nothing. Both the
+box (`crypto_box`) and the code (`reed-solomon-erasure`) are libraries; we wrote the framing.
+`reed-solomon-simd` is faster, but builds 8 MB of tables in every process that uses it.
+
+**What it costs.** No forward secrecy: whoever records traffic and later steals a host's link key
+reads the exploits that were sent to that host. No congestion control: a host's large answers are
+rate-limited, and a detector's burst is bounded by its input. Replay protection lasts only while a
+peer is cached, so every message is idempotent.
+
+A certificate of 21 seals is 1,344 bytes, which leaves 74 in a datagram. So a block travels
+without its epoch or previous hash. The seals cover both, and a host that can install it knows them.
+
+**Votes.** The starting design gives them a second port. Any liar can flood a second port too.
+Members instead open one *connected* socket for each other member on the same port, and the
+kernel keeps a queue for each.
