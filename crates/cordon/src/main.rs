@@ -13,21 +13,42 @@ struct Cli {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Run one host
-    Agent {
-        /// The host's TOML file
-        #[arg(long, value_name = "FILE")]
-        config: std::path::PathBuf,
-    },
+    Agent(Agent),
     /// Start, build and try out a service to protect
     #[command(subcommand)]
     Service(cordon_sandbox::cli::Command),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(cordon_lab::Command),
+}
+
+#[derive(clap::Args)]
+struct Agent {
+    /// The host's TOML file
+    #[arg(long, value_name = "FILE")]
+    config: std::path::PathBuf,
+    /// Take delays, faults and lies from the lab in this folder
+    #[cfg(feature = "lab")]
+    #[arg(long, value_name = "DIR")]
+    lab: Option<std::path::PathBuf>,
+}
+
+impl Agent {
+    fn run(self) -> anyhow::Result<()> {
+        let config = cordon_agent::Config::load(&self.config)?;
+        #[cfg(feature = "lab")]
+        if let Some(dir) = &self.lab {
+            return cordon_agent::run(&config, cordon_lab::hooks(&config, dir)?);
+        }
+        cordon_agent::run(&config, cordon_agent::Hooks::default())
+    }
 }
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
-        Command::Agent { config } => {
-            cordon_agent::run(&cordon_agent::Config::load(&config)?, cordon_agent::Hooks::default())
-        }
+        Command::Agent(agent) => agent.run(),
         Command::Service(command) => cordon_sandbox::cli::run(command),
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => std::process::exit(command.run()),
     }
 }

@@ -1,0 +1,157 @@
+//! The lab's client for a host's API. It has no way in that `curl --unix-socket` lacks.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, de::DeserializeOwned};
+use tokio::net::UnixStream;
+use tokio::sync::Semaphore;
+
+use crate::history::{self, Counters, HostId, Reply};
+
+/// A host that takes longer than this has not answered.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// One connection for each call, because 10,000 idle ones would use up the lab's descriptors.
+/// This many fit under the usual limit of 1,024.
+const CONNECTIONS_MAX: usize = 768;
+
+pub struct Api {
+    sockets: PathBuf,
+    connections: Semaphore,
+}
+
+#[derive(Clone, Copy)]
+pub enum Endpoint {
+    Detections,
+    Check,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub ready: bool,
+    pub height: u64,
+    pub head: String,
+    pub epoch: u64,
+    pub committee: Vec<HostId>,
+    pub leaders: Option<Vec<HostId>>,
+    pub ready_at_us: Option<i64>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Entry {
+    #[serde(flatten)]
+    pub entry: history::Entry,
+    pub enforced_at_us: Option<i64>,
+    pub timeline: Option<BTreeMap<String, Option<i64>>>,
+}
+
+impl Api {
+    pub fn new(sockets: PathBuf) -> Self {
+        Self { sockets, connections: Semaphore::new(CONNECTIONS_MAX) }
+    }
+
+    pub fn socket(&self, host: HostId) -> PathBuf {
+        self.sockets.join(format!("{host}.sock"))
+    }
+
+    pub async fn status(&self, host: HostId) -> Option<Status> {
+        self.get_json(host, "/v1/status").await
+    }
+
+    pub async fn log(&self, host: HostId, from: u64) -> Option<Vec<Entry>> {
+        #[derive(Deserialize)]
+        struct Page {
+            entries: Vec<Entry>,
+        }
+        Some(self.get_json::<Page>(host, &format!("/v1/log?from={from}")).await?.entries)
+    }
+
+    /// The host's counters, by name and labels.
+    pub async fn counters(&self, host: HostId) -> Option<Counters> {
+        let text = self.get(host, "/metrics").await?;
+        let samples = std::str::from_utf8(&text).ok()?.lines().filter_map(|line| {
+            let (name, value) = line.rsplit_once(' ')?;
+            let counter = !name.starts_with('#') && name.contains("_total");
+            Some((name.to_string(), value.parse().ok().filter(|_| counter)?))
+        });
+        Some(samples.collect())
+    }
+
+    pub async fn post(&self, host: HostId, service: &str, to: Endpoint, body: Bytes) -> Reply {
+        let path = match to {
+            Endpoint::Detections => format!("/v1/services/{service}/detections"),
+            Endpoint::Check => format!("/v1/services/{service}/check"),
+        };
+        match self.call(host, Method::POST, &path, body).await {
+            Ok(Some(response)) => understand(&response),
+            Ok(None) => Reply::Refused,
+            Err(error) => Reply::Silence { error: format!("{error:#}") },
+        }
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, host: HostId, path: &str) -> Option<T> {
+        serde_json::from_slice(&self.get(host, path).await?).ok()
+    }
+
+    async fn get(&self, host: HostId, path: &str) -> Option<Bytes> {
+        let response = self.call(host, Method::GET, path, Bytes::new()).await.ok()??;
+        response.status().is_success().then(|| response.into_body())
+    }
+
+    /// `None` if nothing listens.
+    async fn call(
+        &self,
+        host: HostId,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Option<Response<Bytes>>> {
+        let _permit = self.connections.acquire().await?;
+        let Ok(stream) = UnixStream::connect(self.socket(host)).await else { return Ok(None) };
+        let request = Request::builder().method(method).uri(path).header(header::HOST, "cordon");
+        let (mut sender, connection) =
+            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        let exchange = async move {
+            let (head, body) =
+                sender.send_request(request.body(Full::new(body))?).await?.into_parts();
+            Ok(Some(Response::from_parts(head, body.collect().await?.to_bytes())))
+        };
+        let both = tokio::time::timeout(PATIENCE, async { tokio::join!(exchange, connection).0 });
+        both.await.map_err(|_| anyhow!("nothing within {PATIENCE:?}"))?
+    }
+}
+
+/// Only the documented pairs of code and body count. Anything else is kept as it came.
+fn understand(response: &Response<Bytes>) -> Reply {
+    #[derive(Default, Deserialize)]
+    struct Body {
+        status: Option<String>,
+        verdict: Option<String>,
+        entry: Option<u64>,
+    }
+    let body: Body = serde_json::from_slice(response.body()).unwrap_or_default();
+    let word = body.verdict.or(body.status).unwrap_or_default();
+    match (response.status(), word.as_str(), body.entry) {
+        (StatusCode::OK, "allow", _) => Reply::Allow,
+        (StatusCode::OK, "block", entry) => Reply::Block { entry: entry.unwrap_or(0) },
+        (StatusCode::OK, "covered", Some(entry)) => Reply::Covered { entry },
+        (StatusCode::ACCEPTED, "reported", _) => Reply::Reported,
+        (StatusCode::UNPROCESSABLE_ENTITY, ..) => Reply::NotAnExploit,
+        (StatusCode::SERVICE_UNAVAILABLE, "catching_up", _) => Reply::CatchingUp,
+        (StatusCode::TOO_MANY_REQUESTS, "busy", _) => {
+            let header = response.headers().get(header::RETRY_AFTER);
+            Reply::Busy { retry_after_s: header.and_then(|h| h.to_str().ok()?.parse().ok()) }
+        }
+        (status, ..) => Reply::Other {
+            status: status.as_u16(),
+            body: String::from_utf8_lossy(response.body()).chars().take(200).collect(),
+        },
+    }
+}

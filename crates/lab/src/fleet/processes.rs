@@ -1,0 +1,155 @@
+//! This machine's host processes: starting them, harming them, and weighing them.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
+
+use crate::history::HostId;
+
+/// Ends its processes when dropped.
+pub struct Processes {
+    /// The kernel's "kill me when my parent dies" means the parent *thread*, so hosts are
+    /// started only from these, which last as long as the fleet.
+    parents: rayon::ThreadPool,
+    children: Mutex<BTreeMap<HostId, Child>>,
+    /// Every host's standard error. One shared descriptor, opened for appending.
+    log: File,
+    /// The CPU time of hosts that the lab has killed.
+    spent_us: AtomicU64,
+    /// Held for reading while a host is being started, so that none slips past `close`.
+    closed: RwLock<bool>,
+}
+
+impl Processes {
+    pub fn new(log: File) -> Result<Self> {
+        let parents = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
+        let (children, spent_us, closed) = Default::default();
+        Ok(Self { parents, children, log, spent_us, closed })
+    }
+
+    /// Starts `hosts` several at a time. `command` is called just before each starts.
+    pub fn start(
+        &self,
+        hosts: &[HostId],
+        command: impl Fn(HostId) -> Result<Vec<String>> + Sync,
+    ) -> Result<()> {
+        let start = |&host: &HostId| {
+            let closed = self.closed.read();
+            ensure!(!*closed, "the fleet is shutting down");
+            let argv = command(host)?;
+            let mut command = Command::new(&argv[0]);
+            command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null());
+            // In a group of its own, a host is spared the terminal's Ctrl-C, and the kernel
+            // hangs it up if it is orphaned while paused.
+            let child = command.stderr(self.log.try_clone()?).process_group(0).spawn();
+            let child = child.with_context(|| {
+                format!("cannot start host {host}: see `ulimit -u`, kernel.pid_max and free memory")
+            })?;
+            self.children.lock().insert(host, child);
+            Ok(())
+        };
+        self.parents.install(|| hosts.par_iter().try_for_each(start))
+    }
+
+    pub fn pid(&self, host: HostId) -> Option<u32> {
+        self.children.lock().get(&host).map(Child::id)
+    }
+
+    /// Safe from reused pids: a child's stays its own until it is waited for, under the lock.
+    pub fn signal(&self, hosts: &[HostId], signal: Signal) {
+        let children = self.children.lock();
+        for child in hosts.iter().filter_map(|host| children.get(host)) {
+            // It fails only for a host that has died, which `reap` reports.
+            let _ = kill(pid(child), signal);
+        }
+    }
+
+    /// Kills all of `hosts` as nearly at once as it can, and waits until they are gone.
+    pub fn kill(&self, hosts: &[HostId]) {
+        self.signal(hosts, Signal::SIGKILL);
+        for host in hosts {
+            let Some(mut child) = self.children.lock().remove(host) else { continue };
+            self.spent_us.fetch_add(cpu_us(pid(&child)), Relaxed);
+            let _ = child.wait();
+        }
+    }
+
+    /// Kills every host, and starts no more.
+    pub fn close(&self) {
+        *self.closed.write() = true;
+        let hosts: Vec<_> = self.children.lock().keys().copied().collect();
+        self.kill(&hosts);
+    }
+
+    /// Lets the hosts outlive this value and this process.
+    pub fn release(&self) {
+        self.children.lock().clear();
+    }
+
+    /// The hosts that have exited by themselves, and how.
+    pub fn reap(&self) -> Vec<(HostId, String)> {
+        let mut dead = Vec::new();
+        for (host, _) in self.pids() {
+            let mut children = self.children.lock();
+            if let Some(Ok(Some(status))) = children.get_mut(&host).map(Child::try_wait) {
+                dead.push((host, status.to_string()));
+                children.remove(&host);
+            }
+        }
+        dead
+    }
+
+    pub fn cpu_us(&self) -> u64 {
+        let running: u64 = self.pids().into_iter().map(|(_, pid)| cpu_us(pid)).sum();
+        running + self.spent_us.load(Relaxed)
+    }
+
+    pub fn memory_kb(&self, host: HostId, field: Memory) -> Option<u64> {
+        memory_kb(self.pid(host)?, field)
+    }
+
+    fn pids(&self) -> Vec<(HostId, Pid)> {
+        self.children.lock().iter().map(|(host, child)| (*host, pid(child))).collect()
+    }
+}
+
+impl Drop for Processes {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn pid(child: &Child) -> Pid {
+    Pid::from_raw(child.id() as i32)
+}
+
+/// From the process's CPU clock: `/proc` counts in ticks of 10 ms, which an idle host never fills.
+pub fn cpu_us(pid: Pid) -> u64 {
+    let time = nix::time::clock_getcpuclockid(pid).and_then(|clock| clock.now());
+    time.map_or(0, |time| std::time::Duration::from(time).as_micros() as u64)
+}
+
+#[derive(Clone, Copy)]
+pub enum Memory {
+    /// Resident now, and backed by no file that others share.
+    Own,
+    /// The most that was ever resident.
+    Peak,
+}
+
+pub fn memory_kb(pid: u32, field: Memory) -> Option<u64> {
+    let name = match field {
+        Memory::Own => "RssAnon:",
+        Memory::Peak => "VmHWM:",
+    };
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+}

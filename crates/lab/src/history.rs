@@ -1,0 +1,342 @@
+//! The record of a run: what every client sent and got back, and every fault.
+//!
+//! The judge sees nothing else, so a run can be judged again, or merged, from its files alone.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since the run began, on the clock of the machine in place 0.
+pub type Micros = i64;
+pub const SECOND: Micros = 1_000_000;
+
+pub type HostId = u32;
+
+/// One line of `history.jsonl`. Lines are in no particular order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub t: Micros,
+    /// The machine that saw it.
+    pub place: u32,
+    #[serde(flatten)]
+    pub record: Record,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    Run(Run),
+    /// This machine's hosts are all ready.
+    Ready {
+        cores: u32,
+    },
+    /// The scenario's clock starts.
+    Began {},
+    /// How far this machine's clock is from place 0's, and how wrong that may be.
+    Clock {
+        offset_us: i64,
+        error_us: i64,
+    },
+    /// The lab harmed these hosts. `t` is just before.
+    Fault {
+        cause: Cause,
+        kind: FaultKind,
+        hosts: Vec<HostId>,
+    },
+    /// The fault is over for these hosts, and the log stands at `height`.
+    Healed {
+        cause: Cause,
+        hosts: Vec<HostId>,
+        height: u64,
+    },
+    /// A healed host was ready, and enforced the log up to the height that it was healed at.
+    CaughtUp {
+        host: HostId,
+    },
+    /// A host exited, and the lab had not asked it to.
+    Died {
+        host: HostId,
+        how: String,
+    },
+    View(View),
+    /// Bugs that really exist and that the lab let loose. Any other signature is a fake.
+    Truth {
+        service: String,
+        bugs: Vec<String>,
+    },
+    Outbreak {
+        outbreak: u32,
+        service: String,
+        bug: String,
+        doubling_ms: Option<u64>,
+    },
+    /// `POST detections`; `needs` are the signatures that cover the input.
+    Detection {
+        call: Call,
+        needs: Vec<String>,
+    },
+    /// `POST check`.
+    Check {
+        call: Call,
+    },
+    /// Written once by each machine for each different way in which hosts gave an entry.
+    Entry {
+        host: HostId,
+        entry: Entry,
+    },
+    /// One reply to `GET log`: indexes and hashes. Most hosts give the same, so they share it.
+    Page {
+        id: String,
+        from: u64,
+        entries: Vec<(u64, String)>,
+    },
+    Reading(Reading),
+    /// A host says that the signature at `index` reached `stage` at `t`.
+    Milestone {
+        host: HostId,
+        index: u64,
+        stage: String,
+    },
+    Rotation {
+        error: Option<String>,
+    },
+    Audit {
+        error: Option<String>,
+    },
+    /// CPU time so far on this machine.
+    Cpu {
+        lab_us: u64,
+        hosts_us: u64,
+    },
+    /// The hosts' own memory before the first event.
+    IdleMemory {
+        hosts: u32,
+        total_kb: u64,
+        max_kb: u64,
+    },
+    PeakMemory {
+        member_kb: u64,
+        ordinary_kb: u64,
+        lab_kb: u64,
+    },
+    /// Sums of this machine's hosts' `/metrics` counters.
+    Counters {
+        members: Counters,
+        ordinary: Counters,
+    },
+    /// What this machine's liars counted.
+    Lies {
+        junk_offered: u64,
+        junk_answered: u64,
+        busy_replies: u64,
+        other: u64,
+    },
+    /// This machine could not go on.
+    Failed {
+        error: String,
+    },
+    /// This machine has nothing more to say.
+    Finished {},
+}
+
+pub type Counters = BTreeMap<String, f64>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    pub scenario: String,
+    pub hosts: u32,
+    pub datacenters: u32,
+    pub committee: u32,
+    pub seed: u64,
+    pub machines: u32,
+    pub wan_rtt_ms: u64,
+    /// The delay came from the network, not from the lab.
+    pub wan_outside: bool,
+    pub loss: f64,
+}
+
+/// What pairs a fault with its healing: the scenario's step, or the machine that went silent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Step(usize),
+    Machine(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Crashed,
+    Paused,
+    Cut,
+    /// Something outside the lab cut the host's machine off, or cut its power.
+    Outside,
+    /// With the kind of lie, such as `traitor: stall`.
+    Lying(String),
+    Infected,
+}
+
+impl FaultKind {
+    /// Whether the host's word is still good. One that is merely away cannot mislead.
+    pub fn stays_correct(&self) -> bool {
+        !matches!(self, Self::Lying(_) | Self::Infected)
+    }
+
+    pub fn stops_answers(&self) -> bool {
+        matches!(self, Self::Crashed | Self::Paused | Self::Outside)
+    }
+
+    /// Whether the host is afterwards the same correct process that it was before.
+    pub fn keeps_memory(&self) -> bool {
+        matches!(self, Self::Paused | Self::Cut)
+    }
+
+    pub fn label(&self) -> &str {
+        match self {
+            Self::Crashed => "crashed",
+            Self::Paused => "paused",
+            Self::Cut => "cut off",
+            Self::Outside => "lost with its machine",
+            Self::Lying(lie) => lie,
+            Self::Infected => "infected",
+        }
+    }
+}
+
+/// The committee as one correct host sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub height: u64,
+    pub epoch: u64,
+    pub committee: Vec<HostId>,
+    /// In the order in which they would lead. Only members know.
+    pub leaders: Vec<HostId>,
+}
+
+impl View {
+    /// Whether this is news. At the same height only a member has any: who leads.
+    pub fn supersedes(&self, known: &Self) -> bool {
+        let (new, old) = ((self.epoch, self.height), (known.epoch, known.height));
+        let other_leaders = !self.leaders.is_empty() && self.leaders != known.leaders;
+        known.committee.is_empty() || new > old || (new == old && other_leaders)
+    }
+}
+
+/// A request to a host, sent at the line's `t`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub host: HostId,
+    pub purpose: Purpose,
+    /// `service/bug/variant` or `service/legit/file`.
+    pub input: String,
+    pub bytes: usize,
+    pub took_us: Micros,
+    pub reply: Reply,
+}
+
+impl Call {
+    pub fn service(&self) -> &str {
+        self.input.split('/').next().unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// A variant that reporters may see: a catch, or the worm at work.
+    Outbreak(u32),
+    /// A variant of that outbreak's bug that no reporter ever sees.
+    Unseen(u32),
+    Legit,
+    Backlog,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Reported,
+    Covered {
+        entry: u64,
+    },
+    NotAnExploit,
+    Busy {
+        retry_after_s: Option<u64>,
+    },
+    CatchingUp,
+    Allow,
+    /// By entry 0 if it is the service's policy, for a request that cannot be checked.
+    Block {
+        entry: u64,
+    },
+    Other {
+        status: u16,
+        body: String,
+    },
+    /// No connection could be made.
+    Refused,
+    /// The connection broke, or the answer never came.
+    Silence {
+        error: String,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: u64,
+    pub hash: String,
+    pub kind: String,
+    pub signers: Vec<HostId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub service: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bug: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reporters: Option<Vec<HostId>>,
+    pub certificate: Option<u64>,
+    pub epoch: Option<u64>,
+    pub round: Option<u32>,
+}
+
+/// What a ready host answered to `GET status`, and to `GET log` just after.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reading {
+    pub host: HostId,
+    pub height: u64,
+    pub head: String,
+    pub pages: Vec<String>,
+    /// For entries that an outbreak needs: the index, and when the host began to enforce it.
+    pub enforced: Vec<(u64, Micros)>,
+    /// Part of the sweep that ends the run.
+    pub last: bool,
+}
+
+pub fn read(path: &Path) -> Result<Vec<Line>> {
+    let parse = |(number, text): (usize, std::io::Result<String>)| {
+        let damaged = || format!("line {} of {} is damaged", number + 1, path.display());
+        serde_json::from_str(&text?).with_context(damaged)
+    };
+    open(path)?.lines().enumerate().map(parse).collect()
+}
+
+/// Writes the lines of several histories, each once: place 0's holds the others' too.
+pub fn merge(paths: &[PathBuf], into: &Path) -> Result<()> {
+    let (mut merged, mut seen) = (String::new(), HashSet::new());
+    for path in paths {
+        for text in open(path)?.lines() {
+            let text = text?;
+            if seen.insert(blake3::hash(text.as_bytes())) {
+                merged.extend([&text, "\n"]);
+            }
+        }
+    }
+    std::fs::write(into, merged).with_context(|| format!("cannot write {}", into.display()))
+}
+
+fn open(path: &Path) -> Result<BufReader<File>> {
+    let advice = || format!("cannot read {}: give the `--out` folder of a run", path.display());
+    Ok(BufReader::new(File::open(path).with_context(advice)?))
+}

@@ -1,0 +1,100 @@
+//! What the run cost: the hosts' CPU, memory and packets, and beside them the lab's own.
+
+use std::collections::BTreeMap;
+
+use super::Case;
+use crate::history::{Counters, Micros, Record, SECOND};
+use crate::outcome::{Cost, Junk, millis, round};
+
+/// One machine's CPU readings: when, the lab's, the hosts'.
+type Readings = Vec<(Micros, u64, u64)>;
+
+pub fn cost(case: &Case) -> Cost {
+    let mut cost = Cost::default();
+    let mut cpu = BTreeMap::<u32, Readings>::new();
+    let (mut idle_hosts, mut idle_kb) = (0, 0);
+    let megabytes = |kb: u64| round(kb as f64 / 1024.0, 2);
+    for line in case.lines {
+        match &line.record {
+            Record::Ready { cores } if line.t <= case.began => cost.cores += cores,
+            Record::Cpu { lab_us, hosts_us } if line.t >= case.began - SECOND / 2 => {
+                cpu.entry(line.place).or_default().push((line.t, *lab_us, *hosts_us));
+            }
+            Record::IdleMemory { hosts, total_kb, max_kb } => {
+                (idle_hosts, idle_kb) = (idle_hosts + u64::from(*hosts), idle_kb + total_kb);
+                cost.idle_memory_max_mb = cost.idle_memory_max_mb.max(megabytes(*max_kb));
+            }
+            Record::PeakMemory { member_kb, ordinary_kb, lab_kb } => {
+                cost.member_peak_mb = cost.member_peak_mb.max(megabytes(*member_kb));
+                cost.ordinary_peak_mb = cost.ordinary_peak_mb.max(megabytes(*ordinary_kb));
+                cost.lab_peak_mb = cost.lab_peak_mb.max(megabytes(*lab_kb));
+            }
+            Record::Counters { members, ordinary } => {
+                add(&mut cost.member_counters, members);
+                add(&mut cost.ordinary_counters, ordinary);
+            }
+            Record::Clock { error_us, .. } => {
+                cost.clock_error_ms = cost.clock_error_ms.max(millis(*error_us));
+            }
+            _ => {}
+        }
+    }
+    cost.idle_memory_mb = megabytes(idle_kb / idle_hosts.max(1));
+    let hosts = f64::from(case.run.hosts);
+    let (lab, fleet) = cores_used(&cpu, Micros::MAX).unwrap_or_default();
+    (cost.lab_cores, cost.hosts_cores) = (round(lab, 3), round(fleet, 3));
+    let idle = cores_used(&cpu, first_disturbance(case));
+    cost.idle_cpu_percent = idle.map(|(_, fleet)| round(100.0 * fleet / hosts, 4));
+    let sent = |counters: &Counters| total(counters, "packets_sent");
+    cost.packets_per_host =
+        round((sent(&cost.member_counters) + sent(&cost.ordinary_counters)) / hosts, 1);
+    cost
+}
+
+/// The mean number of cores that the lab and the hosts kept busy, up to `until`.
+fn cores_used(cpu: &BTreeMap<u32, Readings>, until: Micros) -> Option<(f64, f64)> {
+    let mut used = (0.0, 0.0);
+    for readings in cpu.values() {
+        let readings = &readings[..readings.partition_point(|reading| reading.0 <= until)];
+        let [first, .., last] = readings else { return None };
+        let elapsed = (last.0 - first.0).max(1) as f64;
+        used.0 += last.1.saturating_sub(first.1) as f64 / elapsed;
+        used.1 += last.2.saturating_sub(first.2) as f64 / elapsed;
+    }
+    Some(used)
+}
+
+fn first_disturbance(case: &Case) -> Micros {
+    let disturbs = |record: &Record| {
+        use Record::{Check, Detection, Fault, Rotation};
+        matches!(record, Fault { .. } | Detection { .. } | Check { .. } | Rotation { .. })
+    };
+    case.lines.iter().find(|line| disturbs(&line.record)).map_or(Micros::MAX, |line| line.t)
+}
+
+pub fn junk(case: &Case, cost: &Cost) -> Junk {
+    let at_members = |name| total(&cost.member_counters, name) as u64;
+    let mut junk = Junk {
+        received: at_members("reports_received"),
+        queued: at_members("reports_queued"),
+        refused: at_members("reports_refused"),
+        ..Junk::default()
+    };
+    for line in case.lines {
+        if let Record::Lies { junk_offered, junk_answered, busy_replies, other } = line.record {
+            junk.offered += junk_offered;
+            junk.answered += junk_answered;
+            junk.busy_replies += busy_replies;
+            junk.other_lies += other;
+        }
+    }
+    junk
+}
+
+fn add(sum: &mut Counters, more: &Counters) {
+    more.iter().for_each(|(name, value)| *sum.entry(name.clone()).or_default() += value);
+}
+
+fn total(counters: &Counters, part_of_name: &str) -> f64 {
+    counters.iter().filter(|(name, _)| name.contains(part_of_name)).fold(0.0, |sum, (_, v)| sum + v)
+}

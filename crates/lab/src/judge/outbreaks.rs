@@ -1,0 +1,177 @@
+//! The `deadline` promise: each outbreak's two clocks, who was healthy, and the only excuses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Case, Promise, Verdict};
+use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, SECOND};
+use crate::outcome::{self, Spread, millis};
+
+const CONFIRM_WITHIN: Micros = SECOND;
+const IMMUNE_WITHIN: Micros = 2 * SECOND;
+
+/// An outbreak of which at least one input was handed to a correct host.
+pub struct Outbreak<'a> {
+    pub id: u32,
+    pub service: &'a str,
+    pub bug: &'a str,
+    /// When the first input was handed over. Both clocks start here.
+    pub start: Micros,
+    catches: Vec<Catch<'a>>,
+    /// The entries that the reporters' inputs need, if the log has them all.
+    pub indexes: Option<Vec<u64>>,
+}
+
+struct Catch<'a> {
+    at: Micros,
+    call: &'a Call,
+    needs: &'a [String],
+}
+
+impl<'a> Outbreak<'a> {
+    pub fn all(case: &Case<'a>) -> Vec<Self> {
+        let mut catches = BTreeMap::<u32, Vec<Catch>>::new();
+        let mut names = BTreeMap::new();
+        for line in case.lines {
+            match &line.record {
+                Record::Outbreak { outbreak, service, bug, .. } => {
+                    names.insert(*outbreak, (service.as_str(), bug.as_str()));
+                }
+                Record::Detection { call, needs } if case.faults.correct(call.host, line.t) => {
+                    if let Purpose::Outbreak(id) = call.purpose {
+                        catches.entry(id).or_default().push(Catch { at: line.t, call, needs });
+                    }
+                }
+                _ => {}
+            }
+        }
+        let mut outbreaks = Vec::new();
+        for (id, catches) in catches {
+            let (service, bug) = names.get(&id).copied().unwrap_or_default();
+            let needs: BTreeSet<_> = catches.iter().flat_map(|catch| catch.needs).collect();
+            let indexes = needs.iter().map(|need| case.log.index_of(service, need));
+            // An attack that the sandbox cannot see needs nothing, and is never stopped.
+            let indexes = indexes.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty());
+            outbreaks.push(Self { id, service, bug, start: catches[0].at, catches, indexes });
+        }
+        outbreaks.sort_by_key(|outbreak| outbreak.start);
+        outbreaks
+    }
+
+    /// When `host` enforced everything that the reporters' inputs need.
+    pub fn immune_at(&self, case: &Case, host: HostId) -> Option<Micros> {
+        case.log.enforced(host, self.indexes.as_ref()?)
+    }
+
+    pub fn judge(&self, case: &Case, verdict: &mut Verdict) -> outcome::Outbreak {
+        let covered = self.catches.iter().all(|c| matches!(c.call.reply, Reply::Covered { .. }));
+        let confirm = if covered { Some(0) } else { self.confirmed(case) };
+        let times = self.immunities(case, covered);
+        let worst = times.last().copied().unwrap_or(Some(0));
+        let confirm_end = self.start + confirm.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
+        let faulty_members = case.faults.most_faulty_members(self.start, confirm_end);
+        let excuse = self.excuse(case, faulty_members, confirm_end).filter(|_| !covered);
+        let installed = times.iter().flatten().count();
+        let complaint = match (confirm, worst) {
+            (None, _) => Some("was never confirmed".into()),
+            (Some(us), _) if us > CONFIRM_WITHIN => {
+                Some(format!("took {} ms to confirm", us / 1000))
+            }
+            (_, None) => Some(format!("never reached {} healthy hosts", times.len() - installed)),
+            (_, Some(us)) if us > IMMUNE_WITHIN => {
+                Some(format!("took {} ms to reach the last healthy host", us / 1000))
+            }
+            _ => None,
+        };
+        if let (Some(complaint), None) = (&complaint, &excuse) {
+            let (name, at) = (format!("{}/{}", self.service, self.bug), case.seconds(self.start));
+            verdict.breach(Promise::Deadline, format!("{name}, caught at {at:.1} s, {complaint}"));
+        }
+        let entries = self.indexes.clone().unwrap_or_default();
+        let rounds = entries.iter().filter_map(|index| case.log.entries.get(index)?.1.round).max();
+        let end = self.start + worst.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
+        outcome::Outbreak {
+            service: self.service.into(),
+            bug: self.bug.into(),
+            healthy: times.len(),
+            installed,
+            confirm_ms: confirm.map(millis),
+            immunity_ms: Spread::of(&times),
+            deadline_applies: excuse.is_none(),
+            excuse,
+            in_time: complaint.is_none(),
+            covered,
+            at_s: case.seconds(self.start),
+            reporters: self.catches.iter().map(|c| c.call.host).collect::<BTreeSet<_>>().len(),
+            input_bytes_max: self.catches.iter().map(|c| c.call.bytes).max().unwrap_or(0),
+            rounds: rounds.filter(|_| !covered).map(|round| round + 1),
+            faulty_members,
+            faults: case.faults.census(self.start, end),
+            stages_ms: self.stages(case, &entries),
+            probed_ms: self.probed(case).map(millis),
+            entries,
+            curve_ms: Spread::curve(&times),
+        }
+    }
+
+    /// How long until a correct host had certificates for all that the first input needs.
+    fn confirmed(&self, case: &Case) -> Option<Micros> {
+        let first_certificate = |need: &String| {
+            let index = case.log.index_of(self.service, need)?;
+            let certified = case.milestones(index).filter(|(_, stage, _)| *stage == "certified");
+            let holders =
+                certified.map(|(host, _, at)| (host, at)).chain(case.log.enforcers(index));
+            holders.filter(|(host, at)| case.faults.correct(*host, *at)).map(|(_, at)| at).min()
+        };
+        let times: Option<Vec<_>> = self.catches[0].needs.iter().map(first_certificate).collect();
+        Some((times?.into_iter().max()? - self.start).max(0))
+    }
+
+    /// Each healthy host's time to immunity, in order, with those that never got there last.
+    ///
+    /// For a host the outbreak lasts until it is immune or the deadline passes. Harm that comes
+    /// later excuses nothing, and nor does harm that was over before the start.
+    fn immunities(&self, case: &Case, covered: bool) -> Vec<Option<Micros>> {
+        let mut times = Vec::new();
+        for host in 0..case.run.hosts {
+            let took = self.immune_at(case, host).map(|at| (at - self.start).max(0));
+            let took = if covered { Some(0) } else { took };
+            let end = self.start + took.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
+            if case.faults.untouched(host, self.start, end) {
+                times.push(took);
+            }
+        }
+        times.sort_unstable_by_key(|took| took.unwrap_or(Micros::MAX));
+        times
+    }
+
+    fn excuse(&self, case: &Case, faulty_members: usize, end: Micros) -> Option<String> {
+        if faulty_members > case.faults.tolerated {
+            return Some(format!("{faulty_members} members were faulty, down or unreachable"));
+        }
+        // One reporter that could reach the committee is enough, whatever it replied.
+        let mut early = self.catches.iter().filter(|catch| catch.at <= end);
+        let heard = early.any(|catch| case.faults.untouched(catch.call.host, catch.at, end));
+        (!heard).then(|| "the reporters were cut off from the committee".into())
+    }
+
+    /// When the first host reached each stage, by the hosts' own account.
+    fn stages(&self, case: &Case, indexes: &[u64]) -> BTreeMap<String, f64> {
+        let mut stages = BTreeMap::new();
+        for (host, stage, at) in indexes.first().into_iter().flat_map(|i| case.milestones(*i)) {
+            if case.faults.correct(host, at) {
+                stages.entry(stage.into()).or_insert(millis((at - self.start).max(0)));
+            }
+        }
+        stages
+    }
+
+    /// The lab's own view, which takes no host's word: the last time that a healthy host was
+    /// seen to let a variant in.
+    fn probed(&self, case: &Case) -> Option<Micros> {
+        let allowed = case.checks().filter(|(at, call)| {
+            (call.purpose, &call.reply) == (Purpose::Unseen(self.id), &Reply::Allow)
+                && case.faults.untouched(call.host, self.start, *at)
+        });
+        allowed.map(|(at, _)| (at - self.start).max(0)).max()
+    }
+}

@@ -1,0 +1,300 @@
+//! The judge can fail: a clean history is spoiled in one way at a time.
+//!
+//! The fleet has eight hosts, of which 0 to 3 are members. Host 4 catches an exploit at 1 s, and
+//! host n enforces the signature 100 + 10n ms later.
+
+use super::Promise::*;
+use super::*;
+use crate::history::{Cause, Entry, Purpose, Reply, View};
+
+const MS: Micros = 1000;
+
+struct Story(Vec<Line>);
+
+impl Story {
+    fn new() -> Self {
+        let mut story = Self(Vec::new());
+        let (service, bug) = (String::from("mail"), String::from("b1"));
+        story.at(0, Record::Run(Run { hosts: 8, committee: 4, machines: 1, ..Run::default() }));
+        story.at(0, Record::Began {});
+        story.at(0, Record::View(View { committee: vec![0, 1, 2, 3], ..View::default() }));
+        story.at(0, Record::Truth { service: service.clone(), bugs: vec![bug.clone()] });
+        story.at(0, Record::Outbreak { outbreak: 0, service, bug, doubling_ms: None });
+        story.catch(1000, 4, Reply::Reported);
+        story.at(1200, Record::Entry { host: 0, entry: entry("h1") });
+        story.at(9000, Record::Page { id: "p1".into(), from: 1, entries: vec![(1, "h1".into())] });
+        for host in 0..8 {
+            let enforced = vec![(1, (1100 + 10 * Micros::from(host)) * MS)];
+            story.at(9000, Record::Reading(Reading { enforced, last: true, ..reading(host) }));
+        }
+        story.check(4000, 5, Purpose::Unseen(0), Reply::Block { entry: 1 });
+        story.check(4000, 5, Purpose::Legit, Reply::Allow);
+        story.at(20_000, Record::Finished {});
+        story
+    }
+
+    fn at(&mut self, ms: Micros, record: Record) -> &mut Self {
+        self.0.push(Line { t: ms * MS, place: 0, record });
+        self
+    }
+
+    fn catch(&mut self, ms: Micros, host: HostId, reply: Reply) -> &mut Self {
+        let call = call(host, Purpose::Outbreak(0), reply);
+        self.at(ms, Record::Detection { call, needs: vec!["b1".into()] })
+    }
+
+    fn check(&mut self, ms: Micros, host: HostId, purpose: Purpose, reply: Reply) -> &mut Self {
+        self.at(ms, Record::Check { call: call(host, purpose, reply) })
+    }
+
+    fn fault(
+        &mut self,
+        from: Micros,
+        to: Option<Micros>,
+        kind: FaultKind,
+        hosts: &[HostId],
+    ) -> &mut Self {
+        let cause = Cause::Step(self.0.len());
+        if let Some(to) = to {
+            self.at(to, Record::Healed { cause, hosts: hosts.into(), height: 1 });
+        }
+        self.at(from, Record::Fault { cause, kind, hosts: hosts.into() })
+    }
+
+    fn edit(&mut self, mut edit: impl FnMut(&mut Record)) -> &mut Self {
+        self.0.iter_mut().for_each(|line| edit(&mut line.record));
+        self
+    }
+
+    fn edit_entry(&mut self, edit: fn(&mut Entry)) -> &mut Self {
+        self.edit(|record| {
+            if let Record::Entry { entry, .. } = record {
+                edit(entry);
+            }
+        })
+    }
+
+    fn edit_readings(&mut self, hosts: &[HostId], edit: impl Fn(&mut Reading)) -> &mut Self {
+        self.edit(|record| match record {
+            Record::Reading(reading) if hosts.contains(&reading.host) => edit(reading),
+            _ => {}
+        })
+    }
+
+    fn enforces(&mut self, hosts: &[HostId], ms: Option<Micros>) -> &mut Self {
+        self.edit_readings(hosts, |r| r.enforced = Vec::from_iter(ms.map(|ms| (1, ms * MS))))
+    }
+
+    #[track_caller]
+    fn breaks(&mut self, promises: &[Promise]) -> Outcome {
+        let outcome = Case::new(&mut self.0).unwrap().judge();
+        let broken = outcome.promises.iter().filter(|(_, held)| !**held).map(|(p, _)| *p);
+        assert_eq!(broken.collect::<Vec<_>>(), promises, "{:#?}", outcome.breaches);
+        outcome
+    }
+}
+
+const EVERYONE: &[HostId] = &[0, 1, 2, 3, 4, 5, 6, 7];
+
+fn entry(hash: &str) -> Entry {
+    Entry {
+        index: 1,
+        hash: hash.into(),
+        kind: "signature".into(),
+        signers: vec![0, 1, 2],
+        service: Some("mail".into()),
+        bug: Some("b1".into()),
+        reporters: Some(vec![4, 5]),
+        epoch: Some(0),
+        ..Entry::default()
+    }
+}
+
+fn reading(host: HostId) -> Reading {
+    Reading { host, height: 1, head: "h1".into(), pages: vec!["p1".into()], ..Reading::default() }
+}
+
+fn call(host: HostId, purpose: Purpose, reply: Reply) -> Call {
+    Call { host, purpose, input: "mail/b1/0".into(), bytes: 9, took_us: MS, reply }
+}
+
+fn lying() -> FaultKind {
+    FaultKind::Lying("traitor: fake".into())
+}
+
+#[test]
+fn a_clean_history_holds_and_is_timed_from_the_first_catch() {
+    let outcome = Story::new().catch(1050, 5, Reply::Reported).breaks(&[]);
+    let outbreak = &outcome.outbreaks[0];
+    assert_eq!((outbreak.healthy, outbreak.installed, outbreak.reporters), (8, 8, 2));
+    assert_eq!(outbreak.confirm_ms, Some(100.0));
+    assert_eq!((outbreak.immunity_ms.p50, outbreak.immunity_ms.max), (Some(130.0), Some(170.0)));
+    assert_eq!((outcome.attacks.sent, outcome.legit.sent, outcome.signatures), (1, 1, 1));
+}
+
+#[test]
+fn a_history_with_a_machine_missing_is_not_judged() {
+    let mut story = Story::new();
+    story.0.pop();
+    assert!(Case::new(&mut story.0).is_err());
+}
+
+#[test]
+fn certified_needs_a_quorum_of_members_enough_reporters_and_a_real_bug() {
+    let spoilers: [fn(&mut Entry); 5] = [
+        |entry| entry.signers = vec![0, 1],
+        |entry| entry.signers = vec![0, 1, 1],
+        |entry| entry.signers = vec![0, 1, 7],
+        |entry| entry.reporters = Some(vec![4, 4]),
+        |entry| entry.reporters = None,
+    ];
+    for spoil in spoilers {
+        Story::new().edit_entry(spoil).breaks(&[Certified]);
+    }
+    let fake = Entry { index: 2, bug: Some("invented".into()), ..entry("h2") };
+    Story::new().at(9500, Record::Entry { host: 1, entry: fake }).breaks(&[Certified]);
+    Story::new().at(9500, Record::Audit { error: Some("forged".into()) }).breaks(&[Certified]);
+}
+
+#[test]
+fn one_log_breaks_on_a_fork_or_a_gap() {
+    let page = |entries: &[(u64, &str)]| {
+        let entries = entries.iter().map(|(index, hash)| (*index, hash.to_string())).collect();
+        Record::Page { id: "p2".into(), from: 1, entries }
+    };
+    for spoiled in [page(&[(1, "other")]), page(&[(1, "h1"), (3, "h3")]), page(&[])] {
+        let mut story = Story::new();
+        story.at(9000, spoiled).edit_readings(&[6], |r| r.pages = vec!["p2".into()]);
+        story.breaks(&[OneLog]);
+    }
+    Story::new().edit_readings(&[6], |reading| reading.head = "other".into()).breaks(&[OneLog]);
+}
+
+#[test]
+fn durable_breaks_when_an_entry_changes_or_vanishes() {
+    let changed = Reading { head: "other".into(), pages: vec![], ..reading(6) };
+    Story::new().at(9500, Record::Reading(changed)).breaks(&[OneLog, Durable]);
+    let vanished = Reading { height: 0, pages: vec![], ..reading(6) };
+    Story::new().at(9500, Record::Reading(vanished)).breaks(&[Durable]);
+    let lost_everywhere = Entry { index: 2, kind: "rotation".into(), ..entry("h2") };
+    Story::new().at(2000, Record::Entry { host: 0, entry: lost_everywhere }).breaks(&[Durable]);
+}
+
+#[test]
+fn the_deadline_is_one_second_to_confirm_and_two_to_the_last_host() {
+    Story::new().enforces(EVERYONE, Some(2000)).enforces(&[7], Some(3000)).breaks(&[]);
+    Story::new().enforces(EVERYONE, Some(2001)).breaks(&[Deadline]);
+    Story::new().enforces(&[7], Some(3001)).breaks(&[Deadline]);
+    let outcome = Story::new().enforces(&[7], None).breaks(&[Deadline]);
+    let outbreak = &outcome.outbreaks[0];
+    assert_eq!((outbreak.healthy, outbreak.installed, outbreak.immunity_ms.max), (8, 7, None));
+}
+
+#[test]
+fn a_certificate_at_a_traitor_does_not_stop_the_clock() {
+    let mut story = Story::new();
+    story.enforces(&EVERYONE[1..], Some(2500)).fault(0, None, lying(), &[0]).breaks(&[Deadline]);
+}
+
+#[test]
+fn only_harm_during_the_outbreak_makes_a_host_unhealthy() {
+    let late = |from, to, promises| {
+        let mut story = Story::new();
+        story.enforces(&[7], Some(3500)).fault(from, to, FaultKind::Cut, &[7]);
+        story.at(3500, Record::CaughtUp { host: 7 }).breaks(promises).outbreaks[0].healthy
+    };
+    assert_eq!(late(500, Some(1001), &[]), 7);
+    assert_eq!(late(2900, None, &[]), 7);
+    assert_eq!(late(500, Some(1000), &[Deadline]), 8);
+    assert_eq!(late(3001, None, &[Deadline]), 8);
+}
+
+#[test]
+fn the_only_excuses_are_more_than_f_members_or_reporters_cut_off() {
+    let late = || {
+        let mut story = Story::new();
+        story.enforces(EVERYONE, Some(3500));
+        story
+    };
+    late().fault(500, None, FaultKind::Crashed, &[3]).breaks(&[Deadline]);
+    late().fault(2001, None, FaultKind::Crashed, &[2, 3]).breaks(&[Deadline]);
+    let mut both = late();
+    both.fault(500, None, FaultKind::Crashed, &[3]).fault(1500, None, lying(), &[2]);
+    assert!(both.breaks(&[]).outbreaks[0].excuse.as_ref().unwrap().starts_with("2 members"));
+    let mut in_turn = late();
+    in_turn.fault(500, Some(1400), lying(), &[3]).fault(1500, None, lying(), &[2]);
+    in_turn.breaks(&[Deadline]);
+
+    let mut cut = late();
+    assert!(!cut.fault(500, None, FaultKind::Cut, &[4]).breaks(&[]).outbreaks[0].deadline_applies);
+    cut.catch(1000, 5, Reply::Busy { retry_after_s: Some(1) }).breaks(&[Deadline]);
+}
+
+#[test]
+fn a_covered_outbreak_has_times_of_zero() {
+    let outcome = Story::new()
+        .edit(|record| {
+            if let Record::Detection { call, .. } = record {
+                call.reply = Reply::Covered { entry: 1 };
+            }
+        })
+        .breaks(&[]);
+    let outbreak = &outcome.outbreaks[0];
+    assert_eq!((outbreak.confirm_ms, outbreak.immunity_ms.max), (Some(0.0), Some(0.0)));
+}
+
+#[test]
+fn catch_up_takes_five_seconds_at_most_given_a_quorum() {
+    let back = |caught_up: Option<Micros>| {
+        let mut story = Story::new();
+        story.fault(5000, Some(6000), FaultKind::Crashed, &[7]);
+        caught_up.map(|ms| story.at(ms, Record::CaughtUp { host: 7 }));
+        story
+    };
+    assert_eq!(back(Some(11_000)).breaks(&[]).catch_up_ms.max, Some(5000.0));
+    back(Some(11_001)).breaks(&[CatchUp]);
+    back(Some(4000)).breaks(&[CatchUp]);
+    back(None).breaks(&[CatchUp]);
+    back(None).fault(7000, None, FaultKind::Paused, &[7]).breaks(&[]);
+    back(None).fault(11_500, None, FaultKind::Paused, &[7]).breaks(&[CatchUp]);
+    back(Some(12_000)).fault(5000, Some(8000), lying(), &[2, 3]).breaks(&[]);
+    back(Some(13_001)).fault(5000, Some(8000), lying(), &[2, 3]).breaks(&[CatchUp]);
+}
+
+#[test]
+fn one_legitimate_request_blocked_is_a_breach() {
+    let mut story = Story::new();
+    let outcome =
+        story.check(5000, 6, Purpose::Legit, Reply::Block { entry: 1 }).breaks(&[NoFalseBlock]);
+    assert_eq!((outcome.legit.sent, outcome.legit.blocked), (2, 1));
+}
+
+#[test]
+fn one_variant_allowed_after_a_host_claims_immunity_is_a_breach() {
+    Story::new().check(1159, 6, Purpose::Unseen(0), Reply::Allow).breaks(&[]);
+    Story::new().check(1160, 6, Purpose::Unseen(0), Reply::Allow).breaks(&[VariantsBlocked]);
+    Story::new().check(5000, 6, Purpose::Unseen(0), Reply::CatchingUp).breaks(&[]);
+}
+
+#[test]
+fn a_refusal_must_be_explicit() {
+    let silence = || Reply::Silence { error: "timed out".into() };
+    let busy = Story::new().catch(1010, 5, Reply::Busy { retry_after_s: Some(1) }).breaks(&[]);
+    assert_eq!(busy.busy_replies, 1);
+    Story::new().catch(1010, 5, Reply::Busy { retry_after_s: None }).breaks(&[ExplicitBusy]);
+    Story::new().catch(1010, 5, silence()).breaks(&[ExplicitBusy]);
+    Story::new().catch(1010, 5, silence()).fault(1010, None, FaultKind::Paused, &[5]).breaks(&[]);
+    Story::new().at(5000, Record::Died { host: 5, how: "abort".into() }).breaks(&[ExplicitBusy]);
+}
+
+#[test]
+fn a_report_that_was_taken_must_not_be_lost() {
+    let taken = || {
+        let mut story = Story::new();
+        let call = call(6, Purpose::Backlog, Reply::Reported);
+        story.at(5000, Record::Detection { call, needs: vec!["b2".into()] });
+        story
+    };
+    taken().breaks(&[ExplicitBusy]);
+    taken().fault(4000, None, FaultKind::Crashed, &[2, 3]).breaks(&[]);
+}

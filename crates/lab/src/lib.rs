@@ -1,0 +1,44 @@
+//! The lab: fleets of real hosts, scenarios that harm them, and a judge of the promises.
+//!
+//! A `scenario` is played (`run`) on a `fleet`, through the same `api` as any client has. What
+//! happens becomes a `history`, which the `judge` turns into an `outcome` and a `report`.
+//! Only `wire` runs inside a host. `docs/lab.md` is the guide.
+
+mod api;
+mod cli;
+mod fleet;
+mod history;
+mod inputs;
+mod judge;
+mod outcome;
+mod report;
+mod run;
+mod scenario;
+mod wire;
+
+use anyhow::{Result, anyhow};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use cli::Command;
+pub use wire::hooks;
+
+/// Few threads, so that the lab cannot crowd out the hosts that it measures.
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads((cores / 8).clamp(2, 4)).enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
+
+/// Waits for Ctrl-C or SIGTERM.
+async fn interrupted() -> anyhow::Error {
+    match (signal(SignalKind::interrupt()), signal(SignalKind::terminate())) {
+        (Ok(mut interrupt), Ok(mut terminate)) => {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+            anyhow!("interrupted; every host has been ended")
+        }
+        (Err(error), _) | (_, Err(error)) => error.into(),
+    }
+}

@@ -1,0 +1,208 @@
+//! `result.json`: what the judge found. A time that is `null` is one that never came.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::history::{Counters, Micros, Run};
+use crate::judge::{Breaches, Promise};
+
+#[derive(Debug, Serialize)]
+pub struct Outcome {
+    pub hosts: u32,
+    pub promises: BTreeMap<Promise, bool>,
+    pub breaches: BTreeMap<Promise, Breaches>,
+    pub catch_up_ms: CatchUp,
+    pub legit: Legit,
+    pub attacks: Attacks,
+    pub infected: usize,
+    pub busy_replies: u64,
+    pub junk_sent: u64,
+    pub signatures: usize,
+    pub epochs: usize,
+    /// Whether the certificates' cryptography was checked. It takes a reachable quorum.
+    pub audited: bool,
+    pub run: Run,
+    pub junk: Junk,
+    pub cost: Cost,
+    pub outbreaks: Vec<Outbreak>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Outbreak {
+    pub service: String,
+    pub bug: String,
+    pub healthy: usize,
+    pub installed: usize,
+    pub confirm_ms: Option<f64>,
+    pub immunity_ms: Spread,
+    pub deadline_applies: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub excuse: Option<String>,
+    pub in_time: bool,
+    pub covered: bool,
+    pub at_s: f64,
+    pub reporters: usize,
+    pub input_bytes_max: usize,
+    pub entries: Vec<u64>,
+    /// More than one means that it took a view change.
+    pub rounds: Option<u32>,
+    pub faulty_members: usize,
+    /// Hosts under each kind of fault during the outbreak.
+    pub faults: BTreeMap<String, u32>,
+    pub stages_ms: BTreeMap<String, f64>,
+    pub probed_ms: Option<f64>,
+    /// Time to immunity at each hundredth of the healthy hosts, for the report's plot.
+    #[serde(skip)]
+    pub curve_ms: Vec<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Spread {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl Spread {
+    /// `times` are sorted, with those that never came last.
+    pub fn of(times: &[Option<Micros>]) -> Self {
+        Self { p50: rank(times, 50), p99: rank(times, 99), max: rank(times, 100) }
+    }
+
+    pub fn curve(times: &[Option<Micros>]) -> Vec<f64> {
+        (0..=100).map_while(|percent| rank(times, percent)).collect()
+    }
+}
+
+fn rank(times: &[Option<Micros>], percent: usize) -> Option<f64> {
+    let position = (times.len() * percent).div_ceil(100).saturating_sub(1);
+    times.get(position).map_or(Some(0.0), |time| time.map(millis))
+}
+
+#[derive(Debug, Serialize)]
+pub struct CatchUp {
+    pub hosts: usize,
+    pub max: Option<f64>,
+    pub never: usize,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Legit {
+    pub sent: u64,
+    pub blocked: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Attacks {
+    pub sent: u64,
+    pub allowed: u64,
+}
+
+/// The first three are counted by the liars; the next three by members, true reports included.
+#[derive(Debug, Default, Serialize)]
+pub struct Junk {
+    pub offered: u64,
+    pub answered: u64,
+    pub busy_replies: u64,
+    pub received: u64,
+    pub queued: u64,
+    pub refused: u64,
+    pub other_lies: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Cost {
+    pub cores: u32,
+    /// Cores kept busy, on average, while the scenario played.
+    pub hosts_cores: f64,
+    pub lab_cores: f64,
+    /// Of a core, for one host, before the first event.
+    pub idle_cpu_percent: Option<f64>,
+    /// An ordinary host's own memory before the first event: the mean, and the most.
+    pub idle_memory_mb: f64,
+    pub idle_memory_max_mb: f64,
+    /// Peak resident memory, shared pages included.
+    pub member_peak_mb: f64,
+    pub ordinary_peak_mb: f64,
+    pub lab_peak_mb: f64,
+    pub packets_per_host: f64,
+    /// A bound on how wrong a time from another machine can be.
+    pub clock_error_ms: f64,
+    pub member_counters: Counters,
+    pub ordinary_counters: Counters,
+}
+
+pub fn millis(us: Micros) -> f64 {
+    round(us as f64 / 1e3, 1)
+}
+
+pub fn round(value: f64, decimals: i32) -> f64 {
+    (value * 10f64.powi(decimals)).round() / 10f64.powi(decimals)
+}
+
+impl Outcome {
+    pub fn held(&self) -> bool {
+        self.breaches.is_empty()
+    }
+
+    /// The outbreaks that count: neither excused nor covered already.
+    pub fn timed(&self) -> impl Iterator<Item = &Outbreak> {
+        self.outbreaks.iter().filter(|outbreak| outbreak.deadline_applies && !outbreak.covered)
+    }
+
+    /// The median and the worst of a figure over the outbreaks that count.
+    pub fn median_and_worst(&self, figure: fn(&Outbreak) -> Option<f64>) -> Option<[f64; 2]> {
+        let mut all: Vec<_> = self.timed().map(|o| figure(o).unwrap_or(f64::INFINITY)).collect();
+        all.sort_by(f64::total_cmp);
+        Some([*all.get(all.len() / 2)?, *all.last()?])
+    }
+}
+
+fn words(ms: Option<f64>) -> String {
+    ms.filter(|ms| ms.is_finite()).map_or("never".into(), |ms| format!("{ms:.0} ms"))
+}
+
+/// The summary that ends every run. Its last line is the number that matters.
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for (promise, breaches) in &self.breaches {
+            writeln!(f, "BROKEN: {promise:?}, {} times", breaches.count)?;
+            breaches.first.iter().try_for_each(|text| writeln!(f, "  {text}"))?;
+        }
+        if self.held() {
+            writeln!(f, "every promise held")?;
+        }
+        let Cost { hosts_cores, lab_cores, cores, .. } = self.cost;
+        writeln!(f, "cores busy: hosts {hosts_cores:.2}, lab {lab_cores:.2}, of {cores}")?;
+        if self.catch_up_ms.hosts > 0 {
+            let CatchUp { hosts, max, .. } = self.catch_up_ms;
+            writeln!(f, "time to catch up: {} (the slowest of {hosts} returns)", words(max))?;
+        }
+        writeln!(f, "hosts infected: {} of {}", self.infected, self.hosts)?;
+        writeln!(f, "legitimate requests blocked: {} of {}", self.legit.blocked, self.legit.sent)?;
+        writeln!(f, "unseen variants allowed: {} of {}", self.attacks.allowed, self.attacks.sent)?;
+        let confirm = self.median_and_worst(|outbreak| outbreak.confirm_ms);
+        let immunity = self.median_and_worst(|outbreak| outbreak.immunity_ms.max);
+        let (Some(confirm), Some(immunity)) = (confirm, immunity) else {
+            return writeln!(f, "outbreaks: {}, none of them timed", self.outbreaks.len());
+        };
+        let [confirm, immunity] = [confirm, immunity].map(|both| both.map(|ms| words(Some(ms))));
+        if self.outbreaks.len() > 1 {
+            let (all, timed) = (self.outbreaks.len(), self.timed().count());
+            let changed = self.timed().filter(|outbreak| outbreak.rounds > Some(1)).count();
+            writeln!(
+                f,
+                "outbreaks: {all}, of which {timed} timed and {changed} with a view change"
+            )?;
+            writeln!(
+                f,
+                "the median: confirmed in {}, immune in {}; the worst:",
+                confirm[0], immunity[0]
+            )?;
+        }
+        writeln!(f, "time to confirm: {}", confirm[1])?;
+        writeln!(f, "time to immunity: {}", immunity[1])
+    }
+}

@@ -1,0 +1,85 @@
+//! Where the milliseconds went: one bar for each outbreak.
+
+use maud::{Markup, html};
+
+use super::{milliseconds, number, plot::ticks};
+use crate::outcome::{Outbreak, Outcome};
+
+/// Each stretch is named for the work in it, and ends at the milestone beside the name.
+const STRETCHES: [(&str, &str); 7] = [
+    ("caught", "the detector's replay"),
+    ("witnessed", "witnesses' replays"),
+    ("admitted", "to the committee"),
+    ("prevoted", "members' replays"),
+    ("certified", "agreement"),
+    ("p50", "gossip to half"),
+    ("max", "gossip to the last"),
+];
+
+const BARS_MAX: usize = 24;
+
+/// How long each stretch took. One whose milestone is unknown is counted in the next.
+fn lengths(outbreak: &Outbreak) -> [f64; 7] {
+    let mut reached = 0.0;
+    STRETCHES.map(|(milestone, _)| {
+        let end = match milestone {
+            "certified" => outbreak.confirm_ms,
+            "p50" => outbreak.immunity_ms.p50,
+            "max" => outbreak.immunity_ms.max,
+            _ => outbreak.stages_ms.get(milestone).copied(),
+        };
+        let length = (end.unwrap_or(reached) - reached).max(0.0);
+        reached += length;
+        length
+    })
+}
+
+pub fn bars(outcome: &Outcome) -> Option<Markup> {
+    let timed = (1..).zip(&outcome.outbreaks).filter(|(_, o)| o.deadline_applies && !o.covered);
+    let mut bars: Vec<(u32, _)> = timed.map(|(n, outbreak)| (n, lengths(outbreak))).collect();
+    let total = |lengths: &[f64; 7]| lengths.iter().sum::<f64>();
+    let medians: [f64; 7] = std::array::from_fn(|stretch| {
+        let mut all: Vec<_> = bars.iter().map(|(_, lengths)| lengths[stretch]).collect();
+        all.sort_by(f64::total_cmp);
+        all.get(all.len() / 2).copied().unwrap_or_default()
+    });
+    let count = bars.len();
+    bars.sort_by(|a, b| total(&b.1).total_cmp(&total(&a.1)));
+    let longest = total(&bars.first()?.1).max(1.0);
+    bars.truncate(BARS_MAX);
+    bars.sort_by_key(|(number, _)| *number);
+    let row = if bars.len() > 4 { 16.0 } else { 40.0 };
+    let (x, bottom) = (|ms: f64| 56.0 + 748.0 * ms / longest / 1.02, row * bars.len() as f64);
+    Some(html! {
+        section {
+            h2 { "Where the milliseconds went" }
+            p {
+                "Each stretch ends when the first host gets that far, by the hosts' own clocks."
+                @if count > BARS_MAX { " These are the " (BARS_MAX) " slowest of " (count) " outbreaks." }
+                @if count > 1 { " The key gives medians." }
+            }
+            svg viewBox={ "0 0 960 " (bottom + 26.0) } role="img" aria-label="Time in each stage" {
+                @for tick in ticks(longest, 8.0) {
+                    line.grid x1=(x(tick)) x2=(x(tick)) y1="0" y2=(bottom) {}
+                    text.tick x=(x(tick)) y=(bottom + 18.0) text-anchor="middle" { (number(tick)) " ms" }
+                }
+                @for (position, (outbreak, lengths)) in bars.iter().enumerate() {
+                    @let (top, middle) = (row * position as f64, row * (position as f64 + 0.5) + 4.0);
+                    text.tick x="48" y=(middle) text-anchor="end" { "#" (outbreak) }
+                    @for (stretch, length) in lengths.iter().enumerate() {
+                        @let from = x(lengths[..stretch].iter().sum());
+                        rect class={ "s" (stretch) } x=(from) y=(top + 2.0) width=(x(*length) - x(0.0)) height=(row - 4.0) {
+                            title { (STRETCHES[stretch].1) ": " (milliseconds(Some(*length))) }
+                        }
+                    }
+                    text.note x=(x(total(lengths)) + 8.0) y=(middle) { (milliseconds(Some(total(lengths)))) }
+                }
+            }
+            ul.key {
+                @for (stretch, (_, name)) in STRETCHES.iter().enumerate() {
+                    li { i class={ "s" (stretch) } {} (name) b { (milliseconds(Some(medians[stretch]))) } }
+                }
+            }
+        }
+    })
+}

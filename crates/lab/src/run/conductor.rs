@@ -1,0 +1,295 @@
+//! Place 0 keeps the scenario's clock: it draws each step's hosts and announces what happens.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tokio::task::spawn_blocking;
+
+use super::casting::Casting;
+use super::clock::micros;
+use super::link::GIVE_UP_AFTER;
+use super::progress::Progress;
+use super::sight::Sight;
+use super::stage::Stage;
+use super::world::{Cue, World};
+use crate::fleet::operator;
+use crate::history::{Cause, FaultKind, Micros, Record, Run, SECOND};
+use crate::inputs::Stock;
+use crate::judge::CATCH_UP_WITHIN;
+use crate::scenario::{Action, Beat, event::Backlog};
+
+const TICK: Micros = 5_000;
+/// With `--outside-faults`, a machine that is silent for this long counts as cut off.
+const LOST_AFTER: Micros = SECOND;
+/// A backlog hands out at most this many entries before it waits for them.
+const WAVE_MAX: u32 = 250;
+const WAVE_PATIENCE: Micros = 60 * SECOND;
+
+pub struct Conductor {
+    stage: Arc<Stage>,
+    /// Runs a little ahead of this machine's own copy, because cues are given early.
+    world: World,
+    lost: BTreeSet<u32>,
+    caught: BTreeSet<u32>,
+    /// When the scenario's clock read zero. A backlog moves it on.
+    zero: Micros,
+    progress: Progress,
+}
+
+impl Conductor {
+    pub fn new(stage: Arc<Stage>) -> Self {
+        let (world, progress) = (World::new(stage.scenario.hosts), Progress::new());
+        let (lost, caught) = (BTreeSet::new(), BTreeSet::new());
+        Self { stage, world, lost, caught, zero: 0, progress }
+    }
+
+    /// Returns when every machine's history is in.
+    pub async fn conduct(mut self) -> Result<()> {
+        let stage = self.stage.clone();
+        self.open().await?;
+        let mut last_beat = self.zero;
+        for beat in stage.scenario.beats() {
+            last_beat = self.zero + micros(beat.at);
+            self.wait_until(last_beat - self.lead(), |_| false).await?;
+            self.beat(beat, last_beat).await?;
+        }
+        self.wait_until(self.zero + micros(stage.scenario.duration), |_| false).await?;
+        // What was caught, or healed, just before the end still gets all of its time.
+        let last_catch = stage.link.recorder.sight().last_catch.max(last_beat);
+        self.wait_until(last_catch + CATCH_UP_WITHIN + SECOND, Sight::promises_kept).await?;
+        self.progress.say("reading every host's log");
+        self.cue(Cue::Finish);
+        let machines = stage.fleet.layout.machines();
+        while !(0..machines)
+            .all(|p| self.lost.contains(&p) || stage.link.recorder.sight().finished.contains(&p))
+        {
+            self.wait_until(stage.now() + TICK, |_| false).await?;
+        }
+        if stage.fleet.layout.operator().exists()
+            && self.world.faulty_members() <= stage.scenario.tolerated() as usize
+        {
+            let config = stage.fleet.layout.operator();
+            let audit = spawn_blocking(move || operator::audit(&config)).await?;
+            stage.record(Record::Audit { error: audit.err().map(|error| format!("{error:#}")) });
+        }
+        Ok(())
+    }
+
+    async fn open(&mut self) -> Result<()> {
+        let stage = self.stage.clone();
+        let (scenario, machines) = (&stage.scenario, stage.fleet.layout.machines());
+        stage.record(Record::Run(Run {
+            scenario: scenario.name.clone(),
+            hosts: scenario.hosts,
+            datacenters: scenario.datacenters,
+            committee: scenario.committee,
+            seed: scenario.seed,
+            machines,
+            wan_rtt_ms: scenario.wan_rtt.as_millis() as u64,
+            wan_outside: stage.wan_outside,
+            loss: scenario.loss,
+        }));
+        let absent = || -> Vec<_> {
+            let peers = stage.link.peers.lock();
+            (1..peers.len()).filter(|&place| peers[place].heard.is_none()).collect()
+        };
+        let give_up = stage.now() + micros(GIVE_UP_AFTER);
+        while !absent().is_empty() {
+            ensure!(
+                stage.now() < give_up,
+                "places {:?} never joined: start the run there",
+                absent()
+            );
+            self.wait_until(stage.now() + TICK, |_| false).await?;
+        }
+        self.progress.say(&format!("starting {} hosts", scenario.hosts));
+        self.cue(Cue::Boot);
+        let ready = |s: &Sight| s.ready.len() == machines as usize && !s.view.leaders.is_empty();
+        self.wait_until(Micros::MAX, ready).await?;
+        self.cue(Cue::Begin);
+        self.zero = stage.now() + self.lead();
+        stage.record_at(self.zero, Record::Began {});
+        self.progress.begin(&format!("every host is ready, after {:.1} s", self.zero as f64 / 1e6));
+        Ok(())
+    }
+
+    async fn beat(&mut self, Beat { starts, step, .. }: Beat, at: Micros) -> Result<()> {
+        let stage = self.stage.clone();
+        let action = &stage.scenario.steps[step].action;
+        if !starts {
+            self.progress.say(&format!("{} ends", action.name()));
+            self.cue(Cue::End { step, at });
+            return Ok(());
+        }
+        let hosts = Casting { scenario: &stage.scenario, world: &self.world, step }.cast();
+        self.progress.step(action, hosts.len());
+        self.cue(Cue::Start { step, at, hosts });
+        self.declare(step)?;
+        match action {
+            Action::Rotate(_) => {
+                let stage = stage.clone();
+                self.stage.tasks.spawn(async move {
+                    stage.sleep_until(at).await;
+                    rotate(&stage).await;
+                });
+            }
+            Action::Backlog(backlog) => {
+                self.backlog(step, backlog).await?;
+                self.cue(Cue::End { step, at: stage.now() });
+                self.zero += (stage.now() - at).max(0);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Puts on record which real bugs the step lets loose.
+    fn declare(&self, step: usize) -> Result<()> {
+        let Stage { plan, scenario, inputs, .. } = &*self.stage;
+        let truth = |service: &str, bugs: &[String]| {
+            self.stage.record(Record::Truth { service: service.into(), bugs: bugs.into() });
+        };
+        let doubling_ms = match &scenario.steps[step].action {
+            Action::Worm(worm) => Some(worm.doubling.as_millis() as u64),
+            _ => None,
+        };
+        for outbreak in plan.outbreaks[step].clone() {
+            let strain = &plan.strains[outbreak as usize];
+            let (service, bug) = (strain.service.clone(), strain.name.clone());
+            truth(&service, &strain.bugs);
+            self.stage.record(Record::Outbreak { outbreak, service, bug, doubling_ms });
+        }
+        for number in plan.spare[step].clone() {
+            let strain = inputs.fresh(Stock::Toy, number)?;
+            truth(&strain.service, &strain.bugs);
+        }
+        Ok(())
+    }
+
+    async fn backlog(&mut self, step: usize, backlog: &Backlog) -> Result<()> {
+        let stage = self.stage.clone();
+        let waves = backlog.certificates.unwrap_or(0).max(backlog.entries.div_ceil(WAVE_MAX));
+        let share =
+            |of: u32, wave: u32| (u64::from(of) * u64::from(wave) / u64::from(waves)) as u32;
+        let casting = Casting { scenario: &stage.scenario, world: &self.world, step };
+        let mut reporters = casting.reporters(usize::MAX);
+        reporters.retain(|&host| self.world.healthy(host));
+        ensure!(!reporters.is_empty(), "a backlog needs a healthy host to report it");
+        let mut reporters = reporters.into_iter().cycle();
+        for wave in 0..waves {
+            let (first, end) = (share(backlog.entries, wave), share(backlog.entries, wave + 1));
+            let numbers = (first..end).map(|entry| stage.plan.spare[step].start + entry);
+            let strains = numbers.map(|number| stage.inputs.fresh(Stock::Toy, number));
+            let strains = strains.collect::<Result<Vec<_>>>()?;
+            let hosts = reporters.by_ref().take(strains.len()).collect();
+            self.cue(Cue::Wave { step, first, hosts });
+            let done = |sight: &Sight| strains.iter().all(|s| sight.confirmed(&s.service, &s.bugs));
+            if !self.wait_until(stage.now() + WAVE_PATIENCE, done).await? {
+                bail!(
+                    "a backlog is stuck after {first} entries: does the committee have a quorum?"
+                );
+            }
+            for _ in share(backlog.rotations, wave)..share(backlog.rotations, wave + 1) {
+                rotate(&stage).await;
+            }
+        }
+        self.tick()
+    }
+
+    /// Keeps the state flowing until `done`, which returns true, or until `deadline`.
+    async fn wait_until(
+        &mut self,
+        deadline: Micros,
+        done: impl Fn(&Sight) -> bool,
+    ) -> Result<bool> {
+        loop {
+            let done = done(&self.stage.link.recorder.sight());
+            self.tick()?;
+            let left = deadline.saturating_sub(self.stage.now());
+            if done || left <= 0 {
+                return Ok(done);
+            }
+            let tick = if self.world.backlog.is_some() { 1_000 } else { TICK };
+            tokio::time::sleep(Duration::from_micros(left.min(tick) as u64)).await;
+        }
+    }
+
+    /// Turns what the machines have seen into cues.
+    fn tick(&mut self) -> Result<()> {
+        let stage = self.stage.clone();
+        let mut sight = stage.link.recorder.sight();
+        if let Some(failure) = sight.failure.take() {
+            bail!("{failure}");
+        }
+        if sight.view != self.world.view {
+            let needed = stage.plan.wanted.iter().filter_map(|bug| sight.signatures.get(bug));
+            let needed: Vec<_> =
+                needed.filter(|i| !self.world.needed.contains(i)).copied().collect();
+            self.progress.confirmed(&needed);
+            self.cue(Cue::View { view: sight.view.clone(), needed });
+        }
+        for (step, hosts) in std::mem::take(&mut sight.infections) {
+            self.cue(Cue::Infected { step, hosts });
+        }
+        for step in self.world.infected.keys().copied().collect::<Vec<_>>() {
+            let outbreak = stage.plan.outbreaks[step].start;
+            if sight.caught.contains(&outbreak) && self.caught.insert(outbreak) {
+                self.progress.say("a detector has caught the worm");
+                self.cue(Cue::Caught { outbreak });
+            }
+        }
+        self.progress.show(&self.world, &sight);
+        drop(sight);
+        self.count_heads()
+    }
+
+    /// Silence is taken for a fault only when asked: an overloaded machine must not pass for a
+    /// partition, and so excuse its own hosts.
+    fn count_heads(&mut self) -> Result<()> {
+        let (stage, peers) = (self.stage.clone(), self.stage.link.peers.lock().clone());
+        for (place, heard) in
+            (0..).zip(peers).filter_map(|(place, peer)| Some((place, peer.heard?)))
+        {
+            let silence = stage.now() - heard;
+            if !stage.outside_faults || self.zero == 0 {
+                ensure!(silence < micros(GIVE_UP_AFTER) / 3, "place {place} has gone silent");
+            } else if silence > LOST_AFTER && self.lost.insert(place) {
+                let (cause, hosts) = (Cause::Machine(place), stage.fleet.layout.hosts_at(place));
+                let kind = FaultKind::Outside;
+                stage.record_at(
+                    heard,
+                    Record::Fault { cause, kind, hosts: hosts.clone().collect() },
+                );
+                self.progress.say(&format!("place {place} is lost"));
+                self.cue(Cue::Lost { place, hosts });
+            } else if silence <= LOST_AFTER && self.lost.remove(&place) {
+                self.progress.say(&format!("place {place} is back"));
+                self.cue(Cue::Found { place });
+            }
+        }
+        Ok(())
+    }
+
+    /// How early to give a cue, so that the farthest machine has it in time.
+    fn lead(&self) -> Micros {
+        let farthest = self.stage.link.peers.lock().iter().skip(1).map(|p| p.one_way_us).max();
+        farthest.map_or(0, |one_way| one_way + 20_000)
+    }
+
+    fn cue(&mut self, cue: Cue) {
+        self.world.apply(&cue, &self.stage.scenario);
+        self.stage.link.cues.push(cue);
+    }
+}
+
+/// A rotation that fails is on record, and breaks no promise by itself: there may be no quorum.
+async fn rotate(stage: &Stage) {
+    let (config, asked) = (stage.fleet.layout.operator(), stage.now());
+    let error = match spawn_blocking(move || operator::rotate(&config)).await {
+        Ok(result) => result.err().map(|error| format!("{error:#}")),
+        Err(error) => Some(error.to_string()),
+    };
+    stage.record_at(asked, Record::Rotation { error });
+}

@@ -1,0 +1,29 @@
+//! A list that only grows, which any number of readers follow at their own pace.
+//!
+//! Cues go out and history comes back as feeds, so a machine that lost its connection needs to
+//! say only how far it got.
+
+use tokio::sync::watch;
+
+pub struct Feed<T>(watch::Sender<Vec<T>>);
+
+impl<T: Clone> Feed<T> {
+    pub fn new() -> Self {
+        Self(watch::Sender::new(Vec::new()))
+    }
+
+    pub fn push(&self, item: T) {
+        self.0.send_modify(|items| items.push(item));
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.borrow().len()
+    }
+
+    /// Waits for item number `from`, and returns it with some of those that follow.
+    pub async fn read(&self, from: usize) -> Vec<T> {
+        let mut receiver = self.0.subscribe();
+        let items = receiver.wait_for(|items| items.len() > from).await;
+        items.expect("the sender is in `self`")[from..].iter().take(256).cloned().collect()
+    }
+}

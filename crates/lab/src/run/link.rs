@@ -1,0 +1,256 @@
+//! The TCP links between machines: cues and the time go out from place 0, history comes back.
+//!
+//! A link may break at any moment. The other side dials again, and both feeds pick up where
+//! they were.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{SinkExt, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::codec::{Framed, LinesCodec};
+
+use super::clock::{Sounding, wall_us};
+use super::{feed::Feed, recorder::Recorder, world::Cue};
+use crate::history::{Micros, Record};
+
+const PORT: u16 = 3999;
+const LINE_BYTES_MAX: usize = 64 << 20;
+const PING_EVERY: Duration = Duration::from_millis(50);
+/// The clock is set from the quickest of this many pings.
+const PINGS_PER_SETTING: usize = 60;
+const PINGS_AT_FIRST: usize = 10;
+/// After a partition TCP may back off for many seconds. A new connection does not.
+const REDIAL_AFTER: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = Duration::from_millis(600);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+
+#[derive(Serialize, Deserialize)]
+enum Up {
+    /// `life` tells a machine that was started again from one that merely dialled again.
+    Hello {
+        place: u32,
+        fingerprint: String,
+        life: i64,
+        cues: usize,
+    },
+    Ping {
+        wall_us: i64,
+        error_us: i64,
+    },
+    Lines(Vec<String>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Down {
+    Welcome { lines: usize, cues: usize, origin_us: i64 },
+    Refused(String),
+    Pong { wall_us: i64, now: Micros },
+    Cues(Vec<Cue>),
+}
+
+/// What place 0 knows of another machine.
+#[derive(Clone, Copy, Default)]
+pub struct Peer {
+    pub heard: Option<Micros>,
+    /// About how long a cue takes to get there.
+    pub one_way_us: i64,
+    life: i64,
+    lines: usize,
+    /// Only the newest connection counts.
+    connection: u64,
+}
+
+pub struct Link {
+    pub recorder: Recorder,
+    pub cues: Feed<Cue>,
+    /// At place 0: every machine, by place.
+    pub peers: Mutex<Vec<Peer>>,
+    /// Elsewhere: how many cues had been given before this process joined.
+    pub missed: OnceLock<usize>,
+    /// Of everything that the machines must agree on.
+    fingerprint: String,
+}
+
+struct Wire(Framed<TcpStream, LinesCodec>);
+
+impl Wire {
+    fn new(stream: TcpStream) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self(Framed::new(stream, LinesCodec::new_with_max_length(LINE_BYTES_MAX))))
+    }
+
+    async fn send(&mut self, message: impl Serialize) -> Result<()> {
+        Ok(timeout(5 * REDIAL_AFTER, self.0.send(serde_json::to_string(&message)?)).await??)
+    }
+
+    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        Ok(serde_json::from_str(&self.0.next().await.context("the link closed")??)?)
+    }
+}
+
+impl Link {
+    pub fn new(recorder: Recorder, machines: u32, fingerprint: String) -> Self {
+        let peers = Mutex::new(vec![Peer::default(); machines as usize]);
+        Self { recorder, cues: Feed::new(), peers, missed: OnceLock::new(), fingerprint }
+    }
+
+    /// Place 0's side. Returns only if it cannot listen.
+    pub async fn serve(self: Arc<Self>, address: Ipv4Addr) -> Result<()> {
+        let listener = TcpListener::bind((address, PORT)).await.with_context(|| {
+            format!("cannot listen on {address}:{PORT}: is this the first of `--machines`?")
+        })?;
+        loop {
+            if let Ok((stream, _)) = listener.accept().await {
+                let link = self.clone();
+                // A link that fails is dialled again from the other end.
+                tokio::spawn(async move { link.attend(Wire::new(stream)?).await });
+            }
+        }
+    }
+
+    async fn attend(&self, mut wire: Wire) -> Result<()> {
+        let hello = timeout(REDIAL_AFTER, wire.receive()).await??;
+        let Up::Hello { place, fingerprint, life, mut cues } = hello else { bail!("no hello") };
+        let place = place as usize;
+        if fingerprint != self.fingerprint || !(1..self.peers.lock().len()).contains(&place) {
+            let reason = "place 0 has another scenario, seed, size, list of machines or version";
+            return wire.send(Down::Refused(reason.into())).await;
+        }
+        let Peer { lines, connection, .. } = {
+            let peer = &mut self.peers.lock()[place];
+            let lines = if peer.life == life { peer.lines } else { 0 };
+            *peer = Peer { life, lines, connection: peer.connection + 1, ..*peer };
+            *peer
+        };
+        let origin_us = -self.recorder.clock.at(0);
+        wire.send(Down::Welcome { lines, cues: self.cues.len(), origin_us }).await?;
+        loop {
+            tokio::select! {
+                batch = self.cues.read(cues) => {
+                    cues += batch.len();
+                    wire.send(Down::Cues(batch)).await?;
+                }
+                message = wire.receive() => {
+                    if let Some(reply) = self.hear(place, connection, message?)? {
+                        wire.send(reply).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    fn hear(&self, place: usize, connection: u64, message: Up) -> Result<Option<Down>> {
+        let peer = &mut self.peers.lock()[place];
+        ensure!(peer.connection == connection, "a newer connection took over");
+        let now = self.recorder.clock.now();
+        peer.heard = Some(now);
+        match message {
+            Up::Ping { wall_us, error_us } => {
+                peer.one_way_us = error_us;
+                return Ok(Some(Down::Pong { wall_us, now }));
+            }
+            Up::Lines(lines) => {
+                peer.lines += lines.len();
+                lines.iter().try_for_each(|line| self.recorder.receive(line))?;
+            }
+            Up::Hello { .. } => bail!("a second hello"),
+        }
+        Ok(None)
+    }
+
+    /// Every other machine's side. Returns only when place 0 refuses it or is gone for good.
+    pub async fn follow(self: Arc<Self>, first: Ipv4Addr, place: u32) -> Result<()> {
+        let mut follower = Follower {
+            link: &self,
+            place,
+            life: wall_us(),
+            heard: Instant::now(),
+            soundings: Vec::new(),
+            error_us: None,
+        };
+        loop {
+            let error = match follower.connect((first, PORT).into()).await {
+                Ok(refusal) => bail!("{refusal}"),
+                Err(error) => error,
+            };
+            if follower.heard.elapsed() > GIVE_UP_AFTER {
+                return Err(error.context(format!("no word from place 0 at {first}:{PORT}")));
+            }
+            sleep(PING_EVERY).await;
+        }
+    }
+}
+
+struct Follower<'a> {
+    link: &'a Link,
+    place: u32,
+    life: i64,
+    heard: Instant,
+    soundings: Vec<Sounding>,
+    /// Of the clock's last setting, once it has had one.
+    error_us: Option<i64>,
+}
+
+impl Follower<'_> {
+    /// One connection's life. It ends in an error, or in the reason for a refusal.
+    async fn connect(&mut self, address: SocketAddr) -> Result<String> {
+        let Link { recorder, cues, fingerprint, .. } = self.link;
+        let mut wire = Wire::new(timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await??)?;
+        let (place, life, fingerprint) = (self.place, self.life, fingerprint.clone());
+        wire.send(Up::Hello { place, fingerprint, life, cues: cues.len() }).await?;
+        let (mut lines, given, origin_us) = match timeout(REDIAL_AFTER, wire.receive()).await?? {
+            Down::Welcome { lines, cues, origin_us } => (lines, cues, origin_us),
+            Down::Refused(reason) => return Ok(reason),
+            _ => bail!("no welcome"),
+        };
+        self.heard = Instant::now();
+        let mut pings = interval(PING_EVERY);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                message = wire.receive() => {
+                    self.heard = Instant::now();
+                    match message? {
+                        Down::Cues(batch) => batch.into_iter().for_each(|cue| cues.push(cue)),
+                        Down::Pong { wall_us: asked, now } => {
+                            self.sound(Sounding::new(asked, now, wall_us()), given, origin_us);
+                        }
+                        _ => bail!("a second welcome"),
+                    }
+                }
+                _ = pings.tick() => {
+                    ensure!(self.heard.elapsed() < REDIAL_AFTER, "place 0 is silent");
+                    let error_us = self.error_us.unwrap_or(0);
+                    wire.send(Up::Ping { wall_us: wall_us(), error_us }).await?;
+                }
+                batch = recorder.outbox.read(lines) => {
+                    lines += batch.len();
+                    wire.send(Up::Lines(batch)).await?;
+                }
+            }
+        }
+    }
+
+    /// The machine has joined once its clock is set: nothing is recorded before that.
+    fn sound(&mut self, sounding: Sounding, cues_given: usize, origin_us: i64) {
+        self.soundings.push(sounding);
+        let enough = if self.error_us.is_some() { PINGS_PER_SETTING } else { PINGS_AT_FIRST };
+        if self.soundings.len() >= enough
+            && let Some(best) = self.soundings.drain(..).min_by_key(|sounding| sounding.error)
+        {
+            let recorder = &self.link.recorder;
+            recorder.clock.adjust(best.offset);
+            recorder
+                .record(Record::Clock { offset_us: best.offset + origin_us, error_us: best.error });
+            self.error_us = Some(best.error);
+            self.link.missed.get_or_init(|| cues_given);
+        }
+    }
+}

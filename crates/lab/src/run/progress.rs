@@ -1,0 +1,65 @@
+//! What someone watching a run sees, on standard error.
+
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use super::{sight::Sight, world::World};
+use crate::scenario::Action;
+
+pub struct Progress {
+    began: Option<Instant>,
+    shown: Instant,
+    /// A terminal gets one line that keeps changing; a file gets a new one now and then.
+    live: bool,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self { began: None, shown: Instant::now(), live: std::io::stderr().is_terminal() }
+    }
+
+    pub fn begin(&mut self, text: &str) {
+        self.began = Some(Instant::now());
+        self.say(text);
+    }
+
+    pub fn say(&self, text: &str) {
+        eprintln!("{}", self.line(text));
+    }
+
+    pub fn step(&self, action: &Action, hosts: usize) {
+        match hosts {
+            0 => self.say(action.name()),
+            1 => self.say(&format!("{}: 1 host", action.name())),
+            _ => self.say(&format!("{}: {hosts} hosts", action.name())),
+        }
+    }
+
+    pub fn confirmed(&self, entries: &[u64]) {
+        match entries {
+            [] => {}
+            [index] => self.say(&format!("signature confirmed, as entry {index}")),
+            _ => self.say(&format!("{} signatures confirmed", entries.len())),
+        }
+    }
+
+    pub fn show(&mut self, world: &World, sight: &Sight) {
+        let pause = Duration::from_millis(if self.live { 100 } else { 5000 });
+        if self.began.is_none() || world.finished || self.shown.elapsed() < pause {
+            return;
+        }
+        self.shown = Instant::now();
+        let infected: u32 = world.infected.values().sum();
+        let Sight { legit_blocked, legit_sent, signatures, .. } = sight;
+        let line = self.line(&format!(
+            "infected {infected} | signatures {} | legitimate blocked {legit_blocked} of {legit_sent}",
+            signatures.len()
+        ));
+        eprint!("{line}{}", if self.live { '\r' } else { '\n' });
+    }
+
+    fn line(&self, text: &str) -> String {
+        let time = self.began.map(|began| format!("{:.1} s", began.elapsed().as_secs_f64()));
+        format!("{}{:>9}  {text}", if self.live { "\x1b[K" } else { "" }, time.unwrap_or_default())
+    }
+}

@@ -1,0 +1,169 @@
+//! Reads hosts' logs into the history.
+//!
+//! Polling 10,000 hosts during an outbreak would cost more than the outbreak. So each host notes
+//! when it began to enforce an entry, and the lab reads that afterwards, or just before it takes
+//! the host away.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use super::stage::Stage;
+use super::world::World;
+use crate::api;
+use crate::history::{Entry, HostId, Micros, Reading, Record, View};
+
+/// The last sweep reads whole logs up to this many entries a machine. Beyond that it does so for
+/// members and an even sample, and holds the others to their head, which the hash chain makes
+/// stand for the rest.
+const WHOLE_ENTRIES_MAX: u64 = 1_000_000;
+
+/// Calls in flight in a sweep: enough to keep the cores busy, and no more.
+const SWEEP_WIDTH: usize = 32;
+
+/// What has been written already, so that the same thing from 10,000 hosts is one line.
+#[derive(Default)]
+pub struct Reader {
+    entries: Mutex<HashSet<Entry>>,
+    pages: Mutex<HashSet<String>>,
+    earliest: Mutex<HashMap<(u64, String), Micros>>,
+    /// How far each host has been read. Locked during a reading, so that readings are in order.
+    cursors: Mutex<HashMap<HostId, std::sync::Arc<tokio::sync::Mutex<u64>>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Depth {
+    /// What outbreaks need and has not been read yet.
+    News,
+    /// The sweep that ends the run.
+    Last,
+}
+
+/// Runs `each` for many hosts, a few at a time.
+pub async fn sweep<F: Future<Output = ()>>(hosts: Vec<HostId>, each: impl Fn(HostId) -> F) {
+    stream::iter(hosts).for_each_concurrent(SWEEP_WIDTH, each).await;
+}
+
+impl Stage {
+    /// Records what a correct host shows of its log, if it is ready to show any.
+    pub async fn read(&self, host: HostId, depth: Depth) {
+        let cursor = self.reader.cursors.lock().entry(host).or_default().clone();
+        let mut read_to = cursor.lock().await;
+        let t = self.now();
+        let Some(status) = self.fleet.api.status(host).await.filter(|s| s.ready) else { return };
+        let (height, last) = (status.height, depth == Depth::Last);
+        let share = (self.fleet.layout.local().len() as u64 * height).div_ceil(WHOLE_ENTRIES_MAX);
+        let whole = last && (u64::from(host) % share.max(1) == 0 || self.world.lock().member(host));
+        let mut reading = Reading { host, height, head: status.head, last, ..Reading::default() };
+        let mut from = if whole { 1 } else { next_news(&self.world.lock(), *read_to) };
+        while from <= height {
+            let Some(page) = self.fleet.api.log(host, from).await else { break };
+            let end = from + page.len() as u64 - 1;
+            self.take_page(&mut reading, from, page, *read_to);
+            if end < from {
+                break;
+            }
+            *read_to = end.max(*read_to);
+            from = if whole { end + 1 } else { next_news(&self.world.lock(), end) };
+        }
+        self.record_at(t, Record::Reading(reading));
+    }
+
+    fn take_page(&self, reading: &mut Reading, from: u64, page: Vec<api::Entry>, read_to: u64) {
+        let (host, clock) = (reading.host, &self.link.recorder.clock);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&from.to_le_bytes());
+        for api::Entry { entry, .. } in &page {
+            hasher.update(&entry.index.to_le_bytes()).update(entry.hash.as_bytes());
+        }
+        let id = hasher.finalize().to_hex()[..16].to_string();
+        if self.reader.pages.lock().insert(id.clone()) {
+            let entries = page.iter().map(|e| (e.entry.index, e.entry.hash.clone())).collect();
+            self.record(Record::Page { id: id.clone(), from, entries });
+        }
+        reading.pages.push(id);
+        for api::Entry { entry, enforced_at_us, timeline } in page {
+            let signature = entry.service.clone().zip(entry.bug.clone());
+            if entry.index > read_to && signature.is_some_and(|s| self.plan.wanted.contains(&s)) {
+                // A host that cannot say when is taken to have begun just now.
+                let enforced = enforced_at_us.map_or(clock.now(), |wall| clock.at(wall));
+                reading.enforced.push((entry.index, enforced));
+                for (stage, wall) in timeline.unwrap_or_default() {
+                    wall.inspect(|wall| self.milestone(host, entry.index, stage, clock.at(*wall)));
+                }
+            }
+            self.take_entry(host, entry);
+        }
+    }
+
+    /// Keeps the first host to reach each stage. A certificate stops a clock only at a host that
+    /// was correct then, which is for the judge to say, so all of those are kept.
+    fn milestone(&self, host: HostId, index: u64, stage: String, at: Micros) {
+        let mut earliest = self.reader.earliest.lock();
+        let earliest = earliest.entry((index, stage.clone())).or_insert(Micros::MAX);
+        if at < *earliest || stage == "certified" {
+            *earliest = at.min(*earliest);
+            self.record_at(at, Record::Milestone { host, index, stage });
+        }
+    }
+
+    fn take_entry(&self, host: HostId, entry: Entry) {
+        let mut seen = self.reader.entries.lock();
+        if !seen.contains(&entry) {
+            seen.insert(entry.clone());
+            self.record(Record::Entry { host, entry });
+        }
+    }
+
+    /// Keeps place 0 informed of the log and the committee, by asking one local member.
+    pub async fn watch(&self) {
+        let mut last = View::default();
+        loop {
+            let pause = if self.world.lock().backlog.is_some() { 2 } else { 50 };
+            tokio::time::sleep(Duration::from_millis(pause)).await;
+            for host in self.informants() {
+                let look = tokio::time::timeout(Duration::from_secs(1), self.look(host));
+                let Ok(Some(view)) = look.await else { continue };
+                if view != last && view.supersedes(&self.world.lock().view) {
+                    self.record(Record::View(view.clone()));
+                }
+                last = view;
+                break;
+            }
+        }
+    }
+
+    /// Members, the unharmed first. Place 0 makes do with other hosts when it has no members.
+    fn informants(&self) -> Vec<HostId> {
+        let (world, layout) = (self.world.lock(), &self.fleet.layout);
+        let mut hosts = layout.only_local(&world.view.committee);
+        if layout.place == 0 {
+            hosts.extend(layout.local().filter(|&host| world.healthy(host)).take(2));
+        }
+        hosts.retain(|&host| world.correct(host));
+        hosts.sort_by_key(|&host| !world.healthy(host));
+        hosts
+    }
+
+    /// The host's view, after recording the entries in it that nobody has told of yet.
+    async fn look(&self, host: HostId) -> Option<View> {
+        let status = self.fleet.api.status(host).await.filter(|status| status.ready)?;
+        let mut from = self.world.lock().view.height + 1;
+        while from <= status.height {
+            let page = self.fleet.api.log(host, from).await.filter(|page| !page.is_empty())?;
+            self.world.lock().correct(host).then_some(())?;
+            from += page.len() as u64;
+            page.into_iter().for_each(|item| self.take_entry(host, item.entry));
+        }
+        let api::Status { height, epoch, committee, leaders, .. } = status;
+        Some(View { height, epoch, committee, leaders: leaders.unwrap_or_default() })
+    }
+}
+
+/// The first index after `read_to` that an outbreak needs, or that is too new to tell.
+fn next_news(world: &World, read_to: u64) -> u64 {
+    let needed = world.needed.range(read_to + 1..).next().copied();
+    needed.unwrap_or(read_to.max(world.view.height) + 1)
+}

@@ -1,0 +1,71 @@
+//! Writes the history, and passes it on to place 0.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{clock::Clock, feed::Feed, sight::Sight};
+use crate::history::{Line, Micros, Record};
+
+pub struct Recorder {
+    pub clock: Clock,
+    place: u32,
+    /// The first error is kept for `flush`, so that recording never interrupts a run.
+    file: Mutex<(BufWriter<File>, std::io::Result<()>)>,
+    /// Away from place 0: every line, for the link to send.
+    pub outbox: Feed<String>,
+    /// At place 0: what the lines of all machines add up to.
+    sight: Mutex<Sight>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path, place: u32) -> Result<Self> {
+        let file =
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let file = Mutex::new((BufWriter::new(file), Ok(())));
+        let clock = Clock::starting_now();
+        Ok(Self { clock, place, file, outbox: Feed::new(), sight: Mutex::default() })
+    }
+
+    pub fn record(&self, record: Record) {
+        self.record_at(self.clock.now(), record);
+    }
+
+    pub fn record_at(&self, t: Micros, record: Record) {
+        let line = Line { t, place: self.place, record };
+        let text = serde_json::to_string(&line).expect("records are plain data");
+        self.write(&text);
+        match self.place {
+            0 => self.sight.lock().observe(line),
+            _ => self.outbox.push(text),
+        }
+    }
+
+    /// Takes a line from another machine.
+    pub fn receive(&self, text: &str) -> Result<()> {
+        let line = serde_json::from_str(text)?;
+        self.write(text);
+        self.sight.lock().observe(line);
+        Ok(())
+    }
+
+    pub fn sight(&self) -> MutexGuard<'_, Sight> {
+        self.sight.lock()
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        let (file, written) = &mut *self.file.lock();
+        let written = std::mem::replace(written, Ok(()));
+        written.and_then(|()| file.flush()).context("cannot write the history")
+    }
+
+    fn write(&self, text: &str) {
+        let (file, written) = &mut *self.file.lock();
+        if written.is_ok() {
+            *written = writeln!(file, "{text}");
+        }
+    }
+}

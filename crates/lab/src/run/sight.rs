@@ -1,0 +1,64 @@
+//! What place 0 needs to know, from the history so far, to go on with the scenario.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use crate::history::{Cause, FaultKind, HostId, Line, Micros, Purpose, Record, Reply, View};
+
+#[derive(Default)]
+pub struct Sight {
+    pub ready: BTreeSet<u32>,
+    pub finished: BTreeSet<u32>,
+    pub failure: Option<String>,
+    pub view: View,
+    /// The index of each signature, by service and bug.
+    pub signatures: HashMap<(String, String), u64>,
+    /// Every signature that a host promised to get confirmed.
+    pub promised: BTreeSet<(String, String)>,
+    /// The outbreaks that have been caught, and when any was last.
+    pub caught: BTreeSet<u32>,
+    pub last_catch: Micros,
+    /// Infections that have not been cued yet, by the worm's step.
+    pub infections: BTreeMap<usize, Vec<HostId>>,
+    pub legit_sent: u64,
+    pub legit_blocked: u64,
+}
+
+impl Sight {
+    pub fn observe(&mut self, Line { t, place, record }: Line) {
+        match record {
+            Record::Ready { .. } => drop(self.ready.insert(place)),
+            Record::Finished {} => drop(self.finished.insert(place)),
+            Record::Failed { error } => self.failure = Some(format!("at place {place}: {error}")),
+            Record::View(view) if view.supersedes(&self.view) => self.view = view,
+            Record::Entry { entry, .. } => {
+                if let (Some(service), Some(bug)) = (entry.service, entry.bug) {
+                    self.signatures.entry((service, bug)).or_insert(entry.index);
+                }
+            }
+            Record::Fault { cause: Cause::Step(step), kind: FaultKind::Infected, hosts } => {
+                self.infections.entry(step).or_default().extend(hosts);
+            }
+            Record::Detection { call, needs } => {
+                if let Purpose::Outbreak(outbreak) = call.purpose {
+                    self.caught.insert(outbreak);
+                    self.last_catch = self.last_catch.max(t);
+                    let promised = needs.into_iter().filter(|_| call.reply == Reply::Reported);
+                    self.promised.extend(promised.map(|bug| (call.service().into(), bug)));
+                }
+            }
+            Record::Check { call } if call.purpose == Purpose::Legit => {
+                self.legit_sent += 1;
+                self.legit_blocked += u64::from(matches!(call.reply, Reply::Block { .. }));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn confirmed(&self, service: &str, bugs: &[String]) -> bool {
+        bugs.iter().all(|bug| self.signatures.contains_key(&(service.into(), bug.clone())))
+    }
+
+    pub fn promises_kept(&self) -> bool {
+        self.promised.iter().all(|signature| self.signatures.contains_key(signature))
+    }
+}

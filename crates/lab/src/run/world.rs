@@ -1,0 +1,228 @@
+//! The scenario's state. Every machine keeps a copy, by applying the same cues in the same order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Cause, HostId, Micros, View};
+use crate::scenario::{Action, Scenario};
+
+/// A change in the scenario's state, announced by place 0. It can only point into the scenario
+/// that each machine has read for itself: there is no cue that carries something to run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Cue {
+    /// Every machine has joined.
+    Boot,
+    /// Every host is ready.
+    Begin,
+    /// The log has grown. `needed` are new entries that an outbreak needs.
+    View {
+        view: View,
+        needed: Vec<u64>,
+    },
+    /// A step fires at `at`, and `hosts` are the ones that the seed drew for it.
+    Start {
+        step: usize,
+        at: Micros,
+        hosts: Vec<HostId>,
+    },
+    End {
+        step: usize,
+        at: Micros,
+    },
+    /// A backlog's next entries, from number `first`: one for each of `hosts`.
+    Wave {
+        step: usize,
+        first: u32,
+        hosts: Vec<HostId>,
+    },
+    Infected {
+        step: usize,
+        hosts: Vec<HostId>,
+    },
+    /// A detector has caught the worm that is this outbreak.
+    Caught {
+        outbreak: u32,
+    },
+    /// A machine has gone silent, or is heard again.
+    Lost {
+        place: u32,
+        hosts: std::ops::Range<HostId>,
+    },
+    Found {
+        place: u32,
+    },
+    /// The scenario has ended.
+    Finish,
+    /// The judge has spoken, or the run has failed.
+    Over {
+        held: Result<bool, String>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Crashed,
+    Paused,
+    Cut,
+    Lying,
+    Infected,
+    Lost,
+}
+
+impl Harm {
+    pub fn of(action: &Action) -> Option<Self> {
+        match action {
+            Action::Crash(_) => Some(Self::Crashed),
+            Action::Pause(_) => Some(Self::Paused),
+            Action::Cut(_) => Some(Self::Cut),
+            Action::Traitors(_) | Action::Junk(_) | Action::BadRelays(_) => Some(Self::Lying),
+            Action::Worm(_) => Some(Self::Infected),
+            _ => None,
+        }
+    }
+
+    /// A new lie replaces an old one, and a paused host that is killed is no longer paused.
+    fn ends(self, other: Self) -> bool {
+        matches!((self, other), (Self::Lying, Self::Lying) | (Self::Crashed, Self::Paused))
+    }
+}
+
+pub struct World {
+    pub view: View,
+    /// Everyone who has been a member.
+    pub sat: BTreeSet<HostId>,
+    /// The entries that outbreaks need.
+    pub needed: BTreeSet<u64>,
+    /// Steps that have started, in order, and those of them that have not ended.
+    pub started: Vec<usize>,
+    pub playing: BTreeSet<usize>,
+    /// How many hosts each worm has taken.
+    pub infected: BTreeMap<usize, u32>,
+    /// The backlog for which the scenario's clock has stopped.
+    pub backlog: Option<usize>,
+    pub finished: bool,
+    harms: Vec<Vec<(Cause, Harm)>>,
+    /// For each host, the last step that made it lie.
+    pub last_lied: Vec<Option<usize>>,
+}
+
+/// The faults that a cue ended, and the hosts that had each.
+pub type Ended = Vec<(Cause, Vec<HostId>)>;
+
+impl World {
+    pub fn new(hosts: u32) -> Self {
+        Self {
+            view: View::default(),
+            sat: BTreeSet::new(),
+            needed: BTreeSet::new(),
+            started: Vec::new(),
+            playing: BTreeSet::new(),
+            infected: BTreeMap::new(),
+            backlog: None,
+            finished: false,
+            harms: vec![Vec::new(); hosts as usize],
+            last_lied: vec![None; hosts as usize],
+        }
+    }
+
+    pub fn apply(&mut self, cue: &Cue, scenario: &Scenario) -> Ended {
+        match cue {
+            Cue::View { view, needed } => {
+                self.view = view.clone();
+                self.sat.extend(&view.committee);
+                self.needed.extend(needed);
+            }
+            Cue::Start { step, hosts, .. } => {
+                self.started.push(*step);
+                self.playing.insert(*step);
+                let action = &scenario.steps[*step].action;
+                if let Action::Backlog(_) = action {
+                    self.backlog = Some(*step);
+                }
+                match Harm::of(action) {
+                    Some(Harm::Infected) => self.infect(*step, hosts),
+                    Some(harm) => return self.harm(*step, harm, hosts),
+                    None => {}
+                }
+            }
+            Cue::End { step, .. } => {
+                self.playing.remove(step);
+                self.backlog.take_if(|backlog| backlog == step);
+                return self.heal(Cause::Step(*step));
+            }
+            Cue::Infected { step, hosts } => self.infect(*step, hosts),
+            Cue::Lost { place, hosts } => {
+                let harm = (Cause::Machine(*place), Harm::Lost);
+                hosts.clone().for_each(|host| self.harms[host as usize].push(harm));
+            }
+            Cue::Found { place } => return self.heal(Cause::Machine(*place)),
+            Cue::Finish => {
+                self.playing.clear();
+                self.finished = true;
+            }
+            Cue::Boot | Cue::Begin | Cue::Wave { .. } | Cue::Caught { .. } | Cue::Over { .. } => {}
+        }
+        Vec::new()
+    }
+
+    /// A machine marks its own hosts at once, and hears of them again from place 0.
+    pub fn infect(&mut self, step: usize, hosts: &[HostId]) {
+        for &host in hosts {
+            if !self.has(host, Harm::Infected) {
+                self.harms[host as usize].push((Cause::Step(step), Harm::Infected));
+                *self.infected.entry(step).or_default() += 1;
+            }
+        }
+    }
+
+    fn harm(&mut self, step: usize, harm: Harm, hosts: &[HostId]) -> Ended {
+        let mut ended = Vec::new();
+        for &host in hosts {
+            let harms = &mut self.harms[host as usize];
+            let replaced = harms.extract_if(.., |(_, old)| harm.ends(*old));
+            ended.extend(replaced.map(|(cause, _)| (cause, vec![host])));
+            harms.push((Cause::Step(step), harm));
+            if harm == Harm::Lying {
+                self.last_lied[host as usize] = Some(step);
+            }
+        }
+        ended
+    }
+
+    /// An infection outlasts its worm.
+    fn heal(&mut self, cause: Cause) -> Ended {
+        let mut hosts = Vec::new();
+        for (host, harms) in (0..).zip(&mut self.harms) {
+            let healed = harms.extract_if(.., |(by, harm)| *by == cause && *harm != Harm::Infected);
+            hosts.extend(healed.map(|_| host));
+        }
+        vec![(cause, hosts)]
+    }
+
+    pub fn has(&self, host: HostId, harm: Harm) -> bool {
+        self.harms[host as usize].iter().any(|(_, has)| *has == harm)
+    }
+
+    pub fn healthy(&self, host: HostId) -> bool {
+        self.harms[host as usize].is_empty()
+    }
+
+    /// Whether a call to its API should get an answer.
+    pub fn answers(&self, host: HostId) -> bool {
+        !self.has(host, Harm::Crashed) && !self.has(host, Harm::Paused)
+    }
+
+    /// Whether it answers, and its answers can be believed.
+    pub fn correct(&self, host: HostId) -> bool {
+        self.answers(host) && !self.has(host, Harm::Lying) && !self.has(host, Harm::Infected)
+    }
+
+    pub fn member(&self, host: HostId) -> bool {
+        self.view.committee.contains(&host)
+    }
+
+    pub fn faulty_members(&self) -> usize {
+        self.view.committee.iter().filter(|&&member| !self.healthy(member)).count()
+    }
+}
