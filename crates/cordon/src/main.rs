@@ -17,6 +17,8 @@ enum Command {
     /// Start, build and try out a service to protect
     #[command(subcommand)]
     Service(cordon_sandbox::cli::Command),
+    #[command(flatten)]
+    Operator(cordon_operator::cli::Command),
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(cordon_lab::Command),
@@ -47,6 +49,7 @@ impl Agent {
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Agent(agent) => agent.run(),
+        Command::Operator(command) => cordon_operator::cli::run(command),
         Command::Service(command) => cordon_sandbox::cli::run(command),
         #[cfg(feature = "lab")]
         Command::Lab(command) => std::process::exit(command.run()),

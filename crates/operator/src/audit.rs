@@ -1,0 +1,175 @@
+//! `cordon audit`: every certificate, every report and every replay, checked again from nothing.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cordon_ledger::{Backed, Block, BuildId, Case, Chain, Entry, LogIndex, Roster, Signature};
+use cordon_sandbox::Program;
+use serde::{Deserialize, Serialize};
+
+use crate::file::{self, Format};
+use crate::history::History;
+use crate::session::{Reach, Session};
+
+#[derive(Debug, Serialize)]
+pub struct Audit {
+    pub ok: bool,
+    pub fleet: String,
+    pub height: LogIndex,
+    pub head: String,
+    pub certificates: u64,
+    pub signatures: usize,
+    /// Empty if all is well.
+    pub problems: Vec<String>,
+}
+
+/// All that an audit needs. It holds captured inputs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Export {
+    roster: Bytes,
+    blocks: Vec<Block>,
+    modules: BTreeMap<BuildId, Bytes>,
+    cases: Vec<Case>,
+}
+
+impl Format for Export {
+    const NAME: &str = "cordon export 1";
+}
+
+/// What is left to prove once the certificates have been checked.
+struct Auditor {
+    history: History,
+    /// Each signature's entries, with the committee and the hosts' keys as they were then. There
+    /// are several only if it was revoked and certified again, and a host keeps the newest case.
+    unproved: BTreeMap<Signature, Vec<(LogIndex, Rc<Chain>)>>,
+    signatures: usize,
+    programs: BTreeMap<BuildId, Program>,
+    problems: Vec<String>,
+}
+
+impl Auditor {
+    fn new(roster: Roster, blocks: &[Block], checked_before: bool) -> Self {
+        let mut history = History::new(roster);
+        let (mut unproved, mut problems) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut then = Rc::new(history.chain.clone());
+        let era = |chain: &Chain| (chain.committee().epoch(), chain.serial());
+        let outcome = history.add(blocks, checked_before, |chain, block| {
+            for (index, _, entry) in block.batch.hashed(chain.last()) {
+                if let Err(why) = chain.admits(entry) {
+                    problems.push(format!("entry {index} should not have been certified: {why}"));
+                } else if let Entry::Signature(signature) = entry {
+                    if era(&then) != era(chain) {
+                        then = Rc::new(chain.clone());
+                    }
+                    unproved.entry(*signature).or_default().push((index, then.clone()));
+                }
+            }
+        });
+        if let Err(why) = outcome {
+            problems.push(format!("a certificate after entry {}: {why}", history.chain.last().0));
+        }
+        let signatures = unproved.values().map(Vec::len).sum();
+        Self { history, unproved, signatures, programs: BTreeMap::new(), problems }
+    }
+
+    fn builds(&self) -> std::collections::BTreeSet<BuildId> {
+        self.unproved.keys().map(|signature| signature.build).collect()
+    }
+
+    /// Whether `case` proves a signature, by the two checks that each signer had to make.
+    fn accept(&mut self, case: &Case) -> bool {
+        let proves = || {
+            let mut times = self.unproved.get(&case.signature)?.iter();
+            let backed = times.find_map(|(_, then)| Backed::verify(case.clone(), then).ok())?;
+            let outcome = self.programs.get(&case.signature.build)?.run(&case.input).ok()?;
+            backed.replayed(&outcome.bugs).ok()
+        };
+        proves().is_some() && self.unproved.remove(&case.signature).is_some()
+    }
+
+    fn finish(mut self) -> Audit {
+        let mut unproved: Vec<_> = self.unproved.values().flatten().map(|time| time.0).collect();
+        unproved.sort();
+        self.problems.extend(unproved.iter().map(|index| {
+            format!("entry {index}: found no evidence that has f+1 reports and trips the bug")
+        }));
+        let chain = &self.history.chain;
+        Audit {
+            ok: self.problems.is_empty(),
+            fleet: chain.fleet().id().to_string(),
+            height: chain.last().0,
+            head: chain.last().1.to_string(),
+            certificates: chain.height().0,
+            signatures: self.signatures,
+            problems: self.problems,
+        }
+    }
+}
+
+/// Audits the log that the fleet has now, and also writes it to `export`.
+pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
+    let mut session = Session::open(config)?;
+    let roster = session.chain().fleet().roster().clone();
+    let remembered = std::mem::replace(&mut session.history, History::new(roster.clone()));
+    let reach = session.catch_up();
+    ensure!(reach != Reach::Nobody, "no host answers; start the fleet, or audit an export");
+    let blocks = session.history.bare_blocks();
+    let mut auditor = Auditor::new(roster.clone(), &blocks, true);
+    let kept = |(then, now): (&cordon_ledger::Installed, &Block)| then.block.batch == now.batch;
+    if blocks.len() < remembered.blocks.len() || !remembered.blocks.iter().zip(&blocks).all(kept) {
+        auditor.problems.push("the log has lost or changed entries that were seen here".into());
+    }
+    let (mut modules, mut cases) = (BTreeMap::new(), Vec::new());
+    for build in auditor.builds() {
+        auditor.programs.insert(build, session.program(build)?);
+        if export.is_some() {
+            modules.insert(build, file::read(&session.module_file(build)?)?.into());
+        }
+    }
+    let newest = |(&signature, times): (_, &Vec<(LogIndex, _)>)| Some((signature, times.last()?.0));
+    let wanted: Vec<_> = auditor.unproved.iter().filter_map(newest).collect();
+    session.fetch_cases(wanted, |case| {
+        let accepted = auditor.accept(&case);
+        cases.extend((accepted && export.is_some()).then_some(case));
+        accepted
+    });
+    if let Some(path) = export {
+        Export { roster: roster.to_bytes().into(), blocks, modules, cases }.save(path)?;
+    }
+    Ok(auditor.finish())
+}
+
+/// Needs no fleet and no key. The caller must see that `fleet` is the one that they meant.
+pub(crate) fn audit_export(export: Export) -> Result<Audit> {
+    let roster = Roster::read(export.roster)?;
+    roster.check_seals()?;
+    let mut auditor = Auditor::new(roster, &export.blocks, false);
+    let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
+    for build in auditor.builds() {
+        let enrolled = auditor.history.chain.services().build(build);
+        if let (Some(enrolled), Some(bytes)) = (enrolled, export.modules.get(&build)) {
+            // Loading checks a module against its name.
+            let path = folder.path().join(format!("{}.module", enrolled.module.digest));
+            file::replace(&path, bytes)?;
+            auditor.programs.insert(build, Program::load(&path, folder.path())?);
+        }
+    }
+    for case in &export.cases {
+        auditor.accept(case);
+    }
+    Ok(auditor.finish())
+}
+
+impl fmt::Display for Audit {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { fleet, height, head, certificates, signatures, .. } = self;
+        writeln!(f, "fleet {fleet}\nhead  {head}")?;
+        writeln!(f, "{height} entries, {certificates} certificates, {signatures} signatures")?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "problem: {problem}"))?;
+        writeln!(f, "{}", if self.ok { "The log and its evidence verify." } else { "FAILED" })
+    }
+}

@@ -1,0 +1,121 @@
+//! Fetching what stands behind the log, from hosts that may be dead or lying: cases and modules.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use cordon_host::Message;
+use cordon_ledger::{BuildId, Case, Digest, HostId, LogIndex, Module, Signature};
+use cordon_sandbox::Program;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use crate::{Session, file};
+
+const CASES_AT_ONCE: usize = 32;
+/// Packets are lost, so each holder is asked this often before it is given up.
+const ASKS_PER_HOLDER: usize = 3;
+const MODULE_SOURCES: usize = 32;
+
+struct Wanted {
+    holders: VecDeque<HostId>,
+    asks: usize,
+    due: Instant,
+}
+
+impl Session {
+    /// Fetches a case for each entry's signature, trying other holders until `accept` takes one.
+    pub(crate) fn fetch_cases(
+        &mut self,
+        entries: impl IntoIterator<Item = (Signature, LogIndex)>,
+        mut accept: impl FnMut(Case) -> bool,
+    ) {
+        let (mut entries, mut wanted) = (entries.into_iter(), BTreeMap::new());
+        let mut helpful = BTreeSet::new();
+        loop {
+            for (signature, index) in entries.by_ref().take(CASES_AT_ONCE - wanted.len()) {
+                let holders = self.holders(index, &helpful);
+                wanted.insert(signature, Wanted { holders, asks: 0, due: Instant::now() });
+            }
+            let now = Instant::now();
+            for (&signature, want) in wanted.iter_mut().filter(|(_, want)| want.due <= now) {
+                // One holder at first, and more at once as they fail.
+                for _ in 0..(1 + want.asks).min(8) {
+                    self.send([want.holders[0]], Message::WantEvidence(signature));
+                    want.holders.rotate_left(1);
+                    want.asks += 1;
+                }
+                want.due = now + self.patience();
+            }
+            let Some(due) = wanted.values().map(|want| want.due).min() else { return };
+            if let Some((from, Message::Evidence(case))) = self.receive(due) {
+                let signature = case.signature;
+                if wanted.contains_key(&signature) && accept(case) {
+                    wanted.remove(&signature);
+                    helpful.insert(from);
+                }
+            }
+            let now = Instant::now();
+            wanted.retain(|_, w| now < w.due || w.asks < ASKS_PER_HOLDER * w.holders.len().max(8));
+        }
+    }
+
+    /// The members that certified an entry and those who sit now, the likeliest first.
+    fn holders(&self, index: LogIndex, helpful: &BTreeSet<HostId>) -> VecDeque<HostId> {
+        let then = self.history.entry(index).into_iter().flat_map(|(b, _)| b.committee.hosts());
+        let mut holders = Vec::from_iter(then.chain(self.members()).collect::<BTreeSet<_>>());
+        holders.shuffle(&mut rand::rng());
+        holders.sort_by_key(|holder| !helpful.contains(holder));
+        holders.into()
+    }
+
+    pub(crate) fn program(&mut self, build: BuildId) -> Result<Program> {
+        let path = self.module_file(build)?;
+        Ok(Program::load(&path, &self.config.cache.join("code"))?)
+    }
+
+    pub(crate) fn module_file(&mut self, build: BuildId) -> Result<PathBuf> {
+        let module = self.chain().services().build(build).context("no such build")?.module.clone();
+        let name = format!("{}.module", module.digest);
+        let is_whole = |path: &PathBuf| {
+            std::fs::read(path).is_ok_and(|bytes| Digest::of_bytes(&bytes) == module.digest)
+        };
+        let cached = self.config.cache.join(&name);
+        let paths = self.config.modules.iter().map(|folder| folder.join(&name));
+        if let Some(path) = paths.chain([cached.clone()]).find(is_whole) {
+            return Ok(path);
+        }
+        let mut sources = self.chain().fleet().hosts().sample(&mut rand::rng(), MODULE_SOURCES);
+        sources.extend(self.members());
+        for source in self.roll(&sources, 2).into_keys() {
+            if let Some(bytes) = self.fetch_module(source, &module) {
+                return file::replace(&cached, &bytes).map(|()| cached);
+            }
+        }
+        bail!(
+            "no host that answers has {name} of {}; put it in a folder, and add that to `modules`",
+            module.name
+        )
+    }
+
+    fn fetch_module(&mut self, source: HostId, module: &Module) -> Option<Vec<u8>> {
+        let (mut whole, mut asks) = (Vec::new(), 0);
+        while whole.len() < module.bytes as usize && asks < ASKS_PER_HOLDER {
+            let (digest, at) = (module.digest, whole.len() as u32);
+            self.send([source], Message::WantModule { digest, offset: at });
+            asks += 1;
+            let until = Instant::now() + self.patience();
+            let expected = cordon_host::CHUNK_BYTES.min((module.bytes - at) as usize);
+            while let Some((from, message)) = self.receive(until) {
+                if let Message::Module { offset, bytes, .. } = message
+                    && (from, offset, bytes.len()) == (source, at, expected)
+                {
+                    whole.extend_from_slice(&bytes);
+                    asks = 0;
+                    break;
+                }
+            }
+        }
+        (Digest::of_bytes(&whole) == module.digest).then_some(whole)
+    }
+}

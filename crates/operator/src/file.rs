@@ -1,0 +1,48 @@
+//! The operator's binary files: a line that names the format, a checksum, and the value.
+
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use cordon_ledger::{Digest, decode, encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) trait Format: Serialize + DeserializeOwned {
+    /// With its version, such as `cordon log 1`.
+    const NAME: &str;
+
+    fn save(&self, path: &Path) -> Result<()> {
+        let body = encode(self);
+        replace(path, &[Self::NAME.as_bytes(), b"\n", &Digest::of_bytes(&body).0, &body].concat())
+    }
+
+    fn load(path: &Path) -> Result<Self> {
+        let file = read(path)?;
+        let value = || {
+            let rest = file.strip_prefix(Self::NAME.as_bytes())?.strip_prefix(b"\n")?;
+            let (checksum, body) = rest.split_first_chunk()?;
+            (Digest::of_bytes(body).0 == *checksum).then(|| decode(body))?
+        };
+        value().with_context(|| {
+            format!("{} is damaged or is no `{}` file; get it again", path.display(), Self::NAME)
+        })
+    }
+}
+
+pub(crate) fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}; check the path", path.display()))
+}
+
+/// Whole or not at all, and for its owner's eyes only.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        std::fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(bytes)?;
+        Ok(file.persist(&path).map(drop)?)
+    };
+    write().with_context(|| format!("cannot write {}; choose a writable folder", path.display()))
+}

@@ -1,0 +1,104 @@
+//! The operator's own copy of the log. It checks each certificate as a host would.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::Result;
+use cordon_agent::Parallel;
+use cordon_ledger::{
+    Block, Chain, Claim, Digest, Entry, Installed, LogIndex, Rejection, Roster, Verifier,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::file::Format;
+
+pub(crate) struct History {
+    pub chain: Chain,
+    pub blocks: Vec<Installed>,
+    /// By serial: the orders that took effect. One that its own batch overtook did not.
+    pub obeyed: BTreeMap<u64, LogIndex>,
+    verifier: Arc<Skippable>,
+}
+
+/// Blocks that this operator has checked before.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Cached {
+    pub fleet: Digest,
+    pub blocks: Vec<Block>,
+}
+
+impl Format for Cached {
+    const NAME: &str = "cordon log 1";
+}
+
+#[derive(Default)]
+struct Skippable {
+    skip: AtomicBool,
+}
+
+impl Verifier for Skippable {
+    fn verify(&self, claims: &[Claim]) -> bool {
+        self.skip.load(Relaxed) || Parallel.verify(claims)
+    }
+}
+
+impl History {
+    pub fn new(roster: Roster) -> Self {
+        let verifier = Arc::new(Skippable::default());
+        let chain = Chain::new(Arc::new(roster), verifier.clone());
+        Self { chain, blocks: Vec::new(), obeyed: BTreeMap::new(), verifier }
+    }
+
+    /// Without a sound cache of this fleet's, the history is empty.
+    pub fn cached(roster: Roster, path: &Path) -> Self {
+        let mut history = Self::new(roster);
+        if let Ok(cached) = Cached::load(path)
+            && cached.fleet == history.chain.fleet().id()
+        {
+            history.add(&cached.blocks, true, |_, _| ()).ok();
+        }
+        history
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        Cached { fleet: self.chain.fleet().id(), blocks: self.bare_blocks() }.save(path)
+    }
+
+    pub fn bare_blocks(&self) -> Vec<Block> {
+        self.blocks.iter().map(|installed| installed.block.clone()).collect()
+    }
+
+    pub fn extend(&mut self, blocks: &[Block]) -> Result<(), Rejection> {
+        self.add(blocks, false, |_, _| ())
+    }
+
+    /// `before` sees each block with the state that it meets.
+    pub fn add(
+        &mut self,
+        mut blocks: &[Block],
+        checked_before: bool,
+        mut before: impl FnMut(&Chain, &Block),
+    ) -> Result<(), Rejection> {
+        while !blocks.is_empty() {
+            // Only certificates are skipped: an order's seals decide whether it takes effect.
+            self.verifier.skip.store(checked_before, Relaxed);
+            let run = self.chain.certify(blocks);
+            self.verifier.skip.store(false, Relaxed);
+            for certified in run? {
+                before(&self.chain, &blocks[0]);
+                blocks = &blocks[1..];
+                self.blocks.push(self.chain.install(certified));
+                self.obeyed.entry(self.chain.serial()).or_insert(self.chain.last().0);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn entry(&self, index: LogIndex) -> Option<(&Installed, &Entry)> {
+        let after = self.blocks.partition_point(|block| block.previous.0 < index);
+        let block = &self.blocks[after.checked_sub(1)?];
+        Some((block, block.block.batch.entries().get((index.0 - block.previous.0.0 - 1) as usize)?))
+    }
+}

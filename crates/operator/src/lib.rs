@@ -1,0 +1,20 @@
+//! The operator's commands: found a fleet, see it, overrule it.
+//!
+//! An operator is one more peer on the hosts' link. It believes no host: it checks the log's
+//! certificates itself, and takes an order as done only when it has seen the certificate for it.
+
+mod audit;
+pub mod cli;
+mod config;
+mod evidence;
+mod file;
+mod history;
+mod orders;
+mod peer;
+mod session;
+mod status;
+
+pub use audit::{Audit, audit};
+pub use config::Config;
+pub use session::Session;
+pub use status::Status;

@@ -1,0 +1,58 @@
+//! The operator as a peer on the hosts' own link. There is no server to trust, or to lose.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use cordon_host::Message;
+use cordon_ledger::{Fleet, HostId, decode, encode};
+use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
+use socket2::SockRef;
+
+const BUFFER_BYTES: usize = 8 << 20;
+
+pub(crate) struct Peer {
+    socket: UdpSocket,
+    link: Link,
+}
+
+impl Peer {
+    pub fn open(fleet: &Fleet, operator: u8, secret: LinkSecret) -> Result<Self> {
+        let addresses = || fleet.roster().hosts().iter().map(|host| host.address());
+        let local: SocketAddr = match addresses().all(|address| address.is_ipv4()) {
+            true if addresses().all(|a| a.ip().is_loopback()) => (Ipv4Addr::LOCALHOST, 0).into(),
+            true => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            false => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        };
+        let socket = UdpSocket::bind(local).context("cannot open a UDP socket")?;
+        SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES)?;
+        Ok(Self { socket, link: Link::new(HostId::of_operator(operator), secret, usize::MAX) })
+    }
+
+    /// A packet that cannot be sent is a packet lost, and every caller asks again.
+    pub fn send(&mut self, fleet: &Fleet, to: impl IntoIterator<Item = HostId>, message: &Message) {
+        let frames = Frame::split(&encode(message));
+        for (id, host) in to.into_iter().filter_map(|id| Some((id, fleet.get(id)?))) {
+            for frame in &frames {
+                self.socket.send_to(&self.link.seal(id, host.link(), frame), host.address()).ok();
+            }
+        }
+    }
+
+    /// The next message, unless `until` comes first.
+    pub fn receive(&mut self, fleet: &Fleet, until: Instant) -> Option<(HostId, Message)> {
+        let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
+        loop {
+            self.socket
+                .set_read_timeout(Some(until.checked_duration_since(Instant::now())?))
+                .ok()?;
+            if let Ok(length) = self.socket.recv(&mut buffer)
+                && let Ok((from, Some(bytes))) =
+                    self.link.open(&mut buffer[..length], |host| Some(fleet.get(host)?.link()))
+                && let Some(message) = decode(&bytes)
+            {
+                return Some((from, message));
+            }
+        }
+    }
+}

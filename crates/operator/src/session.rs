@@ -1,0 +1,245 @@
+//! An operator's connection to the fleet: it follows the log, and asks hosts where they stand.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use cordon_agent::setup::{Secret, load_roster, operator_number};
+use cordon_host::{Message, Presence, gossip};
+use cordon_ledger::{Block, Chain, Height, HostId};
+use rand::seq::IteratorRandom;
+
+use crate::Config;
+use crate::history::History;
+use crate::peer::Peer;
+
+/// What a busy host may take to answer, beyond the round trip.
+const SLACK: Duration = Duration::from_millis(120);
+/// Without word from 2f+1 members, this many roll calls settle for what there is.
+const CALLS_MAX: u32 = 8;
+const ORDINARY_PER_CALL: usize = 16;
+const FOLLOW_EVERY: Duration = Duration::from_millis(15);
+/// A survey reads its answers after each burst, so that they never overflow the socket.
+const BURST_HOSTS: usize = 128;
+const BURST_GAP: Duration = Duration::from_millis(1);
+/// Fewer new blocks than this are quicker to fetch again than to save.
+const CACHE_AFTER_BLOCKS: usize = 16;
+
+pub struct Session {
+    pub(crate) config: Config,
+    pub(crate) secret: Secret,
+    pub(crate) operator: u8,
+    pub(crate) history: History,
+    peer: Peer,
+    cached_blocks: usize,
+}
+
+/// Who answered while the log was fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Nobody,
+    Some,
+    /// 2f+1 members, and none has a longer log.
+    Quorum,
+}
+
+impl Session {
+    /// Returns once it has the whole log.
+    pub fn connect(config: &Path) -> Result<Self> {
+        let mut session = Self::open(config)?;
+        session.reach()?;
+        Ok(session)
+    }
+
+    /// Sends nothing yet.
+    pub(crate) fn open(config: &Path) -> Result<Self> {
+        let config = Config::load(config)?;
+        let (roster, secret) =
+            (load_roster(&config.roster, &config.fleet)?, Secret::load(&config.key)?);
+        let operator = operator_number(&roster, &secret)?;
+        let history = History::cached(roster, &log_cache(&config));
+        let peer = Peer::open(history.chain.fleet(), operator, secret.link())?;
+        Ok(Self { config, secret, operator, cached_blocks: history.blocks.len(), history, peer })
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.history.chain
+    }
+
+    pub(crate) fn members(&self) -> Vec<HostId> {
+        self.chain().committee().hosts().collect()
+    }
+
+    /// How long to wait for an answer.
+    pub(crate) fn patience(&self) -> Duration {
+        self.chain().fleet().charter().round_trip + SLACK
+    }
+
+    pub(crate) fn send(&mut self, to: impl IntoIterator<Item = HostId>, message: Message) {
+        self.peer.send(self.history.chain.fleet(), to, &message);
+    }
+
+    /// Blocks are added to the history on the way.
+    pub(crate) fn receive(&mut self, until: Instant) -> Option<(HostId, Message)> {
+        let (from, message) = self.peer.receive(self.history.chain.fleet(), until)?;
+        if let Message::Gossip(gossip::Message::Blocks { first, blocks, .. }) = &message {
+            self.on_blocks(*first, blocks);
+        }
+        Some((from, message))
+    }
+
+    fn on_blocks(&mut self, first: Height, blocks: &[Block]) {
+        let known = self.chain().height().next().0.checked_sub(first.0);
+        if let Some(new) = known.and_then(|known| blocks.get(known as usize..)) {
+            // A forged page adds nothing, which is all that callers need to know.
+            self.history.extend(new).ok();
+        }
+    }
+
+    fn pull(&mut self, from: impl IntoIterator<Item = HostId>) {
+        let first = self.chain().height().next();
+        self.send(from, Message::Gossip(gossip::Message::Pull { first }));
+    }
+
+    /// Asks for the next block, and gives `other` whatever comes in the next few milliseconds.
+    pub(crate) fn follow(&mut self, mut other: impl FnMut(&mut Self, HostId, Message)) {
+        self.pull(self.members().into_iter().sample(&mut rand::rng(), 2));
+        let (height, until) = (self.chain().height(), Instant::now() + FOLLOW_EVERY);
+        while self.chain().height() == height
+            && let Some((from, message)) = self.receive(until)
+        {
+            other(self, from, message);
+        }
+    }
+
+    pub(crate) fn reach(&mut self) -> Result<()> {
+        ensure!(
+            self.catch_up() != Reach::Nobody,
+            "no host answers; check that the fleet is running, and that UDP gets from here to it"
+        );
+        Ok(())
+    }
+
+    /// As a host's roll call does, it counts an answer only once the log bears it out.
+    pub(crate) fn catch_up(&mut self) -> Reach {
+        let (mut reach, mut calls) = (Reach::Nobody, 0);
+        let (nonce, mut answers) = (rand::random(), BTreeMap::new());
+        while calls < CALLS_MAX && reach != Reach::Quorum {
+            // The members that this history knows of may all be gone.
+            let others = self.chain().fleet().hosts().sample(&mut rand::rng(), ORDINARY_PER_CALL);
+            self.send(self.members().into_iter().chain(others), Message::Roll { nonce });
+            let (height, until) = (self.chain().height(), Instant::now() + self.patience());
+            while !self.is_vouched_for(&answers)
+                && let Some(answer) = self.next_presence(nonce, until)
+            {
+                answers.extend([answer]);
+            }
+            let (epoch, ahead) =
+                (self.chain().committee().epoch(), |p: &Presence| p.height > height);
+            let mut sources: Vec<_> = answers.iter().filter(|(_, p)| ahead(p)).collect();
+            // Liars claim the most, so the tallest claim that f+1 hosts make goes first.
+            sources.sort_by_key(|(_, presence)| std::cmp::Reverse(presence.height));
+            let boasts = self.chain().committee().plurality().min(sources.len().max(1)) - 1;
+            sources.rotate_left(boasts);
+            self.download(sources.into_iter().map(|(&host, p)| (host, p.height)).collect());
+            calls += u32::from(self.chain().committee().epoch() == epoch);
+            reach = match answers.is_empty() {
+                true => Reach::Nobody,
+                false if self.is_vouched_for(&answers) => Reach::Quorum,
+                false => Reach::Some,
+            };
+            // Those who could not make their claim good are asked afresh, and need not be.
+            answers.retain(|_, presence| presence.height <= self.chain().height());
+        }
+        self.save_cache();
+        reach
+    }
+
+    fn is_vouched_for(&self, answers: &BTreeMap<HostId, Presence>) -> bool {
+        let (committee, height) = (self.chain().committee(), self.chain().height());
+        let answers = committee.hosts().filter_map(|member| answers.get(&member));
+        answers.filter(|answer| answer.ready && answer.height <= height).count()
+            >= committee.quorum()
+    }
+
+    fn next_presence(&mut self, wanted: u64, until: Instant) -> Option<(HostId, Presence)> {
+        loop {
+            if let (from, Message::Present { nonce, presence }) = self.receive(until)?
+                && nonce == wanted
+            {
+                return Some((from, presence));
+            }
+        }
+    }
+
+    /// Pulls pages from each source for as long as it delivers. After a failure, from more at once.
+    fn download(&mut self, mut sources: Vec<(HostId, Height)>) {
+        let mut width = 1;
+        while !sources.is_empty() {
+            let height = self.chain().height();
+            let asked = width.min(sources.len());
+            self.pull(sources[..asked].iter().map(|&(host, _)| host));
+            let until = Instant::now() + self.patience();
+            while self.chain().height() == height && self.receive(until).is_some() {}
+            if self.chain().height() == height {
+                sources.drain(..asked);
+                width = (width * 4).min(ORDINARY_PER_CALL);
+            } else {
+                width = width.div_ceil(2);
+            }
+            sources.retain(|&(_, claim)| claim > self.chain().height());
+        }
+    }
+
+    pub(crate) fn save_cache(&mut self) {
+        if self.history.blocks.len() >= self.cached_blocks + CACHE_AFTER_BLOCKS {
+            // Only a cache: a folder that cannot be written costs time, and nothing else.
+            self.history.save(&log_cache(&self.config)).ok();
+            self.cached_blocks = self.history.blocks.len();
+        }
+    }
+
+    /// Asks each host until `read` accepts an answer of its, in up to `passes` passes.
+    pub(crate) fn survey<T>(
+        &mut self,
+        hosts: &[HostId],
+        question: &Message,
+        passes: u32,
+        mut read: impl FnMut(HostId, Message) -> Option<T>,
+    ) -> BTreeMap<HostId, T> {
+        let mut answers = BTreeMap::new();
+        let mut silent: std::collections::BTreeSet<HostId> = hosts.iter().copied().collect();
+        for _ in 0..passes {
+            let to: Vec<HostId> = silent.iter().copied().collect();
+            let mut bursts = to.chunks(BURST_HOSTS).peekable();
+            while let Some(burst) = bursts.next() {
+                self.send(burst.iter().copied(), question.clone());
+                let gap = if bursts.peek().is_some() { BURST_GAP } else { self.patience() };
+                let mut until = Instant::now() + gap;
+                while !silent.is_empty()
+                    && let Some((from, message)) = self.receive(until)
+                {
+                    if let Some(answer) = read(from, message).filter(|_| silent.remove(&from)) {
+                        answers.insert(from, answer);
+                        until = until.max(Instant::now() + BURST_GAP);
+                    }
+                }
+            }
+        }
+        answers
+    }
+
+    /// Hosts that say nothing are left out.
+    pub(crate) fn roll(&mut self, hosts: &[HostId], passes: u32) -> BTreeMap<HostId, Presence> {
+        let asked = rand::random();
+        self.survey(hosts, &Message::Roll { nonce: asked }, passes, |_, message| match message {
+            Message::Present { nonce, presence } if nonce == asked => Some(presence),
+            _ => None,
+        })
+    }
+}
+
+fn log_cache(config: &Config) -> PathBuf {
+    config.cache.join("log")
+}

@@ -1,0 +1,181 @@
+//! `cordon status`: every host is asked, so the answer is theirs and not a server's.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use cordon_host::Presence;
+use cordon_ledger::{Epoch, HostId, LogIndex};
+use serde::Serialize;
+
+use crate::Session;
+
+const PASSES: u32 = 4;
+const LISTED_MAX: usize = 20;
+
+#[derive(Debug, Serialize)]
+pub struct Status {
+    pub height: LogIndex,
+    pub head: String,
+    pub hosts: usize,
+    pub current: usize,
+    /// Every host that is not known to be current, the unreachable ones included.
+    pub behind: Vec<HostId>,
+    pub unreachable: Vec<HostId>,
+    /// Hosts on which a local override allows what the log blocks.
+    pub overridden: Vec<HostId>,
+    /// Fewer than 2f+1 members are able to vote.
+    pub paused: bool,
+    pub epoch: Epoch,
+    pub committee: Vec<HostId>,
+    pub members: Vec<Member>,
+    /// The next committee's hosts that have yet to accept.
+    pub awaited: Vec<HostId>,
+    pub datacenters: Vec<Datacenter>,
+    pub services: Vec<Service>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Member {
+    pub host: HostId,
+    pub datacenter: String,
+    pub state: &'static str,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Datacenter {
+    pub name: String,
+    pub hosts: usize,
+    pub current: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Service {
+    pub name: String,
+    pub module: String,
+    pub signatures: usize,
+    pub revoked: usize,
+    pub observe_only: bool,
+    /// A new build is enrolled, and not yet active.
+    pub upgrading: bool,
+}
+
+impl Session {
+    pub fn status(&mut self) -> Status {
+        self.catch_up();
+        let hosts: Vec<HostId> = self.chain().fleet().hosts().collect();
+        let answers = self.roll(&hosts, PASSES);
+        let (chain, fleet) = (self.chain(), self.chain().fleet());
+        let is_current = |host| {
+            answers.get(&host).is_some_and(|answer| answer.ready && answer.height >= chain.height())
+        };
+        let those = |test: &dyn Fn(HostId) -> bool| {
+            hosts.iter().copied().filter(|&host| test(host)).collect::<Vec<_>>()
+        };
+        let datacenter = |(number, name): (u8, &String)| {
+            let hosts = those(&|host| fleet.datacenter_of(host) == Some(number));
+            let current = hosts.iter().filter(|&&host| is_current(host)).count();
+            Datacenter { name: name.clone(), hosts: hosts.len(), current }
+        };
+        let (behind, members) = (those(&|host| !is_current(host)), self.member_states(&answers));
+        let voting = members.iter().filter(|member| member.state == "voting").count();
+        let nominees = chain.nominees().iter();
+        Status {
+            height: chain.last().0,
+            head: chain.last().1.to_string(),
+            hosts: hosts.len(),
+            current: hosts.len() - behind.len(),
+            behind,
+            unreachable: those(&|host| !answers.contains_key(&host)),
+            overridden: those(&|host| answers.get(&host).is_some_and(|answer| answer.overridden)),
+            paused: voting < chain.committee().quorum(),
+            epoch: chain.committee().epoch(),
+            committee: self.members(),
+            members,
+            awaited: nominees.filter(|n| n.key.is_none()).map(|nominee| nominee.host).collect(),
+            datacenters: (0..=u8::MAX).zip(&fleet.charter().datacenters).map(datacenter).collect(),
+            services: self.services(),
+        }
+    }
+
+    fn member_states(&self, answers: &BTreeMap<HostId, Presence>) -> Vec<Member> {
+        let fleet = self.chain().fleet();
+        let member = |host| {
+            let state = match answers.get(&host) {
+                None => "unreachable",
+                Some(answer) if answer.paused && answer.lost => "recovering",
+                Some(answer) if answer.paused => "paused",
+                Some(_) => "voting",
+            };
+            let name = |datacenter| fleet.charter().datacenters[usize::from(datacenter)].clone();
+            Member {
+                host,
+                datacenter: fleet.datacenter_of(host).map(name).unwrap_or_default(),
+                state,
+            }
+        };
+        self.members().into_iter().map(member).collect()
+    }
+
+    fn services(&self) -> Vec<Service> {
+        let services = self.chain().services();
+        let view = |(name, service): (&str, &cordon_ledger::Service)| {
+            let build = services.build(service.active)?;
+            Some(Service {
+                name: name.to_owned(),
+                module: build.module.digest.to_string(),
+                signatures: build.enforced.len(),
+                revoked: build.revoked.len(),
+                observe_only: service.observe_only,
+                upgrading: service.staged.is_some(),
+            })
+        };
+        services.iter().filter_map(view).collect()
+    }
+}
+
+/// Host ids for a person to read.
+pub(crate) fn list(hosts: &[HostId]) -> String {
+    let listed: Vec<String> = hosts.iter().take(LISTED_MAX).map(HostId::to_string).collect();
+    match hosts.len() - listed.len() {
+        0 => listed.join(" "),
+        more => format!("{} and {more} more", listed.join(" ")),
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "log          {} entries, head {}", self.height, &self.head[..16])?;
+        writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
+        for (label, hosts) in [
+            ("behind", &self.behind),
+            ("unreachable", &self.unreachable),
+            ("overridden", &self.overridden),
+            ("to be seated", &self.awaited),
+        ] {
+            if !hosts.is_empty() {
+                writeln!(f, "{label:12} {}", list(hosts))?;
+            }
+        }
+        let state = if self.paused { "PAUSED: too few members can vote" } else { "confirming" };
+        writeln!(f, "committee    epoch {}, {state}", self.epoch)?;
+        for state in ["voting", "paused", "recovering", "unreachable"] {
+            let members = self.members.iter().filter(|member| member.state == state);
+            let hosts: Vec<String> = members.map(|member| member.host.to_string()).collect();
+            if !hosts.is_empty() {
+                writeln!(f, "  {state:10} {}", hosts.join(" "))?;
+            }
+        }
+        for Datacenter { name, hosts, current } in &self.datacenters {
+            writeln!(f, "datacenter   {name}: {current} of {hosts} current")?;
+        }
+        for Service { name, signatures, revoked, observe_only, upgrading, .. } in &self.services {
+            let mode = if *observe_only { ", observe-only" } else { "" };
+            let staged = if *upgrading { ", upgrade staged" } else { "" };
+            writeln!(
+                f,
+                "service      {name}: {signatures} in force, {revoked} revoked{mode}{staged}"
+            )?;
+        }
+        Ok(())
+    }
+}
