@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use choice::{is_led, leader};
 pub use member::Member;
+pub use pace::timeout;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {

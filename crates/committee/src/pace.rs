@@ -13,6 +13,13 @@ pub(crate) type Position = (Round, Phase);
 const SLACK: Time = Time::from_millis(20);
 const TIMEOUT_MAX: Time = Time::from_secs(5);
 
+/// Most of a round trip: the far members may have heard of the case a one-way trip later than
+/// the near ones, and their votes take another to come back. It grows with each round.
+pub fn timeout(round_trip: Time, round: Round) -> Time {
+    let first = round_trip * 3 / 4 + SLACK;
+    (first.saturating_mul(round.0.saturating_add(4)) / 4).min(TIMEOUT_MAX)
+}
+
 pub(crate) struct Pace {
     /// The furthest step at which each seat has been seen to vote.
     positions: Vec<Option<Position>>,
@@ -53,11 +60,8 @@ impl Pace {
         new
     }
 
-    /// Most of a round trip: the far members may have heard of the case a one-way trip later than
-    /// the near ones, and their votes take another to come back. It grows with each round.
-    pub fn timeout(&self, cx: Context) -> Time {
-        let first = cx.chain.fleet().charter().round_trip * 3 / 4 + SLACK;
-        (first.saturating_mul(self.round.0.saturating_add(4)) / 4).min(TIMEOUT_MAX)
+    fn timeout(&self, cx: Context) -> Time {
+        timeout(cx.chain.fleet().charter().round_trip, self.round)
     }
 
     /// How long to wait for a leader, or for something to propose.

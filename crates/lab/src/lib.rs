@@ -2,7 +2,7 @@
 //!
 //! A `scenario` is played (`run`) on a `fleet`, through the same `api` as any client has. What
 //! happens becomes a `history`, which the `judge` turns into an `outcome` and a `report`.
-//! Only `wire` runs inside a host. `docs/lab.md` is the guide.
+//! Only `wire` and `plot` run inside a host. `docs/lab.md` is the guide.
 
 mod api;
 mod cli;
@@ -11,6 +11,7 @@ mod history;
 mod inputs;
 mod judge;
 mod outcome;
+mod plot;
 mod report;
 mod run;
 mod scenario;

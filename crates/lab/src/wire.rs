@@ -2,6 +2,7 @@
 //!
 //! The agent is the production one. Around its socket goes a wire that delays, loses and cuts as
 //! the board says, because the kernel's own emulation needs privileges and is often absent.
+//! Around its protocol goes a liar, which is honest until the board gives it a role.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -12,7 +13,10 @@ use anyhow::{Context, Result, ensure};
 use cordon_agent::{Config, Datagram, Hooks, Wire};
 use cordon_board::{Board, Counter};
 use cordon_ledger::{HostId, Time};
+use cordon_liars::Liar;
 use nix::sys::signal::Signal;
+
+use crate::plot::BoardPlot;
 
 /// A long link holds only so much: this is about 90 MB, or 18 Gbit/s at 80 ms.
 const HELD_MAX: usize = 1 << 16;
@@ -29,9 +33,10 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
     }
     let board = Arc::new(board);
     let wire = Wan { board: board.clone(), me, held: BTreeMap::new(), sent: 0 };
+    let plot = Box::new(BoardPlot::new(board.clone(), me, config, dir));
     Ok(Hooks {
         wire: Some(Box::new(wire)),
-        protocol: None,
+        protocol: Some(Box::new(|host, setup| Box::new(Liar::new(host, setup, plot)))),
         synced: Some(Box::new(move |bytes| {
             board.counter(me, Counter::SyncedBytes).store(bytes, SeqCst)
         })),

@@ -73,6 +73,18 @@ impl Program {
         }
     }
 
+    /// One of the benign requests that trips a tolerated fault, with that fault's bug.
+    pub fn tolerated_request(&self) -> Result<Option<(BugId, &[u8])>, Error> {
+        if !self.manifest.tolerated.is_empty() {
+            for request in self.module()?.benign {
+                if let Some(fault) = self.explain(request)?.first() {
+                    return Ok(Some((fault.bug, request)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
         let Run { trips, finished, .. } = self.replay(input)?;
