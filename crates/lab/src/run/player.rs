@@ -170,9 +170,6 @@ impl Player {
                 }
                 Action::Traitors(_) | Action::Junk(_) | Action::BadRelays(_) => {
                     stage.board.cast(self.roles(*step, hosts));
-                    if matches!(action(step), Action::Junk(_)) {
-                        self.wake(hosts)?;
-                    }
                 }
                 Action::Outbreak(_) | Action::Worm(_) => {
                     self.tip_off(stage.plan.outbreaks[*step].end)
@@ -282,16 +279,6 @@ impl Player {
         let (it, spare) = (&self.stage.scenario.steps[step], &self.stage.plan.spare[step]);
         let role = |(position, host)| (host, roles::deal(it, step, spare, position, cast.len()));
         cast.iter().copied().enumerate().map(role).collect()
-    }
-
-    /// An idle host would not look at the board for up to a second. An empty datagram makes it.
-    fn wake(&self, hosts: &[HostId]) -> Result<()> {
-        let layout = &self.stage.fleet.layout;
-        let socket = std::net::UdpSocket::bind((*layout.address(layout.local().start).ip(), 0))?;
-        for host in layout.only_local(hosts) {
-            socket.send_to(&[], layout.address(host)).ok();
-        }
-        Ok(())
     }
 
     /// Tells the liars of the outbreak that is starting, and of the one after it in time.
