@@ -3,22 +3,25 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_host::{Catch, Input, Protocol, Reply};
 use cordon_store::{Flushed, Store};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::disk::FileDisk;
 use crate::guard::{Guard, Verdict};
 use crate::metrics::Metrics;
 use crate::programs::Programs;
 use crate::timeline::Timeline;
+use crate::{Config, Overrides};
 
 /// A detection that the disk has not taken by then is answered as busy.
 const DETECTION_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) const SAMPLES_MAX: usize = 256;
 
 /// What other threads hand to the engine. Each has at most one for each job or connection.
 pub(crate) enum Event {
@@ -39,7 +42,10 @@ pub enum Detection {
 pub struct Agent {
     pub(crate) protocol: Mutex<Box<dyn Protocol>>,
     pub(crate) store: Mutex<Store<FileDisk>>,
+    pub(crate) config: Config,
     pub(crate) guard: Guard,
+    /// Places for sampled requests that are being tried as detections.
+    pub(crate) samples: Arc<Semaphore>,
     pub(crate) programs: Programs,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) metrics: Metrics,
@@ -79,6 +85,28 @@ impl Agent {
         };
         self.metrics.on_check(verdict);
         verdict
+    }
+
+    /// On a detector, also tries some requests as detections, once the verdict has gone out.
+    pub(crate) fn sample(self: &Arc<Self>, service: &str, request: Option<Bytes>) {
+        if self.config.detect > 0.0
+            && rand::random_bool(self.config.detect)
+            && let Ok(place) = self.samples.clone().try_acquire_owned()
+        {
+            let (agent, service) = (self.clone(), service.to_owned());
+            tokio::spawn(async move { (agent.detect(&service, request).await, place) });
+        }
+    }
+
+    pub(crate) fn read_overrides(&self) -> anyhow::Result<Overrides> {
+        let mut overrides = Overrides::load(&self.config)?;
+        overrides.everything |= self.config.observe_only;
+        if overrides != self.guard.overrides() {
+            tracing::warn!(?overrides, "the local override has changed");
+            self.guard.set_overrides(overrides.clone());
+            self.post(Event::Input(Input::Overridden(!overrides.is_empty())));
+        }
+        Ok(overrides)
     }
 
     /// Replays a captured input, and reports each bug in it that the log does not have.

@@ -49,14 +49,16 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     }
 }
 
-async fn route(agent: &Agent, request: Request<Incoming>) -> Response {
+async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
     match (&head.method, path.as_slice()) {
         (&Method::POST, ["v1", "services", service, call @ ("check" | "detections")]) => {
             match read(body, agent.request_bytes_max(service).unwrap_or(0)).await {
                 Ok(body) if *call == "check" => {
-                    checked(service, agent.check(service, body.as_deref()))
+                    let verdict = agent.check(service, body.as_deref());
+                    agent.sample(service, body);
+                    checked(service, verdict)
                 }
                 Ok(body) => detected(service, agent.detect(service, body).await),
                 Err(_) => refuse(
@@ -68,6 +70,10 @@ async fn route(agent: &Agent, request: Request<Incoming>) -> Response {
         }
         (&Method::GET, ["v1", "log"]) => log(agent, head.uri.query().unwrap_or("")),
         (&Method::GET, ["v1", "status"]) => reply(StatusCode::OK, &views::status(agent)),
+        (&Method::POST, ["v1", "reload"]) => match agent.read_overrides() {
+            Ok(overrides) => reply(StatusCode::OK, &overrides),
+            Err(why) => refuse(StatusCode::CONFLICT, "bad_override", &format!("{why:#}")),
+        },
         (&Method::GET, ["metrics"]) => {
             let mut response = Response::new(agent.metrics.render(agent).into());
             response
@@ -75,7 +81,9 @@ async fn route(agent: &Agent, request: Request<Incoming>) -> Response {
                 .insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
             response
         }
-        (_, ["v1", "services", _, "check" | "detections"]) => wrong_method("POST"),
+        (_, ["v1", "services", _, "check" | "detections"] | ["v1", "reload"]) => {
+            wrong_method("POST")
+        }
         (_, ["v1", "log" | "status"] | ["metrics"]) => wrong_method("GET"),
         _ => refuse(
             StatusCode::NOT_FOUND,

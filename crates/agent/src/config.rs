@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +29,12 @@ pub struct Config {
     pub code_cache: Option<PathBuf>,
     /// How many requests the guard can run at once. One, if not given.
     pub api_threads: Option<usize>,
+    /// The guard counts what it would block, and allows it.
+    #[serde(default)]
+    pub observe_only: bool,
+    /// The share of checked requests, from 0 to 1, that are also tried as detections.
+    #[serde(default)]
+    pub detect: f64,
 }
 
 impl Config {
@@ -39,6 +45,12 @@ impl Config {
         })?;
         let mut config: Self =
             toml::from_str(&text).with_context(|| format!("fix {}", path.display()))?;
+        let share = config.detect;
+        ensure!(
+            (0.0..=1.0).contains(&share),
+            "fix {}: `detect` is from 0.0 to 1.0",
+            path.display()
+        );
         let base = path.parent().unwrap_or(Path::new(""));
         let Self { roster, keys, data, api, modules, code_cache, .. } = &mut config;
         for path in [roster, keys, data, api].into_iter().chain(modules).chain(code_cache) {

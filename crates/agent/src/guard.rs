@@ -7,13 +7,14 @@ use std::sync::RwLock;
 
 use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Standing};
 
+use crate::Overrides;
 use crate::programs::Programs;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Allow,
     Block(LogIndex),
-    /// It trips this entry's bug, but the service is in observe-only mode.
+    /// It trips this entry's bug, but observe-only mode or a local override lets it pass.
     Observed(LogIndex),
     /// It is too large or over budget, so it could not be checked to its end. `block` is the
     /// service's policy for that.
@@ -42,6 +43,7 @@ struct Table {
 #[derive(Default)]
 pub(crate) struct Guard {
     table: RwLock<Table>,
+    overrides: RwLock<Overrides>,
 }
 
 impl Guard {
@@ -79,6 +81,14 @@ impl Guard {
         }
     }
 
+    pub fn overrides(&self) -> Overrides {
+        self.overrides.read().expect("a panic aborts").clone()
+    }
+
+    pub fn set_overrides(&self, overrides: Overrides) {
+        *self.overrides.write().expect("a panic aborts") = overrides;
+    }
+
     pub fn target(&self, service: &str) -> Option<Target> {
         self.table.read().expect("a panic aborts").services.get(service).copied()
     }
@@ -98,8 +108,9 @@ impl Guard {
             return Verdict::Allow;
         }
         let Some(program) = programs.get(target.module) else { return Verdict::CatchingUp };
-        let unchecked =
-            Verdict::Unchecked { block: program.blocks_unchecked() && !target.observe_only };
+        let overrides = self.overrides.read().expect("a panic aborts");
+        let observes = target.observe_only || overrides.covers(service);
+        let unchecked = Verdict::Unchecked { block: program.blocks_unchecked() && !observes };
         let Some(request) = request.filter(|request| request.len() <= program.max_request_bytes())
         else {
             return unchecked;
@@ -111,13 +122,15 @@ impl Guard {
                 return Verdict::CatchingUp;
             }
         };
+        // An entry that still blocks comes before one that is overridden.
         match self.signatures(target.build, |all| {
-            outcome.bugs.iter().filter_map(|bug| all.get(bug)).min().copied()
+            let entries = outcome.bugs.iter().filter_map(|bug| all.get(bug));
+            entries.map(|&entry| (observes || overrides.entries.contains(&entry), entry)).min()
         }) {
-            Some(entry) if target.observe_only => Verdict::Observed(entry),
-            Some(entry) => Verdict::Block(entry),
-            None if outcome.over_budget => unchecked,
-            None => Verdict::Allow,
+            Some((false, entry)) => Verdict::Block(entry),
+            Some((true, entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
+            _ if outcome.over_budget => unchecked,
+            _ => Verdict::Allow,
         }
     }
 }

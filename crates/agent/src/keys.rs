@@ -40,6 +40,23 @@ impl KeyFolder {
         Ok(Card::new(identity, first_term))
     }
 
+    /// Replaces the identity and nothing else, so the host keeps its data and any seat.
+    pub fn renew(&self, identity: &Secret) -> Result<Card> {
+        self.identity()?;
+        let next = self.path.join("identity.next");
+        fs::remove_file(&next).ok();
+        self.write("identity.next", identity.0)?.sync_all()?;
+        fs::rename(next, self.path.join(IDENTITY))?;
+        Ok(Card::new(identity, rand::random()))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            File::open(entry?.path())?.sync_all()?;
+        }
+        File::open(&self.path)?.sync_all()
+    }
+
     fn write(&self, name: &str, secret: [u8; 32]) -> io::Result<File> {
         let mut file = OpenOptions::new()
             .write(true)

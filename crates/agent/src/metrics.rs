@@ -119,6 +119,8 @@ fn register_protocol(registry: &mut Registry, agent: &Agent) {
         ("log_certificates", "Certificates in the log", presence.height.0),
         ("epoch", "The sitting committee's number", presence.epoch.0),
         ("paused", "Whether this host is a member that cannot confirm", presence.paused.into()),
+        ("overridden", "Whether a local override is in force", presence.overridden.into()),
+        ("modules_missing", "Whether this host lacks an enrolled module", presence.fetching.into()),
         ("disk_lost", "Whether this host is recovering from a loss of data", presence.lost.into()),
         (
             "pending_entries",

@@ -86,7 +86,10 @@ impl Programs {
     }
 
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
-        let file = File::open(&self.loaded.read().expect("a panic aborts").get(&digest)?.1).ok()?;
+        let loaded = self.loaded.read().expect("a panic aborts").get(&digest).map(|m| m.1.clone());
+        // An audit asks for retired builds too.
+        let kept = self.folders.iter().map(|folder| folder.join(format!("{digest}.module")));
+        let file = loaded.into_iter().chain(kept).find_map(|path| File::open(path).ok())?;
         let mut bytes = vec![0; CHUNK_BYTES];
         let length = file.read_at(&mut bytes, offset.into()).ok()?;
         bytes.truncate(length);

@@ -99,8 +99,11 @@ pub fn add_seal(roster: &mut Roster, operator: &Secret) -> Result<()> {
 }
 
 pub fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
-    let number =
-        roster.charter().operators.iter().position(|listed| *listed == operator.operator());
+    let number = roster
+        .charter()
+        .operators
+        .iter()
+        .position(|listed| listed.link == operator.link().public());
     Ok(number.context("this key is not one of the roster's operators; use one that is")? as u8)
 }
 

@@ -13,9 +13,10 @@ use cordon_store::Store;
 use mio::{Poll, Token, Waker};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 use tracing_subscriber::prelude::*;
 
-use crate::agent::{Agent, Event};
+use crate::agent::{Agent, Event, SAMPLES_MAX};
 use crate::disk::FileDisk;
 use crate::engine::{Engine, State};
 use crate::guard::Guard;
@@ -69,7 +70,9 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),
         store: Mutex::new(store),
+        config: config.clone(),
         guard,
+        samples: Arc::new(Semaphore::new(SAMPLES_MAX)),
         programs: Programs::new(config),
         timeline: Mutex::default(),
         metrics,
@@ -77,6 +80,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         events: Mutex::default(),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
+    agent.read_overrides()?;
     let workers = start_api(config, &agent)?;
     tracing::info!(host = me.0, %address, "started");
     let engine = Engine {
@@ -94,7 +98,8 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     outcome
 }
 
-fn start_logging() {
+/// One line of JSON for each event, on standard error.
+pub fn start_logging() {
     let ours =
         tracing_subscriber::filter::Targets::new().with_target("cordon", tracing::Level::INFO);
     let lines = tracing_subscriber::fmt::layer()

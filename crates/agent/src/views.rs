@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leader;
-use cordon_host::{LoggedBlock, Waiting};
+use cordon_host::{LoggedBlock, Message, Timeline, Waiting};
 use cordon_ledger::{Epoch, Height, HostId, LogIndex, Round};
 use serde::Serialize;
 
+use crate::Overrides;
 use crate::agent::{Agent, lock};
 use crate::timeline::Stages;
 
@@ -24,6 +25,8 @@ pub(crate) struct Status {
     committee: Vec<HostId>,
     nominees: Vec<HostId>,
     services: Vec<String>,
+    #[serde(skip_serializing_if = "Overrides::is_empty")]
+    overrides: Overrides,
     #[serde(skip_serializing_if = "Option::is_none")]
     ready_at_us: Option<u64>,
     #[serde(flatten)]
@@ -70,6 +73,7 @@ pub(crate) fn status(agent: &Agent) -> Status {
         committee,
         nominees: chain.nominees().iter().map(|nominee| nominee.host).collect(),
         services: chain.services().iter().map(|(name, _)| name.to_owned()).collect(),
+        overrides: agent.guard.overrides(),
         ready_at_us: Some(agent.ready_at_us.load(SeqCst)).filter(|&at| at != 0),
         member,
     }
@@ -159,4 +163,19 @@ fn add_block(
             signature,
         });
     }
+}
+
+/// For an operator's dashboard.
+pub(crate) fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
+    let store = lock(&agent.store);
+    let logged = store.block(store.height_of(index))?;
+    let (_, _, entry) =
+        logged.block.batch.hashed(logged.previous).find(|entry| entry.0 == index)?;
+    let signature = entry.signature()?;
+    let timeline = Timeline {
+        stages: lock(&agent.timeline).of(signature).unwrap_or_default(),
+        enforced_at_us: logged.enforced_at_us,
+        reporters: store.evidence(signature).iter().flat_map(|case| case.reporters()).collect(),
+    };
+    Some(Message::Timeline(index, timeline))
 }

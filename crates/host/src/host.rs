@@ -166,11 +166,6 @@ impl Host {
         self.ready
     }
 
-    /// The shell's guard has a local override, which operators should see.
-    pub fn set_overridden(&mut self, overridden: bool) {
-        self.overridden = overridden;
-    }
-
     pub fn status(&self) -> Status {
         let cx = cx!(self);
         let waiting = match &self.member {
@@ -188,6 +183,7 @@ impl Host {
                 || self.member.as_ref().is_some_and(Member::has_voted),
             paused: waiting.is_some(),
             overridden: self.overridden,
+            fetching: !self.modules.has_all(cx),
         };
         Status {
             presence,
@@ -227,6 +223,7 @@ impl Host {
                 self.archive.on_replayed(&bugs.unwrap_or_default(), &mut self.out.actions);
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
+            Input::Overridden(overridden) => self.overridden = overridden,
             Input::Synced => self.on_synced(),
             Input::Served { to, message } => self.answer(to, message),
             Input::Signers { signature, signers } => {

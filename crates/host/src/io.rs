@@ -70,6 +70,8 @@ pub enum Input {
         digest: Digest,
         loaded: bool,
     },
+    /// Whether the shell's guard has a local override, which operators should see.
+    Overridden(bool),
 }
 
 #[derive(Debug)]
@@ -129,6 +131,7 @@ pub enum Query {
         digest: Digest,
         offset: u32,
     },
+    Timeline(LogIndex),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,7 +22,7 @@ pub use cordon_intake as intake;
 
 pub use host::{Host, Setup, Status};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
-pub use message::{Message, Presence};
+pub use message::{Message, Presence, Timeline};
 pub use modules::CHUNK_BYTES;
 pub use record::{Catch, LoggedBlock, Record};
 pub use recovery::Recovery;

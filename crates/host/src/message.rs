@@ -2,9 +2,13 @@
 //!
 //! Variants are encoded by position: add new ones at the end, and an older host drops them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use cordon_ledger::{Case, Digest, Entry, Epoch, Height, LogIndex, Signature};
+use cordon_ledger::{Case, Digest, Entry, Epoch, Height, HostId, LogIndex, Signature};
 use serde::{Deserialize, Serialize};
+
+use crate::Stage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -33,6 +37,18 @@ pub enum Message {
         offset: u32,
         bytes: Bytes,
     },
+    /// When the signature at this index passed this host. Answered for operators only.
+    WantTimeline(LogIndex),
+    Timeline(LogIndex, Timeline),
+}
+
+/// In microseconds since 1970, by the sender's own clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub stages: BTreeMap<Stage, u64>,
+    pub enforced_at_us: u64,
+    /// Empty unless the sender holds the evidence.
+    pub reporters: Vec<HostId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,4 +65,6 @@ pub struct Presence {
     pub paused: bool,
     /// Its guard is set to allow something that the log blocks.
     pub overridden: bool,
+    /// It lacks a module that the log names.
+    pub fetching: bool,
 }

@@ -62,7 +62,9 @@ impl Host {
             Message::Module { digest, offset, bytes } => {
                 self.modules.on_chunk(cx, from, digest, offset, &bytes, &mut self.out.actions);
             }
+            Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::Present { .. } | Message::Submit(_) | Message::WantEvidence(_) => {}
+            Message::WantTimeline(_) | Message::Timeline(..) => {}
         }
     }
 

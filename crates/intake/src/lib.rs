@@ -360,6 +360,10 @@ impl Intake {
             }
             Task::Marshal { input, .. } => {
                 if cx.chain.is_open(signature) && self.has_room(1, input.len()) {
+                    // An operator does not pursue what it hands over, so there is nobody to wait for.
+                    if from.as_operator().is_some() {
+                        return self.on_caught(cx, signature, input, out);
+                    }
                     let (identity, rng) = (&self.identity, &mut self.rng);
                     let adopted = || Pursuit::adopted(cx, signature, input, identity, rng);
                     self.pursuits.entry(signature).or_insert_with(adopted);

@@ -166,7 +166,7 @@ impl<D: Disk> Store<D> {
         self.read(*self.evidence.get(&signature)?)?.evidence().cloned()
     }
 
-    /// The answer to a peer's query. Modules are not kept here.
+    /// The answer to a peer's query. Modules and timelines are not kept here.
     pub fn serve(&self, query: Query) -> Option<Message> {
         match query {
             Query::Blocks { first, last } => {
@@ -184,7 +184,7 @@ impl<D: Disk> Store<D> {
                 (bytes > 0).then_some(Message::Gossip(page))
             }
             Query::Evidence(signature) => self.evidence(signature).map(Message::Evidence),
-            Query::Module { .. } => None,
+            Query::Module { .. } | Query::Timeline(_) => None,
         }
     }
 }
