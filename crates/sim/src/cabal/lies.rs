@@ -1,0 +1,185 @@
+//! Messages that are almost right: small changes find more bugs than noise does (ByzzFuzz).
+
+use cordon_host::committee::{self, Ballot, Proof};
+use cordon_host::{Message, gossip, intake};
+use cordon_ledger::{
+    Accept, Batch, Case, Digest, Entry, Height, HostId, Order, Phase, Quorum, Report, Round,
+    SignedOrder, Statement, encode,
+};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::seals::{KeyName, key};
+use crate::{World, sandbox};
+
+/// True bugs that only the cabal knows.
+const FIRST_OWN_BUG: u32 = 500_000;
+
+impl World {
+    pub(super) fn mutate(&mut self, liar: HostId, mut message: Message) -> Vec<u8> {
+        let top = self.chain().height().0;
+        let other_height = Height(
+            *[0, top.saturating_sub(1), top + 1, u64::MAX].choose(&mut self.dice).expect("four"),
+        );
+        match &mut message {
+            _ if self.dice.random_ratio(1, 8) => return self.flip_bits(&message),
+            Message::Committee(committee::Message::Ballot(ballot)) => {
+                message = self.mutate_ballot(liar, ballot);
+            }
+            Message::Committee(committee::Message::Beat { height, .. })
+            | Message::Gossip(gossip::Message::Have(height) | gossip::Message::Poll(height))
+            | Message::Gossip(gossip::Message::Pull { first: height })
+            | Message::Gossip(gossip::Message::Blocks { first: height, .. }) => {
+                *height = other_height
+            }
+            Message::Present { presence, .. } => {
+                presence.height = other_height;
+                (presence.ready, presence.lost) = (true, self.dice.random_ratio(1, 4));
+                presence.voting = self.dice.random_ratio(1, 4);
+            }
+            Message::Intake(said @ intake::Message::Want(_)) => {
+                *said = intake::Message::Held(said.signature());
+            }
+            Message::Intake(said @ intake::Message::Held(_)) => {
+                *said = intake::Message::Want(said.signature());
+            }
+            Message::Submit(Entry::Accept(accept)) => **accept = self.accept(liar, liar),
+            _ => return self.flip_bits(&message),
+        }
+        encode(&message)
+    }
+
+    fn flip_bits(&mut self, message: &Message) -> Vec<u8> {
+        let mut bytes = encode(message);
+        let at = self.dice.random_range(0..bytes.len());
+        bytes[at] ^= 1 << self.dice.random_range(0..8);
+        bytes
+    }
+
+    fn mutate_ballot(&mut self, liar: HostId, ballot: &Ballot) -> Message {
+        let (mut height, top) = (ballot.height, self.chain().height().next());
+        let of = |at: u8| ballot.batches.get(usize::from(at)).cloned();
+        let mut steps: Vec<_> =
+            ballot.votes.iter().map(|v| (v.round, v.phase, v.batch.and_then(of))).collect();
+        height = height.clamp(Height(1), top);
+        if let Some(step) = steps.last_mut() {
+            match self.dice.random_range(0..8) {
+                0 => step.0 = step.0.next(),
+                1 => step.0 = Round(step.0.0.saturating_sub(1)),
+                2 => step.0 = Round(self.dice.random()),
+                3 => {
+                    step.1 =
+                        if step.1 == Phase::Prevote { Phase::Precommit } else { Phase::Prevote }
+                }
+                4 => height = top,
+                _ => step.2 = self.some_batch(height),
+            }
+        }
+        self.ballot(liar, height, &steps)
+    }
+
+    /// An acceptance in `host`'s name with a key of the cabal's, sealed by `liar`.
+    fn accept(&mut self, liar: HostId, host: HostId) -> Accept {
+        let epoch = self.chain().committee().epoch().next();
+        let other = key(KeyName::Identity(liar, self.dice.random_range(100..104))).public();
+        let statement = Statement::Accept { epoch, key: other };
+        let seal = key(KeyName::Identity(liar, 0)).seal(self.chain().fleet().id(), &statement);
+        Accept { host, epoch, key: other, seal }
+    }
+
+    /// A case with reports by these hosts, who need not have replayed anything.
+    fn case(&self, bug: u32, mut reporters: Vec<HostId>) -> Case {
+        let (signature, input) = (sandbox::signature(bug), sandbox::input(bug, 0));
+        let statement = Statement::Report { signature, input: Digest::of_bytes(&input) };
+        let seal =
+            |host| key(KeyName::Identity(host, 0)).seal(self.chain().fleet().id(), &statement);
+        reporters.sort();
+        let reports = reporters.into_iter().map(|host| Report { host, seal: seal(host) }).collect();
+        Case { signature, input, reports }
+    }
+
+    /// The cabal gives a true bug of its own to these members alone. Returns the bug.
+    ///
+    /// Any ordinary host would witness it if asked, so the cabal is lent their reports.
+    pub fn release_bug(&mut self, to: &[HostId]) -> u32 {
+        self.cabal.released += 1;
+        let bug = FIRST_OWN_BUG + self.cabal.released;
+        let mut reporters = self.ordinary();
+        reporters.truncate(self.plan.f() + 1);
+        let case = Message::Intake(intake::Message::Case(self.case(bug, reporters)));
+        if let Some(&liar) = self.cabal.liars.choose(&mut self.dice) {
+            self.say(liar, to, &case);
+        }
+        bug
+    }
+
+    pub(crate) fn forge(&mut self) {
+        let Some(&liar) = self.cabal.liars.choose(&mut self.dice) else { return };
+        let (height, members) = (self.chain().height().next(), self.members());
+        let (entry, proof) = match self.dice.random_range(0..8) {
+            0..3 => return self.forge_quorum(),
+            3..6 => {
+                let case = self.forge_case();
+                self.say(liar, &members, &Message::Intake(intake::Message::Case(case.clone())));
+                (Entry::Signature(case.signature), Proof::Case(case))
+            }
+            6 => self.forge_motion(),
+            _ => (self.forge_submission(liar), Proof::Inside),
+        };
+        // The traitors vote for it, and then offer the proof that they will be asked for.
+        let steps = [(Round(0), Phase::Prevote, Batch::select([&entry]))];
+        let proof = Message::Committee(committee::Message::Proof(entry, proof));
+        for traitor in self.traitors(height) {
+            let ballot = self.ballot(traitor, height, &steps);
+            self.say(traitor, &members, &ballot);
+            self.say(traitor, &members, &proof);
+        }
+    }
+
+    /// A fake that f+1 liars may back, or a true bug that too few or the wrong hosts do.
+    fn forge_case(&mut self) -> Case {
+        let (needed, mut liars) = (self.plan.f() + 1, self.cabal.liars.clone());
+        liars.sort_by_key(|&liar| self.chain().committee().has(liar));
+        let kind = self.dice.random_range(0..5);
+        match kind {
+            0 | 1 => liars.truncate(needed),
+            2 => liars.truncate(needed - 1),
+            3 => liars = vec![liars[0]; needed],
+            _ => liars = liars.into_iter().rev().take(needed).collect(),
+        }
+        self.case(if kind < 2 { sandbox::FIRST_FAKE } else { FIRST_OWN_BUG }, liars)
+    }
+
+    /// The traitors alone call for a draw, or for a correct member's seat.
+    fn forge_motion(&mut self) -> (Entry, Proof) {
+        let (height, committee) = (self.chain().height(), self.chain().committee().clone());
+        let (epoch, draw) = (committee.epoch(), self.chain().draws());
+        let entry = match committee.hosts().find(|&host| self.is_honest(host)) {
+            Some(host) if self.dice.random() => Entry::Replace { epoch, draw, host },
+            _ => Entry::Draw { epoch, draw },
+        };
+        let (statement, mut quorum) =
+            (Statement::Motion { epoch, entry: &entry }, Quorum::default());
+        for traitor in self.traitors(height.next()) {
+            let seal =
+                self.term_key(traitor, height.next()).seal(self.chain().fleet().id(), &statement);
+            quorum.signers |= committee.seat_of(traitor).map_or(0, |seat| 1 << seat.0);
+            quorum.seals.push(seal);
+            let beat = committee::Message::Beat { height, motions: vec![(entry.clone(), seal)] };
+            self.say(traitor, &self.members(), &Message::Committee(beat));
+        }
+        (entry, Proof::Motion(quorum))
+    }
+
+    /// A liar speaks for a nominee, or for the operator.
+    fn forge_submission(&mut self, liar: HostId) -> Entry {
+        if let Some(nominee) = self.judge.chain.nominees().choose(&mut self.dice).copied() {
+            return Entry::Accept(Box::new(self.accept(liar, nominee.host)));
+        }
+        let (serial, order) =
+            (self.chain().serial() + 1, Order::Rotate { entropy: Digest::default() });
+        let statement = Statement::Order { serial, order: &order };
+        let seal = key(KeyName::Identity(liar, 0)).seal(self.chain().fleet().id(), &statement);
+        Entry::Order(Box::new(SignedOrder { serial, order, seals: vec![(0, seal)] }))
+    }
+}

@@ -1,0 +1,143 @@
+//! Traitors and lying hosts. Each runs honest code, whose messages the cabal bends on their way
+//! out. It sees every vote the moment that it is sealed, and it never erases a key.
+
+mod lies;
+mod votes;
+
+use cordon_host::{Host, Message, Protocol, Setup};
+use cordon_ledger::{HostId, encode};
+use rand::RngExt;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::World;
+use crate::shell::Machine;
+use crate::trace::note;
+
+/// How often the cabal does each thing, from 0 to 1.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tactics {
+    /// Sends a message to nobody, or to some only.
+    pub silence: f64,
+    /// Changes a field of a message and seals it again, or else flips some of its bits.
+    pub mutation: f64,
+    /// Tells a member that every traitor voted as it did, so that a polka is complete there alone.
+    pub flattery: f64,
+    /// Shows some hosts a polka or a certificate that nobody else could have put together.
+    pub revelation: f64,
+    /// Sends a certificate, a case, a motion or an order that is not quite what it must be.
+    pub forgery: f64,
+}
+
+pub type Wrapper = Box<dyn Fn(Host, &Setup) -> Box<dyn Protocol>>;
+
+#[derive(Default)]
+pub(crate) struct Cabal {
+    tactics: Tactics,
+    liars: Vec<HostId>,
+    wrappers: FxHashMap<HostId, Wrapper>,
+    /// Pairs of machines, the lower first, of which one is a twin that the other does not see.
+    pub apart: FxHashSet<(usize, usize)>,
+    seals: votes::Seals,
+    /// How many of its own true bugs it has spent.
+    released: u32,
+}
+
+impl Cabal {
+    pub fn wrap(&self, host: Host, setup: &Setup) -> Box<dyn Protocol> {
+        match self.wrappers.get(&setup.me) {
+            Some(wrap) => wrap(host, setup),
+            None => Box::new(host),
+        }
+    }
+}
+
+impl World {
+    /// From now on the host does the cabal's bidding.
+    pub fn corrupt(&mut self, host: HostId) {
+        note!(self, "h{host} LIES from now on");
+        self.judge.mark_liar(host);
+        self.cabal.liars.push(host);
+    }
+
+    /// From its next start the host runs inside `wrapper`, such as one of the lab's liars.
+    pub fn corrupt_with(&mut self, host: HostId, wrapper: Wrapper) {
+        self.corrupt(host);
+        self.cabal.wrappers.insert(host, wrapper);
+    }
+
+    pub fn set_tactics(&mut self, tactics: Tactics) {
+        note!(self, "THE CABAL: {tactics:?}");
+        self.cabal.tactics = tactics;
+    }
+
+    /// Gives a corrupt host a second machine with the same keys and a disk of its own.
+    pub fn twin(&mut self, host: HostId) {
+        note!(self, "h{host} has a TWIN");
+        let datacenter = self.machines[self.home(host)].datacenter;
+        self.homes[host.0 as usize].1 = Some(self.machines.len());
+        self.machines.push(Machine::new(host, datacenter));
+        self.split_twins();
+    }
+
+    /// Parts the machines in two at random. Each talks only to the twins of its own part.
+    pub fn split_twins(&mut self) {
+        let mut sides: Vec<bool> = self.machines.iter().map(|_| self.dice.random()).collect();
+        let pairs = self.homes.iter().filter_map(|&(home, twin)| Some([home, twin?]));
+        let twins: Vec<_> = pairs.flatten().collect();
+        twins.iter().enumerate().for_each(|(nth, &twin)| sides[twin] = nth % 2 == 0);
+        self.cabal.apart.clear();
+        for twin in twins {
+            let others = (0..sides.len()).filter(|&other| sides[other] != sides[twin]);
+            self.cabal.apart.extend(others.map(|other| (twin.min(other), twin.max(other))));
+        }
+    }
+
+    fn chance(&mut self, of: f64) -> bool {
+        of > 0.0 && self.dice.random_bool(of)
+    }
+
+    fn some_of(&mut self, hosts: &[HostId]) -> Vec<HostId> {
+        let share = self.dice.random();
+        hosts.iter().copied().filter(|_| self.dice.random_bool(share)).collect()
+    }
+
+    /// Sends what a liar's honest code wants sent, or something like it.
+    pub(crate) fn distort(&mut self, at: usize, to: &[HostId], message: Message) {
+        let Tactics { silence, mutation, .. } = self.cabal.tactics;
+        let mut to = to.to_vec();
+        if self.chance(silence) {
+            to = if silence < 1.0 { self.some_of(&to) } else { Vec::new() };
+        }
+        if !to.is_empty() && self.chance(mutation) {
+            let fooled = if to.len() == 1 { to.clone() } else { self.some_of(&to) };
+            to.retain(|host| !fooled.contains(host));
+            let bytes = self.mutate(self.machines[at].host, message.clone());
+            self.transmit(at, &fooled, &bytes);
+        }
+        self.transmit(at, &to, &encode(&message));
+    }
+
+    /// A message in a liar's name, if its machine is running.
+    fn say(&mut self, liar: HostId, to: &[HostId], message: &Message) {
+        self.transmit(self.home(liar), to, &encode(message));
+    }
+
+    /// A correct member has just sealed a vote.
+    pub(crate) fn conspire(&mut self, at: usize, message: &Message) {
+        let Message::Committee(cordon_host::committee::Message::Ballot(ballot)) = message else {
+            return;
+        };
+        let Tactics { flattery, revelation, forgery, .. } = self.cabal.tactics;
+        if self.chance(flattery) {
+            self.flatter(self.machines[at].host, ballot);
+        }
+        // As many in a round of a large committee as of a small one.
+        let each = 4.0 / f64::from(self.plan.seats);
+        if self.chance(revelation * each) {
+            self.reveal(ballot.height);
+        }
+        if self.chance(forgery * each) {
+            self.forge();
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! One random script: a storm of faults around several outbreaks and a rotation, then a calm in
+//! which everything owed must be done, and a last outbreak that must meet its deadlines.
+//!
+//! Each seed leaves some kinds of fault out altogether, so that the rest go deeper.
+
+use cordon_ledger::{Epoch, Height, HostId, Order, Time};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::network::up_to;
+use crate::shell::SYNC_TAKES;
+use crate::trace::note;
+use crate::{Ailment, Dice, Loss, Plan, Promise, Tactics, Verdict, Weather, World, ms};
+
+pub const HEIGHTS: Height = Height(5);
+/// Rounds that failed for a long time have long timeouts, and a wiped fleet is surveyed.
+const RECOVERY: Time = Time::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    PowerCut,
+    Blackout,
+    LostDisk,
+    SickDisk,
+    Pause,
+    Skew,
+    Partition,
+    OneWayCut,
+    Weather,
+    BlindSpots,
+    Roster,
+}
+
+const FAULTS: [Fault; 12] = [
+    Fault::Crash,
+    Fault::PowerCut,
+    Fault::Blackout,
+    Fault::LostDisk,
+    Fault::SickDisk,
+    Fault::Pause,
+    Fault::Skew,
+    Fault::Partition,
+    Fault::OneWayCut,
+    Fault::Weather,
+    Fault::BlindSpots,
+    Fault::Roster,
+];
+
+pub struct Chaos {
+    pub world: World,
+    /// How many were injected.
+    pub faults: u32,
+    dice: Dice,
+    kinds: Vec<Fault>,
+    bugs: u32,
+    roster_changed: bool,
+}
+
+impl Chaos {
+    pub fn new(seats: u8, seed: u64) -> Self {
+        let mut dice = Dice::seed_from_u64(!seed ^ u64::from(seats) << 56);
+        let mut plan = Plan::new(seats, seed);
+        plan.datacenters = dice.random_range(1..=4);
+        plan.round_trip = ms(*[2, 20, 80].choose(&mut dice).expect("three"));
+        if dice.random_ratio(1, 4) {
+            plan.others = plan.f() as u32 + 1;
+        }
+        if dice.random_ratio(1, 4) {
+            plan.rotate_every = ms(dice.random_range(1500..4000));
+        }
+        if dice.random_ratio(1, 3) {
+            plan.replace_after = ms(dice.random_range(1000..3000));
+        }
+        let count = dice.random_range(1..=6);
+        let kinds = FAULTS.sample(&mut dice, count).copied().collect();
+        Self { world: World::new(plan), faults: 0, dice, kinds, bugs: 0, roster_changed: false }
+    }
+
+    pub fn run(&mut self) -> Verdict {
+        note!(self.world, "{:?}, with {:?}", self.world.plan, self.kinds);
+        note!(
+            self.world,
+            "THE FIRST COMMITTEE: {:?}",
+            self.world.judge.chain.committee().hosts().collect::<Vec<_>>()
+        );
+        self.recruit();
+        self.world.start_all()?;
+        self.world.expect("the first start", RECOVERY, |world| world.all_have(Height(0)))?;
+        let outbreaks = self.dice.random_range(3..=5);
+        let rotation = self.dice.random_range(0..outbreaks);
+        for outbreak in 0..outbreaks {
+            if outbreak == rotation && self.world.plan.rotate_every > RECOVERY {
+                self.world.order_rotation();
+            }
+            self.storm()?;
+        }
+        self.calm()?;
+        self.settle()?;
+        self.timed_outbreak()
+    }
+
+    /// Up to f traitors among the eligible hosts, members first, and every other host.
+    fn recruit(&mut self) {
+        let (world, dice) = (&mut self.world, &mut self.dice);
+        let f = world.plan.f();
+        let mut hosts = world.hosts();
+        hosts.shuffle(dice);
+        hosts.sort_by_key(|&host| !world.chain().committee().has(host));
+        let traitors = *[0, f - 1, f, f].choose(dice).expect("four");
+        let twins = dice.random_ratio(1, 4);
+        for (nth, host) in hosts.into_iter().enumerate() {
+            if nth < traitors || !world.is_eligible(host) {
+                world.corrupt(host);
+            }
+            if nth < traitors && twins {
+                world.twin(host);
+            }
+        }
+        let mut rate = || *[0.0, 0.0, 0.1, 0.5, 1.0].choose(dice).expect("five");
+        world.set_tactics(Tactics {
+            silence: rate(),
+            mutation: rate() * 0.6,
+            flattery: rate(),
+            revelation: rate(),
+            forgery: rate() * 0.3,
+        });
+    }
+
+    /// Outbreaks that race each other, with faults that strike in the middle of them.
+    fn storm(&mut self) -> Verdict {
+        for _ in 0..self.dice.random_range(1..=3) {
+            self.bugs += 1;
+            for _ in 0..self.dice.random_range(1..=2) {
+                let detector = self.any_host();
+                self.world.catch(detector, self.bugs);
+            }
+        }
+        if self.dice.random_ratio(1, 3) {
+            let some = self.some_hosts();
+            self.world.release_bug(&some);
+        }
+        let trip = self.world.plan.round_trip + ms(10);
+        for _ in 0..self.dice.random_range(1..=4) {
+            let events = 10 * usize::from(self.world.plan.seats).pow(2);
+            self.world.run_events(self.dice.random_range(0..events), 2 * trip)?;
+            let fault = *self.kinds.choose(&mut self.dice).expect("at least one");
+            self.faults += 1;
+            self.inject(fault)?;
+        }
+        let lasts = if self.dice.random_ratio(1, 12) { ms(3500) } else { 4 * trip };
+        self.world.run_for(up_to(lasts, &mut self.dice))?;
+        self.world.split_twins();
+        if self.dice.random_ratio(2, 3) {
+            self.calm()?;
+            let height = self.world.chain().height();
+            self.world.run_until(4 * trip, |world| world.chain().height() > height)?;
+        }
+        Ok(())
+    }
+
+    fn any_host(&mut self) -> HostId {
+        *self.world.hosts().choose(&mut self.dice).expect("a fleet has hosts")
+    }
+
+    /// Mostly a member, since that is where faults matter.
+    fn victim(&mut self) -> HostId {
+        let member = *self.world.members().choose(&mut self.dice).expect("a committee has members");
+        let enrolled = self.world.chain().fleet().get(member).is_some();
+        if enrolled && self.dice.random_ratio(3, 4) { member } else { self.any_host() }
+    }
+
+    fn some_hosts(&mut self) -> Vec<HostId> {
+        let share = self.dice.random_range(0.1..0.7);
+        self.world.hosts().into_iter().filter(|_| self.dice.random_bool(share)).collect()
+    }
+
+    fn inject(&mut self, fault: Fault) -> Verdict {
+        // A fault strikes as large a share of a large committee as of a small one.
+        let count = self.dice.random_range(1..=self.world.plan.f());
+        let mut victims: Vec<_> = (0..count).map(|_| self.victim()).collect();
+        let (some, others) = (self.some_hosts(), self.some_hosts());
+        let (world, dice) = (&mut self.world, &mut self.dice);
+        let weather = world.network.weather;
+        match fault {
+            Fault::Partition => world.isolate(&some),
+            Fault::OneWayCut => world.cut(&some, &others),
+            Fault::BlindSpots => {
+                world.network.salt = dice.random();
+                world.set_weather(Weather { blind_spots: dice.random_range(0.1..0.5), ..weather });
+            }
+            Fault::Weather => world.set_weather(Weather {
+                loss: dice.random_range(0.0..0.4),
+                duplication: dice.random_range(0.0..0.2),
+                lag: up_to(4 * world.plan.round_trip + ms(100), dice),
+                ..weather
+            }),
+            Fault::Roster => self.change_roster(victims[0]),
+            Fault::Blackout => {
+                victims = if dice.random() { world.hosts() } else { world.members() };
+                victims.retain(|&host| world.chain().fleet().get(host).is_some());
+                victims.iter().for_each(|&host| world.cut_power(host));
+            }
+            _ => victims.iter().for_each(|&host| self.strike(host, fault)),
+        }
+        if self.dice.random_ratio(2, 3) {
+            victims.into_iter().try_for_each(|host| self.world.start(host))?;
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, host: HostId, fault: Fault) {
+        let (world, dice) = (&mut self.world, &mut self.dice);
+        match fault {
+            Fault::LostDisk if world.faults_to_spare() > 0 || world.judge.is_faulty(host) => {
+                let loss = *[Loss::Empty, Loss::Old, Loss::Corrupt].choose(dice).expect("three");
+                world.lose_disk(host, loss, dice.random());
+            }
+            Fault::LostDisk | Fault::PowerCut => world.cut_power(host),
+            Fault::SickDisk => {
+                let ailments = [Ailment::None, Ailment::Full, Ailment::SyncFails];
+                world.set_disk(host, *ailments.choose(dice).expect("three"), up_to(ms(200), dice));
+            }
+            Fault::Pause => world.pause(host, up_to(8 * world.plan.round_trip + ms(200), dice)),
+            Fault::Skew => world.set_clock(host, dice.random_range(30..300)),
+            _ => world.crash(host),
+        }
+    }
+
+    /// Once in a run: the fleet has only one host to spare.
+    fn change_roster(&mut self, host: HostId) {
+        if !self.world.is_honest(host) || std::mem::replace(&mut self.roster_changed, true) {
+            return;
+        }
+        match self.dice.random_range(0..3) {
+            0 => self.world.order_join(true),
+            1 => self.world.order_rekey(host),
+            // A member that leaves is as good as dead until it is replaced.
+            _ if self.world.hosts().iter().all(|&host| self.world.is_honest(host)) => {
+                self.world.order(Order::Leave(host));
+            }
+            _ => {}
+        }
+    }
+
+    /// Ends every fault but the liars.
+    fn calm(&mut self) -> Verdict {
+        self.world.heal();
+        self.world.set_weather(Weather::default());
+        for host in self.world.hosts() {
+            if self.kinds.contains(&Fault::SickDisk) {
+                self.world.set_disk(host, Ailment::None, SYNC_TAKES);
+            }
+            if self.kinds.contains(&Fault::Skew) {
+                self.world.set_clock(host, 100);
+            }
+        }
+        self.world.start_all()
+    }
+
+    fn settle(&mut self) -> Verdict {
+        let world = &mut self.world;
+        world.expect("each catch that was taken is certified", RECOVERY, World::owes_nothing)?;
+        world.expect("each order is in the log", RECOVERY, |world| !world.has_orders())?;
+        let rotated = |world: &World| world.chain().committee().epoch() > Epoch(0);
+        // Hosts that were passed over while they were down are not drawn again until the next draw.
+        if !world.run_until(ms(8000), rotated)? {
+            world.order_rotation();
+        }
+        world.expect("a handover", RECOVERY, rotated)?;
+        while self.world.chain().height().next() < HEIGHTS {
+            self.outbreak()?;
+        }
+        Ok(())
+    }
+
+    /// Returns when it began, and the height at which it was certified.
+    fn outbreak(&mut self) -> Result<(Time, Height), crate::Broken> {
+        let world = &mut self.world;
+        world.expect("every host catches up", RECOVERY, |world| {
+            let idle = |host| world.host(host).is_none_or(|host| host.status().waiting.is_none());
+            world.all_have(world.chain().height())
+                && world.chain().committee().hosts().all(|m| !world.is_honest(m) || idle(m))
+                && world.machines.iter().all(|machine| machine.paused_until <= world.now())
+        })?;
+        self.bugs += 1;
+        let (bug, began) = (self.bugs, world.now());
+        world.catch(*world.ordinary().choose(&mut self.dice).expect("f+1 are honest"), bug);
+        world.expect("a new catch is certified", RECOVERY, |world| world.is_certified(bug))?;
+        Ok((began, world.chain().height()))
+    }
+
+    fn timed_outbreak(&mut self) -> Verdict {
+        let (began, height) = self.outbreak()?;
+        let confirmed = self.world.now() - began;
+        self.world.expect("every host installs", RECOVERY, |world| world.all_have(height))?;
+        let installed = self.world.now() - began;
+        Promise::Deadline.holds(confirmed <= ms(1000) && installed <= ms(2000), || {
+            format!("confirmed after {confirmed:?}, and on every host after {installed:?}")
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! A file with a page cache in front of it, and the ways in which both go wrong.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
+
+use rand::{Rng, RngExt};
+
+/// Far smaller than a real sector, so that records of a few hundred bytes tear in many places.
+const SECTOR: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ailment {
+    #[default]
+    None,
+    /// A write stores half of its bytes, and fails.
+    Full,
+    /// As on Linux: the sync fails, and its pages are marked clean though they were never written.
+    /// They can still be read, until the power goes.
+    SyncFails,
+}
+
+/// What becomes of a disk while its host is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Empty,
+    /// Back to how it was after some earlier sync.
+    Old,
+    /// Some bytes are changed, anywhere.
+    Corrupt,
+}
+
+#[derive(Default)]
+pub struct FakeDisk(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// What a read sees.
+    cache: Vec<u8>,
+    /// What a power cut leaves for sure.
+    platter: Vec<u8>,
+    dirty: Vec<Range<usize>>,
+    /// The file's length after each sync.
+    synced: Vec<usize>,
+    ailment: Ailment,
+}
+
+impl State {
+    fn persist(&mut self, range: Range<usize>) {
+        self.platter.resize(self.platter.len().max(range.end), 0);
+        self.platter[range.clone()].copy_from_slice(&self.cache[range]);
+    }
+}
+
+impl FakeDisk {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a run has one thread")
+    }
+
+    pub fn set_ailment(&self, ailment: Ailment) {
+        self.state().ailment = ailment;
+    }
+
+    /// Whether `bytes` would survive a power cut.
+    pub fn holds(&self, bytes: &[u8]) -> bool {
+        memchr::memmem::rfind(&self.state().platter, bytes).is_some()
+    }
+
+    /// What was not synced is lost, kept, torn off, or kept in part and out of order.
+    pub fn cut_power(&self, dice: &mut impl Rng) {
+        let mut state = self.state();
+        for range in std::mem::take(&mut state.dirty) {
+            match dice.random_range(0..4) {
+                0 => {}
+                1 => state.persist(range),
+                2 => state.persist(range.start..dice.random_range(range.start..=range.end)),
+                _ => {
+                    for start in range.clone().step_by(SECTOR).filter(|_| dice.random_bool(0.8)) {
+                        state.persist(start..range.end.min(start + SECTOR));
+                    }
+                }
+            }
+        }
+        state.cache = state.platter.clone();
+    }
+
+    pub fn lose(&self, loss: Loss, dice: &mut impl Rng) {
+        self.cut_power(dice);
+        let state = &mut *self.state();
+        let length = state.platter.len();
+        match loss {
+            Loss::Corrupt => {
+                for _ in 0..dice.random_range(1..=3).min(length) {
+                    state.platter[dice.random_range(0..length)] ^= dice.random_range(1..=u8::MAX);
+                }
+            }
+            Loss::Empty | Loss::Old => {
+                // Recent copies are the dangerous ones: they lack only the latest votes.
+                let most = if dice.random() { 4 } else { state.synced.len().max(1) };
+                let back = if loss == Loss::Old { dice.random_range(1..=most) } else { usize::MAX };
+                state.synced.truncate(state.synced.len().saturating_sub(back));
+                state.platter.truncate(state.synced.last().copied().unwrap_or(0));
+            }
+        }
+        state.cache = state.platter.clone();
+    }
+}
+
+impl cordon_store::Disk for FakeDisk {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.state().cache.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let state = self.state();
+        let bytes = state.cache.get(offset as usize..offset as usize + into.len());
+        into.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let state = &mut *self.state();
+        let taken = if state.ailment == Ailment::Full { bytes.len() / 2 } else { bytes.len() };
+        let range = offset as usize..offset as usize + taken;
+        state.cache.resize(state.cache.len().max(range.end), 0);
+        state.cache[range.clone()].copy_from_slice(&bytes[..taken]);
+        state.dirty.push(range);
+        if taken < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.state();
+        let dirty = std::mem::take(&mut state.dirty);
+        if state.ailment == Ailment::SyncFails {
+            return Err(io::Error::other("the sync failed"));
+        }
+        dirty.into_iter().for_each(|range| state.persist(range));
+        state.synced.push(state.platter.len());
+        Ok(())
+    }
+}

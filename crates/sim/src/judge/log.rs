@@ -1,0 +1,120 @@
+//! What hosts install.
+
+use std::collections::BTreeSet;
+
+use cordon_ledger::{Chain, Entry, HostId, Installed, Order, Phase, Time};
+
+use super::{Judge, Logged, Promise, Tally, Verdict};
+use crate::seals::{KeyName, key};
+use crate::{sandbox, trace};
+
+impl Judge {
+    pub fn on_start(&mut self, host: HostId, chain: &Chain) -> Verdict {
+        let (height, saved) = (chain.height(), self.saved);
+        let after = self.log.get(height.0 as usize);
+        let last = after.map_or(self.chain.last(), |after| after.installed.previous);
+        let watched = self.watched(host);
+        (watched.height, watched.must_reach) = (height, saved);
+        Promise::OneLog.holds(chain.last() == last, || format!("h{host} read another log back"))
+    }
+
+    pub fn on_install(&mut self, now: Time, host: HostId, new: &Installed) -> Verdict {
+        let (height, batch) = (new.height, &new.block.batch);
+        let watched = self.watched(host);
+        let before = std::mem::replace(&mut watched.height, height);
+        Promise::OneLog.holds(watched.lies || height == before.next(), || {
+            format!("h{host} installed #{height} after #{before}")
+        })?;
+        let known = self.log.get(height.0 as usize - 1).map(|logged| &logged.installed);
+        let (previous, committee) = match known {
+            Some(known) => (known.previous, &known.committee),
+            None => (self.chain.last(), self.chain.committee()),
+        };
+        let same = known.is_none_or(|known| known.block.batch == *batch);
+        Promise::OneLog.holds(
+            same && new.previous == previous && new.committee == *committee,
+            || {
+                format!(
+                    "h{host} installed {} at #{height}, and others did not",
+                    trace::batch(batch)
+                )
+            },
+        )?;
+        if known.is_none_or(|known| known.block != new.block) {
+            self.check_certificate(host, new)?;
+        }
+        if known.is_none() { self.extend(now, new) } else { Ok(()) }
+    }
+
+    fn check_certificate(&self, host: HostId, new: &Installed) -> Verdict {
+        let (height, block) = (new.height, &new.block);
+        let step = (block.round, Phase::Precommit, Some(block.batch.clone()));
+        let sealed = self.tallies[height.0 as usize - 1].seals.get(&step);
+        let did_seal = |signer: &HostId| {
+            self.lies(*signer) || sealed.is_some_and(|sealed| sealed.contains_key(signer))
+        };
+        let members =
+            block.certificate.iter().filter_map(|s| new.committee.members().get(s.0.index()));
+        let signers: BTreeSet<_> = members.map(|member| member.host).filter(did_seal).collect();
+        Promise::Certified.holds(signers.len() > 2 * self.f(), || {
+            let batch = trace::batch(&block.batch);
+            format!("h{host} installed {batch} at #{height}, which only {signers:?} precommitted")
+        })
+    }
+
+    fn extend(&mut self, now: Time, new: &Installed) -> Verdict {
+        for entry in new.block.batch.entries() {
+            let genuine = match entry {
+                Entry::Signature(signature) => {
+                    self.certified.entry(*signature).or_insert(now);
+                    sandbox::number(*signature) < sandbox::FIRST_FAKE
+                }
+                Entry::Order(signed) => self.orders.contains(signed),
+                Entry::Accept(accept) => {
+                    let own = key(KeyName::Term(accept.host, accept.epoch)).public();
+                    self.lies(accept.host) || accept.key == own
+                }
+                Entry::Replace { .. } | Entry::Draw { .. } => self.was_moved(entry),
+            };
+            Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
+            self.note_unseated(entry);
+        }
+        let extended = self.chain.extend(std::slice::from_ref(&new.block), |_, _| {});
+        extended.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)))?;
+        self.log.push(Logged { at: now, installed: new.clone() });
+        self.tallies.push(Tally::default());
+        if new.committee != *self.chain.committee() { self.check_handover(new) } else { Ok(()) }
+    }
+
+    /// Whether enough correct members called for it that traitors could not have done it alone.
+    fn was_moved(&self, entry: &Entry) -> bool {
+        self.could_be_quorum(self.chain.height().next(), |member| {
+            self.hosts.get(member.0 as usize).is_some_and(|m| m.voter.motions.contains(entry))
+        })
+    }
+
+    fn note_unseated(&mut self, entry: &Entry) {
+        let order = if let Entry::Order(signed) = entry { Some(&signed.order) } else { None };
+        match (entry, order) {
+            (Entry::Draw { .. }, _) | (_, Some(Order::Rotate { .. })) => self.unseated = None,
+            (Entry::Replace { host, .. }, _) | (_, Some(Order::Leave(host))) => {
+                self.unseated.iter_mut().for_each(|unseated| unseated.extend([*host]));
+            }
+            _ => {}
+        }
+    }
+
+    fn check_handover(&mut self, handover: &Installed) -> Verdict {
+        let (old, new) = (&handover.committee, self.chain.committee());
+        let hosts: BTreeSet<_> = new.hosts().collect();
+        // A host that has left may still be seated, if there was nobody to take its place.
+        let eligible = |host| self.chain.fleet().get(host).is_none_or(|record| record.eligible());
+        let kept_or_failed = self.unseated.replace(BTreeSet::new()).is_none_or(|unseated| {
+            old.hosts().zip(new.hosts()).all(|(old, new)| old == new || unseated.contains(&old))
+        });
+        let sound = new.epoch() == old.epoch().next()
+            && hosts.len() == 3 * self.f() + 1
+            && new.hosts().all(eligible);
+        Promise::Seats.holds(sound && kept_or_failed, || format!("{old:?} handed over to {new:?}"))
+    }
+}

@@ -1,0 +1,194 @@
+//! The promises, checked against every action of every host.
+//!
+//! The judge counts its own quorums and keeps its own record of who sealed what. It asks the code
+//! under test only what an entry does to the roster and the committee, and checks that too.
+
+mod log;
+mod votes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use cordon_ledger::{
+    BugId, BuildId, Chain, Committee, Height, HostId, Installed, Signature, SignedOrder, Time,
+};
+
+pub(crate) use votes::Tally;
+use votes::Voter;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// No two certificates for one height can be put together, and every log is one gap-free log.
+    OneLog,
+    /// What is installed has the precommits of 2f+1 distinct members of its own epoch.
+    Certified,
+    /// A correct member votes only for what it has replayed and f+1 ordinary hosts have reported.
+    /// So no fake is installed, and no order that the operator did not give.
+    Verified,
+    /// A correct member's vote is on its disk before it is sealed.
+    Durable,
+    /// A correct member votes once a step, precommits only on a polka, and keeps its lock.
+    Consistent,
+    /// A host that is ready has all that was saved before it started.
+    CaughtUp,
+    /// Seats go to distinct, eligible hosts, and a replacement changes only the failed ones.
+    Seats,
+    /// Once faults stop, all that is owed gets done.
+    Progress,
+    /// Confirmed in 1 s and installed everywhere in 2 s, when the brief's conditions hold.
+    Deadline,
+    NoPanic,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Broken {
+    pub promise: Promise,
+    pub how: String,
+}
+
+pub type Verdict = Result<(), Broken>;
+
+impl Promise {
+    pub fn broken(self, how: String) -> Broken {
+        Broken { promise: self, how }
+    }
+
+    pub(crate) fn holds(self, holds: bool, how: impl FnOnce() -> String) -> Verdict {
+        if holds { Ok(()) } else { Err(self.broken(how())) }
+    }
+}
+
+impl fmt::Debug for Broken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.how)
+    }
+}
+
+/// A block of the one log, as the first host installed it.
+pub struct Logged {
+    pub at: Time,
+    pub installed: Installed,
+}
+
+#[derive(Default)]
+struct Watched {
+    lies: bool,
+    height: Height,
+    /// How much of its log is synced.
+    synced: Height,
+    /// What had been saved when it last started.
+    must_reach: Height,
+    /// It has lost its disk, and counts among the f until it has synced this much again.
+    forgot_through: Height,
+    replayed: BTreeSet<Signature>,
+    voter: Voter,
+}
+
+pub(crate) struct Judge {
+    pub chain: Chain,
+    pub log: Vec<Logged>,
+    pub certified: BTreeMap<Signature, Time>,
+    /// The bugs whose detectors were told that their catch was safe.
+    pub owed: BTreeSet<(HostId, u32)>,
+    pub orders: Vec<SignedOrder>,
+    /// By height, from 1.
+    pub tallies: Vec<Tally>,
+    hosts: Vec<Watched>,
+    /// The longest log that has been on the disks of 2f+1 members.
+    saved: Height,
+    /// Who has been replaced or has left since the last handover. `None` after a whole draw.
+    unseated: Option<BTreeSet<HostId>>,
+}
+
+impl Judge {
+    pub fn new(chain: Chain) -> Self {
+        Self {
+            chain,
+            log: Vec::new(),
+            certified: BTreeMap::new(),
+            owed: BTreeSet::new(),
+            orders: Vec::new(),
+            tallies: vec![Tally::default()],
+            hosts: Vec::new(),
+            saved: Height(0),
+            unseated: Some(BTreeSet::new()),
+        }
+    }
+
+    pub fn add_host(&mut self) {
+        self.hosts.push(Watched::default());
+    }
+
+    fn watched(&mut self, host: HostId) -> &mut Watched {
+        &mut self.hosts[host.0 as usize]
+    }
+
+    pub fn mark_liar(&mut self, host: HostId) {
+        self.watched(host).lies = true;
+    }
+
+    pub fn lies(&self, host: HostId) -> bool {
+        self.hosts.get(host.0 as usize).is_some_and(|host| host.lies)
+    }
+
+    pub fn is_faulty(&self, host: HostId) -> bool {
+        let watched = &self.hosts[host.0 as usize];
+        watched.lies || watched.synced < watched.forgot_through
+    }
+
+    /// The committee that certifies the block at `height`, which may be the next.
+    pub fn committee(&self, height: Height) -> &Arc<Committee> {
+        let logged = self.log.get(height.0 as usize - 1);
+        logged.map_or(self.chain.committee(), |logged| &logged.installed.committee)
+    }
+
+    fn f(&self) -> usize {
+        (usize::from(self.chain.fleet().charter().committee) - 1) / 3
+    }
+
+    /// Whether the members who pass `test`, with every traitor's help, are 2f+1.
+    fn could_be_quorum(&self, height: Height, test: impl Fn(HostId) -> bool) -> bool {
+        let members = self.committee(height).hosts();
+        members.filter(|&member| self.lies(member) || test(member)).count() > 2 * self.f()
+    }
+
+    pub fn on_replayed(&mut self, host: HostId, bugs: &[BugId]) {
+        let signatures = bugs.iter().map(|&bug| Signature { build: BuildId(0), bug });
+        self.watched(host).replayed.extend(signatures);
+    }
+
+    pub fn on_reported(&mut self, host: HostId, bug: u32) {
+        if !self.lies(host) {
+            self.owed.insert((host, bug));
+        }
+    }
+
+    /// The host's disk is gone, and with it any catch that only it held.
+    pub fn excuse(&mut self, host: HostId) {
+        self.owed.retain(|&(detector, _)| detector != host);
+    }
+
+    pub fn on_disk_lost(&mut self, host: HostId) {
+        self.excuse(host);
+        let watched = self.watched(host);
+        let held = std::mem::take(&mut watched.synced);
+        watched.forgot_through = watched.forgot_through.max(held).max(watched.voter.forget());
+    }
+
+    pub fn on_synced(&mut self, host: HostId, height: Height) {
+        self.watched(host).synced = height;
+        let has =
+            |member: HostId| self.hosts.get(member.0 as usize).is_some_and(|m| m.synced >= height);
+        if height > self.saved && self.could_be_quorum(height, has) {
+            self.saved = height;
+        }
+    }
+
+    pub fn on_ready(&mut self, host: HostId, height: Height) -> Verdict {
+        let Watched { lies, must_reach, .. } = *self.watched(host);
+        Promise::CaughtUp.holds(lies || height >= must_reach, || {
+            format!("h{host} is ready at #{height}, and #{must_reach} was saved before it started")
+        })
+    }
+}

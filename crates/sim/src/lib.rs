@@ -1,0 +1,46 @@
+//! The shipping [`cordon_host::Host`] and [`cordon_store::Store`] in virtual time.
+//!
+//! A [`World`] is a fleet on a fake network, with fake disks and a fake sandbox. A script drives
+//! it: the tests' by hand, [`chaos`]'s from a seed. The judge sees every action of every host, and
+//! ends the run at the first broken promise. Nothing reads a clock or the system's randomness, so
+//! a seed replays exactly: `cordon-sim trace --seats 4 --seed 17`.
+//!
+//! | Module | Its one idea |
+//! |---|---|
+//! | `world` | the queue of events, and what a script can do |
+//! | `shell` | what the daemon does for a host, on the fakes |
+//! | `network`, `disk`, `sandbox`, `seals` | the fakes |
+//! | `operator` | signed orders, sent until the log has them |
+//! | `cabal` | traitors and lying hosts, who see everything and act as one |
+//! | `judge` | the promises |
+//! | `chaos`, `sweep` | one random script, and many |
+
+mod cabal;
+pub mod chaos;
+mod disk;
+mod judge;
+mod network;
+mod operator;
+mod plan;
+pub mod sandbox;
+mod seals;
+mod shell;
+pub mod sweep;
+mod trace;
+mod world;
+
+pub use cabal::Tactics;
+pub use disk::{Ailment, FakeDisk, Loss};
+pub use judge::{Broken, Logged, Promise, Verdict};
+pub use network::Weather;
+pub use plan::Plan;
+pub use world::World;
+
+use cordon_ledger::Time;
+
+/// Everything random in a run comes from one of these, seeded once.
+pub(crate) type Dice = rand::rngs::Xoshiro256PlusPlus;
+
+pub const fn ms(milliseconds: u64) -> Time {
+    Time::from_millis(milliseconds)
+}

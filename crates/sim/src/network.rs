@@ -1,0 +1,83 @@
+//! How long a message takes, if it arrives.
+
+use std::hash::BuildHasher;
+
+use cordon_host::{Message, committee};
+use cordon_ledger::Time;
+use rand::RngExt;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use crate::Dice;
+
+/// Inside a datacenter.
+const NEAR: Time = Time::from_micros(250);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// One message in four is held up for as much as this, and so overtaken.
+    pub lag: Time,
+    /// The share of links that are down for one step of one round, chosen anew for each step.
+    /// Ballots are repeated, so plain loss hardly ever makes members see different votes.
+    pub blind_spots: f64,
+}
+
+pub(crate) struct Network {
+    pub weather: Weather,
+    /// From one machine to another.
+    pub cuts: FxHashSet<(usize, usize)>,
+    pub round_trip: Time,
+    pub datacenters: u8,
+    pub salt: u64,
+}
+
+/// A machine, and its datacenter.
+pub(crate) type End = (usize, u8);
+
+impl Network {
+    /// When each copy arrives.
+    pub fn carry(
+        &self,
+        (from, to): (End, End),
+        message: &Message,
+        dice: &mut Dice,
+    ) -> [Option<Time>; 2] {
+        let Weather { loss, duplication, lag, .. } = self.weather;
+        if self.cuts.contains(&(from.0, to.0))
+            || (loss > 0.0 && dice.random_bool(loss))
+            || self.is_blind(from.0, to.0, message)
+        {
+            return [None; 2];
+        }
+        // Datacenters stand in a line, with a whole round trip between its ends.
+        let hops = u32::from(from.1.abs_diff(to.1));
+        let way = NEAR + self.round_trip / 2 * hops / u32::from(self.datacenters.max(2) - 1);
+        let twice = duplication > 0.0 && dice.random_bool(duplication);
+        let mut delay = || {
+            let late = !lag.is_zero() && dice.random_ratio(1, 4);
+            way + up_to(if late { lag } else { NEAR }, dice)
+        };
+        [Some(delay()), twice.then(delay)]
+    }
+
+    fn is_blind(&self, from: usize, to: usize, message: &Message) -> bool {
+        let step = match message {
+            _ if self.weather.blind_spots == 0.0 => return false,
+            Message::Committee(committee::Message::Ballot(ballot)) => {
+                (ballot.height, ballot.votes.last().map(|vote| (vote.round, Some(vote.phase))))
+            }
+            Message::Committee(committee::Message::Polka { height, polka }) => {
+                (*height, Some((polka.round, None)))
+            }
+            _ => return false,
+        };
+        let hash = FxBuildHasher.hash_one((self.salt, from, to, step));
+        let mut dice = <Dice as rand::SeedableRng>::seed_from_u64(hash);
+        dice.random_bool(self.weather.blind_spots)
+    }
+}
+
+pub(crate) fn up_to(most: Time, dice: &mut Dice) -> Time {
+    Time::from_nanos(dice.random_range(0..=most.as_nanos() as u64))
+}

@@ -1,0 +1,112 @@
+//! An operator, who signs one order at a time and sends it until the log has it.
+
+use std::collections::VecDeque;
+
+use cordon_host::{Input, Message};
+use cordon_ledger::{Digest, Entry, HostId, Order, SignedOrder, Statement, Time};
+use rand::RngExt;
+
+use crate::plan::record;
+use crate::seals::{KeyName, key};
+use crate::shell::Event;
+use crate::trace::note;
+use crate::{Verdict, World, ms};
+
+const SEND_AGAIN: Time = ms(150);
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    waiting: VecDeque<Order>,
+    sent: Option<SignedOrder>,
+    awake: bool,
+}
+
+impl World {
+    pub fn order_rotation(&mut self) {
+        let entropy = Digest(self.dice.random());
+        self.order(Order::Rotate { entropy });
+    }
+
+    /// The host starts once the log has the order. Give one such order at a time.
+    pub fn order_join(&mut self, eligible: bool) {
+        let first = HostId(self.chain().fleet().ids());
+        let datacenter = self.dice.random_range(0..self.plan.datacenters);
+        self.add_host(datacenter);
+        self.order(Order::Join { first, hosts: vec![record(first, 0, datacenter, eligible)] });
+    }
+
+    /// The host starts again with its new keys once the log has the order.
+    pub fn order_rekey(&mut self, host: HostId) {
+        let machine = &self.machines[self.home(host)];
+        let record =
+            record(host, machine.key_changes + 1, machine.datacenter, self.is_eligible(host));
+        self.order(Order::Update { host, record });
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.operator.waiting.push_back(order);
+        if !std::mem::replace(&mut self.operator.awake, true) {
+            self.schedule(self.now, Event::Operator);
+        }
+    }
+
+    pub fn has_orders(&self) -> bool {
+        self.operator.awake
+    }
+
+    pub(crate) fn operate(&mut self) -> Verdict {
+        let serial = self.chain().serial();
+        if let Some(done) = self.operator.sent.take_if(|sent| sent.serial <= serial) {
+            self.follow_up(done.order)?;
+        }
+        if self.operator.sent.is_none() {
+            self.operator.sent = self.operator.waiting.pop_front().map(|order| self.sign(order));
+        }
+        let Some(signed) = self.operator.sent.clone() else {
+            self.operator.awake = false;
+            return Ok(());
+        };
+        let entry = Entry::Order(Box::new(signed));
+        if let Err(refusal) = self.chain().admits(&entry) {
+            note!(self, "THE OPERATOR gives up: {refusal}");
+            self.operator.sent = None;
+        }
+        for member in self.members() {
+            let (from, message) = (HostId::of_operator(0), Message::Submit(entry.clone()));
+            let takes = crate::network::up_to(self.plan.round_trip / 2, &mut self.dice);
+            if !self.dice.random_bool(self.network.weather.loss) {
+                self.post(self.home(member), takes, Input::Message { from, message });
+            }
+        }
+        self.schedule(self.now + SEND_AGAIN, Event::Operator);
+        Ok(())
+    }
+
+    fn sign(&mut self, order: Order) -> SignedOrder {
+        note!(self, "THE OPERATOR orders: {}", order.kind());
+        let serial = self.chain().serial() + 1;
+        let statement = Statement::Order { serial, order: &order };
+        let seal = key(KeyName::Operator).seal(self.chain().fleet().id(), &statement);
+        let signed = SignedOrder { serial, order, seals: vec![(0, seal)] };
+        self.judge.orders.push(signed.clone());
+        signed
+    }
+
+    fn follow_up(&mut self, order: Order) -> Verdict {
+        match order {
+            Order::Join { first, .. } => self.start(first),
+            Order::Update { host, record } => {
+                self.crash(host);
+                let home = self.home(host);
+                self.machines[home].key_changes = record.link()[0];
+                self.start(host)
+            }
+            Order::Leave(host) => {
+                self.crash(host);
+                self.judge.excuse(host);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The fleet that a run starts with.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use cordon_ledger::{Charter, Digest, Epoch, HostId, HostRecord, Operator, Roster, Time};
+
+use crate::seals::{KeyName, key};
+use crate::{ms, sandbox};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub seats: u8,
+    /// The hosts that may be drawn.
+    pub eligible: u32,
+    /// The hosts that may not.
+    pub others: u32,
+    pub datacenters: u8,
+    pub round_trip: Time,
+    pub rotate_every: Time,
+    pub replace_after: Time,
+}
+
+impl Plan {
+    /// Enough hosts for f to be bad, a committee to be drawn from the rest, and f+1 to report.
+    pub fn new(seats: u8, seed: u64) -> Self {
+        let f = u32::from(seats / 3);
+        Self {
+            seed,
+            seats,
+            eligible: u32::from(seats) + 2 * f + 2,
+            others: 0,
+            datacenters: 2,
+            round_trip: ms(80),
+            rotate_every: Time::from_secs(86_400),
+            replace_after: Time::from_secs(30),
+        }
+    }
+
+    pub fn f(&self) -> usize {
+        usize::from(self.seats / 3)
+    }
+
+    pub(crate) fn roster(&self) -> Roster {
+        let charter = Charter {
+            operators: vec![Operator { key: key(KeyName::Operator).public(), link: [0; 32] }],
+            operators_needed: 1,
+            committee: self.seats,
+            seed: Digest::of("plan", &self.seed),
+            round_trip: self.round_trip,
+            rotate_every: self.rotate_every,
+            replace_after: self.replace_after,
+            datacenters: (0..self.datacenters).map(|number| format!("dc{number}")).collect(),
+            services: vec![sandbox::module()],
+        };
+        let hosts = self.eligible + self.others;
+        // Both kinds of host are spread evenly over the datacenters.
+        let record = |id| {
+            let eligible = (id + 1) * self.eligible / hosts > id * self.eligible / hosts;
+            record(HostId(id), 0, (id * u32::from(self.datacenters) / hosts) as u8, eligible)
+        };
+        Roster::draft(charter, &(0..hosts).map(record).collect::<Vec<_>>()).expect("a sound plan")
+    }
+}
+
+/// A link key here is only a name: the network compares it, as the real link's cipher would.
+pub(crate) fn record(host: HostId, changes: u8, datacenter: u8, eligible: bool) -> HostRecord {
+    let identity = key(KeyName::Identity(host, changes)).public();
+    let first_term = key(KeyName::Term(host, Epoch(0))).public();
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
+    HostRecord::new(identity, [changes; 32], first_term, address, datacenter, eligible)
+}

@@ -1,0 +1,28 @@
+//! A program whose bugs are numbered, and whose inputs say which one they trip.
+
+use bytes::Bytes;
+use cordon_ledger::{BugId, BuildId, Digest, Module, Signature};
+
+/// No input trips a bug from here on, so a signature that names one is a fake.
+pub const FIRST_FAKE: u32 = 1_000_000;
+
+pub fn module() -> Module {
+    Module { name: "toy".into(), digest: Digest::of_bytes(b"toy"), bytes: 3 }
+}
+
+pub fn signature(bug: u32) -> Signature {
+    Signature { build: BuildId(0), bug: u128::from(bug).to_be_bytes() }
+}
+
+pub fn number(signature: Signature) -> u32 {
+    u32::try_from(u128::from_be_bytes(signature.bug)).unwrap_or(u32::MAX)
+}
+
+pub fn input(bug: u32, variant: u32) -> Bytes {
+    [bug.to_be_bytes(), variant.to_be_bytes()].concat().into()
+}
+
+pub fn replay(input: &[u8]) -> Vec<BugId> {
+    let bug = input.first_chunk().map(|bug| u32::from_be_bytes(*bug));
+    bug.filter(|&bug| bug < FIRST_FAKE).map(|bug| signature(bug).bug).into_iter().collect()
+}

@@ -1,0 +1,37 @@
+//! Real Ed25519, with each key derived and each seal checked only once.
+
+use std::cell::RefCell;
+use std::sync::Mutex;
+
+use cordon_ledger::{Claim, Digest, Ed25519, Epoch, HostId, SecretKey, Verifier};
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(crate) struct Memo(Mutex<FxHashMap<Claim, bool>>);
+
+impl Verifier for Memo {
+    fn verify(&self, claims: &[Claim]) -> bool {
+        let mut known = self.0.lock().expect("a run has one thread");
+        claims.iter().all(|claim| *known.entry(*claim).or_insert_with(|| Ed25519.verify(&[*claim])))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum KeyName {
+    /// With the number of times that the host has changed it.
+    Identity(HostId, u8),
+    Term(HostId, Epoch),
+    Operator,
+}
+
+pub(crate) fn key(name: KeyName) -> SecretKey {
+    thread_local!(static KEYS: RefCell<FxHashMap<KeyName, SecretKey>> = RefCell::default());
+    let derive = || {
+        SecretKey::from_seed(match name {
+            KeyName::Identity(host, changes) => Digest::of("identity", &(host, changes)).0,
+            KeyName::Term(host, epoch) => Digest::of("term", &(host, epoch)).0,
+            KeyName::Operator => Digest::of("operator", &()).0,
+        })
+    };
+    KEYS.with_borrow_mut(|keys| keys.entry(name).or_insert_with(derive).clone())
+}

@@ -1,0 +1,412 @@
+//! What the daemon does for a host, on the fakes. The judge sees each action before it is done.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use cordon_host::{
+    Action, Host, Input, LoggedBlock, Message, Protocol, Record, Recovery, Reply, Setup,
+};
+use cordon_ledger::{Epoch, Height, HostId, PublicKey, SecretKey, Time, decode, encode};
+use cordon_store::{Flush, Store};
+use rand::RngExt;
+
+use crate::network::up_to;
+use crate::seals::{KeyName, key};
+use crate::trace::{self, note};
+use crate::{FakeDisk, Promise, Verdict, World, ms, sandbox};
+
+pub(crate) const SYNC_TAKES: Time = ms(4);
+const REPLAY_TAKES: Time = ms(2);
+const LAZY_WRITE_MS: std::ops::Range<u64> = 700..1500;
+const FLUSH_AGAIN: Time = ms(250);
+/// A host that asks for more ticks than this at one instant is spinning.
+const TICKS_AT_ONCE_MAX: u32 = 100;
+
+/// What outlasts a process.
+pub(crate) struct Machine {
+    pub host: HostId,
+    pub datacenter: u8,
+    pub disk: Arc<FakeDisk>,
+    pub sync_takes: Time,
+    /// How often the host has changed its identity and its link key.
+    pub key_changes: u8,
+    pub term_keys: Vec<(Epoch, SecretKey)>,
+    pub high_water: Height,
+    pub paused_until: Time,
+    pub process: Option<Process>,
+    clock: Clock,
+    /// Counts the starts, so that a process never gets the last one's events.
+    life: u32,
+}
+
+pub(crate) struct Process {
+    pub protocol: Box<dyn Protocol>,
+    pub store: Store<FakeDisk>,
+    ready: bool,
+    tick_at: Option<Time>,
+    /// The last tick, and how many came at that instant.
+    ticked: (Time, u32),
+    /// With the syncs that it will answer and the height that it will have saved.
+    flushing: Option<(Flush<FakeDisk>, usize, Height)>,
+    syncs: usize,
+    flush_at: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Clock {
+    /// At this true time it showed `showed`.
+    set_at: Time,
+    showed: Time,
+    percent: u32,
+}
+
+impl Clock {
+    fn shows(self, now: Time) -> Time {
+        let since = (now - self.set_at).as_nanos() as u64;
+        self.showed + Time::from_nanos(since * u64::from(self.percent) / 100)
+    }
+
+    fn will_show(self, time: Time) -> Time {
+        let ahead = time.saturating_sub(self.showed).as_nanos() as u64;
+        self.set_at + Time::from_nanos((ahead * 100).div_ceil(u64::from(self.percent)))
+    }
+}
+
+pub(crate) enum Event {
+    Packet { from: HostId, key_changes: u8, to: usize, message: Rc<Message> },
+    Chore { machine: usize, life: u32, chore: Chore },
+    Operator,
+}
+
+pub(crate) enum Chore {
+    Input(Box<Input>),
+    Tick,
+    StartFlush,
+    EndFlush,
+    MakeTermKey(Epoch),
+    EraseTermKey(PublicKey),
+    HighWater(Height),
+}
+
+impl Machine {
+    pub fn new(host: HostId, datacenter: u8) -> Self {
+        Self {
+            host,
+            datacenter,
+            disk: Arc::default(),
+            sync_takes: SYNC_TAKES,
+            key_changes: 0,
+            term_keys: vec![(Epoch(0), key(KeyName::Term(host, Epoch(0))))],
+            high_water: Height(0),
+            paused_until: Time::ZERO,
+            process: None,
+            clock: Clock { set_at: Time::ZERO, showed: Time::ZERO, percent: 100 },
+            life: 0,
+        }
+    }
+
+    fn process(&mut self) -> &mut Process {
+        self.process.as_mut().expect("only a running host has chores")
+    }
+
+    /// Whether the log that this host has names `peer`, with that link key.
+    fn knows(&self, peer: HostId, key_changes: u8) -> bool {
+        let link = |process: &Process| process.protocol.host().chain().fleet().link_key(peer);
+        self.process.as_ref().and_then(link).is_some_and(|link| link[0] == key_changes)
+    }
+}
+
+impl World {
+    pub(crate) fn boot(&mut self, at: usize) -> Verdict {
+        let machine = &mut self.machines[at];
+        if machine.process.is_some() {
+            return Ok(());
+        }
+        let me = machine.host;
+        let mut recovery = Recovery::new(self.genesis.clone());
+        let store = Store::open(machine.disk.clone(), [7; 32], |record| recovery.add(record));
+        let store = store.map_err(|error| Promise::Progress.broken(error.to_string()))?;
+        let setup = Setup {
+            me,
+            identity: key(KeyName::Identity(me, machine.key_changes)),
+            term_keys: machine.term_keys.clone(),
+            high_water: machine.high_water,
+            seed: self.dice.random(),
+        };
+        let host = Host::new(Time::ZERO, setup.clone(), recovery);
+        note!(self, "h{me} STARTS at #{}, high water #{}", host.chain().height(), setup.high_water);
+        self.judge.on_start(me, host.chain())?;
+        machine.life += 1;
+        machine.clock = Clock { set_at: self.now, showed: Time::ZERO, ..machine.clock };
+        machine.process = Some(Process {
+            protocol: self.cabal.wrap(host, &setup),
+            store,
+            ready: false,
+            tick_at: None,
+            ticked: (self.now, 0),
+            flushing: None,
+            syncs: 0,
+            flush_at: None,
+        });
+        self.post(at, Time::ZERO, Input::Tick);
+        Ok(())
+    }
+
+    pub(crate) fn halt(&mut self, at: usize) {
+        let flushing = self.machines[at].process.take().and_then(|process| process.flushing);
+        // It may have got as far as the write, or the sync too.
+        if let Some((flush, ..)) = flushing.filter(|_| self.dice.random_ratio(3, 4)) {
+            flush.run(self.dice.random_ratio(1, 4)).ok();
+        }
+    }
+
+    pub(crate) fn skew(&mut self, at: usize, percent: u32) {
+        let clock = &mut self.machines[at].clock;
+        *clock = Clock { set_at: self.now, showed: clock.shows(self.now), percent };
+        if self.machines[at].process.is_some() {
+            self.wind_alarm(at);
+        }
+    }
+
+    pub(crate) fn post(&mut self, at: usize, after: Time, input: Input) {
+        self.chore(at, self.now + after, Chore::Input(Box::new(input)));
+    }
+
+    fn chore(&mut self, machine: usize, when: Time, chore: Chore) {
+        self.schedule(when, Event::Chore { machine, life: self.machines[machine].life, chore });
+    }
+
+    pub(crate) fn handle(&mut self, event: Event) -> Verdict {
+        let at = match event {
+            Event::Packet { to: at, .. } | Event::Chore { machine: at, .. } => at,
+            Event::Operator => return self.operate(),
+        };
+        let machine = &self.machines[at];
+        match event {
+            _ if self.now < machine.paused_until => self.schedule(machine.paused_until, event),
+            Event::Packet { from, key_changes, message, .. }
+                if machine.knows(from, key_changes) =>
+            {
+                note!(self, "h{} <- h{from} {}", machine.host, trace::message(&message));
+                self.step(at, Input::Message { from, message: Rc::unwrap_or_clone(message) })?;
+            }
+            Event::Chore { life, chore, .. }
+                if life == machine.life && machine.process.is_some() =>
+            {
+                self.do_chore(at, chore)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn do_chore(&mut self, at: usize, chore: Chore) -> Verdict {
+        let machine = &mut self.machines[at];
+        match chore {
+            Chore::Input(input) => self.step(at, *input)?,
+            Chore::Tick => self.tick(at)?,
+            Chore::StartFlush => self.start_flush(at),
+            Chore::EndFlush => self.end_flush(at)?,
+            Chore::MakeTermKey(epoch) => {
+                let key = key(KeyName::Term(machine.host, epoch));
+                machine.term_keys.push((epoch, key.clone()));
+                self.step(at, Input::TermKey { epoch, key })?;
+            }
+            Chore::EraseTermKey(public) => machine.term_keys.retain(|key| key.1.public() != public),
+            Chore::HighWater(height) => machine.high_water = machine.high_water.max(height),
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self, at: usize) -> Verdict {
+        let (now, machine) = (self.now, &mut self.machines[at]);
+        let (host, shows) = (machine.host, machine.clock.shows(now));
+        let process = machine.process();
+        if process.tick_at.take_if(|due| *due <= now).is_none() {
+            return Ok(());
+        }
+        if shows < process.protocol.next_tick() {
+            self.wind_alarm(at);
+            return Ok(());
+        }
+        process.ticked = (now, if process.ticked.0 == now { process.ticked.1 + 1 } else { 0 });
+        if process.ticked.1 > TICKS_AT_ONCE_MAX {
+            return Err(Promise::Progress.broken(format!("h{host} asks for ticks without end")));
+        }
+        self.step(at, Input::Tick)
+    }
+
+    fn wind_alarm(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        let (clock, process) = (machine.clock, machine.process());
+        let due = clock.will_show(process.protocol.next_tick());
+        if process.tick_at.is_none_or(|set| due < set) {
+            process.tick_at = Some(due);
+            self.chore(at, due, Chore::Tick);
+        }
+    }
+
+    fn step(&mut self, at: usize, mut input: Input) -> Verdict {
+        let (mut answers, mut actions) = (VecDeque::new(), Vec::new());
+        let (host, shows) = (self.machines[at].host, self.machines[at].clock.shows(self.now));
+        loop {
+            self.steps += 1;
+            if let Input::Replayed { bugs: Some(bugs), .. } = &input {
+                self.judge.on_replayed(host, bugs);
+            }
+            self.machines[at].process().protocol.step(shows, input, &mut actions);
+            for action in actions.drain(..) {
+                answers.extend(self.act(at, action)?);
+            }
+            let Some(answer) = answers.pop_front() else { break };
+            input = answer;
+        }
+        let process = self.machines[at].process();
+        let state = process.protocol.host();
+        if !process.ready && state.is_ready() {
+            process.ready = true;
+            note!(self, "h{host} is ready at #{}", state.chain().height());
+            self.judge.on_ready(host, state.chain().height())?;
+        }
+        self.wind_alarm(at);
+        Ok(())
+    }
+
+    /// Returns the action's answer, if it has one at once.
+    fn act(&mut self, at: usize, action: Action) -> Result<Option<Input>, crate::Broken> {
+        let host = self.machines[at].host;
+        let soon = |world: &mut Self, chore| {
+            let when = world.now + up_to(world.machines[at].sync_takes, &mut world.dice);
+            world.chore(at, when, chore);
+        };
+        match action {
+            Action::Send { to, message } => self.send(at, &to, message)?,
+            Action::Install(installed) => {
+                let batch = &installed.block.batch;
+                note!(self, "h{host} INSTALLS #{} {}", installed.height, trace::batch(batch));
+                self.judge.on_install(self.now, host, &installed)?;
+                self.save(at, &Record::Block(LoggedBlock::new(&installed, 0)));
+            }
+            Action::Save(record) => {
+                note!(self, "h{host} writes {}", trace::record(&record));
+                self.judge.on_save(host, &record);
+                self.save(at, &record);
+            }
+            Action::Sync => {
+                self.machines[at].process().syncs += 1;
+                self.flush_by(at, self.now);
+            }
+            Action::Serve { to, query } => {
+                let message = self.machines[at].process().store.serve(query);
+                return Ok(message.map(|message| Input::Served { to, message }));
+            }
+            Action::FindSigners { signature, index } => {
+                let store = &self.machines[at].process().store;
+                let block = store.block(store.height_of(index));
+                return Ok(block.map(|block| Input::Signers { signature, signers: block.signers }));
+            }
+            Action::Replay { job, input, .. } => {
+                let takes = up_to(REPLAY_TAKES, &mut self.dice);
+                self.post(at, takes, Input::Replayed { job, bugs: Some(sandbox::replay(&input)) });
+            }
+            Action::LoadModule { module, .. } => {
+                return Ok(Some(Input::Module { digest: module.digest, loaded: true }));
+            }
+            Action::Reply(ticket, reply) => {
+                note!(self, "h{host} answers {reply:?} for bug {}", ticket.0 as u32);
+                if reply == Reply::Reported {
+                    self.judge.on_reported(host, ticket.0 as u32);
+                }
+            }
+            Action::MakeTermKey(epoch) => soon(self, Chore::MakeTermKey(epoch)),
+            Action::EraseTermKey(key) => soon(self, Chore::EraseTermKey(key)),
+            Action::HighWater(height) => soon(self, Chore::HighWater(height)),
+            Action::Warm(_) | Action::Reached(..) => {}
+        }
+        Ok(None)
+    }
+
+    fn send(&mut self, at: usize, to: &[HostId], message: Message) -> Verdict {
+        let Machine { host, disk, .. } = &self.machines[at];
+        let news = self.judge.on_send(*host, &message, disk)?;
+        if self.judge.lies(*host) {
+            self.distort(at, to, message);
+            return Ok(());
+        }
+        self.transmit(at, to, &encode(&message));
+        if news {
+            self.conspire(at, &message);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn transmit(&mut self, at: usize, to: &[HostId], bytes: &[u8]) {
+        let Some(message) = decode::<Message>(bytes).map(Rc::new) else { return };
+        let Machine { host: from, key_changes, datacenter, .. } = self.machines[at];
+        for &peer in to {
+            let Some(&(home, twin)) = self.homes.get(peer.0 as usize) else { continue };
+            for to in [home].into_iter().chain(twin) {
+                let (sender, receiver) = (&self.machines[at], &self.machines[to]);
+                if !sender.knows(peer, receiver.key_changes)
+                    || self.cabal.apart.contains(&(at.min(to), at.max(to)))
+                {
+                    continue;
+                }
+                let ends = ((at, datacenter), (to, receiver.datacenter));
+                for takes in
+                    self.network.carry(ends, &message, &mut self.dice).into_iter().flatten()
+                {
+                    let packet = Event::Packet { from, key_changes, to, message: message.clone() };
+                    self.schedule(self.now + takes, packet);
+                }
+            }
+        }
+    }
+
+    fn save(&mut self, at: usize, record: &Record) {
+        self.machines[at].process().store.append(record);
+        let lazy = ms(self.dice.random_range(LAZY_WRITE_MS));
+        self.flush_by(at, self.now + lazy);
+    }
+
+    fn flush_by(&mut self, at: usize, when: Time) {
+        let process = self.machines[at].process();
+        if process.flush_at.is_none_or(|set| when < set) {
+            process.flush_at = Some(when);
+            self.chore(at, when, Chore::StartFlush);
+        }
+    }
+
+    /// One flush runs at a time, and syncs that are asked for meanwhile share the next.
+    fn start_flush(&mut self, at: usize) {
+        let (now, process) = (self.now, self.machines[at].process());
+        if process.flushing.is_none() && process.flush_at.take_if(|due| *due <= now).is_some() {
+            let (syncs, height) =
+                (std::mem::take(&mut process.syncs), process.protocol.host().chain().height());
+            process.flushing = Some((process.store.flush(), syncs, height));
+            let takes = up_to(self.machines[at].sync_takes, &mut self.dice);
+            self.chore(at, now + takes, Chore::EndFlush);
+        }
+    }
+
+    fn end_flush(&mut self, at: usize) -> Verdict {
+        let (host, process) = (self.machines[at].host, self.machines[at].process());
+        let (flush, syncs, height) = process.flushing.take().expect("each start has one end");
+        // Now and then the kernel writes back what nobody asked it to sync.
+        let sync = syncs > 0 || self.dice.random_ratio(1, 3);
+        let Ok(flushed) = flush.run(sync) else {
+            note!(self, "h{host} fails to flush");
+            (process.syncs, process.flush_at) = (process.syncs + syncs, None);
+            self.flush_by(at, self.now + FLUSH_AGAIN);
+            return Ok(());
+        };
+        process.store.on_flushed(flushed);
+        if sync {
+            note!(self, "h{host} has synced");
+            self.judge.on_synced(host, height);
+        }
+        self.start_flush(at);
+        (0..syncs).try_for_each(|_| self.step(at, Input::Synced))
+    }
+}

@@ -1,0 +1,86 @@
+//! Many seeds on many cores, and what they came to.
+
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rayon::prelude::*;
+
+use crate::chaos::Chaos;
+use crate::{Broken, Promise, Verdict};
+
+#[derive(Default)]
+pub struct Totals {
+    pub seeds: u64,
+    pub steps: u64,
+    pub faults: u64,
+    pub blocks: u64,
+    /// Blocks that were certified after the first round.
+    pub contested: u64,
+    pub highest_round: u32,
+    pub handovers: u64,
+    pub virtual_s: f64,
+    /// With the size of the committee and the seed.
+    pub failures: Vec<(u8, u64, Broken)>,
+}
+
+/// A panic is a broken promise like any other.
+pub fn judge(chaos: &mut Chaos) -> Verdict {
+    catch_unwind(AssertUnwindSafe(|| chaos.run())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        Err(Promise::NoPanic.broken(text.to_owned()))
+    })
+}
+
+pub fn sweep(seats: u8, seeds: Range<u64>) -> Totals {
+    let one = |seed| {
+        let mut chaos = Chaos::new(seats, seed);
+        let verdict = judge(&mut chaos);
+        let rounds = || chaos.world.log().iter().map(|logged| logged.installed.block.round.0);
+        Totals {
+            seeds: 1,
+            steps: chaos.world.steps,
+            faults: chaos.faults.into(),
+            blocks: chaos.world.chain().height().0,
+            contested: rounds().filter(|&round| round > 0).count() as u64,
+            highest_round: rounds().max().unwrap_or(0),
+            handovers: chaos.world.chain().committee().epoch().0,
+            virtual_s: chaos.world.now().as_secs_f64(),
+            failures: verdict.err().map(|broken| (seats, seed, broken)).into_iter().collect(),
+        }
+    };
+    seeds.into_par_iter().map(one).reduce(Totals::default, Totals::and)
+}
+
+impl Totals {
+    pub fn and(mut self, other: Self) -> Self {
+        self.seeds += other.seeds;
+        self.steps += other.steps;
+        self.faults += other.faults;
+        self.blocks += other.blocks;
+        self.contested += other.contested;
+        self.highest_round = self.highest_round.max(other.highest_round);
+        self.handovers += other.handovers;
+        self.virtual_s += other.virtual_s;
+        self.failures.extend(other.failures);
+        self
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seeds, steps, faults, blocks, contested, highest_round, handovers, .. } = self;
+        for (seats, seed, broken) in &self.failures {
+            writeln!(f, "trace --seats {seats} --seed {seed}  # {broken:?}")?;
+        }
+        write!(
+            f,
+            "{seeds} seeds, {} failed: {steps} steps in {:.0} virtual seconds, {faults} faults, \
+             {handovers} handovers, {blocks} blocks, {contested} of them after round 0 \
+             (the latest in round {highest_round})",
+            self.failures.len(),
+            self.virtual_s,
+        )
+    }
+}

@@ -1,0 +1,92 @@
+//! Short, readable lines for a run's trace.
+
+use cordon_host::committee::{self, Note};
+use cordon_host::{Message, Record, gossip};
+use cordon_ledger::{Batch, Entry, Phase, Round};
+
+use crate::sandbox;
+
+/// Adds a line to the world's trace, if it keeps one.
+macro_rules! note {
+    ($world:expr, $($text:tt)*) => {
+        if let Some(trace) = &mut $world.trace {
+            trace(format_args!("{:>10.6} {}", $world.now.as_secs_f64(), format_args!($($text)*)));
+        }
+    };
+}
+pub(crate) use note;
+
+pub(crate) fn entry(entry: &Entry) -> String {
+    match entry {
+        Entry::Signature(signature) => format!("bug {}", sandbox::number(*signature)),
+        Entry::Accept(accept) => format!("accept h{} for epoch {}", accept.host, accept.epoch),
+        Entry::Replace { host, .. } => format!("replace h{host}"),
+        Entry::Draw { .. } | Entry::Order(_) => entry.kind().to_owned(),
+    }
+}
+
+fn list(items: impl Iterator<Item = String>) -> String {
+    format!("[{}]", items.collect::<Vec<_>>().join(", "))
+}
+
+pub(crate) fn batch(batch: &Batch) -> String {
+    list(batch.entries().iter().map(entry))
+}
+
+pub(crate) fn vote(round: Round, phase: Phase, of: Option<&Batch>) -> String {
+    format!("r{round} {phase:?} {}", of.map_or("nil".to_owned(), batch))
+}
+
+pub(crate) fn message(message: &Message) -> String {
+    use committee::Message::*;
+    match message {
+        Message::Committee(Ballot(ballot)) => {
+            let of = |at: u8| ballot.batches.get(usize::from(at));
+            let votes = ballot.votes.iter().map(|v| vote(v.round, v.phase, v.batch.and_then(of)));
+            format!("Ballot #{} {}", ballot.height, votes.collect::<Vec<_>>().join("; "))
+        }
+        Message::Committee(Polka { height, polka }) => {
+            format!("Polka #{height} r{} {}", polka.round, batch(&polka.batch))
+        }
+        Message::Committee(WantProofs(all)) => {
+            format!("WantProofs {}", list(all.iter().map(entry)))
+        }
+        Message::Committee(Proof(proved, _)) => format!("Proof {}", entry(proved)),
+        Message::Committee(Beat { height, motions }) => {
+            format!("Beat #{height} {}", list(motions.iter().map(|motion| entry(&motion.0))))
+        }
+        Message::Committee(Accuse(proof)) => format!("Accuse seat {}", proof.seat),
+        Message::Gossip(gossip::Message::Blocks { first, blocks, .. }) => {
+            format!("Blocks #{first} {}", list(blocks.iter().map(|block| batch(&block.batch))))
+        }
+        Message::Gossip(other) => format!("{other:?}"),
+        Message::Intake(other) => {
+            let text = format!("{other:?}");
+            let name = text.split('(').next().unwrap_or_default();
+            format!("{name} bug {}", sandbox::number(other.signature()))
+        }
+        Message::Roll { .. } => "Roll".to_owned(),
+        Message::Present { presence, .. } => format!("{presence:?}"),
+        Message::Submit(submitted) => format!("Submit {}", entry(submitted)),
+        Message::WantEvidence(of) => format!("WantEvidence bug {}", sandbox::number(*of)),
+        Message::Evidence(case) => format!("Evidence bug {}", sandbox::number(case.signature)),
+        other => format!("{other:?}"),
+    }
+}
+
+pub(crate) fn record(record: &Record) -> String {
+    match record {
+        Record::Note(height, Note::Vote(v)) => {
+            format!("#{height} {}", vote(v.round, v.phase, v.batch.as_ref()))
+        }
+        Record::Note(height, Note::Lock(polka)) => {
+            format!("#{height} r{} lock {}", polka.round, batch(&polka.batch))
+        }
+        Record::Note(height, Note::Proof(proved, _)) => {
+            format!("#{height} proof {}", entry(proved))
+        }
+        Record::Evidence(case) => format!("evidence bug {}", sandbox::number(case.signature)),
+        Record::Catch(_) => "its catch".to_owned(),
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,352 @@
+//! The queue of events, and all that a script can do to a fleet.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt;
+use std::sync::Arc;
+
+use cordon_host::{Catch, Host, Input, Ticket};
+use cordon_ledger::{BuildId, Case, Chain, Height, HostId, Roster, Time, Verifier};
+use rand::{RngExt, SeedableRng};
+
+use crate::cabal::Cabal;
+use crate::judge::Judge;
+use crate::network::Network;
+use crate::operator::Operator;
+use crate::seals::Memo;
+use crate::shell::{Event, Machine};
+use crate::trace::note;
+use crate::{Ailment, Broken, Dice, Logged, Loss, Plan, Promise, Verdict, Weather, sandbox};
+
+pub type Trace = Box<dyn FnMut(fmt::Arguments)>;
+
+pub struct World {
+    pub(crate) plan: Plan,
+    pub(crate) now: Time,
+    pub(crate) dice: Dice,
+    /// The chain of a host that has an empty disk.
+    pub(crate) genesis: Chain,
+    pub(crate) machines: Vec<Machine>,
+    /// Each host's machine, and its twin's.
+    pub(crate) homes: Vec<(usize, Option<usize>)>,
+    pub(crate) network: Network,
+    pub(crate) operator: Operator,
+    pub(crate) cabal: Cabal,
+    pub(crate) judge: Judge,
+    pub(crate) trace: Option<Trace>,
+    pub(crate) steps: u64,
+    queue: Queue,
+}
+
+/// Events by time, and then in the order in which they were made.
+#[derive(Default)]
+struct Queue {
+    /// Nanoseconds, a serial number and a slot.
+    order: BinaryHeap<Reverse<(u64, u32, u32)>>,
+    slots: Vec<Option<Event>>,
+    free: Vec<u32>,
+    serial: u32,
+}
+
+impl World {
+    /// No host is running yet.
+    pub fn new(plan: Plan) -> Self {
+        let roster: Arc<Roster> = Arc::new(plan.roster());
+        let verifier: Arc<dyn Verifier> = Arc::new(Memo::default());
+        let genesis = Chain::new(roster.clone(), verifier);
+        let mut dice = Dice::seed_from_u64(plan.seed);
+        let mut world = Self {
+            now: Time::ZERO,
+            machines: Vec::new(),
+            homes: Vec::new(),
+            network: Network {
+                weather: Weather::default(),
+                cuts: Default::default(),
+                round_trip: plan.round_trip,
+                datacenters: plan.datacenters,
+                salt: dice.random(),
+            },
+            operator: Operator::default(),
+            cabal: Cabal::default(),
+            judge: Judge::new(genesis.clone()),
+            trace: None,
+            steps: 0,
+            queue: Queue::default(),
+            genesis,
+            dice,
+            plan,
+        };
+        roster.hosts().iter().for_each(|record| world.add_host(record.datacenter()));
+        world
+    }
+
+    pub(crate) fn add_host(&mut self, datacenter: u8) {
+        let host = HostId(self.homes.len() as u32);
+        self.homes.push((self.machines.len(), None));
+        self.machines.push(Machine::new(host, datacenter));
+        self.judge.add_host();
+    }
+
+    pub fn trace_to(&mut self, trace: Trace) {
+        self.trace = Some(trace);
+    }
+
+    pub(crate) fn schedule(&mut self, at: Time, event: Event) {
+        let queue = &mut self.queue;
+        let slot = queue.free.pop().unwrap_or_else(|| {
+            queue.slots.push(None);
+            queue.slots.len() as u32 - 1
+        });
+        queue.slots[slot as usize] = Some(event);
+        queue.serial += 1;
+        queue.order.push(Reverse((at.max(self.now).as_nanos() as u64, queue.serial, slot)));
+    }
+
+    /// Handles the next event, unless it is after `limit`. Returns whether it did.
+    fn advance(&mut self, limit: Time) -> Result<bool, Broken> {
+        let next = self.queue.order.peek().map(|next| (Time::from_nanos(next.0.0), next.0.2));
+        let Some((at, slot)) = next.filter(|next| next.0 <= limit) else {
+            self.now = limit;
+            return Ok(false);
+        };
+        self.queue.order.pop();
+        self.queue.free.push(slot);
+        self.now = at;
+        let event = self.queue.slots[slot as usize].take().expect("each slot is queued once");
+        self.handle(event).map(|()| true)
+    }
+
+    pub fn run_for(&mut self, time: Time) -> Verdict {
+        self.run_events(usize::MAX, time)
+    }
+
+    /// Stops after this many events or this long, whichever comes first.
+    pub fn run_events(&mut self, events: usize, time: Time) -> Verdict {
+        let limit = self.now + time;
+        for _ in 0..events {
+            if !self.advance(limit)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `done` came true `within` this long. It is tested once a millisecond at most.
+    pub fn run_until(
+        &mut self,
+        within: Time,
+        done: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Broken> {
+        let (limit, mut test_at) = (self.now + within, self.now);
+        loop {
+            if test_at <= self.now {
+                if done(self) {
+                    return Ok(true);
+                }
+                test_at = self.now + crate::ms(1);
+            }
+            if !self.advance(limit)? {
+                return Ok(done(self));
+            }
+        }
+    }
+
+    /// As [`World::run_until`], where it is a broken promise if `done` does not come true.
+    pub fn expect(&mut self, what: &str, within: Time, done: impl Fn(&Self) -> bool) -> Verdict {
+        if self.run_until(within, done)? {
+            return Ok(());
+        }
+        for host in self.hosts() {
+            let status = self.host(host).map(Host::status);
+            note!(self, "h{host} ends with {status:?}");
+        }
+        Err(Promise::Progress.broken(format!("{what}: not within {within:?}")))
+    }
+}
+
+/// What a script can see.
+impl World {
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// The state after the longest log that any host has had.
+    pub fn chain(&self) -> &Chain {
+        &self.judge.chain
+    }
+
+    pub fn log(&self) -> &[Logged] {
+        &self.judge.log
+    }
+
+    pub fn hosts(&self) -> Vec<HostId> {
+        self.chain().fleet().hosts().collect()
+    }
+
+    pub fn members(&self) -> Vec<HostId> {
+        self.chain().committee().hosts().collect()
+    }
+
+    pub fn is_honest(&self, host: HostId) -> bool {
+        !self.judge.lies(host)
+    }
+
+    pub fn is_eligible(&self, host: HostId) -> bool {
+        self.chain().fleet().get(host).is_some_and(|record| record.eligible())
+    }
+
+    /// The honest hosts outside the committee.
+    pub fn ordinary(&self) -> Vec<HostId> {
+        let ordinary = |&host: &HostId| self.is_honest(host) && !self.chain().committee().has(host);
+        self.chain().fleet().hosts().filter(ordinary).collect()
+    }
+
+    /// `None` while it is down.
+    pub fn host(&self, host: HostId) -> Option<&Host> {
+        Some(self.machine(host).process.as_ref()?.protocol.host())
+    }
+
+    pub fn is_ready(&self, host: HostId) -> bool {
+        self.host(host).is_some_and(Host::is_ready)
+    }
+
+    /// Whether every honest host that is running is ready, and has the log up to `height`.
+    pub fn all_have(&self, height: Height) -> bool {
+        let honest = self.chain().fleet().hosts().filter(|&host| self.is_honest(host));
+        honest.filter_map(|h| self.host(h)).all(|h| h.is_ready() && h.chain().height() >= height)
+    }
+
+    pub fn is_certified(&self, bug: u32) -> bool {
+        self.judge.certified.contains_key(&sandbox::signature(bug))
+    }
+
+    /// When the first host installed the bug's signature.
+    pub fn certified_at(&self, bug: u32) -> Option<Time> {
+        self.judge.certified.get(&sandbox::signature(bug)).copied()
+    }
+
+    /// Whether the log has every catch whose detector was told that it was safe.
+    pub fn owes_nothing(&self) -> bool {
+        self.judge.owed.iter().all(|&(_, bug)| self.is_certified(bug))
+    }
+
+    pub fn evidence(&self, host: HostId, bug: u32) -> Option<Case> {
+        self.machine(host).process.as_ref()?.store.evidence(sandbox::signature(bug))
+    }
+
+    /// The epochs of the term keys that a break-in would find.
+    pub fn term_keys(&self, host: HostId) -> Vec<cordon_ledger::Epoch> {
+        self.machine(host).term_keys.iter().map(|(epoch, _)| *epoch).collect()
+    }
+
+    /// How many more hosts may lose a disk, if liars and the forgetful are to number f at most.
+    pub fn faults_to_spare(&self) -> usize {
+        let faulty = |&host: &HostId| {
+            (self.is_eligible(host) || self.chain().committee().has(host))
+                && self.judge.is_faulty(host)
+        };
+        self.plan
+            .f()
+            .saturating_sub((0..self.homes.len() as u32).map(HostId).filter(faulty).count())
+    }
+
+    pub(crate) fn home(&self, host: HostId) -> usize {
+        self.homes[host.0 as usize].0
+    }
+
+    fn machine(&self, host: HostId) -> &Machine {
+        &self.machines[self.home(host)]
+    }
+}
+
+/// What a script can do.
+impl World {
+    /// Does nothing to a host that is running.
+    pub fn start(&mut self, host: HostId) -> Verdict {
+        let (home, twin) = self.homes[host.0 as usize];
+        [home].into_iter().chain(twin).try_for_each(|machine| self.boot(machine))
+    }
+
+    pub fn start_all(&mut self) -> Verdict {
+        self.hosts().into_iter().try_for_each(|host| self.start(host))
+    }
+
+    /// Kills the process. What it has written stays in the page cache.
+    pub fn crash(&mut self, host: HostId) {
+        note!(self, "h{host} CRASHES");
+        self.halt(self.home(host));
+    }
+
+    pub fn cut_power(&mut self, host: HostId) {
+        note!(self, "h{host} LOSES POWER");
+        let home = self.home(host);
+        self.halt(home);
+        self.machines[home].disk.cut_power(&mut self.dice);
+    }
+
+    /// With `mark_too`, the high-water mark beside the keys is lost as well.
+    pub fn lose_disk(&mut self, host: HostId, loss: Loss, mark_too: bool) {
+        note!(self, "h{host} LOSES ITS DISK: {loss:?}, mark too: {mark_too}");
+        let home = self.home(host);
+        self.halt(home);
+        self.machines[home].disk.lose(loss, &mut self.dice);
+        if mark_too {
+            self.machines[home].high_water = Height(0);
+        }
+        self.judge.on_disk_lost(host);
+    }
+
+    pub fn set_disk(&mut self, host: HostId, ailment: Ailment, sync_takes: Time) {
+        note!(self, "h{host} DISK: {ailment:?}, a sync takes up to {sync_takes:?}");
+        let home = self.home(host);
+        self.machines[home].disk.set_ailment(ailment);
+        self.machines[home].sync_takes = sync_takes;
+    }
+
+    /// The host's clock runs at this percentage of true speed.
+    pub fn set_clock(&mut self, host: HostId, percent: u32) {
+        note!(self, "h{host} CLOCK runs at {percent}%");
+        self.skew(self.home(host), percent);
+    }
+
+    pub fn pause(&mut self, host: HostId, time: Time) {
+        note!(self, "h{host} PAUSES for {time:?}");
+        let home = self.home(host);
+        self.machines[home].paused_until = self.now + time;
+    }
+
+    pub fn set_weather(&mut self, weather: Weather) {
+        note!(self, "WEATHER: {weather:?}");
+        self.network.weather = weather;
+    }
+
+    /// Loses all that `from` send to `to`, and nothing in the other direction.
+    pub fn cut(&mut self, from: &[HostId], to: &[HostId]) {
+        note!(self, "CUT from {from:?} to {to:?}");
+        for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            self.network.cuts.insert((self.home(from), self.home(to)));
+        }
+    }
+
+    pub fn isolate(&mut self, side: &[HostId]) {
+        let rest: Vec<_> = self.hosts().into_iter().filter(|host| !side.contains(host)).collect();
+        self.cut(side, &rest);
+        self.cut(&rest, side);
+    }
+
+    pub fn heal(&mut self) {
+        note!(self, "HEALED");
+        self.network.cuts.clear();
+    }
+
+    /// The host's detector hands in a variant of the bug, if the host is ready for it.
+    pub fn catch(&mut self, host: HostId, bug: u32) {
+        if self.is_ready(host) {
+            note!(self, "h{host} CATCHES bug {bug}");
+            let input = sandbox::input(bug, self.dice.random());
+            let catch = Catch { build: BuildId(0), bugs: sandbox::replay(&input), input };
+            let ticket = Ticket(u64::from(self.queue.serial) << 32 | u64::from(bug));
+            self.post(self.home(host), Time::ZERO, Input::Caught { ticket, catch });
+        }
+    }
+}
