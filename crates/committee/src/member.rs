@@ -59,10 +59,15 @@ impl Member {
             beat_at: cx.now,
             now: cx.now,
         };
+        member.recall(cx, notes, out);
+        member
+    }
+
+    fn recall(&mut self, cx: Context, notes: Vec<Note>, out: &mut Vec<Output>) {
         let (mut votes, mut lock) = (Vec::new(), None);
         for note in notes {
             match note {
-                Note::Proof(entry, proof) => member.check(cx, cx.me, entry, proof, out),
+                Note::Proof(entry, proof) => self.check(cx, cx.me, entry, proof, out),
                 Note::Vote(vote) => votes.push(vote),
                 Note::Lock(polka) => {
                     let batch = Some(polka.batch.clone());
@@ -71,8 +76,7 @@ impl Member {
                 }
             }
         }
-        member.noting_syncs(cx, out, |member, out| member.agreement.restore(cx, votes, lock, out));
-        member
+        self.noting_syncs(cx, out, |member, out| member.agreement.restore(cx, votes, lock, out));
     }
 
     pub fn takes_cases(&self) -> bool {
@@ -256,17 +260,19 @@ impl Member {
         }
     }
 
-    /// The same committee has certified another block.
+    /// The same committee has certified another block. The other arguments are as for `new`.
     pub fn on_installed(
         &mut self,
         cx: Context,
         installed: &Installed,
         drawn: Time,
+        notes: Vec<Note>,
         out: &mut Vec<Output>,
     ) {
         let batch = &installed.block.batch;
         self.pool.on_installed(cx, batch, out);
         self.agreement = Agreement::new(cx, self.seat);
+        self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
             self.motions.on_nominated(cx.now, drawn);
         }

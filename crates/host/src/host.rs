@@ -1,6 +1,6 @@
 //! The host's state, and what happens to it at a start, at a step and at each new block.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use cordon_committee::{self as committee, Member, Note};
 use cordon_gossip::Gossip;
@@ -86,7 +86,7 @@ pub struct Host {
     pub(crate) rng: StdRng,
     identity: SecretKey,
     /// From the disk, and held back until the host is sure of its log.
-    notes: (Height, Vec<Note>),
+    notes: BTreeMap<Height, Vec<Note>>,
     old_catches: Vec<Catch>,
     voted_through: Height,
     /// What the disk says of `roll.lost`.
@@ -354,6 +354,7 @@ impl Host {
         let reporters_changed =
             handover || installed.block.batch.entries().iter().any(changes_hosts);
         self.out.actions.push(Action::Install(installed.clone()));
+        self.notes.remove(&installed.height);
         if let Some(member) = &mut self.member {
             if reporters_changed {
                 for case in
@@ -365,7 +366,8 @@ impl Host {
             if handover {
                 self.member = None;
             } else {
-                member.on_installed(cx, &installed, self.drawn, &mut self.out.committee);
+                let notes = self.notes.remove(&installed.height.next()).unwrap_or_default();
+                member.on_installed(cx, &installed, self.drawn, notes, &mut self.out.committee);
                 self.archive.on_installed(self.now, &installed);
             }
         }
@@ -395,8 +397,7 @@ impl Host {
         let epoch = self.chain.committee().epoch();
         let seated = self.chain.committee().has(self.me);
         if (self.roll.is_sure() || !seated) && self.seated_for.replace(epoch) != Some(epoch) {
-            let (height, notes) = std::mem::take(&mut self.notes);
-            let notes = if height == self.chain.height().next() { notes } else { Vec::new() };
+            let notes = self.notes.remove(&self.chain.height().next()).unwrap_or_default();
             let out = &mut self.out.committee;
             self.member = self
                 .keys

@@ -1,6 +1,6 @@
 //! Rebuilds a host from its records, oldest first. Every certificate is checked again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_committee::Note;
 use cordon_ledger::{Block, Chain, Height, HostId, Signature, Standing};
@@ -9,13 +9,16 @@ use crate::{Catch, Record};
 
 /// Certificates are checked this many at a time, which halves the cost of each.
 const BLOCKS_PER_CHECK: usize = 128;
+/// Bounds memory when the log has a gap. More heights than this are never left unsynced.
+const NOTED_HEIGHTS_MAX: usize = 16;
 
 pub struct Recovery {
     pub(crate) chain: Chain,
     pub(crate) first_committee: Vec<HostId>,
     unchecked: Vec<Block>,
-    /// For the greatest height that has any.
-    pub(crate) notes: (Height, Vec<Note>),
+    /// For heights that the log has not reached. A power cut can keep a note for one height and
+    /// tear the block before it, and then the earlier height's votes are needed again.
+    pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) voted_through: Height,
     pub(crate) catches: Vec<Catch>,
     pub(crate) evidence: BTreeSet<Signature>,
@@ -28,7 +31,7 @@ impl Recovery {
             first_committee: chain.committee().hosts().collect(),
             chain,
             unchecked: Vec::new(),
-            notes: (Height(0), Vec::new()),
+            notes: BTreeMap::new(),
             voted_through: Height(0),
             catches: Vec::new(),
             evidence: BTreeSet::new(),
@@ -43,6 +46,7 @@ impl Recovery {
                 // Blocks after a gap are of no use; they will be fetched again.
                 if logged.height.0 == self.chain.height().0 + self.unchecked.len() as u64 + 1 {
                     self.unchecked.push(logged.block);
+                    self.notes.retain(|&height, _| height > logged.height);
                 }
                 if self.unchecked.len() == BLOCKS_PER_CHECK {
                     self.check();
@@ -52,11 +56,12 @@ impl Recovery {
                 if !matches!(note, Note::Proof(..)) {
                     self.voted_through = self.voted_through.max(height);
                 }
-                if height > self.notes.0 {
-                    self.notes = (height, Vec::new());
+                let notes = self.notes.entry(height).or_default();
+                if !notes.contains(&note) {
+                    notes.push(note);
                 }
-                if height == self.notes.0 && !self.notes.1.contains(&note) {
-                    self.notes.1.push(note);
+                if self.notes.len() > NOTED_HEIGHTS_MAX {
+                    self.notes.pop_first();
                 }
             }
             Record::Catch(catch) => self.catches.push(catch),
