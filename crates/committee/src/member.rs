@@ -66,6 +66,9 @@ impl Member {
     fn recall(&mut self, cx: Context, notes: Vec<Note>, out: &mut Vec<Output>) {
         let (mut votes, mut lock) = (Vec::new(), None);
         for note in notes {
+            // That a note was read does not show that it is durable: after a failed sync the kernel
+            // serves pages that it will never write, and reports the next sync a success.
+            out.push(Output::Save(cx.chain.height().next(), note.clone()));
             match note {
                 Note::Proof(entry, proof) => self.check(cx, cx.me, entry, proof, out),
                 Note::Vote(vote) => votes.push(vote),

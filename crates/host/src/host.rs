@@ -385,7 +385,6 @@ impl Host {
             self.ready = true;
             for catch in std::mem::take(&mut self.old_catches) {
                 for signature in Catches::needs(cx, &catch).unwrap_or_default() {
-                    self.catches.note_saved(&[signature]);
                     self.intake.on_caught(cx, signature, catch.input.clone(), &mut self.out.intake);
                 }
             }
