@@ -156,12 +156,7 @@ impl Member {
             (Entry::Draw { epoch, .. } | Entry::Replace { epoch, .. }, Proof::Motion(quorum)) => {
                 cx.chain.verify_quorum(quorum, &Statement::Motion { epoch: *epoch, entry: &entry })
             }
-            (Entry::Accept(accept), Proof::Inside) => {
-                cx.chain.fleet().get(accept.host).is_some_and(|host| {
-                    let statement = Statement::Accept { epoch: accept.epoch, key: accept.key };
-                    cx.chain.verify_seal(host.identity(), &statement, accept.seal)
-                })
-            }
+            (Entry::Accept(accept), Proof::Inside) => accept.is_sealed(cx.chain),
             // The chain has checked an order's seals. A module must also be here to be voted for,
             // so that f+1 correct members can serve it.
             (Entry::Order(signed), Proof::Inside) => match &signed.order {

@@ -73,8 +73,8 @@ impl Pool {
 
     /// The only way in for a signature.
     pub fn admit(&mut self, cx: Context, replayed: Replayed) {
-        let case = replayed.into_case();
-        if case.check_reporters(cx.chain).is_ok() {
+        if replayed.is_still_backed(cx.chain) {
+            let case = replayed.into_case();
             self.insert(cx, Entry::Signature(case.signature), Proof::Case(case));
         }
     }
@@ -191,7 +191,12 @@ impl Pool {
     /// Keeps the evidence for what was just certified, and forgets what no longer applies.
     pub fn on_installed(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
         self.save_proofs(cx, batch, out);
-        self.checked.retain(|entry, _| cx.chain.admits(entry).is_ok());
+        // An order may have changed a nominee's identity, and nobody else could check its old seal.
+        let ordered = batch.entries().iter().any(|entry| matches!(entry, Entry::Order(_)));
+        self.checked.retain(|entry, _| match entry {
+            Entry::Accept(accept) if ordered && !accept.is_sealed(cx.chain) => false,
+            entry => cx.chain.admits(entry).is_ok(),
+        });
         // A note lasts for its height only, so what is still pending will be written again.
         self.checked.values_mut().for_each(|candidate| candidate.saved = false);
         self.bytes = self.checked.values().map(|candidate| size(&candidate.proof)).sum();

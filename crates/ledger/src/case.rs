@@ -58,34 +58,48 @@ impl fmt::Debug for Case {
 
 /// A case whose reports have been checked.
 #[derive(Clone, Debug)]
-pub struct Backed(Case);
+pub struct Backed {
+    case: Case,
+    /// The last order at the time. A later one may have changed a reporter's key.
+    serial: u64,
+}
 
 impl Backed {
     pub fn verify(case: Case, chain: &Chain) -> Result<Self, Rejection> {
         case.check_reporters(chain)?;
-        if case.is_sealed(chain) { Ok(Self(case)) } else { Err(Rejection::BadSeal) }
+        if case.is_sealed(chain) {
+            Ok(Self { case, serial: chain.serial() })
+        } else {
+            Err(Rejection::BadSeal)
+        }
     }
 
     pub fn case(&self) -> &Case {
-        &self.0
+        &self.case
     }
 
     /// `bugs` is what this host's own sandbox found in the input.
     pub fn replayed(self, bugs: &[BugId]) -> Result<Replayed, Self> {
-        if bugs.contains(&self.0.signature.bug) { Ok(Replayed(self.0)) } else { Err(self) }
+        if bugs.contains(&self.case.signature.bug) { Ok(Replayed(self)) } else { Err(self) }
     }
 }
 
 /// A backed case that this host has replayed itself: the only thing a member will vote for.
 #[derive(Clone, Debug)]
-pub struct Replayed(Case);
+pub struct Replayed(Backed);
 
 impl Replayed {
     pub fn case(&self) -> &Case {
-        &self.0
+        &self.0.case
+    }
+
+    /// The log may have moved on during the replay.
+    pub fn is_still_backed(&self, chain: &Chain) -> bool {
+        self.case().check_reporters(chain).is_ok()
+            && (self.0.serial == chain.serial() || self.case().is_sealed(chain))
     }
 
     pub fn into_case(self) -> Case {
-        self.0
+        self.0.case
     }
 }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BugId, BuildId, Digest, Epoch, HostId, LogIndex, PublicKey, Seal, SignedOrder};
+use crate::{
+    BugId, BuildId, Chain, Digest, Epoch, HostId, LogIndex, PublicKey, Seal, SignedOrder, Statement,
+};
 
 /// Names one bug of one build. It holds no pattern, so a liar has nothing to widen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,6 +21,15 @@ pub struct Accept {
     pub key: PublicKey,
     /// By the host's identity key.
     pub seal: Seal,
+}
+
+impl Accept {
+    /// Whether it was sealed with the identity that the host has now.
+    pub fn is_sealed(&self, chain: &Chain) -> bool {
+        let statement = Statement::Accept { epoch: self.epoch, key: self.key };
+        let host = chain.fleet().get(self.host);
+        host.is_some_and(|host| chain.verify_seal(host.identity(), &statement, self.seal))
+    }
 }
 
 /// Entries sort in the order in which a batch holds them: signatures first.
