@@ -1,7 +1,8 @@
 //! Answers to detectors, and keeping what they caught until the log has it.
 //!
 //! A captured exploit cannot be recomputed, so `Reported` means that it is safe: synced here, or
-//! known to the marshals to be in other hands too. That spares a storm 5,000 syncs.
+//! already in the log. A host whose marshals say that others are on it waits a moment for the log,
+//! which spares a storm 5,000 syncs. Their word alone is not enough: they may lie or lose power.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,14 +11,14 @@ use cordon_ledger::{Context, Signature, Standing, Time};
 use crate::{Catch, Reply, Ticket};
 
 /// A catch that others hold is synced too, if the log has not made it moot by then.
-const HELD_SYNC_AFTER: Time = Time::from_secs(1);
+const HELD_SYNC_AFTER: Time = Time::from_millis(400);
 const TICKETS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Catches {
     /// Signatures for which the store has an input.
     saved: BTreeSet<Signature>,
-    /// Detectors who wait for the marshals' word on these signatures.
+    /// Detectors who wait for the marshals' word on these signatures, or for the log.
     tickets: BTreeMap<Ticket, Vec<Signature>>,
     sync_at: Option<Time>,
 }
@@ -52,17 +53,15 @@ impl Catches {
         self.tickets.insert(ticket, signatures);
     }
 
-    /// Returns the tickets that can be answered: at once if `held`, and else after a sync.
-    pub fn on_marshalled(&mut self, now: Time, signature: Signature, held: bool) -> Vec<Ticket> {
-        if held {
-            self.sync_at.get_or_insert(now + HELD_SYNC_AFTER);
-        }
-        let done = |_: &Ticket, awaited: &mut Vec<Signature>| {
-            let concerned = awaited.contains(&signature);
-            awaited.retain(|&other| other != signature);
-            concerned && (!held || awaited.is_empty())
-        };
-        self.tickets.extract_if(.., done).map(|(ticket, _)| ticket).collect()
+    /// The marshals say that others are on it.
+    pub fn on_held(&mut self, now: Time) {
+        self.sync_at.get_or_insert(now + HELD_SYNC_AFTER);
+    }
+
+    /// Returns the tickets that wait on `signature`, to be answered after a sync.
+    pub fn take(&mut self, signature: Signature) -> Vec<Ticket> {
+        let concerned = self.tickets.extract_if(.., |_, awaited| awaited.contains(&signature));
+        concerned.map(|(ticket, _)| ticket).collect()
     }
 
     /// Returns the tickets that the log has overtaken.
@@ -78,8 +77,10 @@ impl Catches {
         self.tickets.extract_if(.., done).map(|(ticket, _)| ticket).collect()
     }
 
-    pub fn sync_is_due(&mut self, now: Time) -> bool {
-        self.sync_at.take_if(|at| *at <= now).is_some()
+    /// Once the log has had its chance: the tickets to be answered after a sync.
+    pub fn take_overdue(&mut self, now: Time) -> Option<Vec<Ticket>> {
+        self.sync_at.take_if(|at| *at <= now)?;
+        Some(std::mem::take(&mut self.tickets).into_keys().collect())
     }
 
     pub fn next_tick(&self) -> Option<Time> {

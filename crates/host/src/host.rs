@@ -210,8 +210,8 @@ impl Host {
                     &mut self.out.actions,
                 );
                 self.archive.on_tick(cx, &mut self.out.actions);
-                if self.catches.sync_is_due(self.now) {
-                    self.sync(AfterSync::Reply(Vec::new()));
+                if let Some(tickets) = self.catches.take_overdue(self.now) {
+                    self.sync(AfterSync::Reply(tickets));
                 }
             }
             Input::Message { from, message } => self.on_message(from, message),

@@ -6,7 +6,7 @@ use cordon_intake::{self as intake, Seated};
 use cordon_ledger::{HostId, Phase, Signature};
 
 use crate::host::{AfterSync, Host, cx};
-use crate::{Action, Job, Message, Query, Record, Reply, Stage};
+use crate::{Action, Job, Message, Query, Record, Stage};
 
 struct Seat<'a>(Option<&'a Member>);
 
@@ -175,15 +175,10 @@ impl Host {
                         Message::Gossip(gossip::Message::Have(self.chain.height())),
                     );
                 }
-                intake::Output::Marshalled { signature, hold } => {
-                    let tickets = self.catches.on_marshalled(self.now, signature, hold);
-                    if hold {
-                        self.out
-                            .actions
-                            .extend(tickets.into_iter().map(|t| Action::Reply(t, Reply::Reported)));
-                    } else {
-                        self.sync(AfterSync::Reply(tickets));
-                    }
+                intake::Output::Marshalled { hold: true, .. } => self.catches.on_held(self.now),
+                intake::Output::Marshalled { signature, hold: false } => {
+                    let tickets = self.catches.take(signature);
+                    self.sync(AfterSync::Reply(tickets));
                 }
                 intake::Output::Witnessed(signature) => {
                     self.out.actions.push(Action::Reached(signature, Stage::Witnessed))
