@@ -101,9 +101,15 @@ impl Agreement {
     }
 
     fn remember(&mut self, cx: Context, batch: &Batch) -> Digest {
-        let (_, head) = batch.after(cx.chain.last());
+        let head = self.head(cx, batch);
         self.batches.entry(head).or_insert_with(|| batch.clone());
         head
+    }
+
+    /// Nearly every ballot names a batch that is known, and comparing is cheaper than hashing.
+    fn head(&self, cx: Context, batch: &Batch) -> Digest {
+        let known = self.batches.iter().find(|(_, known)| *known == batch);
+        known.map_or_else(|| batch.after(cx.chain.last()).1, |(&head, _)| head)
     }
 
     pub fn on_ballot(
@@ -114,8 +120,7 @@ impl Agreement {
         pool: &mut Pool,
         peers: &Peers,
     ) {
-        let heads: Vec<Digest> =
-            ballot.batches.iter().map(|batch| batch.after(cx.chain.last()).1).collect();
+        let heads: Vec<Digest> = ballot.batches.iter().map(|batch| self.head(cx, batch)).collect();
         ballot.votes.iter().for_each(|vote| self.pace.observe(seat, (vote.round, vote.phase)));
         for &Vote { round, phase, batch, seal } in &ballot.votes {
             let cast = Cast { round, phase, head: batch.map(|at| heads[usize::from(at)]) };

@@ -62,7 +62,9 @@ pub enum Rejection {
 
 /// The one encoding of everything that is hashed, signed, sent or stored.
 pub fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types hold nothing that postcard cannot encode")
+    // Room for a statement or an entry, which are most of what is encoded.
+    let bytes = postcard::to_extend(value, Vec::with_capacity(256));
+    bytes.expect("our types hold nothing that postcard cannot encode")
 }
 
 /// The inverse of [`encode`]. Bytes left over are an error.

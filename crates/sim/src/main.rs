@@ -7,6 +7,9 @@ use clap::Parser;
 use cordon_sim::chaos::Chaos;
 use cordon_sim::sweep::{judge, sweep};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Cordon's protocol in virtual time, under faults and liars that a seed chooses.
 #[derive(Parser)]
 enum Command {
