@@ -5,7 +5,8 @@
 
 static volatile unsigned result;
 
-#define ROUTE(n) case n: { volatile char slots[16]; slots[slot] = 1; return slots[slot]; }
+/* BUG: the check is the wrong way round. */
+#define ROUTE(n) case n: { volatile char slots[16]; if (slot >= 16) slots[slot] = 1; break; }
 #define ROUTES_4(n) ROUTE(n) ROUTE(n + 1) ROUTE(n + 2) ROUTE(n + 3)
 #define ROUTES_16(n) ROUTES_4(n) ROUTES_4(n + 4) ROUTES_4(n + 8) ROUTES_4(n + 12)
 #define ROUTES_64 ROUTES_16(0) ROUTES_16(16) ROUTES_16(32) ROUTES_16(48)

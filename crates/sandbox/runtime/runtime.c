@@ -20,12 +20,12 @@ void cordon_main(const uint8_t *data, size_t size);
 
 /* The host notes the fault, and returns a harmless address to use in place of the bad one. */
 void *cordon_fault(u64 pointer, u64 size, u32 access);
-void *cordon_overrun(u64 object_size, u64 offset, u64 size, u32 label, u32 access);
+void *cordon_overrun(char *variable, u64 room, u32 label, u64 offset, u64 size, u32 access);
 void cordon_misuse(u32 misuse, u64 subject);
 _Noreturn void cordon_out_of_memory(void);
 
 static u32 heap_slot, stack_slots;
-static u64 request, request_size, native_stack_bytes;
+static u64 request, request_size;
 
 static INLINE struct object *in_slot(u64 slot) {
     return (struct object *)(DATA_START + 16 * (u64)(cordon_static_slots - 1)) - slot;
@@ -47,9 +47,9 @@ INLINE void *cordon_check(void *pointer, u64 size, u32 access) {
 }
 
 /* For an access that names its variable. Most of these fold away. */
-INLINE void *cordon_within(char *variable, u64 room, void *offset, u64 size, u32 label, u32 access) {
+INLINE void *cordon_within(char *variable, u64 room, u32 label, void *offset, u64 size, u32 access) {
     if (LIKELY(fits((u64)offset, size, room))) return variable + (u64)offset;
-    return cordon_overrun(room, (u64)offset, size, label, access);
+    return cordon_overrun(size > 1 ? variable : 0, room, label, (u64)offset, size, access);
 }
 
 INLINE void cordon_callee(void *function, u32 access) {
@@ -74,9 +74,29 @@ static INLINE u64 span(const void *pointer, u64 size, u32 access) {
 
 void cordon_read(const void *from, size_t size) { span(from, size, 0); }
 
+/* The engine's own fill and copy are calls out of the module, which short ranges cannot repay. */
+static INLINE void fill(char *to, int byte, u64 size) {
+    if (size - 8 > 56) return (void)__builtin_memset(to, byte, size);
+    for (u64 done = 0; done < size - 8; done += 8) __builtin_memset(to + done, byte, 8);
+    __builtin_memset(to + size - 8, byte, 8);
+}
+
+/* Where `byte` first occurs among `size` bytes that are known to be readable, or `size`. */
+INLINE size_t cordon_find(const void *from, int byte, size_t size) {
+    const u64 ones = 0x0101010101010101;
+    for (u64 done = 0, word; done < size; done += 8) {
+        __builtin_memcpy(&word, address_of((u64)from + done), 8);
+        word ^= ones * (uint8_t)byte;
+        if (!(word = (word - ones) & ~word & ones << 7)) continue;
+        done += __builtin_ctzll(word) / 8;
+        return done < size ? done : size;
+    }
+    return size;
+}
+
 void cordon_fill(void *to, int byte, size_t size) {
     size = span(to, size, WRITE);
-    if (size) __builtin_memset(address_of((u64)to), byte, size);
+    if (size) fill(address_of((u64)to), byte, size);
 }
 
 void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
@@ -92,8 +112,8 @@ void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
     if (source == request && size == request_size) {
         struct object *object = object_of(target);
         u64 slot = target >> SLOT_SHIFT;
-        if (slot >= cordon_static_slots && slot < FIRST_STACK_SLOT && object->size - size <= 16)
-            object->label |= REQUEST;
+        int on_heap = slot >= cordon_static_slots && slot < FIRST_STACK_SLOT;
+        if (on_heap && !(object->label & FIXED) && object->size - size <= 16) object->label |= REQUEST;
     }
 }
 
@@ -147,13 +167,13 @@ INLINE u64 cordon_fit(void *stack, u64 size, u32 label) {
     return 0;
 }
 
-INLINE void cordon_enter(u64 frame_bytes, u32 label) {
-    if (LIKELY((native_stack_bytes += frame_bytes) < NATIVE_STACK_BYTES)) return;
+INLINE void cordon_enter(u64 *depth, u64 frame_bytes, u32 label) {
+    if (LIKELY((*depth += frame_bytes) < NATIVE_STACK_BYTES)) return;
     cordon_misuse(STACK_OVERFLOW, label);
     cordon_exit();
 }
 
-INLINE void cordon_leave(u64 frame_bytes) { native_stack_bytes -= frame_bytes; }
+INLINE void cordon_leave(u64 *depth, u64 frame_bytes) { *depth -= frame_bytes; }
 
 /* va_start stores a bare address, which becomes a pointer into one object that spans the stack. */
 INLINE void cordon_varargs(void *list) {
@@ -199,7 +219,7 @@ static u32 carve(u64 size, u64 alignment) {
     }
     u64 start = (cordon_state.heap_top + alignment - 1) & -alignment;
     u64 top = start + ((u64)(steps(size) + 1) << step_shift(size));
-    if (top > MEMORY_BYTES) cordon_out_of_memory();
+    if (top >= MEMORY_BYTES) cordon_out_of_memory();
     cordon_state.heap_top = top;
     return start;
 }
@@ -218,8 +238,8 @@ static INLINE void *allocate(u64 size, u64 alignment, int zeroed) {
     if (size > BACKED_BYTES) size = BACKED_BYTES, label |= PARTIAL;
     if (!size) size = 1;
     u32 untouched = cordon_state.heap_top, address = carve(size, alignment < 16 ? 16 : alignment);
-    if (!zeroed) __builtin_memset(address_of(address), 0xbe, size < FILLED_BYTES ? size : FILLED_BYTES);
-    else if (address < untouched) __builtin_memset(address_of(address), 0, size);
+    if (!zeroed) fill(address_of(address), 0xbe, size < FILLED_BYTES ? size : FILLED_BYTES);
+    else if (address < untouched) fill(address_of(address), 0, size);
     return enrol(address, size, label);
 }
 
@@ -270,7 +290,7 @@ INLINE u64 cordon_origin(void) { return (u64)heap_slot << 32 | cordon_state.at; 
 INLINE void cordon_hand_over(void *block, u64 origin) {
     u64 slot = (u64)block >> SLOT_SHIFT;
     if (slot < origin >> 32 || slot >= heap_slot || in_slot(slot)->label & SETTLED) return;
-    in_slot(slot)->label = (in_slot(slot)->label & ~SITE_MASK) | (u32)origin;
+    in_slot(slot)->label = (in_slot(slot)->label & ~(SITE_MASK | FIXED)) | (u32)origin;
 }
 
 /* The host has written the request at the start of the heap, where the first block goes. */

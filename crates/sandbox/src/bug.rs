@@ -14,6 +14,7 @@ pub type BugId = [u8; 16];
 /// A fault that the owner's benign requests trip: on this line, in this way, at most this far.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tolerated {
+    bug: BugId,
     place: Place,
     extent: u64,
 }
@@ -39,24 +40,28 @@ fn as_hex<S: serde::Serializer>(bug: &BugId, serializer: S) -> Result<S::Ok, S::
     serializer.serialize_str(&hex::encode(bug))
 }
 
-/// What must be tolerated for these trips to be clean.
-pub fn tolerate(trips: impl IntoIterator<Item = Trip>) -> Vec<Tolerated> {
-    let mut extents = BTreeMap::new();
-    for trip in trips {
-        let extent = extents.entry(trip.place).or_insert(0);
-        *extent = trip.extent.max(*extent);
-    }
-    extents.into_iter().map(|(place, extent)| Tolerated { place, extent }).collect()
-}
-
 pub struct Judge<'a> {
     pub sites: Sites<'a>,
     pub tolerated: &'a [Tolerated],
 }
 
 impl Judge<'_> {
+    /// What must be tolerated for these trips to be clean.
+    pub fn tolerance<'t>(&self, trips: impl IntoIterator<Item = &'t Trip>) -> Vec<Tolerated> {
+        let mut extents = BTreeMap::new();
+        for trip in trips {
+            let extent = extents.entry((self.identify(trip), trip.place)).or_insert(0);
+            *extent = trip.extent.max(*extent);
+        }
+        extents.into_iter().map(|((bug, place), extent)| Tolerated { bug, place, extent }).collect()
+    }
+
     fn tolerates(&self, trip: &Trip) -> bool {
-        self.tolerated.iter().any(|known| known.place == trip.place && trip.extent <= known.extent)
+        self.tolerated.iter().any(|known| {
+            known.place == trip.place
+                && trip.extent <= known.extent
+                && known.bug == self.identify(trip)
+        })
     }
 
     /// Each trip's bug. One that only carries on where a bug left off belongs to that bug.
@@ -79,14 +84,20 @@ impl Judge<'_> {
     }
 
     /// A bug is named after the object that it misuses, whichever instruction does so. Where the
-    /// object says nothing (there is none, or it is the request, which all the code reads), it is
-    /// named after the function that is to blame.
+    /// object says nothing (there is none, it is the request, which all the code reads, or it was
+    /// handed over with its true size), the bug is named after the function that is to blame.
     fn identify(&self, trip: &Trip) -> BugId {
         let object = trip.label & label::SITE_MASK;
         let function = self.sites.get(trip.blamed).function_id;
         let reads_request = trip.label & label::REQUEST != 0 && !trip.place.write;
+        let accessor = self.sites.get(trip.place.site).function_id;
+        let entrusted =
+            [accessor, function].into_iter().find(|id| self.sites.is_entrusted(*id, object));
         let (class, subject) = match trip.place.kind {
             Kind::Overrun | Kind::Underrun if reads_request || object == 0 => ("request", function),
+            Kind::Overrun | Kind::Underrun if let Some(routine) = entrusted => {
+                ("entrusted", routine)
+            }
             Kind::Overrun | Kind::Underrun | Kind::StackExhausted => ("bounds", object),
             Kind::UseAfterFree => ("freed", object),
             Kind::DoubleFree => ("freed twice", object),

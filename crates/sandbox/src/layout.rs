@@ -46,7 +46,9 @@ pub mod label {
     pub const REQUEST: u32 = 1 << 29;
     /// An allocator's wrapper may not rename it.
     pub const SETTLED: u32 = 1 << 28;
-    pub const SITE_MASK: u32 = SETTLED - 1;
+    /// Its size was a constant, so it only ever holds the whole request by chance.
+    pub const FIXED: u32 = 1 << 27;
+    pub const SITE_MASK: u32 = FIXED - 1;
 }
 
 /// An access is described by its site (0 inside the C library) and these flags.
@@ -57,7 +59,9 @@ pub mod access {
     pub const LOADS_POINTER: u32 = 4;
     /// The runtime shortens the access by itself, and needs no scratch.
     pub const RANGE: u32 = 8;
-    pub const SITE_SHIFT: u32 = 4;
+    /// Made by a function that the source exempts from AddressSanitizer.
+    pub const EXEMPT: u32 = 16;
+    pub const SITE_SHIFT: u32 = 5;
 }
 
 /// Faults that are not accesses.
@@ -85,6 +89,7 @@ pub fn defines() -> Vec<String> {
         ("PARTIAL", label::PARTIAL),
         ("REQUEST", label::REQUEST),
         ("SETTLED", label::SETTLED),
+        ("FIXED", label::FIXED),
         ("SITE_MASK", label::SITE_MASK),
         ("WRITE", access::WRITE),
         ("RANGE", access::RANGE),

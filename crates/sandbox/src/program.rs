@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use memmap2::Mmap;
 
 use crate::Error;
-use crate::bug::{self, BugId, Fault, Judge};
+use crate::bug::{BugId, Fault, Judge};
 use crate::module::{Manifest, Module};
 use crate::replay::{self, Code, Run, Runner};
 
@@ -67,7 +67,7 @@ impl Program {
         for request in self.module()?.benign {
             trips.extend(self.replay(request)?.trips);
         }
-        match bug::tolerate(trips) == self.manifest.tolerated {
+        match self.judge()?.tolerance(&trips) == self.manifest.tolerated {
             true => Ok(()),
             false => Err(Error::Tolerance(self.manifest.name.clone())),
         }

@@ -14,6 +14,8 @@ const RECORD_BYTES: usize = 20;
 pub struct Sites<'a> {
     records: &'a [u8],
     strings: &'a [u8],
+    /// Pairs of a function and an array that it was told the size of.
+    entrusted: &'a [u8],
 }
 
 #[derive(Default)]
@@ -27,7 +29,15 @@ pub struct Site<'a> {
     pub variable: &'a str,
 }
 
+fn pair(function_id: u32, array: u32) -> [u8; 8] {
+    (u64::from(function_id) << 32 | u64::from(array)).to_le_bytes()
+}
+
 impl<'a> Sites<'a> {
+    pub fn is_entrusted(&self, function_id: u32, array: u32) -> bool {
+        self.entrusted.as_chunks().0.contains(&pair(function_id, array))
+    }
+
     /// Site 0, like any unknown number, is nowhere.
     pub fn get(&self, site: u32) -> Site<'a> {
         let record = self.records.chunks_exact(RECORD_BYTES).nth((site as usize).wrapping_sub(1));
@@ -53,6 +63,7 @@ impl<'a> Sites<'a> {
 pub struct SiteTable {
     records: Vec<u8>,
     strings: String,
+    entrusted: Vec<u8>,
     interned: HashMap<String, u32>,
     functions: HashMap<String, [u32; 4]>,
     lines: HashMap<(u32, u32), u32>,
@@ -60,7 +71,11 @@ pub struct SiteTable {
 
 impl SiteTable {
     pub fn sites(&self) -> Sites<'_> {
-        Sites { records: &self.records, strings: self.strings.as_bytes() }
+        Sites {
+            records: &self.records,
+            strings: self.strings.as_bytes(),
+            entrusted: &self.entrusted,
+        }
     }
 
     pub fn declare(&mut self, symbol: &str, name: &str, file: &str, line: u32) {
@@ -83,6 +98,11 @@ impl SiteTable {
     pub fn variable(&mut self, symbol: &str, line: u32, name: &str) -> u32 {
         let ([id, function, file, _], name) = (self.functions[symbol], self.intern(name));
         self.add([id, function, file, line, name])
+    }
+
+    pub fn entrust(&mut self, symbol: &str, array: u32) {
+        self.entrusted
+            .extend(self.functions.get(symbol).iter().flat_map(|[id, ..]| pair(*id, array)));
     }
 
     pub fn global(&mut self, file: &str, name: &str) -> u32 {

@@ -13,6 +13,7 @@ void cordon_fill(void *to, int byte, size_t size);
 void cordon_read(const void *from, size_t size);
 /* The bytes left in the object. For calls whose over-reads AddressSanitizer does not see. */
 size_t cordon_room(const void *pointer);
+size_t cordon_find(const void *from, int byte, size_t size);
 void cordon_longjmp(long frame, int place, int value);
 
 _Noreturn void cordon_exit(void);

@@ -2,6 +2,7 @@
 #include <cordon.h>
 #include <ctype.h>
 #include <errno.h>
+#include <langinfo.h>
 #include <locale.h>
 #include <stdlib.h>
 #include <wchar.h>
@@ -39,6 +40,13 @@ struct lconv *localeconv(void) {
     static struct lconv conventions = {.decimal_point = ".", .thousands_sep = "", .grouping = ""};
     return &conventions;
 }
+
+char *nl_langinfo(nl_item item) { return item == CODESET ? "ANSI_X3.4-1968" : item == RADIXCHAR ? "." : ""; }
+locale_t newlocale(int categories, const char *name, locale_t base) { return LC_GLOBAL_LOCALE; }
+locale_t duplocale(locale_t locale) { return locale; }
+locale_t uselocale(locale_t locale) { return LC_GLOBAL_LOCALE; }
+void freelocale(locale_t locale) {}
+double strtod_l(const char *text, char **end, locale_t locale) { return strtod(text, end); }
 
 size_t __ctype_get_mb_cur_max(void) { return 1; }
 

@@ -116,6 +116,7 @@ int vsnprintf(char *to, size_t size, const char *format, va_list arguments) {
 int vsprintf(char *to, const char *format, va_list arguments) { return vsnprintf(to, SIZE_MAX, format, arguments); }
 int vprintf(const char *format, va_list arguments) { return vsnprintf(0, 0, format, arguments); }
 int vfprintf(FILE *stream, const char *format, va_list arguments) { return vprintf(format, arguments); }
+int vdprintf(int descriptor, const char *format, va_list arguments) { return vprintf(format, arguments); }
 int vasprintf(char **to, const char *format, va_list arguments) {
     return vsprintf(*to = cordon_allocate(vprintf(format, arguments) + 1, 0), format, arguments);
 }

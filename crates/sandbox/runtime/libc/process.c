@@ -4,6 +4,8 @@
 #include <errno.h>
 #include <string.h>
 
+enum { _SC_PAGESIZE = 30 };
+
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 int LLVMFuzzerInitialize(int *count, char ***arguments) { return 0; }
 
@@ -52,6 +54,14 @@ RETURNS(int, c, putchar, int c)
 RETURNS(int, c, putc, int c, void *)
 RETURNS(int, c, fputc, int c, void *)
 RETURNS(int, c, putc_unlocked, int c, void *)
+RETURNS(int, c, putchar_unlocked, int c)
+RETURNS(int, c, fputc_unlocked, int c, void *)
+RETURNS(int, fputs(text, stream), fputs_unlocked, char *text, void *stream)
+RETURNS(size_t, fwrite(from, size, n, to), fwrite_unlocked, void *from, size_t size, size_t n, void *to)
+SUCCEEDS(wprintf, void *, ...)
+SUCCEEDS(fwprintf, void *, void *, ...)
+RETURNS(int, -1, vscanf, char *, void *)
+RETURNS(int, -1, vfscanf, void *, char *, void *)
 RETURNS(int, -1, getchar, void)
 RETURNS(int, -1, getc, void *)
 RETURNS(int, -1, fgetc, void *)
@@ -75,6 +85,11 @@ SUCCEEDS(setvbuf, void *, char *, int, size_t)
 FAILS(void *, 0, fopen, char *, char *)
 FAILS(void *, 0, fdopen, int, char *)
 FAILS(void *, 0, freopen, char *, char *, void *)
+FAILS(void *, 0, fmemopen, void *, size_t, char *)
+FAILS(void *, 0, open_memstream, char **, size_t *)
+FAILS(void *, 0, popen, char *, char *)
+FAILS(int, -1, pclose, void *)
+FAILS(char *, 0, tmpnam, char *)
 FAILS(void *, 0, tmpfile, void)
 FAILS(int, -1, open, char *, int, ...)
 FAILS(int, -1, access, char *, int)
@@ -108,6 +123,7 @@ RETURNS(char *, 0, getenv, char *)
 RETURNS(char *, 0, secure_getenv, char *)
 RETURNS(int, 1, getpid, void)
 RETURNS(int, 4096, getpagesize, void)
+RETURNS(long, name == _SC_PAGESIZE ? 4096 : 1, sysconf, int name)
 RETURNS(void *, 0, signal, int, void *)
 SUCCEEDS(atexit, void *)
 SUCCEEDS(sched_yield, void)

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 static size_t product(size_t count, size_t size) {
     return (count | size) >> 32 && size && count > SIZE_MAX / size ? SIZE_MAX : count * size;
@@ -25,6 +26,12 @@ void *realloc(void *block, size_t size) {
     return size ? cordon_resize(block, size) : (cordon_release(block), NULL);
 }
 void *reallocarray(void *block, size_t count, size_t size) { return realloc(block, product(count, size)); }
+void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t offset) {
+    size_t pages = (size + 4095) & -4096;
+    void *block = flags & MAP_ANONYMOUS ? cordon_allocate(pages, 4096) : 0;
+    return block ? memset(block, 0, cordon_room(block)) : MAP_FAILED;
+}
+int munmap(void *start, size_t size) { return 0; }
 size_t malloc_usable_size(void *block) { return cordon_room(block); }
 
 /* A merge sort, as in glibc: stable, and with no input that makes it quadratic. */
@@ -70,6 +77,9 @@ static unsigned seed = 1;
 int rand_r(unsigned *state) { return (*state = *state * 1103515245 + 12345) >> 1; }
 int rand(void) { return rand_r(&seed); }
 long random(void) { return rand(); }
+long lrand48(void) { return rand(); }
+double drand48(void) { return rand() / 2147483648.0; }
+void srand48(long value) { seed = value; }
 void srand(unsigned value) { seed = value; }
 void srandom(unsigned value) { seed = value; }
 uint32_t arc4random(void) { return rand(); }

@@ -30,9 +30,8 @@ int memcmp(const void *a, const void *b, size_t n) {
 int bcmp(const void *a, const void *b, size_t n) { return memcmp(a, b, n); }
 
 void *memchr(const void *s, int c, size_t n) {
-    size_t room = cordon_room(s), inside = n < room ? n : room;
-    for (size_t i = 0; i < inside; i++)
-        if (((bytes)s)[i] == (unsigned char)c) return (char *)s + i;
+    size_t room = cordon_room(s), inside = n < room ? n : room, found = cordon_find(s, c, inside);
+    if (found < inside) return (char *)s + found;
     if (n > room) cordon_read(s, n);
     return 0;
 }
@@ -62,8 +61,7 @@ void *memmem(const void *text, size_t n, const void *part, size_t length) {
 }
 
 size_t strnlen(const char *s, size_t limit) {
-    size_t room = cordon_room(s), inside = limit < room ? limit : room, n = 0;
-    while (n < inside && s[n]) n++;
+    size_t room = cordon_room(s), n = cordon_find(s, 0, limit < room ? limit : room);
     if (n == room && n < limit) cordon_read(s, n + 1);
     return n;
 }
@@ -174,6 +172,8 @@ int ffs(int bits) { return __builtin_ffs(bits); }
 int ffsl(long bits) { return __builtin_ffsl(bits); }
 int ffsll(long long bits) { return __builtin_ffsll(bits); }
 
+size_t strxfrm(char *to, const char *from, size_t size) { return strlcpy(to, from, size); }
+
 size_t wcsnlen(const wchar_t *s, size_t limit) {
     size_t n = 0;
     while (n < limit && s[n]) n++;
@@ -184,7 +184,21 @@ wchar_t *wmemcpy(wchar_t *to, const wchar_t *from, size_t n) { return memcpy(to,
 wchar_t *wmemmove(wchar_t *to, const wchar_t *from, size_t n) { return memmove(to, from, n * sizeof *to); }
 wchar_t *wcscpy(wchar_t *to, const wchar_t *from) { return wmemcpy(to, from, wcslen(from) + 1); }
 wchar_t *wcscat(wchar_t *to, const wchar_t *from) { return wcscpy(to + wcslen(to), from), to; }
+wchar_t *wcsdup(const wchar_t *s) { return wcscpy(cordon_allocate((wcslen(s) + 1) * sizeof *s, 0), s); }
 
+wchar_t *wcsncat(wchar_t *to, const wchar_t *from, size_t limit) {
+    size_t n = wcsnlen(from, limit);
+    wmemcpy(to + wcslen(to), from, n)[n] = 0;
+    return to;
+}
+wchar_t *wmemchr(const wchar_t *s, wchar_t c, size_t n) {
+    while (n && *s != c) s++, n--;
+    return n ? (wchar_t *)s : 0;
+}
+int wmemcmp(const wchar_t *a, const wchar_t *b, size_t n) {
+    while (n && *a == *b) a++, b++, n--;
+    return n ? (*a > *b) - (*a < *b) : 0;
+}
 wchar_t *wmemset(wchar_t *to, wchar_t c, size_t n) {
     while (n--) to[n] = c;
     return to;

@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 pub use config::Config;
 
 use crate::Error;
-use crate::bug::{self, Judge};
+use crate::bug::Judge;
 use crate::instrument::{Instrumented, instrument};
 use crate::module::{Budget, FORMAT, Manifest, Module};
 use crate::replay::{Code, Run, Runner};
 use toolchain::Toolchain;
 
 /// Parsers take 1 to 30 steps a byte, so padding cannot exhaust this.
-const LEAST_BUDGET: Budget = Budget { steps: 2_000_000, steps_per_byte: 400 };
+const LEAST_BUDGET: Budget = Budget { steps: 1_000_000, steps_per_byte: 256 };
 /// A heavier service gets this many times what its benign requests need.
 const HEADROOM: u64 = 8;
 const BENIGN_STEPS_MAX: i64 = 2_000_000_000;
@@ -107,8 +107,8 @@ fn assemble(
         runs.push(run.ok_or_else(|| Error::Benign { path: path.clone(), problem })?);
     }
 
-    let tolerated = bug::tolerate(runs.iter().flat_map(|run| run.trips.iter().copied()));
-    let judge = Judge { sites: program.sites.sites(), tolerated: &tolerated };
+    let judge = Judge { sites: program.sites.sites(), tolerated: &[] };
+    let tolerated = judge.tolerance(runs.iter().flat_map(|run| &run.trips));
     let warnings = warnings(&judge, benign, &runs);
     let manifest = Manifest {
         name: config.name.clone(),
@@ -138,12 +138,12 @@ fn warnings(judge: &Judge, benign: &[Benign], runs: &[Run]) -> Vec<String> {
     let mut worst = std::collections::BTreeMap::new();
     for (request, run) in benign.iter().zip(runs) {
         for (trip, fault) in run.trips.iter().zip(judge.explain(&run.trips)) {
-            if worst.get(&trip.place).is_none_or(|(extent, _)| *extent < trip.extent) {
+            if worst.get(&(trip.place, fault.bug)).is_none_or(|(extent, _)| *extent < trip.extent) {
                 let name = request.path.file_name().unwrap_or_default().display();
                 let warning = format!(
                     "benign/{name} trips a fault, so it is tolerated and will never become a signature: {fault}"
                 );
-                worst.insert(trip.place, (trip.extent, warning));
+                worst.insert((trip.place, fault.bug), (trip.extent, warning));
             }
         }
     }

@@ -17,7 +17,8 @@ macro_rules! embed {
 
 /// The C that goes into every module.
 pub const RUNTIME: &[(&str, &str)] = embed!(
-    "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h" "runtime.c"
+    "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
+    "include/sanitizer/asan_interface.h" "runtime.c"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/stdlib.c" "libc/string.c" "libc/time.c"
 );
@@ -25,10 +26,11 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";
 
 /// Unoptimized IR with line numbers and scopes, for C as it is on a 64-bit Linux server, against
-/// that server's own headers. Old C is let through, as most compilers would.
+/// that server's own headers. Old C is let through, as most compilers would. AddressSanitizer's
+/// pass never runs, but the source sees it: some libraries drop a harmless over-read when they do.
 const FRONT_END: &str = "-S -emit-llvm -o - -O1 -Xclang -disable-llvm-passes -gline-tables-only \
     -fdebug-compilation-dir=. -fno-discard-value-names -fno-builtin -fwrapv -fno-strict-aliasing \
-    -fno-stack-protector -ffp-contract=off -Xclang -mlong-double-64 \
+    -Xclang -fsanitize=address -fno-stack-protector -ffp-contract=off -Xclang -mlong-double-64 \
     -D__linux__ -D__unix__ -U__wasm -U__wasm__ -U__wasm64 -U__wasm64__ -U_FORTIFY_SOURCE \
     -D__NO_INLINE__ -D__NO_CTYPE -D__DATE__=\"1970-01-01\" -D__TIME__=\"00:00:00\" \
     -w -Wno-implicit-function-declaration -Wno-implicit-int -Wno-int-conversion \

@@ -65,7 +65,7 @@ impl<'a> Frame<'a> {
         let in_memory =
             |(name, ty): &(&&str, &&str)| self.escaping.contains(*name) || ty.starts_with('[');
         let kept: BTreeMap<_, _> = self.variables.iter().filter(in_memory).collect();
-        let overhead = if kept.is_empty() { 48 } else { 128 + 32 * kept.len() };
+        let overhead = if kept.is_empty() { 80 } else { 128 + 32 * kept.len() };
         let fields: String = kept.values().map(|ty| format!(", {ty}")).collect();
         text::size_of(&format!("{{ [{overhead} x i8]{fields} }}"))
     }

@@ -164,6 +164,7 @@ impl<'a> Reader<'a> {
         let group = header.split(' ').find(|word| word.starts_with('#'));
         let group = group.and_then(|group| self.nodes.get(group));
         function.always_inline = group.is_some_and(|group| group.contains("alwaysinline"));
+        function.exempt = !group.is_some_and(|group| group.contains(" sanitize_address"));
         let file = self.debug(header, "file").and_then(|file| self.nodes.get(file));
         let file = file.and_then(|file| field(file, "filename")).unwrap_or(&self.unit.file);
         function.file = file.trim_start_matches("./").to_string();

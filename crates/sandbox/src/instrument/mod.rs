@@ -95,6 +95,11 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
     ir.push(object_table(&globals, &context));
     ir.extend(linked.globals.values().map(|global| define_global(global, &context)));
+    // Each recursion counts its own depth, so the one that is too deep is the one that is named.
+    let recursions = context.roles.cycles.iter().filter(|(function, first)| function == first);
+    ir.extend(
+        recursions.map(|(first, _)| text::derived(first, "depth") + " = internal global i64 0"),
+    );
     ir.extend(linked.declarations.values().filter_map(declare));
     ir.extend(linked.functions.values().map(|function| define(function, &context, &mut sites)));
     let constructors = linked.constructors.iter().map(|(_, name)| format!("call void {name}()\n"));

@@ -7,7 +7,7 @@ use super::jumps::{self, Jumps};
 use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
 use super::text::{self, derived, size_of};
 use super::{Context, PROGRAM_MEMORY};
-use crate::layout::access;
+use crate::layout::{access, label};
 use crate::sites::SiteTable;
 
 pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
@@ -82,7 +82,13 @@ impl<'a> Rewriter<'a> {
         self.frame.has_dynamic || !self.frame.escaping.is_empty()
     }
 
+    /// LLVM keeps variables in registers only if they are declared before the first branch.
     fn prologue(&mut self) {
+        for Instruction { result, op, text, .. } in &self.function.body {
+            if let (Some(name), Op::Alloca { count: None, .. }) = (result, op) {
+                self.lines.push(format!("{} = {text}", derived(name, "place")));
+            }
+        }
         if self.function.calls().any(jumps::is_setjmp) {
             self.lines.push(format!("{} = alloca i8", jumps::FRAME));
         }
@@ -94,15 +100,19 @@ impl<'a> Rewriter<'a> {
         }
         if let Some(first) = self.context.roles.cycles.get(self.function.name.as_str()) {
             let (bytes, label) = (self.frame.native_bytes(), self.sites.entrance(first));
-            self.lines.push(format!("call void @cordon_enter(i64 {bytes}, i32 {label})"));
+            let depth = derived(first, "depth");
+            self.lines
+                .push(format!("call void @cordon_enter(ptr {depth}, i64 {bytes}, i32 {label})"));
         }
     }
 
     fn epilogue(&self) -> Vec<String> {
-        let recursive = self.context.roles.cycles.contains_key(self.function.name.as_str());
-        let leave = || format!("call void @cordon_leave(i64 {})", self.frame.native_bytes());
+        let leave = self.context.roles.cycles.get(self.function.name.as_str()).map(|first| {
+            let (depth, bytes) = (derived(first, "depth"), self.frame.native_bytes());
+            format!("call void @cordon_leave(ptr {depth}, i64 {bytes})")
+        });
         let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
-        self.has_objects().then(pop).into_iter().chain(recursive.then(leave)).collect()
+        self.has_objects().then(pop).into_iter().chain(leave).collect()
     }
 
     fn instruction(&mut self, instruction: &'a Instruction) {
@@ -112,7 +122,7 @@ impl<'a> Rewriter<'a> {
                 self.jumps.enter(label);
                 self.lines.push(text.clone());
             }
-            (Some(name), Op::Alloca { ty, count: None, .. }) => self.variable(name, ty, text),
+            (Some(name), Op::Alloca { ty, count: None, .. }) => self.variable(name, ty),
             (Some(name), Op::Alloca { ty, count: Some(count), align }) => {
                 self.dynamic_variable(name, ty, count, align);
             }
@@ -131,7 +141,7 @@ impl<'a> Rewriter<'a> {
             }
             (Some(name), Op::Offset { ty, base, indices }) => {
                 self.define(result, self.context.tagged(text));
-                if self.is_known(self.frame.root(base)) {
+                if self.known(self.frame.root(base)).is_some() {
                     let (offset, base) = (derived(name, "offset"), self.frame.offset(base));
                     let indices = self.context.tagged(indices);
                     self.lines.push(format!("{offset} = getelementptr {ty}, ptr {base}{indices}"));
@@ -155,9 +165,8 @@ impl<'a> Rewriter<'a> {
     }
 
     /// The variable's own name becomes the tagged pointer; its memory is `name:place`.
-    fn variable(&mut self, name: &'a str, ty: &str, alloca: &str) {
+    fn variable(&mut self, name: &'a str, ty: &str) {
         let place = derived(name, "place");
-        self.lines.push(format!("{place} = {alloca}"));
         if !ty.starts_with(['[', '%', '{', '<']) {
             // The optimizer may do anything with an uninitialised scalar.
             self.lines.push(format!("store {ty} zeroinitializer, ptr {place}"));
@@ -183,57 +192,72 @@ impl<'a> Rewriter<'a> {
             .push(format!("{name} = call ptr @cordon_push(ptr {place}, i64 {size}, i32 {label})"));
     }
 
-    fn is_known(&self, root: &str) -> bool {
-        self.frame.variables.contains_key(root) || self.context.objects.contains_key(root)
+    /// The memory, type and label of a variable that is known by name.
+    fn known(&mut self, root: &'a str) -> Option<(String, &'a str, u32)> {
+        if let Some(&ty) = self.frame.variables.get(root) {
+            return Some((derived(root, "place"), ty, self.label(root)));
+        }
+        let object = self.context.objects.get(root)?;
+        Some((root.to_string(), &object.global.ty, object.label))
     }
 
     /// Checks an access, and returns the address at which to make it.
     fn check(&mut self, address: &'a str, size: &str, flags: u32) -> String {
-        let access = self.access(flags);
-        let root = self.frame.root(address);
-        let (place, ty, label) =
-            match (self.frame.variables.get(root), self.context.objects.get(root)) {
-                (Some(&ty), _) => (derived(root, "place"), ty, self.label(root)),
-                (_, Some(object)) if !object.global.constant || flags & access::WRITE == 0 => {
-                    (root.to_string(), object.global.ty.as_str(), object.label)
-                }
-                _ => {
-                    let pointer = self.context.tagged(address);
-                    return self.value(format!(
-                        "call ptr @cordon_check(ptr {pointer}, i64 {size}, i32 {access})"
-                    ));
-                }
-            };
-        let (room, offset) = (size_of(ty), self.frame.offset(address));
-        self.value(format!(
-            "call ptr @cordon_within(ptr {place}, i64 {room}, ptr {offset}, i64 {size}, i32 {label}, i32 {access})"
-        ))
+        let (access, root) = (self.access(flags), self.frame.root(address));
+        let constant = self.context.objects.get(root).is_some_and(|object| object.global.constant);
+        let call = match self.known(root) {
+            Some((place, ty, label)) if !constant || flags & access::WRITE == 0 => {
+                let (room, offset) = (size_of(ty), self.frame.offset(address));
+                format!("@cordon_within(ptr {place}, i64 {room}, i32 {label}, ptr {offset}")
+            }
+            _ => format!("@cordon_check(ptr {}", self.context.tagged(address)),
+        };
+        self.value(format!("call ptr {call}, i64 {size}, i32 {access})"))
     }
 
     fn access(&mut self, flags: u32) -> u32 {
-        self.site() << access::SITE_SHIFT
-            | flags
-            | if self.is_obedient() { access::OBEDIENT } else { 0 }
+        let obedient = if self.is_obedient() { access::OBEDIENT } else { 0 };
+        let exempt = if self.function.exempt { access::EXEMPT } else { 0 };
+        self.site() << access::SITE_SHIFT | flags | obedient | exempt
     }
 
     /// Leaves word of where a call came from, for a callee that does not answer for itself.
-    fn announce(&mut self, at: bool, blame: bool) {
+    fn announce(&mut self, call: &Call, at: bool, blame: bool) {
         if self.function.origin != Origin::Service || !(at || blame) {
             return;
         }
         let site = self.site();
         if at {
-            self.lines.push(format!("call void @cordon_at(i32 {site})"));
+            let varies =
+                |argument: &Operand| argument.ty != "ptr" && argument.value.starts_with('%');
+            let fixed = if call.arguments.iter().any(varies) { 0 } else { label::FIXED };
+            self.lines.push(format!("call void @cordon_at(i32 {})", site | fixed));
         }
         if blame && !self.is_obedient() {
             self.lines.push(format!("call void @cordon_blame(i32 {site})"));
         }
     }
 
-    fn call(&mut self, result: &Option<String>, call: &Call) {
+    /// Notes a call such as `read_word(word, sizeof word)`. If the callee overruns the array though
+    /// it was told the size, the bug is its own, whichever array it was given.
+    fn note_capacity(&mut self, call: &'a Call) {
+        let sizes: Vec<u64> =
+            call.arguments.iter().filter_map(|size| size.value.parse().ok()).collect();
+        for argument in &call.arguments {
+            let root = self.frame.root(&argument.value);
+            let Some((_, ty, label)) = self.known(root) else { continue };
+            let length =
+                ty.strip_prefix('[').and_then(|ty| ty.split(' ').next()?.parse::<u64>().ok());
+            if length.is_some_and(|n| n >= 4 && (sizes.contains(&n) || sizes.contains(&(n - 1)))) {
+                self.sites.entrust(&call.callee, label);
+            }
+        }
+    }
+
+    fn call(&mut self, result: &Option<String>, call: &'a Call) {
         let (roles, callee) = (&self.context.roles, call.callee.as_str());
         if jumps::is_setjmp(call) {
-            self.announce(true, true);
+            self.announce(call, true, true);
             let buffer = self.context.tagged(&call.arguments[0].value);
             return self.jumps.set(&mut self.lines, result, self.context.setjmp, &buffer);
         }
@@ -243,7 +267,9 @@ impl<'a> Rewriter<'a> {
             self.lines.push(format!("call void @cordon_callee(ptr {function}, i32 {access})"));
         }
         let origin = self.context.linked.functions.get(callee).map(|callee| callee.origin);
+        self.note_capacity(call);
         self.announce(
+            call,
             indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),
             indirect || roles.obedient.contains(callee),
         );
@@ -289,7 +315,7 @@ impl<'a> Rewriter<'a> {
     fn transfer(&mut self, name: &str, call: &'a Call) -> String {
         let [to, from, size] = [0, 1, 2].map(|index| call.arguments[index].value.as_str());
         if !is_fixed_transfer(call) {
-            self.announce(true, true);
+            self.announce(call, true, true);
             let may_overlap = u8::from(name == "memmove");
             let text = if name == "memset" {
                 let byte = self.value(format!("zext i8 {from} to i32"));

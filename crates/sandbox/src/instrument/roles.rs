@@ -72,6 +72,10 @@ fn target(call: &Call) -> &str {
     if call.callee.starts_with('@') { &call.callee } else { INDIRECT }
 }
 
+fn is_loop(branch: &str) -> bool {
+    ["%for.body", "%while.body"].iter().any(|body| branch.contains(body))
+}
+
 fn call_graph(linked: &Linked) -> DiGraphMap<&str, ()> {
     let mut graph = DiGraphMap::new();
     for name in linked.functions.keys().chain(linked.globals.keys()) {
@@ -155,26 +159,32 @@ impl<'a> Flow<'a> {
         branches.map(|branch| branch.text.as_str()).filter(|text| !text.starts_with("br label"))
     }
 
-    /// It steers by nothing that it reads, and is either shared or as plain as `read_u16(p)`.
+    /// It steers by nothing that it reads. Unless it is shared it must also check nothing, and take
+    /// no offset or length from what it reads: otherwise it is a handler that merely looks simple.
     fn is_obedient(&self, callers: usize, obedient: &BTreeSet<&str>) -> bool {
         let mut calls = self.function.calls().filter(|call| !call.callee.starts_with("@llvm."));
-        let plain = self.branches().next().is_none()
-            && self.function.returns != "void"
-            && self.function.parameters.len() == 1;
         let mut steering = self.branches().filter(|branch| !branch.contains("label %cond.true"));
-        (callers > 1 || plain)
+        let reaches_by_content =
+            self.function.body.iter().any(|instruction| match &instruction.op {
+                Op::Offset { base, indices, .. } => {
+                    self.of(base) & PARAMETER != 0 && self.of(indices) & CONTENT != 0
+                }
+                Op::Call(call) if !call.callee.starts_with("@llvm.lifetime") => {
+                    call.arguments.iter().any(|argument| self.of(&argument.value) & CONTENT != 0)
+                }
+                _ => false,
+            });
+        (callers > 1 || (self.branches().all(is_loop) && !reaches_by_content))
             && steering.all(|branch| self.of(branch) & CONTENT == 0)
             && calls.all(|call| obedient.contains(target(call)))
     }
 
     /// One that also fills the block in a steered loop is a decoder, and owns what it allocates.
     fn is_allocator(&self) -> bool {
-        let is_loop =
-            |branch: &&str| ["%for.body", "%while.body"].iter().any(|b| branch.contains(b));
         let mut returns = self.function.body.iter().filter(|i| matches!(i.op, Op::Return));
         self.function.returns == "ptr"
             && returns.any(|returned| self.of(&returned.text) & NEW_BLOCK != 0)
-            && (!self.branches().any(|branch| is_loop(&branch))
+            && (!self.branches().any(is_loop)
                 || self.branches().all(|branch| self.of(branch) & CONTENT == 0))
     }
 }

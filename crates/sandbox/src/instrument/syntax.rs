@@ -74,6 +74,8 @@ pub struct Function {
     pub line: u32,
     pub origin: Origin,
     pub always_inline: bool,
+    /// The source says `no_sanitize("address")`.
+    pub exempt: bool,
     pub returns: String,
     /// A variadic function's last parameter has the type `...`.
     pub parameters: Vec<Operand>,
@@ -198,6 +200,7 @@ impl Function {
             line: 0,
             origin,
             always_inline: false,
+            exempt: false,
             returns: words.get(at.checked_sub(1)?)?.to_string(),
             parameters: Vec::new(),
             body: vec![Instruction::parse("entry:", 0)?],

@@ -3,9 +3,9 @@
 
 use wasmtime::{Caller, Func, FuncType, Result, Store, Val, ValType, format_err};
 
-use super::memory::Memory;
+use super::memory::{Memory, Object};
 use super::numbers;
-use super::recorder::{Recorder, Stop};
+use super::recorder::{Access, Recorder, Stop};
 use crate::module::MemoryMap;
 
 pub struct Host {
@@ -52,14 +52,16 @@ fn fault(mut guest: Guest, pointer: u64, size: u64, flags: u32) -> Result<u64> {
 
 fn overrun(
     mut guest: Guest,
+    start: u64,
     room: u64,
-    offset: u64,
-    size: u64,
     label: u32,
+    offset: i64,
+    size: u64,
     flags: u32,
 ) -> Result<u64> {
     let (recorder, mut memory) = enter(&mut guest)?;
-    Ok(recorder.overrun(&mut memory, [room, offset, size], label, flags)?)
+    let object = Object { start, size: room, label };
+    Ok(recorder.overrun(&mut memory, None, object, Access { offset, size, flags })?)
 }
 
 fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::layout::{DATA_START, FIRST_STACK_SLOT, OBJECT_BYTES, SLOTS, STACK_TOP};
+use crate::layout::{DATA_START, FIRST_STACK_SLOT, OBJECT_BYTES, SLOTS, STACK_TOP, label};
 use crate::module::MemoryMap;
 
 /// Of each area, this much stays resident between requests. Clearing it is cheaper than faulting it in.
@@ -42,7 +42,7 @@ impl Memory<'_> {
 
     pub fn state(&self) -> State {
         let [at, caller, heap_top] = self.words(self.map.state as usize);
-        State { at, caller, heap_top }
+        State { at: at & label::SITE_MASK, caller, heap_top }
     }
 
     fn address_of(&self, slot: u64) -> usize {

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::memory::Memory;
+use super::memory::{Memory, Object};
 use crate::layout::{self, FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
 use crate::layout::{access, label, misuse};
 
 /// Distinct trips kept for one request. A request with more counts as over budget.
 pub const TRIPS_MAX: usize = 256;
-/// Failed checks allowed for any request: enough for a 16-bit length to run its course, twice.
-const FAULTS_MIN: u64 = 1 << 17;
+/// Failed checks allowed for any request: enough for a 16-bit length to run its course four times.
+const FAULTS_MIN: u64 = 1 << 18;
 /// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
 const ZERO_READS: u64 = 32;
 
@@ -59,8 +59,16 @@ pub enum Stop {
     Exhausted,
 }
 
-/// The latest fault on a heap block.
+/// An access, counted from the start of its object.
+pub struct Access {
+    pub offset: i64,
+    pub size: u64,
+    pub flags: u32,
+}
+
+/// The latest fault on an object.
 struct Wound {
+    /// As it was at the first, even if an allocator's wrapper has renamed the block since.
     label: u32,
     trip: usize,
     offset: i64,
@@ -70,9 +78,10 @@ struct Wound {
 pub struct Recorder {
     pub trips: Vec<Trip>,
     faults_left: u64,
-    poisoned_reads: u64,
+    ignored: u64,
     index: BTreeMap<(Place, u32, u32), usize>,
-    wounds: BTreeMap<u64, Wound>,
+    /// By a heap block's slot, or else a variable's label.
+    wounds: BTreeMap<Result<u64, u32>, Wound>,
 }
 
 impl Recorder {
@@ -88,81 +97,84 @@ impl Recorder {
         size: u64,
         flags: u32,
     ) -> Result<u64, Stop> {
-        self.spend()?;
         let slot = pointer >> SLOT_SHIFT;
         let object = memory.object(slot);
-        let offset = pointer.wrapping_sub(object.start) as i64;
+        let access = Access { offset: pointer.wrapping_sub(object.start) as i64, size, flags };
         let dead = object.label & label::DEAD != 0;
         let stale = pointer >> GENERATION_SHIFT != object.start >> GENERATION_SHIFT;
-        let (kind, extent) = reach(object.size, offset, size);
-        let trip = match slot {
-            POISON_SLOT => {
-                self.poisoned_reads += 1;
-                return scratch(memory, size, flags, self.poisoned_reads);
-            }
+        let (kind, label) = match slot {
+            POISON_SLOT => return self.ignore(memory, &access),
+            _ if object.start == 0 => (Kind::WildPointer, 0),
+            FIRST_STACK_SLOT.. if dead || stale => (Kind::StaleVariable, 0),
+            _ if dead => (Kind::UseAfterFree, object.label & !label::DEAD),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
-            _ if object.start == 0 || (extent == 0 && !dead) => {
-                self.note(memory, Kind::WildPointer, 0, flags, None)?
-            }
-            FIRST_STACK_SLOT.. if dead || stale => {
-                self.note(memory, Kind::StaleVariable, 0, flags, None)?
-            }
-            _ if dead => {
-                let trip = self.note(
-                    memory,
-                    Kind::UseAfterFree,
-                    object.label & !label::DEAD,
-                    flags,
-                    None,
-                )?;
-                // The old contents are what let the program go on sensibly, as it would natively.
-                let heap = memory.map.heap.into()..u64::from(memory.state().heap_top);
-                let address = u64::from(pointer as u32);
-                if flags & access::WRITE == 0
-                    && heap.contains(&address)
-                    && size <= heap.end - address
-                {
-                    return Ok(address);
-                }
-                trip
-            }
-            _ if object.label & label::PARTIAL != 0 && kind == Kind::Overrun => {
-                return Err(Stop::Exhausted);
-            }
+            _ if access.reach(object.size).1 == 0 => (Kind::WildPointer, 0),
             _ => {
                 let on_heap = (memory.map.static_slots.into()..FIRST_STACK_SLOT).contains(&slot);
-                let wound = self.wounds.get(&slot);
-                let follows = wound.filter(|wound| self.continues(wound, offset, object.size));
-                let (follows, label) =
-                    (follows.map(|w| w.trip), wound.map_or(object.label, |w| w.label));
-                let trip = self.note(memory, kind, label, flags, follows)?;
-                self.trips[trip].extent = self.trips[trip].extent.max(extent);
-                if on_heap && (self.wounds.len() < TRIPS_MAX || self.wounds.contains_key(&slot)) {
-                    self.wounds.insert(slot, Wound { label, trip, offset });
-                }
-                trip
+                return self.overrun(memory, on_heap.then_some(slot), object, access);
             }
         };
-        scratch(memory, size, flags, self.trips[trip].checks)
+        if flags & access::EXEMPT != 0 && kind != Kind::WildPointer {
+            return self.ignore(memory, &access);
+        }
+        let trip = self.note(memory, kind, label, flags, None)?;
+        // The old contents of a freed block let the program go on sensibly, as it would natively.
+        let (heap, address) =
+            (memory.map.heap.into()..u64::from(memory.state().heap_top), u64::from(pointer as u32));
+        let reads_freed = kind == Kind::UseAfterFree && flags & access::WRITE == 0;
+        if reads_freed && heap.contains(&address) && size <= heap.end - address {
+            return Ok(address);
+        }
+        access.divert(memory, self.trips[trip].checks)
     }
 
-    /// An access that names its variable failed.
+    /// An access left a live object: the heap block in this slot, or else a variable.
     pub fn overrun(
         &mut self,
         memory: &mut Memory,
-        [room, offset, size]: [u64; 3],
-        label: u32,
-        flags: u32,
+        block: Option<u64>,
+        object: Object,
+        access: Access,
     ) -> Result<u64, Stop> {
+        let (kind, extent) = access.reach(object.size);
+        if object.label & label::PARTIAL != 0 && kind == Kind::Overrun {
+            return Err(Stop::Exhausted);
+        }
+        let scratch = if access.flags & access::EXEMPT != 0 {
+            self.ignore(memory, &access)?
+        } else {
+            let key = block.ok_or(object.label);
+            let wound = self.wounds.get(&key);
+            let label = wound.map_or(object.label, |wound| wound.label);
+            let follows = wound.filter(|wound| self.continues(wound, &access, object.size));
+            let trip =
+                self.note(memory, kind, label, access.flags, follows.map(|wound| wound.trip))?;
+            self.trips[trip].extent = self.trips[trip].extent.max(extent);
+            if self.wounds.len() < TRIPS_MAX || self.wounds.contains_key(&key) {
+                self.wounds.insert(key, Wound { label, trip, offset: access.offset });
+            }
+            access.divert(memory, self.trips[trip].checks)?
+        };
+        // A word that straddles the end still reads its own bytes: the caller may mask off the rest.
+        let inside = access.size.saturating_sub(extent) as usize;
+        let start = (object.start as u32 as usize).wrapping_add(access.offset as usize);
+        if kind == Kind::Overrun
+            && access.flags & access::RANGE == 0
+            && inside > 0
+            && start + inside <= memory.bytes.len()
+        {
+            memory.bytes.copy_within(start..start + inside, SCRATCH.start);
+        }
+        Ok(scratch)
+    }
+
+    fn ignore(&mut self, memory: &mut Memory, access: &Access) -> Result<u64, Stop> {
         self.spend()?;
-        let (kind, extent) = reach(room, offset as i64, size);
-        let trip = self.note(memory, kind, label, flags, None)?;
-        self.trips[trip].extent = self.trips[trip].extent.max(extent);
-        scratch(memory, size, flags, self.trips[trip].checks)
+        self.ignored += 1;
+        access.divert(memory, self.ignored)
     }
 
     pub fn misuse(&mut self, memory: &mut Memory, misuse: u32, subject: u64) -> Result<(), Stop> {
-        self.spend()?;
         let slot = subject >> SLOT_SHIFT;
         let object = memory.object(slot);
         let freed =
@@ -170,7 +182,7 @@ impl Recorder {
         let (kind, label, site) = match misuse {
             misuse::STACK_OVERFLOW => (Kind::StackExhausted, subject as u32, subject as u32),
             misuse::OVERLAP => (Kind::Overlap, object.label, 0),
-            _ if slot == POISON_SLOT => return Ok(()),
+            _ if slot == POISON_SLOT => return self.spend(),
             _ if freed => (Kind::DoubleFree, object.label & !label::DEAD, 0),
             _ => (Kind::BadFree, 0, 0),
         };
@@ -180,9 +192,10 @@ impl Recorder {
 
     /// Whether an access just takes up a cursor that is already past the end, or reads what an
     /// overrunning write left behind. A bug of its own would start from the edge, or elsewhere.
-    fn continues(&self, wound: &Wound, offset: i64, size: u64) -> bool {
+    fn continues(&self, wound: &Wound, access: &Access, size: u64) -> bool {
         let written = self.trips[wound.trip].place.write && wound.label & label::SITE_MASK != 0;
-        written || (offset > size as i64 && offset.abs_diff(wound.offset) <= 8)
+        (written && access.flags & access::WRITE == 0)
+            || (access.offset > size as i64 && access.offset.abs_diff(wound.offset) <= 8)
     }
 
     fn spend(&mut self) -> Result<(), Stop> {
@@ -198,6 +211,7 @@ impl Recorder {
         flags: u32,
         follows: Option<usize>,
     ) -> Result<usize, Stop> {
+        self.spend()?;
         let state = memory.state();
         let site = Some(flags >> access::SITE_SHIFT).filter(|site| *site != 0).unwrap_or(state.at);
         let blamed = if flags & access::OBEDIENT != 0 { state.caller } else { site };
@@ -216,26 +230,29 @@ impl Recorder {
     }
 }
 
-/// On which side, and by how many bytes, an access leaves an object of size `room`.
-fn reach(room: u64, offset: i64, size: u64) -> (Kind, u64) {
-    match u64::try_from(offset) {
-        Ok(offset) => (Kind::Overrun, offset.saturating_add(size).saturating_sub(room)),
-        Err(_) => (Kind::Underrun, offset.unsigned_abs()),
-    }
-}
-
-fn scratch(memory: &mut Memory, size: u64, flags: u32, reads: u64) -> Result<u64, Stop> {
-    if flags & access::RANGE == 0 {
-        let bytes =
-            memory.bytes.get_mut(SCRATCH).and_then(|scratch| scratch.get_mut(..size as usize));
-        let bytes = bytes.ok_or(Stop::Exhausted)?;
-        match (flags & access::LOADS_POINTER != 0, bytes.first_chunk_mut()) {
-            (true, Some(pointer)) if reads <= ZERO_READS => {
-                *pointer = layout::tag(POISON_SLOT).to_le_bytes()
-            }
-            (true, _) => bytes.fill(0),
-            (false, _) => bytes.fill(reads.saturating_sub(ZERO_READS) as u8),
+impl Access {
+    /// On which side, and by how many bytes, it leaves an object of size `room`.
+    fn reach(&self, room: u64) -> (Kind, u64) {
+        match u64::try_from(self.offset) {
+            Ok(offset) => (Kind::Overrun, offset.saturating_add(self.size).saturating_sub(room)),
+            Err(_) => (Kind::Underrun, self.offset.unsigned_abs()),
         }
     }
-    Ok(SCRATCH.start as u64)
+
+    /// Prepares the scratch area to take this access, which has now failed `times` times.
+    fn divert(&self, memory: &mut Memory, times: u64) -> Result<u64, Stop> {
+        if self.flags & access::RANGE == 0 {
+            let scratch =
+                memory.bytes.get_mut(SCRATCH).and_then(|all| all.get_mut(..self.size as usize));
+            let scratch = scratch.ok_or(Stop::Exhausted)?;
+            match (self.flags & access::LOADS_POINTER != 0, scratch.first_chunk_mut()) {
+                (true, Some(pointer)) if times <= ZERO_READS => {
+                    *pointer = layout::tag(POISON_SLOT).to_le_bytes()
+                }
+                (true, _) => scratch.fill(0),
+                (false, _) => scratch.fill(times.saturating_sub(ZERO_READS) as u8),
+            }
+        }
+        Ok(SCRATCH.start as u64)
+    }
 }

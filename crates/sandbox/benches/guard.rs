@@ -1,0 +1,117 @@
+//! What the guard costs: a request against the native, uninstrumented parse; a new process's first
+//! replay; and the memory that each of many processes keeps afterwards.
+//!
+//!     cargo bench -p cordon-sandbox --bench guard [-- PROCESSES]
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use cordon_sandbox::Program;
+
+fn microseconds<T>(work: impl FnOnce() -> T) -> (f64, T) {
+    let start = Instant::now();
+    let result = work();
+    (start.elapsed().as_secs_f64() * 1e6, result)
+}
+
+fn percentile(values: &mut [f64], percent: usize) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() * percent / 100]
+}
+
+fn steady(label: &str, name: &str, requests: Vec<Vec<u8>>) {
+    let program = common::load(&common::stock(name));
+    let native = common::Native::plain(&common::stock(name)).nanoseconds(&requests);
+    let native = percentile(&mut native.iter().map(|ns| *ns as f64 / 1e3).collect::<Vec<_>>(), 50);
+    let time = |request: &Vec<u8>| microseconds(|| program.run(request).unwrap()).0;
+    let mut times: Vec<_> = requests.iter().map(time).collect();
+    let (p50, p99) = (percentile(&mut times, 50), percentile(&mut times, 99));
+    println!("| {label} | {native:.1} | {p50:.1} | {p99:.1} | {:.1} |", 3.0 * native + 15.0);
+}
+
+/// Private, anonymous memory and page tables, in KB.
+fn own_memory() -> f64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let lines =
+        status.lines().filter(|line| line.starts_with("RssAnon") || line.starts_with("VmPTE"));
+    lines.map(|line| line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap()).sum()
+}
+
+/// One host: loads, replays once, reports, and stays until its input closes.
+fn host(name: &str, module: &Path, cache: &Path) {
+    let (request, before) = (cordon_stock::service(name).unwrap().legit(0), own_memory());
+    let (load, program) = microseconds(|| Program::load(module, cache).unwrap());
+    let loaded = own_memory() - before;
+    let (first, _) = microseconds(|| program.run(&request).unwrap());
+    println!("{load} {first} {loaded} {}", own_memory() - before);
+    std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
+}
+
+fn fleet(name: &str, processes: usize) {
+    let (module, cache) =
+        (cordon_sandbox::build(&common::stock(name)).unwrap().path, tempfile::tempdir().unwrap());
+    let (compile, _) = microseconds(|| Program::load(&module, cache.path()).unwrap());
+    let (reader, writer) = std::io::pipe().unwrap();
+    let (mut hosts, mut columns) = (Vec::new(), [const { Vec::new() }; 4]);
+    for _ in 0..processes {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["host", name]).arg(&module).arg(cache.path());
+        let mut host =
+            command.stdin(reader.try_clone().unwrap()).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(host.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        columns
+            .iter_mut()
+            .zip(line.split(' '))
+            .for_each(|(column, value)| column.push(value.parse().unwrap()));
+        hosts.push(host);
+    }
+    drop(writer);
+    hosts.iter_mut().for_each(|host| assert!(host.wait().unwrap().success()));
+    let [load, first, loaded, used] = columns.map(|mut column| percentile(&mut column, 50));
+    println!(
+        "| {name} | {:.0} | {load:.0} | {first:.0} | {loaded:.0} | {used:.0} |",
+        compile / 1e3
+    );
+}
+
+fn main() {
+    let arguments: Vec<_> =
+        std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
+    if let [_, name, module, cache] = &arguments[..] {
+        return host(name, module.as_ref(), cache.as_ref());
+    }
+    println!("| µs a request | native | p50 | p99 | aim |\n|---|---|---|---|---|");
+    for service in cordon_stock::SERVICES {
+        steady(
+            &format!("{}, 1 KB", service.name),
+            service.name,
+            (0..20_000).map(|seed| service.legit(seed)).collect(),
+        );
+    }
+    let (webfront, parser) =
+        (cordon_stock::service("webfront").unwrap(), cordon_stock::parser::NAME);
+    steady(
+        "webfront, 32 KB",
+        webfront.name,
+        (0..1000).map(|seed| webfront.request(None, seed, 32_000)).collect(),
+    );
+    steady("jsonstore, 16-64 KB", parser, (0..1000).map(cordon_stock::parser::legit).collect());
+
+    let fresh = common::load(&common::stock(cordon_stock::fresh::NAME));
+    for bytes in [1000, 65_000] {
+        let (time, _) = microseconds(|| fresh.run(&cordon_stock::fresh::costly_of_size(0, bytes)));
+        println!("The whole budget of a request of {bytes} bytes: {:.1} ms", time / 1e3);
+    }
+
+    let processes = arguments.first().map_or(200, |count| count.parse().unwrap());
+    println!(
+        "\n| Median of {processes} processes | compile once, ms | load, µs | first replay, µs | loaded, KB | used, KB |"
+    );
+    println!("|---|---|---|---|---|---|");
+    cordon_stock::SERVICES.iter().for_each(|service| fleet(service.name, processes));
+}

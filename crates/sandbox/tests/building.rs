@@ -1,0 +1,152 @@
+//! Building and loading: what is reused, what is refused, and what the owner is told.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+
+use cordon_sandbox::cli::{self, Command};
+use cordon_sandbox::{Error, Program, build};
+
+const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
+
+fn refusal(source: &str, benign: &[&[u8]]) -> String {
+    build(common::folder(source, benign).path()).unwrap_err().to_string()
+}
+
+fn files(folder: &Path, extension: &str) -> Vec<std::path::PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect()
+}
+
+#[test]
+fn the_same_sources_give_the_same_module_in_any_folder_and_at_once() {
+    let source = format!(
+        "#include <assert.h>\n{HARNESS} {{ assert(size); return puts(__FILE__ __TIME__); }}"
+    );
+    let [here, there] = [(); 2].map(|()| common::folder(&source, &[b"x"]));
+    let builds = std::thread::scope(|scope| {
+        [&here, &here, &here, &there]
+            .map(|dir| scope.spawn(|| build(dir.path())))
+            .map(|b| b.join().unwrap().unwrap())
+    });
+    for built in &builds {
+        assert_eq!(built.digest, builds[0].digest);
+        assert_eq!(blake3::hash(&fs::read(&built.path).unwrap()), built.digest);
+    }
+}
+
+#[test]
+fn a_changed_header_or_benign_request_replaces_the_module() {
+    let dir = common::folder(
+        &format!("#include \"my limit.h\"\n{HARNESS} {{ return size ? data[LIMIT] : 0; }}"),
+        &[],
+    );
+    let mut digests = std::collections::BTreeSet::new();
+    for (file, text) in
+        [("my limit.h", "#define LIMIT 0"), ("my limit.h", "#define LIMIT 1"), ("benign/new", "ab")]
+    {
+        fs::write(dir.path().join(file), text).unwrap();
+        assert!(digests.insert(build(dir.path()).unwrap().digest));
+    }
+    assert_eq!(files(&dir.path().join("build"), "module").len(), 1);
+}
+
+#[test]
+fn each_refusal_says_what_to_do() {
+    assert!(refusal("int broken(", &[]).contains("harness.c:1:"));
+    assert!(refusal("int other;", &[]).contains("add the harness to `sources`"));
+    assert!(
+        refusal(&format!("{HARNESS} {{ return socket(1, 1, 0); }}"), &[])
+            .contains("`socket` (in harness.c)")
+    );
+    assert!(
+        refusal(&format!("{HARNESS} {{ return 0; }}"), &[&[0; 65_537]])
+            .contains("max_request_bytes")
+    );
+
+    let dir = common::folder("", &[]);
+    for (config, advice) in [
+        ("nme = 'x'", "unknown field"),
+        ("name = 'a/b'\nsources = []\nmax_request_bytes = 1", "letters"),
+    ] {
+        fs::write(dir.path().join("service.toml"), config).unwrap();
+        assert!(build(dir.path()).unwrap_err().to_string().contains(advice));
+    }
+    assert!(matches!(build(&dir.path().join("benign")), Err(Error::NotAService(_))));
+}
+
+#[test]
+fn what_the_harness_never_reaches_need_not_be_supported() {
+    let source = format!(
+        "int main(void) {{ return fork(); }}\n{HARNESS} {{ return !fopen(\"/etc/passwd\", \"r\") || data[size]; }}"
+    );
+    assert!(common::bugs(&common::load(common::folder(&source, &[]).path()), b"x").is_empty());
+}
+
+#[test]
+fn start_up_code_runs_and_sources_may_replace_the_library() {
+    let source = format!(
+        "static int ready;
+         __attribute__((constructor)) static void first(void) {{ ready = 1; }}
+         int LLVMFuzzerInitialize(int *count, char ***words) {{ return ready *= 2; }}
+         int atoi(const char *text) {{ return ready; }}
+         {HARNESS} {{ return data[atoi(0)]; }}"
+    );
+    let program = common::load(common::folder(&source, &[]).path());
+    assert_eq!(
+        [b"ab".as_slice(), b"abc"].map(|request| common::bugs(&program, request).len()),
+        [1, 0]
+    );
+}
+
+#[test]
+fn a_new_service_builds_and_is_not_overwritten() {
+    let parent = tempfile::tempdir().unwrap();
+    let dir = parent.path().join("parcel");
+    cli::run(Command::New { dir: dir.clone() }).unwrap();
+    assert!(cli::run(Command::New { dir: dir.clone() }).is_err());
+    let program = common::load(&dir);
+    assert!(program.name() == "parcel" && !program.blocks_unchecked());
+}
+
+#[test]
+fn damaged_native_code_is_rebuilt_and_a_damaged_module_is_refused() {
+    let (module, dir) =
+        (build(&common::stock("mailgate")).unwrap().path, tempfile::tempdir().unwrap());
+    let attack = cordon_stock::service("mailgate").unwrap().attack("long-header", 0);
+    let outcome = || Program::load(&module, dir.path()).unwrap().run(&attack).unwrap();
+    let expected = outcome();
+    let [code] = &files(dir.path(), "code")[..] else { panic!("one file of code") };
+    let mut flipped = fs::read(code).unwrap();
+    flipped[5000] ^= 1;
+    for damaged in [flipped, Vec::new()] {
+        fs::write(code, damaged).unwrap();
+        assert_eq!(outcome(), expected);
+    }
+
+    let bytes = fs::read(&module).unwrap();
+    for name in [module.file_name().unwrap(), "unnamed.module".as_ref()] {
+        fs::write(dir.path().join(name), &bytes[..bytes.len() - 1]).unwrap();
+        assert!(matches!(
+            Program::load(&dir.path().join(name), dir.path()),
+            Err(Error::BadModule { .. })
+        ));
+    }
+}
+
+#[test]
+fn a_module_that_tolerates_more_than_its_benign_requests_trip_is_found_out() {
+    let dir = common::folder(
+        &format!("{HARNESS} {{ return data[size - 1] == '!' ? data[size] : 0; }}"),
+        &[b"ab!"],
+    );
+    let mut bytes = fs::read(build(dir.path()).unwrap().path).unwrap();
+    *bytes.last_mut().unwrap() = b'c';
+    let forged = dir.path().join("forged.module");
+    fs::write(&forged, bytes).unwrap();
+    assert!(matches!(
+        Program::load(&forged, dir.path()).unwrap().check_tolerance(),
+        Err(Error::Tolerance(_))
+    ));
+}

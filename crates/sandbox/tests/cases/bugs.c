@@ -1,0 +1,134 @@
+/* Bugs that are hard to name. A request is a run of records: a letter, a 16-bit length, and data. */
+static volatile long sink;
+static char reply[24];
+
+static void *allocate(size_t size) { void *block = malloc(size); if (!block) abort(); return block; }
+static void copy(uint8_t *to, const uint8_t *from, size_t n) { while (n--) *to++ = *from++; }
+static unsigned read_u16(const uint8_t *p) { return p[0] << 8 | p[1]; }
+static long sum_bytes(const uint8_t *p, size_t n) { long sum = 0; while (n--) sum += *p++; return sum; }
+static long sum_words(const uint8_t *p, size_t n) { long sum = 0; while (n--) sum += read_u16(p), p += 2; return sum; }
+
+/* a, b: two bugs that share an allocator and a copy routine. */
+static void first_copy(const uint8_t *p, size_t n) { copy(allocate(8), p, n); }
+static void second_copy(const uint8_t *p, size_t n) { copy(allocate(8), p, n); }
+
+/* c: one bug with stores in three functions, the C library among them. */
+static void put_upper(size_t at, int c) { if (c > 'Z') reply[at] = c - 32; else reply[at] = c; }
+static void many_stores(const uint8_t *p, size_t n) {
+    if (n && *p == '!') memcpy(reply, p, n);
+    else if (n && *p == '%') sprintf(reply, "%.*s", (int)n, p);
+    else for (size_t i = 0; i < n; i++) put_upper(i, p[i]);
+}
+
+/* d: an index that lands anywhere, other live blocks included. */
+static void far_index(const uint8_t *p, size_t n) {
+    char *table = calloc(16, 1);
+    for (int i = 0; i < 50; i++) sink = (long)calloc(16, 1);
+    if (n >= 3 && p[2]) table[(int16_t)read_u16(p)] = 1;
+    else if (n >= 3) sink = table[(int16_t)read_u16(p)];
+}
+
+/* e, f: two over-reads of the request, through shared helpers. */
+static void trusted_count(const uint8_t *p, size_t n) { if (n >= 2) sink = p[1] ? sum_words(p, p[0]) : sum_bytes(p, p[0]); }
+static void trusted_offset(const uint8_t *p, size_t n) { if (n >= 1) sink = read_u16(p + p[0]); }
+
+/* g: one bug in a decoder, however deep and from wherever it is called. */
+static char *decode(const uint8_t *p, size_t n) {
+    char *out = allocate(n + 1), *at = out;
+    for (size_t i = 0; i < n; i++) if (p[i] == '&') *at++ = '&', *at++ = '&'; else *at++ = p[i];
+    *at = 0;
+    return out;
+}
+static void nested(const uint8_t *p, size_t n) {
+    if (n && *p == '(') nested(p + 1, n - 1);
+    else if (n && *p == 'k') sink = strlen(decode(p + 1, n - 1));
+    else sink = *decode(p, n);
+}
+
+/* h: a routine that is told the size and is off by one, whichever array it fills. */
+static void read_word(char *to, size_t size, const uint8_t *p, size_t n) {
+    size_t i = 0;
+    for (; i < n && i < size && p[i] != ' '; i++) to[i] = p[i];
+    to[i] = 0;
+}
+static void two_words(const uint8_t *p, size_t n) {
+    char user[8], host[12];
+    if (n && *p == 'u') read_word(user, sizeof user, p, n), sink = strlen(user);
+    else read_word(host, sizeof host, p, n), sink = atoi(host);
+}
+
+/* i: a buffer that grows one byte too late, after any number of moves. */
+static void grow(const uint8_t *p, size_t n) {
+    size_t size = 4, used = 0;
+    char *buffer = malloc(size);
+    for (; n--; used++) {
+        if (used == size && *p != '!') buffer = realloc(buffer, size *= 2);
+        buffer[used] = *p++;
+    }
+}
+
+/* j: a block that is freed in two ways and used in two. */
+static void drop(void *block) { free(block); }
+static void stale(const uint8_t *p, size_t n) {
+    char *session = strdup("session");
+    if (n == 2 && p[0] == 'q') drop(session);
+    if (n == 2 && p[0] == 'x') free(session);
+    if (n == 2 && p[1] == 'w') *session = 1; else sink = strlen(session);
+}
+
+/* k: recursion with no limit. */
+static long descend(const uint8_t *p, size_t n) {
+    char name[1000];
+    snprintf(name, sizeof name, "%d", *p);
+    return n > 1 ? descend(p + 1, n - 1) + name[0] : 0;
+}
+
+/* l: an overrun that would natively overwrite the loop's own state, and a search with no end. */
+static void smash(const uint8_t *p, size_t n) {
+    uint8_t small[4];
+    copy(small, p, n);
+    for (const uint8_t *at = small; n > 4 && *at != ';'; at++) sink++;
+}
+
+/* t: reads a byte too many, as benign requests show. Other kinds and extents are bugs. */
+static long touch(uint8_t *p, size_t at, int write) { if (write) p[at] = 0; return p[at]; }
+static void sloppy(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
+static void elsewhere(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
+
+/* v: exempt from the sanitizer, and relies on the bytes that are inside. */
+__attribute__((no_sanitize("address"))) static int first_of_word(void *p) { return *(long *)p & 0xff; }
+static void exempt(const uint8_t *p, size_t n) { if (first_of_word(strdup("x")) != 'x') reply[24 + n] = 0; }
+
+/* w: never ends. x: leaves something behind wherever it can, and faults if it finds it there. */
+static void forever(const uint8_t *p, size_t n) { for (;;) sink++; }
+static void linger(const uint8_t *p, size_t n) {
+    static char zeroed[2 << 20], set = 1;
+    char frame[5000], *heap = malloc(n << 10), *spots[] = {zeroed, zeroed + (1 << 20), &set, frame, heap + (n << 9)};
+    for (int i = 0; i < 5; i++) if (*spots[i] == 42) reply[24 + n] = 0; else *spots[i] = 42;
+}
+
+int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+    for (size_t n; size >= 3 && (n = read_u16(data + 1)) <= size - 3; data += 3 + n, size -= 3 + n) {
+        const uint8_t *p = data + 3;
+        switch (*data) {
+        case 'a': first_copy(p, n); break;
+        case 'b': second_copy(p, n); break;
+        case 'c': many_stores(p, n); break;
+        case 'd': far_index(p, n); break;
+        case 'e': trusted_count(p, n); break;
+        case 'f': trusted_offset(p, n); break;
+        case 'g': nested(p, n); break;
+        case 'h': two_words(p, n); break;
+        case 'i': grow(p, n); break;
+        case 'j': stale(p, n); break;
+        case 'k': sink = descend(p, n); break;
+        case 'l': smash(p, n); break;
+        case 't': sloppy(p, n); break;
+        case 'u': elsewhere(p, n); break;
+        case 'v': exempt(p, n); break;
+        case 'w': forever(p, n); break;
+        case 'x': linger(p, n); break;
+        }
+    }
+    return 0;
+}

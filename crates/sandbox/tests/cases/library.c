@@ -1,0 +1,64 @@
+/* Holds our C library to glibc. The request's text goes through a function, everything that comes
+ * out is hashed, and one bit of the hash decides whether to fault: so verdicts agree only if the
+ * two libraries do. */
+#include <arpa/inet.h>
+#include <ctype.h>
+#include <errno.h>
+#include <math.h>
+#include <stdarg.h>
+#include <time.h>
+
+static uint64_t hash;
+
+static void mix(const char *format, ...) {
+    char text[2000];
+    va_list list;
+    va_start(list, format);
+    hash = hash * 31 + vsnprintf(text, sizeof text, format, list);
+    for (char *c = text; *c; c++) hash = (hash ^ *c) * 0x100000001b3;
+}
+static int compare(const void *a, const void *b) { return *(char *)a / 8 - *(char *)b / 8; }
+static long from(const char *found, const char *s) { return found ? found - s : -1; }
+
+static void numbers(int which, char *s) {
+    char *end, word[40] = "";
+    long whole = strtol(s, 0, 10);
+    double real = strtod(s, 0);
+    int a = 0, b = 0;
+    errno = 0;
+    switch (which) {
+    case 0: whole = strtol(s, &end, 0); return mix("%ld %td %d", whole, end - s, errno);
+    case 1: whole = strtoul(s, &end, 16); return mix("%lu %td %d", whole, end - s, errno);
+    case 2: real = strtod(s, &end); return mix("%.17g %td", real, end - s);
+    case 3: return mix("%f|%e|%g|%10.3G|%-+9.0f|%#.0f|%08.2f|%#g", real, real, real, real, real, real, real, real);
+    case 4: a = whole; return mix("%d|%5u|%-5x|%#X|%#o|%+05d|% .3d|%hhd|%hu|%.0d|%*d|%%|%3c", a, a, a, a, a, a, a, a, a, a, a % 9, a, 'x');
+    case 5: a = sscanf(s, "%d%*[ ,.:]%3d%n", &b, (int *)word, (int *)(word + 4)); return mix("%d %d %d %d", a, b, *(int *)word, word[4]);
+    case 6: a = sscanf(s, " %9s %5[^,.0-3]%c", word, word + 10, word + 20); return mix("%d %s %.3s %8s", a, word, word + 10, word + 20);
+    case 7: real = fabs(fmod(whole, 1e6)) / 7 + 1; return mix("%.9g %.9g %.9g %g %ld %g", pow(real, 0.3), log10(real), sinf(1 / real) > 0.5f ? 1. : 0., floor(real), lround(real), frexp(real, &a));
+    }
+}
+
+static void others(int which, char *s) {
+    char *rest, out[200];
+    time_t time = strtol(s, 0, 10) % 100000000 * 1001;
+    struct tm t;
+    switch (which) {
+    case 0: return mix("%ld %ld %ld %zu %zu", from(strstr(s, "1."), s), from(strrchr(s, '1'), s), from(strcasestr(s, "E1"), s), strspn(s, "0123"), strcspn(s, ".:"));
+    case 1: for (char *token = strtok_r(s, " ,.", &rest); token; token = strtok_r(0, " ,.", &rest)) mix("%s;", token); return;
+    case 2: qsort(s, strlen(s), 1, compare); return mix("%s", s);
+    case 3: for (; *s; s++) mix("%d%d%d%d%d%d %d", !isalnum(*s), !ispunct(*s), !isspace(*s), !isxdigit(*s), !iscntrl(*s), !isprint(*s), toupper(*s)); return;
+    case 4: strftime(out, sizeof out, "%a %d %B %Y %T %j %I%p", gmtime_r(&time, &t)); return mix("%s", out);
+    case 5: gmtime_r(&time, &t), t.tm_mon -= time % 30, t.tm_mday += 45; return mix("%ld", timegm(&t));
+    case 6: return mix("%s", inet_pton(AF_INET, s, &t) ? inet_ntop(AF_INET, &t, out, 16) : "no");
+    case 7: return mix("%s", inet_pton(AF_INET6, s, &t) && !strchr(s, '.') ? inet_ntop(AF_INET6, &t, out, 46) : "no");
+    }
+}
+
+int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+    char *s = strndup((const char *)data + 1, size - 1);
+    hash = 0;
+    (data[0] < 8 ? numbers : others)(data[0] % 8, s);
+    free(s);
+    if (hash * 0x9e3779b97f4a7c15 >> 63) *(volatile char *)s;
+    return 0;
+}

@@ -1,0 +1,116 @@
+//! Services made on the spot, and their native builds: the ground truth.
+#![allow(dead_code, reason = "each test and benchmark uses a part")]
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use cordon_sandbox::{BugId, Config, Program};
+use tempfile::TempDir;
+
+const HEADERS: &str =
+    "#include <stdint.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <string.h>\n";
+
+pub fn folder(source: &str, benign: &[&[u8]]) -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let config = "name = 'test'\nsources = ['harness.c']\nmax_request_bytes = 65536\n";
+    fs::write(dir.path().join("service.toml"), config).unwrap();
+    fs::write(
+        dir.path().join("harness.c"),
+        format!("#define _GNU_SOURCE\n{HEADERS}#line 1\n{source}"),
+    )
+    .unwrap();
+    fs::create_dir(dir.path().join("benign")).unwrap();
+    for (index, request) in benign.iter().enumerate() {
+        fs::write(dir.path().join(format!("benign/{index}")), request).unwrap();
+    }
+    dir
+}
+
+pub fn load(service: &Path) -> Program {
+    let built = cordon_sandbox::build(service).unwrap_or_else(|error| panic!("{error}"));
+    Program::load(&built.path, tempfile::tempdir().unwrap().path()).unwrap()
+}
+
+pub fn stock(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../services").join(name)
+}
+
+pub fn bugs(program: &Program, request: &[u8]) -> BTreeSet<BugId> {
+    program.run(request).unwrap().bugs.into_iter().collect()
+}
+
+/// Changes a request in a few places, as a fuzzer would.
+pub fn mutate(rng: &mut fastrand::Rng, mut request: Vec<u8>) -> Vec<u8> {
+    for _ in 0..rng.usize(1..4) {
+        let at = rng.usize(..=request.len());
+        let piece = at..request.len().min(at + rng.usize(1..80));
+        match rng.u8(..8) {
+            0 => request.truncate(at),
+            1 | 2 => _ = request.drain(piece),
+            3 | 4 => _ = request.splice(at..at, request[piece].to_vec()),
+            _ if at < request.len() => request[at] ^= 1 << rng.u8(..8),
+            _ => request.push(rng.u8(..)),
+        }
+    }
+    request
+}
+
+pub struct Native {
+    dir: TempDir,
+}
+
+impl Native {
+    pub fn with_sanitizer(service: &Path) -> Native {
+        Native::build(
+            service,
+            &["-O1", "-fsanitize=address", "-fno-builtin", "-fno-optimize-sibling-calls"],
+        )
+    }
+
+    pub fn plain(service: &Path) -> Native {
+        Native::build(service, &["-O2"])
+    }
+
+    fn build(service: &Path, flags: &[&str]) -> Native {
+        let (dir, config) = (tempfile::tempdir().unwrap(), Config::read(service).unwrap());
+        let mut clang = Command::new("clang-19");
+        clang
+            .current_dir(service)
+            .args(flags)
+            .args(["-w", "-lm", "-o"])
+            .arg(dir.path().join("driver"));
+        clang.args(config.include.iter().map(|folder| format!("-I{folder}")));
+        clang.args(config.defines.iter().map(|define| format!("-D{define}")));
+        clang
+            .args(&config.sources)
+            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/common/driver.c"));
+        assert!(clang.status().unwrap().success(), "the native build needs libclang-rt-19-dev");
+        Native { dir }
+    }
+
+    fn drive(&self, requests: &[Vec<u8>], arguments: &[&str]) -> String {
+        let file = tempfile::NamedTempFile::new_in(&self.dir).unwrap();
+        let records = requests
+            .iter()
+            .map(|request| [&(request.len() as u32).to_le_bytes()[..], request].concat());
+        fs::write(&file, records.collect::<Vec<_>>().concat()).unwrap();
+        let mut driver = Command::new(self.dir.path().join("driver"));
+        let output =
+            driver.arg(file.path()).args(arguments).stderr(Stdio::null()).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Whether AddressSanitizer reports each request.
+    pub fn faults(&self, requests: &[Vec<u8>]) -> Vec<bool> {
+        let verdicts: Vec<_> =
+            self.drive(requests, &[]).chars().map(|verdict| verdict == '1').collect();
+        assert_eq!(verdicts.len(), requests.len());
+        verdicts
+    }
+
+    pub fn nanoseconds(&self, requests: &[Vec<u8>]) -> Vec<u64> {
+        self.drive(requests, &["5"]).lines().map(|line| line.parse().unwrap()).collect()
+    }
+}

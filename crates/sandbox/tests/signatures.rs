@@ -1,0 +1,147 @@
+//! What a signature covers: every variant of its bug, no other bug, and nothing that is tolerated.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use common::bugs;
+use cordon_sandbox::{Error, Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/bugs.c");
+const ONE_BYTE_TOO_MANY: &[u8] = b"t\0\x02\x08\0";
+
+static PROGRAM: LazyLock<Program> =
+    LazyLock::new(|| common::load(common::folder(SOURCE, &[ONE_BYTE_TOO_MANY]).path()));
+
+fn record(letter: char, data: impl AsRef<[u8]>) -> Vec<u8> {
+    let data = data.as_ref();
+    [&[letter as u8][..], &(data.len() as u16).to_be_bytes(), data].concat()
+}
+
+/// The variants of each bug in `cases/bugs.c`. Each is meant to end its request.
+fn variants() -> Vec<Vec<Vec<u8>>> {
+    fn each<T: AsRef<[u8]>>(letter: char, all: &[T]) -> Vec<Vec<u8>> {
+        all.iter().map(|data| record(letter, data)).collect()
+    }
+    let long = |start: &str, length: usize| format!("{start}{}", "z".repeat(length - start.len()));
+    vec![
+        each('a', &[long("", 9), long("", 20_000)]),
+        each('b', &[long("", 9), long("", 300)]),
+        each('c', &[long("", 25), "A".repeat(25), long("!", 99), long("%", 24)]),
+        each('d', &[[0, 16, 0], [0, 32, 1], [0, 64, 0], [100, 0, 1], [255, 255, 0], [128, 0, 1]]),
+        each('e', &[[200, 0], [200, 1], [250, 1]]),
+        each('f', &[[30], [99]]),
+        each('g', &["&", "k&", "((((k&&&text", &format!("{}a&", "(".repeat(5000))]),
+        each('h', &[long("u", 8), long("u", 50), long("", 12), long("", 99)]),
+        each('i', &[4, 8, 1024].map(|full| long("", full) + "!")),
+        each('j', &["qr", "qw", "xr", "xw"]),
+        each('l', &[long("", 5), long("", 3000)]),
+        each('t', &[[8, 1], [9, 0], [200, 0]]),
+        each('u', &[[8, 0]]),
+    ]
+}
+
+#[test]
+fn every_variant_of_a_bug_has_the_same_signature_and_no_other_bug_has_it() {
+    let mut seen = BTreeSet::new();
+    for variants in variants() {
+        let signature = bugs(&PROGRAM, &variants[0]);
+        for variant in &variants {
+            let padded = [record('.', vec![0; 65_533 - variant.len()]), variant.clone()].concat();
+            let found = [bugs(&PROGRAM, variant), bugs(&PROGRAM, &padded)];
+            assert!(
+                found.iter().all(|found| *found == signature),
+                "{:#?}",
+                PROGRAM.explain(variant)
+            );
+        }
+        assert!(
+            signature.len() == 1 && seen.insert(signature),
+            "{:#?}",
+            PROGRAM.explain(&variants[0])
+        );
+    }
+}
+
+#[test]
+fn no_fault_hides_a_later_one() {
+    let all: Vec<_> = variants().concat();
+    for earlier in all.iter().map(Vec::as_slice).chain([ONE_BYTE_TOO_MANY]) {
+        for later in &all {
+            let found = bugs(&PROGRAM, &[earlier, later].concat());
+            assert!(
+                found.is_superset(&bugs(&PROGRAM, later)),
+                "{:?} hides {:?}",
+                &earlier[..4],
+                &later[..4]
+            );
+        }
+    }
+}
+
+#[test]
+fn a_request_that_trips_several_bugs_names_each() {
+    let parts = [record('a', [0; 9]), record('b', [0; 9]), record('j', "xr")];
+    let each: BTreeSet<_> = parts.iter().flat_map(|part| bugs(&PROGRAM, part)).collect();
+    assert_eq!((each.len(), &each), (3, &bugs(&PROGRAM, &parts.concat())));
+}
+
+#[test]
+fn endless_recursion_is_one_bug_and_deep_recursion_is_none() {
+    let depths = [5000, 9000, 65_000].map(|depth| bugs(&PROGRAM, &record('k', vec![1; depth])));
+    assert!(depths[0].is_empty() && depths[1].len() == 1 && depths[1] == depths[2]);
+    assert_eq!(PROGRAM.run(&record('g', [b'('; 65_000])).unwrap(), Outcome::default());
+}
+
+#[test]
+fn a_tolerated_fault_is_clean_and_is_explained() {
+    PROGRAM.check_tolerance().unwrap();
+    assert_eq!(PROGRAM.run(&ONE_BYTE_TOO_MANY.repeat(10_000)).unwrap(), Outcome::default());
+    let [fault] = &PROGRAM.explain(ONE_BYTE_TOO_MANY).unwrap()[..] else { panic!("one fault") };
+    let line = SOURCE.lines().position(|line| line.starts_with("static long touch")).unwrap() + 1;
+    assert_eq!((fault.kind, fault.tolerated, fault.extent), ("heap-buffer-overflow", true, 1));
+    assert_eq!((&*fault.function, &*fault.file, fault.line as usize), ("touch", "harness.c", line));
+}
+
+/// The one way to block a legitimate request, and its remedy. See docs/signatures.md.
+#[test]
+fn a_fault_that_the_benign_requests_miss_is_a_bug_until_it_is_enrolled() {
+    let legitimate = record('u', [8, 0]);
+    assert_eq!(bugs(&PROGRAM, &legitimate).len(), 1);
+
+    let enrolled = common::folder(SOURCE, &[ONE_BYTE_TOO_MANY, &legitimate]);
+    assert_eq!(cordon_sandbox::build(enrolled.path()).unwrap().warnings.len(), 2);
+    let upgraded = common::load(enrolled.path());
+    assert!(bugs(&upgraded, &legitimate).is_empty());
+    assert_eq!(bugs(&upgraded, &record('u', [8, 1])).len(), 1);
+}
+
+#[test]
+fn a_function_that_is_exempt_from_the_sanitizer_is_not_reported() {
+    assert_eq!(PROGRAM.run(&record('v', "")).unwrap(), Outcome::default());
+}
+
+#[test]
+fn running_out_of_budget_is_not_an_exploit_and_does_not_undo_one() {
+    assert_eq!(PROGRAM.run(&record('w', "")).unwrap(), Outcome { bugs: vec![], over_budget: true });
+    let both = PROGRAM.run(&[record('a', [0; 9]), record('w', "")].concat()).unwrap();
+    assert!(both.over_budget && both.bugs.len() == 1);
+    assert!(matches!(PROGRAM.run(&[0; 65_537]), Err(Error::TooLarge { .. })));
+}
+
+#[test]
+fn a_request_sees_nothing_of_those_before_or_beside_it() {
+    let once = |blocks| record('x', vec![0; blocks]);
+    assert_eq!(bugs(&PROGRAM, &once(20).repeat(2)).len(), 1);
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                for blocks in [20, 20, 3000, 3000].repeat(10) {
+                    assert_eq!(PROGRAM.run(&once(blocks)).unwrap(), Outcome::default());
+                    PROGRAM.run(&[once(blocks), record('w', "")].concat()).unwrap();
+                }
+            });
+        }
+    });
+}
