@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use cordon_host::Message;
-use cordon_ledger::{Chain, Fleet, HostId, Time, decode, encode};
+use cordon_ledger::{Chain, Fleet, HostId, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -143,7 +143,7 @@ impl Net {
                     self.operators.insert(from, source);
                 }
                 message
-                    .map(|bytes| Ok((from, decode(&bytes).ok_or(Dropped::Malformed)?)))
+                    .map(|bytes| Ok((from, Message::decode(&bytes).ok_or(Dropped::Malformed)?)))
                     .transpose()
             });
         Some(opened.inspect_err(|&why| self.traffic.on_dropped(why)).ok().flatten())

@@ -51,6 +51,21 @@ pub struct Timeline {
     pub reporters: Vec<HostId>,
 }
 
+/// Room for a page of blocks, or a ballot of four full batches.
+const LISTS_BYTES_MAX: usize = 320 << 10;
+
+impl Message {
+    /// Decodes what a peer sent.
+    ///
+    /// Lists of empty things take 50 times the memory that they took on the wire, so only the
+    /// kinds that carry a captured input may be large.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        // `Intake`, `Evidence`, and a `Committee` message with the proof of a signature.
+        let carries_input = matches!(bytes, [1 | 7, ..] | [2, 3, 0, ..]);
+        (carries_input || bytes.len() <= LISTS_BYTES_MAX).then(|| cordon_ledger::decode(bytes))?
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Presence {
     pub height: Height,
@@ -67,4 +82,28 @@ pub struct Presence {
     pub overridden: bool,
     /// It lacks a module that the log names.
     pub fetching: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_committee::{self as committee, Ballot, Proof};
+    use cordon_ledger::{Batch, BuildId, encode};
+
+    use super::*;
+
+    #[test]
+    fn only_a_captured_input_makes_a_message_large() {
+        let signature = Signature { build: BuildId(0), bug: [0; 16] };
+        let case = Case { signature, input: vec![0; 4 << 20].into(), reports: Vec::new() };
+        let proof =
+            committee::Message::Proof(Entry::Signature(signature), Proof::Case(case.clone()));
+        let submitted = Message::Intake(cordon_intake::Message::Case(case.clone()));
+        for message in [submitted, Message::Evidence(case), Message::Committee(proof)] {
+            assert_eq!(Message::decode(&encode(&message)), Some(message));
+        }
+        let batches = vec![Batch([].into()); 1 << 20];
+        let ballot =
+            committee::Message::Ballot(Ballot { height: Height(1), batches, votes: vec![] });
+        assert_eq!(Message::decode(&encode(&Message::Committee(ballot))), None);
+    }
 }

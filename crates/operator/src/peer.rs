@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_host::Message;
-use cordon_ledger::{Fleet, HostId, decode, encode};
+use cordon_ledger::{Fleet, HostId, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
 use socket2::SockRef;
 
@@ -49,7 +49,7 @@ impl Peer {
             if let Ok(length) = self.socket.recv(&mut buffer)
                 && let Ok((from, Some(bytes))) =
                     self.link.open(&mut buffer[..length], |host| Some(fleet.get(host)?.link()))
-                && let Some(message) = decode(&bytes)
+                && let Some(message) = Message::decode(&bytes)
             {
                 return Some((from, message));
             }
