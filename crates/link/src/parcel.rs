@@ -67,8 +67,15 @@ impl Frame {
         frames
     }
 
-    pub(crate) fn bytes(&self) -> &[u8] {
+    pub fn bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+/// Any bytes at all, as a hostile peer would seal them.
+impl From<Vec<u8>> for Frame {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes)
     }
 }
 

@@ -1,0 +1,138 @@
+//! Conversations that make sense, with every kind of message and entry in them.
+
+use bytes::Bytes;
+use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
+use cordon_host::{Message, Presence, gossip, intake};
+use cordon_ledger::{
+    Accept, Batch, Block, BuildId, Case, Digest, Entry, Epoch, Height, HostId, LogIndex, Module,
+    Order, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Signature, SignedOrder,
+};
+
+use crate::fleet::{ROSTER, chain};
+
+pub type Conversation = Vec<(HostId, Message)>;
+
+const SEAL: Seal = Seal([[0; 32]; 2]);
+
+fn case(bug: u8) -> Case {
+    let chain = chain();
+    let ordinary = chain.fleet().hosts().filter(|&host| !chain.committee().has(host));
+    Case {
+        signature: Signature { build: BuildId(0), bug: [bug; 16] },
+        // The fuzzed host's sandbox finds the bug that an input starts with.
+        input: vec![bug; 16].into(),
+        reports: ordinary.take(2).map(|host| Report { host, seal: SEAL }).collect(),
+    }
+}
+
+fn quorum() -> Quorum {
+    Quorum { signers: 0b1110, seals: vec![SEAL; 3] }
+}
+
+fn entries() -> Vec<Entry> {
+    let (record, member) = (ROSTER.hosts()[9], chain().committee().members()[1].host);
+    let orders = [
+        Order::Enrol(Module { name: "toy".into(), digest: Digest([2; 32]), bytes: 4 }),
+        Order::Activate { build: BuildId(1), carried_through: LogIndex(9) },
+        Order::Observe { service: "toy".into(), only: true },
+        Order::Revoke(LogIndex(1)),
+        Order::Allow(LogIndex(1)),
+        Order::Join { first: HostId(10), hosts: vec![record] },
+        Order::Update { host: HostId(8), record },
+        Order::Leave(HostId(7)),
+        Order::Rotate { entropy: Digest::default() },
+        Order::Retire { service: "toy".into() },
+    ];
+    let order = |(serial, order)| {
+        Entry::Order(Box::new(SignedOrder { serial, order, seals: vec![(0, SEAL)] }))
+    };
+    let (epoch, key) = (Epoch(1), PublicKey([0; 32]));
+    let accept =
+        |host| Entry::Accept(Box::new(Accept { host: HostId(host), epoch, key, seal: SEAL }));
+    let mut entries = vec![Entry::Signature(case(1).signature)];
+    entries.push(Entry::Replace { epoch: Epoch(0), draw: 0, host: member });
+    entries.push(Entry::Draw { epoch: Epoch(0), draw: 0 });
+    entries.extend((0..6).map(accept).chain((1..).zip(orders).map(order)));
+    entries
+}
+
+fn ballot(round: u32, phase: Phase, bug: Option<u8>) -> Message {
+    let batches = bug.map(|bug| Batch([Entry::Signature(case(bug).signature)].into()));
+    let votes = vec![Vote { round: Round(round), phase, batch: bug.map(|_| 0), seal: SEAL }];
+    let ballot = Ballot { height: Height(1), batches: batches.into_iter().collect(), votes };
+    Message::Committee(committee::Message::Ballot(ballot))
+}
+
+fn agreement(members: &[HostId]) -> Vec<Conversation> {
+    use committee::Message::{Accuse, Beat, Polka as ShowPolka, Proof as Prove, WantProofs};
+    let all = |message: Message| members.iter().map(|&m| (m, message.clone())).collect::<Vec<_>>();
+    let says = |message| vec![(members[0], Message::Committee(message))];
+    let admit = vec![(HostId(9), Message::Intake(intake::Message::Case(case(1))))];
+    let other = Entry::Signature(case(2).signature);
+    let polka = Polka { round: Round(0), batch: Batch([other.clone()].into()), prevotes: quorum() };
+    let (seat, height, round, phase) = (Seat(2), Height(1), Round(0), Phase::Prevote);
+    let votes = [(None, SEAL), (Some(Digest::default()), SEAL)];
+    let draw = Entry::Draw { epoch: Epoch(0), draw: 0 };
+    let step = |round, phase, bug| all(ballot(round, phase, bug));
+    let calm = [admit.clone(), step(0, phase, Some(1)), step(0, Phase::Precommit, Some(1))];
+    let contested = [
+        admit,
+        says(WantProofs(vec![Entry::Signature(case(1).signature)])),
+        step(0, phase, Some(2)),
+        says(ShowPolka { height, polka }),
+        says(Prove(other, Proof::Case(case(2)))),
+        step(1, Phase::Precommit, None),
+        step(3, phase, Some(2)),
+    ];
+    let motions = [
+        says(Accuse(Equivocation { seat, height, round, phase, votes })),
+        says(Prove(draw.clone(), Proof::Motion(quorum()))),
+        all(Message::Committee(Beat { height, motions: vec![(draw, SEAL)] })),
+    ];
+    vec![calm.concat(), contested.concat(), motions.concat()]
+}
+
+fn reporting() -> Conversation {
+    use intake::Message::{Busy, Check, Handoff, Held, Offer, Report, Want};
+    let Case { signature, input, .. } = case(3);
+    let messages = [
+        Offer(signature),
+        Check { signature, input: input.clone() },
+        Handoff { signature, input },
+        Want(signature),
+        Report { signature, seal: SEAL },
+        Held(signature),
+        Busy(signature),
+    ];
+    let from_two =
+        |message| [0, 8].map(|host| (HostId(host), Message::Intake(Clone::clone(message))));
+    messages.iter().flat_map(from_two).collect()
+}
+
+fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
+    use gossip::Message::{Blocks, Have, Poll, Pull};
+    let block = |e| Block { batch: Batch([e].into()), round: Round(0), certificate: quorum() };
+    let (first, blocks) = (Height(1), entries.into_iter().map(block).collect());
+    let (digest, signature) = (Digest([2; 32]), case(1).signature);
+    let gossip =
+        [Have(Height(9)), Blocks { first, blocks, more: true }, Poll(first), Pull { first }];
+    let rest = [
+        Message::Roll { nonce: 0 },
+        Message::Present { nonce: 0, presence: Presence::default() },
+        Message::Evidence(case(1)),
+        Message::WantEvidence(signature),
+        Message::WantModule { digest, offset: 0 },
+        Message::Module { digest, offset: 0, bytes: Bytes::from_static(b"wasm") },
+    ];
+    gossip.map(Message::Gossip).into_iter().chain(rest).map(|message| (member, message)).collect()
+}
+
+pub fn conversations() -> Vec<Conversation> {
+    let members: Vec<_> = chain().committee().hosts().skip(1).collect();
+    let submit = |entry| (HostId::of_operator(0), Message::Submit(entry));
+    let mut all = agreement(&members);
+    all.extend([reporting(), entries().into_iter().map(submit).collect()]);
+    all.push(gossiping(members[0], entries()));
+    all.extend(entries().into_iter().map(|entry| gossiping(members[0], vec![entry])));
+    all
+}

@@ -1,0 +1,75 @@
+//! What arrives on the socket: datagrams from anyone, and frames and messages from enrolled liars.
+
+use std::cell::RefCell;
+use std::sync::LazyLock;
+
+use cordon_host::Message;
+use cordon_ledger::{HostId, LinkKey, encode};
+use cordon_link::{Frame, Link};
+
+use crate::fleet::{HOSTS, ROSTER, secret};
+use crate::{MARK, pieces, samples};
+
+/// What comes before a shard's contents.
+const SHARD_HEADER_BYTES: usize = 12;
+
+static SHARD_FRAME_BYTES: LazyLock<usize> =
+    LazyLock::new(|| Frame::split(&[0; 2000])[0].bytes().len());
+
+thread_local! {
+    /// They last from one input to the next, so that half-built parcels pile up.
+    static LINKS: RefCell<Vec<Link>> = RefCell::new((0..HOSTS).map(link).collect());
+}
+
+fn link(host: u8) -> Link {
+    let mut link = Link::new(HostId(host.into()), secret(host).link(), usize::MAX);
+    (0..).map(HostId).zip(ROSTER.hosts()).for_each(|(peer, record)| link.warm(peer, record.link()));
+    link
+}
+
+fn key(host: HostId) -> Option<LinkKey> {
+    ROSTER.hosts().get(host.0 as usize).map(|record| record.link())
+}
+
+fn seal(from: usize, frame: &Frame) -> Vec<u8> {
+    LINKS.with_borrow_mut(|links| links[from].seal(HostId(0), ROSTER.hosts()[0].link(), frame))
+}
+
+pub fn datagrams() -> Vec<Vec<u8>> {
+    [0, 40, 2000].map(|bytes| seal(1, &Frame::split(&vec![0; bytes])[0])).into()
+}
+
+pub fn datagram(input: &[u8]) {
+    LINKS.with_borrow_mut(|links| drop(links[0].open(&mut input.to_vec(), key)));
+}
+
+pub fn parcels() -> Vec<Vec<u8>> {
+    let sample = |bytes| {
+        let frames = Frame::split(&vec![0; bytes]);
+        let start = |frame: &Frame| [&[3], &frame.bytes()[..SHARD_HEADER_BYTES]].concat();
+        frames.iter().rev().map(start).collect::<Vec<_>>().join(MARK)
+    };
+    datagrams();
+    [100, 2000, 9000, 50_000].map(sample).into()
+}
+
+/// Each piece is a sender and a frame. An odd sender's frames are padded to the size of a shard.
+pub fn parcel(input: &[u8]) {
+    for (&sender, frame) in pieces(input).into_iter().filter_map(<[u8]>::split_first) {
+        let mut frame = frame.to_vec();
+        if sender % 2 == 1 {
+            frame.resize(*SHARD_FRAME_BYTES, 0);
+        }
+        datagram(&seal(usize::from(sender % HOSTS), &Frame::from(frame)));
+    }
+}
+
+pub fn messages() -> Vec<Vec<u8>> {
+    samples::conversations().iter().flatten().map(|(_, message)| encode(message)).collect()
+}
+
+pub fn message(input: &[u8]) {
+    if let Some(message) = Message::decode(input) {
+        assert_eq!(Message::decode(&encode(&message)), Some(message));
+    }
+}
