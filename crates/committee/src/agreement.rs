@@ -343,7 +343,7 @@ impl Agreement {
         match best {
             Some((_, head)) => follow(head),
             None if round == Round(0) => choice::own(cx, pool),
-            None => self.named.union(cx, pool, round),
+            None => self.named.union(cx, pool, round, self.pace.entered()),
         }
     }
 

@@ -50,9 +50,13 @@ impl Named {
     }
 
     /// The union of the rounds before `round`, less what nobody has proved in time.
-    pub fn union(&self, cx: Context, pool: &Pool, round: Round) -> Choice {
+    ///
+    /// What is named long after this member `entered` the round does not make it wait longer, or
+    /// traitors could take turns to name something new.
+    pub fn union(&self, cx: Context, pool: &Pool, round: Round, entered: Time) -> Choice {
         let earlier = || self.0.iter().filter(|&(_, &first)| first < round).map(|(entry, _)| entry);
-        if let Some(until) = pool.awaited(cx, earlier()) {
+        let named_by = entered + cx.chain.fleet().charter().round_trip / 2;
+        if let Some(until) = pool.awaited(cx, earlier(), named_by) {
             return Choice::Wait(until);
         }
         Batch::select(earlier().filter(|entry| pool.has(entry)))
@@ -69,5 +73,5 @@ pub(crate) fn checked(cx: Context, pool: &Pool, batch: &Batch) -> Choice {
     if pool.has_all(batch) {
         return Choice::Propose(batch.clone());
     }
-    pool.awaited(cx, batch.entries()).map_or(Choice::Nothing, Choice::Wait)
+    pool.awaited(cx, batch.entries(), cx.now).map_or(Choice::Nothing, Choice::Wait)
 }

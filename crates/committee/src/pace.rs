@@ -60,6 +60,10 @@ impl Pace {
         new
     }
 
+    pub fn entered(&self) -> Time {
+        self.entered
+    }
+
     fn timeout(&self, cx: Context) -> Time {
         timeout(cx.chain.fleet().charter().round_trip, self.round)
     }

@@ -135,16 +135,18 @@ impl Pool {
         self.wanted.get(entry).is_some_and(|wanted| wanted.sources.contains(&from))
     }
 
-    /// Until when a proof for any of `entries` is worth waiting for: one round trip and a replay.
+    /// Until when a proof for any of `entries` is worth waiting for: one round trip and a replay,
+    /// from when it was named or from `named_by`, whichever is earlier.
     pub fn awaited<'a>(
         &self,
         cx: Context,
         entries: impl IntoIterator<Item = &'a Entry>,
+        named_by: Time,
     ) -> Option<Time> {
         let since = entries
             .into_iter()
             .filter_map(|entry| self.wanted.get(entry))
-            .map(|w| w.since)
+            .map(|wanted| wanted.since.min(named_by))
             .max()?;
         Some(since + ASK_AFTER + cx.chain.fleet().charter().round_trip + REPLAY_SLACK)
             .filter(|&at| cx.now < at)
