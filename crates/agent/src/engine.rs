@@ -171,9 +171,14 @@ impl Engine {
             }
             Action::Reached(signature, stage) => lock(&agent.timeline).mark(signature, stage),
             Action::Replay { job, module, input } => self.offload(move |agent| {
-                let outcome =
-                    agent.programs.get(module).and_then(|program| program.run(&input).ok());
-                Some(Input::Replayed { job, bugs: outcome.map(|outcome| outcome.bugs) })
+                let bugs =
+                    agent.programs.get(module).and_then(|program| match program.run(&input) {
+                        Ok(outcome) => Some(outcome.bugs),
+                        // Every host finds this, so it is the sender's lie and not a local failure.
+                        Err(cordon_sandbox::Error::TooLarge { .. }) => Some(Vec::new()),
+                        Err(_) => None,
+                    });
+                Some(Input::Replayed { job, bugs })
             }),
             Action::LoadModule { module, fetched, vet } => self.offload(move |agent| {
                 let loaded = complain("load a module", agent.programs.load(&module, fetched, vet));
