@@ -21,6 +21,7 @@ mod start;
 mod timeline;
 mod verifier;
 mod views;
+mod visitors;
 
 pub use agent::{Agent, Detection};
 pub use config::Config;

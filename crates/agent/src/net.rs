@@ -3,7 +3,7 @@
 //! A member also opens a connected socket, on the same port, for each fellow member. The kernel
 //! then queues each one's packets apart, so no flood of reports can crowd out a vote (Aardvark).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -18,6 +18,7 @@ use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::metrics::Traffic;
+use crate::visitors::Visitors;
 use crate::{Datagram, Wire};
 
 /// As far as the system allows. It costs nothing until it fills.
@@ -52,8 +53,7 @@ pub(crate) struct Net {
     blocked: VecDeque<Datagram>,
     warm: VecDeque<HostId>,
     warm_at: Time,
-    /// Operators are not in the roster, so they are answered where they last spoke from.
-    operators: BTreeMap<HostId, SocketAddr>,
+    operators: Visitors,
     traffic: Arc<Traffic>,
 }
 
@@ -80,7 +80,7 @@ impl Net {
             blocked: VecDeque::new(),
             warm: VecDeque::new(),
             warm_at: Time::ZERO,
-            operators: BTreeMap::new(),
+            operators: Visitors::new(),
             traffic,
         })
     }
@@ -140,12 +140,18 @@ impl Net {
         let opened =
             self.link.open(datagram, |peer| fleet.link_key(peer)).and_then(|(from, message)| {
                 if from.as_operator().is_some() {
-                    self.operators.insert(from, source);
+                    self.operators.on_datagram(from, source, length);
                 }
                 message
                     .map(|bytes| Ok((from, Message::decode(&bytes).ok_or(Dropped::Malformed)?)))
                     .transpose()
             });
+        if let Ok(Some((from, Message::Echo(cookie)))) = opened {
+            for frame in self.operators.on_echo(from, cookie) {
+                self.bulk_frames += 1;
+                self.bulk.push_back((from, Rc::new([frame]), 0));
+            }
+        }
         Some(opened.inspect_err(|&why| self.traffic.on_dropped(why)).ok().flatten())
     }
 
@@ -167,9 +173,14 @@ impl Net {
 
     fn send_frame(&mut self, now: Time, fleet: &Fleet, to: HostId, frame: &Frame) {
         let address =
-            fleet.get(to).map(|host| host.address()).or_else(|| self.operators.get(&to).copied());
+            fleet.get(to).map(|host| host.address()).or_else(|| self.operators.address(to));
         let (Some(address), Some(key)) = (address, fleet.link_key(to)) else { return };
-        let datagram = Datagram { to, address, bytes: self.link.seal(to, key, frame) };
+        let bytes = match to.as_operator().map(|_| self.operators.clear(to, frame)) {
+            None => self.link.seal(to, key, frame),
+            Some(Some(cleared)) => self.link.seal(to, key, &cleared),
+            Some(None) => return,
+        };
+        let datagram = Datagram { to, address, bytes };
         self.traffic.on_sent(datagram.bytes.len());
         let datagram = match &mut self.wire {
             Some(wire) => wire.outgoing(now, datagram),

@@ -40,6 +40,9 @@ pub enum Message {
     /// When the signature at this index passed this host. Answered for operators only.
     WantTimeline(LogIndex),
     Timeline(LogIndex, Timeline),
+    /// Asks an operator to show that it is where its packets say. The shell deals with both.
+    Challenge(u64),
+    Echo(u64),
 }
 
 /// In microseconds since 1970, by the sender's own clock.

@@ -63,7 +63,11 @@ impl Host {
                 self.modules.on_chunk(cx, from, digest, offset, &bytes, &mut self.out.actions);
             }
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
-            Message::Present { .. } | Message::Submit(_) | Message::WantEvidence(_) => {}
+            Message::Challenge(_)
+            | Message::Echo(_)
+            | Message::Present { .. }
+            | Message::Submit(_)
+            | Message::WantEvidence(_) => {}
             Message::WantTimeline(_) | Message::Timeline(..) => {}
         }
     }

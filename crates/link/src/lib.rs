@@ -26,7 +26,9 @@ pub const DATAGRAM_BYTES_MAX: usize = 1452;
 /// Changes whenever an older host would misread a packet rather than ignore it.
 const VERSION: u8 = 1;
 const TAG_BYTES: usize = 16;
-const FRAME_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - size_of::<Header>() - TAG_BYTES;
+/// What a datagram adds to its frame.
+pub const OVERHEAD_BYTES: usize = size_of::<Header>() + TAG_BYTES;
+const FRAME_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - OVERHEAD_BYTES;
 
 /// Sent in the clear, and authenticated by being the nonce.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]

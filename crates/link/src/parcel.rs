@@ -36,6 +36,7 @@ struct ShardHeader {
 }
 
 /// The contents of one datagram, before it is sealed for a receiver.
+#[derive(Clone)]
 pub struct Frame(Vec<u8>);
 
 impl Frame {

@@ -51,7 +51,10 @@ impl Peer {
                     self.link.open(&mut buffer[..length], |host| Some(fleet.get(host)?.link()))
                 && let Some(message) = Message::decode(&bytes)
             {
-                return Some((from, message));
+                match message {
+                    Message::Challenge(cookie) => self.send(fleet, [from], &Message::Echo(cookie)),
+                    message => return Some((from, message)),
+                }
             }
         }
     }

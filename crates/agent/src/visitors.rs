@@ -1,0 +1,88 @@
+//! Where to answer operators, who have no address in the roster.
+//!
+//! They are answered where they last spoke from. But whoever has recorded an operator's packets
+//! can send them again in a victim's name. So, as in QUIC (RFC 9000, section 8), an address gets
+//! at most three times what came from it until it has echoed a challenge.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use cordon_host::Message;
+use cordon_ledger::{Digest, HostId, encode};
+use cordon_link::{Frame, OVERHEAD_BYTES};
+
+const AMPLIFICATION_MAX: usize = 3;
+/// A page of blocks, or the evidence for a signature.
+const HELD_MAX: usize = 64;
+const PROVEN_MAX: usize = 16;
+
+struct Visit {
+    address: SocketAddr,
+    credit_bytes: usize,
+    /// Answers that wait for the echo.
+    held: Vec<Frame>,
+}
+
+pub(crate) struct Visitors {
+    secret: [u8; 32],
+    visits: BTreeMap<HostId, Visit>,
+    /// Newest first.
+    proven: VecDeque<SocketAddr>,
+}
+
+impl Visitors {
+    pub fn new() -> Self {
+        Self { secret: rand::random(), visits: BTreeMap::new(), proven: VecDeque::new() }
+    }
+
+    fn cookie(&self, address: SocketAddr) -> u64 {
+        Digest::of("cordon challenge", &(self.secret, address)).word(0)
+    }
+
+    pub fn address(&self, operator: HostId) -> Option<SocketAddr> {
+        self.visits.get(&operator).map(|visit| visit.address)
+    }
+
+    pub fn on_datagram(&mut self, operator: HostId, address: SocketAddr, bytes: usize) {
+        if self.address(operator) != Some(address) {
+            self.visits.insert(operator, Visit { address, credit_bytes: 0, held: Vec::new() });
+        }
+        self.visits.entry(operator).and_modify(|visit| {
+            visit.credit_bytes = visit.credit_bytes.saturating_add(AMPLIFICATION_MAX * bytes);
+        });
+    }
+
+    /// Returns the answers that waited for it.
+    pub fn on_echo(&mut self, operator: HostId, cookie: u64) -> Vec<Frame> {
+        let Some(address) = self.address(operator).filter(|&at| self.cookie(at) == cookie) else {
+            return Vec::new();
+        };
+        self.proven.retain(|&other| other != address);
+        self.proven.truncate(PROVEN_MAX - 1);
+        self.proven.push_front(address);
+        self.visits.get_mut(&operator).map(|v| std::mem::take(&mut v.held)).unwrap_or_default()
+    }
+
+    /// What may be sent now, when `frame` is wanted: itself, a challenge, or nothing.
+    pub fn clear(&mut self, operator: HostId, frame: &Frame) -> Option<Frame> {
+        let address = self.address(operator)?;
+        if self.proven.contains(&address) {
+            return Some(frame.clone());
+        }
+        let (cookie, visit) = (self.cookie(address), self.visits.get_mut(&operator)?);
+        if visit.pays_for(frame) {
+            return Some(frame.clone());
+        }
+        if visit.held.len() < HELD_MAX {
+            visit.held.push(frame.clone());
+        }
+        Frame::split(&encode(&Message::Challenge(cookie))).pop().filter(|it| visit.pays_for(it))
+    }
+}
+
+impl Visit {
+    fn pays_for(&mut self, frame: &Frame) -> bool {
+        let left = self.credit_bytes.checked_sub(OVERHEAD_BYTES + frame.bytes().len());
+        left.inspect(|&left| self.credit_bytes = left).is_some()
+    }
+}
