@@ -184,6 +184,7 @@ impl Host {
             paused: waiting.is_some(),
             overridden: self.overridden,
             fetching: !self.modules.has_all(cx),
+            run: self.roll.run,
         };
         Status {
             presence,
@@ -317,7 +318,7 @@ impl Host {
         }
         let cx = cx!(self);
         self.gossip.on_installed(cx, from, blocks[..done].to_vec(), &mut self.out.gossip);
-        self.roll.on_installed(cx, before.epoch() != self.chain.committee().epoch());
+        self.roll.on_installed(cx, self.keys.succession(cx, &before));
         self.intake.on_installed(cx);
         if reporters_changed {
             self.intake.on_handover(cx, &mut self.out.intake);

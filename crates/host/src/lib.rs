@@ -4,6 +4,7 @@
 //! an [`Input`], and carries out the [`Action`]s that come back, in order.
 
 mod allowance;
+mod answers;
 mod archive;
 mod catches;
 mod host;

@@ -85,6 +85,8 @@ pub struct Presence {
     pub overridden: bool,
     /// It lacks a module that the log names.
     pub fetching: bool,
+    /// Random at each start, which tells an asker that the host has restarted between answers.
+    pub run: u64,
 }
 
 #[cfg(test)]

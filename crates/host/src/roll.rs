@@ -5,13 +5,13 @@
 //! A committee that restarts all at once answers its own roll call, and resumes.
 //! `docs/safety.md` has the argument.
 
-use std::collections::BTreeMap;
-
 use cordon_ledger::{Context, Digest, Height, HostId, Shuffle, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::Serialize;
 
+use crate::answers::Answers;
+use crate::term::Succession;
 use crate::{Action, Message, Presence};
 
 /// A member also asks ordinary hosts, in case the whole committee was rolled back.
@@ -43,12 +43,15 @@ pub enum Waiting {
 }
 
 pub(crate) struct RollCall {
-    nonce: u64,
+    /// Names this start of the host.
+    pub run: u64,
     started: Time,
-    answers: BTreeMap<HostId, Presence>,
+    answers: Answers,
     calls: u32,
     due: Time,
-    /// Where in this host's own order of the fleet the next ordinary hosts are taken from.
+    /// Seeds this host's own order of the fleet.
+    order: Digest,
+    /// Where in that order the next ordinary hosts are taken from.
     cursor: u32,
     /// Until when somebody's longer log is being waited for.
     grace: Time,
@@ -58,26 +61,28 @@ pub(crate) struct RollCall {
     pub ready: bool,
     /// 2f+1 members have confirmed its log. Only then may it vote.
     sure: bool,
-    /// No vote that it may have forgotten can matter any more.
-    recovered: bool,
+    /// Once known: the last height that may have been under way when it started.
+    doubt_ends: Option<Height>,
+    /// It has evidence that its disk lost something, and has not yet recovered.
     pub lost: bool,
 }
 
 impl RollCall {
     pub fn new(cx: Context, rng: &mut StdRng, high_water: Height, lost: bool) -> Self {
         Self {
-            nonce: rng.random(),
+            run: rng.random(),
             started: cx.now,
-            answers: BTreeMap::new(),
+            answers: Answers::new(rng.random()),
             calls: 0,
             due: cx.now,
+            order: Digest(rng.random()),
             cursor: 0,
             grace: cx.now,
             high_water,
             surveying: None,
             ready: false,
             sure: false,
-            recovered: false,
+            doubt_ends: None,
             lost: lost || cx.chain.height() < high_water,
         }
     }
@@ -107,26 +112,37 @@ impl RollCall {
         nonce: u64,
         presence: Presence,
     ) -> bool {
-        if nonce != self.nonce || !self.is_open(cx) {
+        let first = self.answers.get(from).is_none();
+        if !self.is_open(cx) || !self.answers.add(from, nonce, presence) {
             return false;
         }
-        if self.answers.insert(from, presence).is_none() && presence.height > cx.chain.height() {
+        if first && presence.height > cx.chain.height() {
             self.extend_grace(cx);
         }
         true
     }
 
-    pub fn on_installed(&mut self, cx: Context, new_committee: bool) {
-        // A block that was under way at the roll call ends the doubt, unless it was a handover:
-        // the old committee could not speak for the new one, which must be asked in its turn.
-        if self.sure && !self.recovered {
-            (self.sure, self.recovered) = (!new_committee, !new_committee);
+    pub fn on_installed(&mut self, cx: Context, succession: Succession) {
+        match succession {
+            // The old committee could not speak for the new one, which may have sat already. If
+            // the seat is new, those who answered may even be long retired, and all be liars.
+            Succession::KeptKey if self.doubt_ends.is_some() => {}
+            Succession::KeptKey | Succession::OldKey => {
+                (self.sure, self.doubt_ends) = (false, None)
+            }
+            Succession::SameCommittee | Succession::Clean => self.end_doubt(cx),
         }
         if self.is_open(cx) {
             self.extend_grace(cx);
-            if new_committee {
+            if succession != Succession::SameCommittee {
                 (self.due, self.calls) = (self.due.min(cx.now + CALL_FIRST / 4), 0);
             }
+        }
+    }
+
+    fn end_doubt(&mut self, cx: Context) {
+        if self.sure {
+            self.doubt_ends.get_or_insert(cx.chain.height());
         }
     }
 
@@ -138,8 +154,14 @@ impl RollCall {
 
     /// The members whose answer this host's log bears out, and which pass `test`.
     fn members(&self, cx: Context, test: impl Fn(&Presence) -> bool) -> usize {
-        let answers = cx.chain.committee().hosts().filter_map(|member| self.answers.get(&member));
+        let answers = cx.chain.committee().hosts().filter_map(|member| self.answers.get(member));
         answers.filter(|answer| answer.height <= cx.chain.height() && test(answer)).count()
+    }
+
+    /// Whether 2f+1 members, this one included, gave answers that pass `test` and hold together.
+    fn quorum_says(&self, cx: Context, test: impl Fn(&Presence) -> bool) -> bool {
+        let committee = cx.chain.committee();
+        1 + self.answers.at_once(committee.hosts(), test) >= committee.quorum()
     }
 
     pub fn advance(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
@@ -149,16 +171,20 @@ impl RollCall {
         }
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
-        self.sure = self.sure
-            || if seated { self.member_is_current(cx) } else { vouching >= committee.quorum() };
+        let vouched = |needed| vouching >= needed && height >= self.high_water;
+        let (by_quorum, by_plurality) =
+            (vouched(committee.quorum()), vouched(committee.plurality()));
+        self.sure = self.sure || if seated { self.member_is_current(cx) } else { by_quorum };
         let settled = cx.now >= self.started + SETTLE_AFTER && cx.now >= self.grace;
-        self.ready |= self.sure
-            || (settled && vouching >= committee.plurality() && height >= self.high_water);
-        // What a member forgot can matter only at the next height, and only if that had begun.
-        let idle = usize::from(seated)
-            + self.members(cx, |answer| !answer.voting || answer.height < height);
-        self.recovered |= self.sure && idle >= committee.quorum();
-        self.lost &= !self.recovered;
+        self.ready |= self.sure || (settled && by_plurality);
+        // What a member forgot can matter only up to the next height, and only if that had begun.
+        let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
+        if !seated || self.quorum_says(cx, idle) {
+            self.end_doubt(cx);
+        }
+        // Until a quorum holds that block, another member could still be led to vote on it again.
+        let closed = |end| !seated || self.quorum_says(cx, |answer| answer.height >= end);
+        self.lost &= !self.doubt_ends.is_some_and(closed);
         if self.due <= cx.now && self.is_open(cx) {
             self.call(cx, rng, out);
         }
@@ -167,14 +193,14 @@ impl RollCall {
     fn member_is_current(&mut self, cx: Context) -> bool {
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let losses =
-            committee.hosts().filter(|m| self.answers.get(m).is_some_and(|a| a.lost)).count();
+            committee.hosts().filter(|&m| self.answers.get(m).is_some_and(|a| a.lost)).count();
         if losses + usize::from(self.lost) >= committee.plurality() || height < self.high_water {
             self.surveying.get_or_insert(cx.now);
         }
-        let members = self.members(cx, |_| true);
-        if height < self.high_water || 1 + members < committee.quorum() {
+        if height < self.high_water || !self.quorum_says(cx, |answer| answer.height <= height) {
             return false;
         }
+        let (members, answers) = (self.members(cx, |_| true), self.answers.iter().len());
         let others = cx.chain.fleet().count() - 1;
         let enough = match self.surveying {
             Some(since) if cx.now >= since + SURVEY_AT_LEAST => others * 2 / 3,
@@ -184,11 +210,11 @@ impl RollCall {
                     + ORDINARY_NEEDED.min((others + 1).saturating_sub(committee.size()).div_ceil(2))
             }
         };
-        if self.answers.len() < enough {
+        if answers < enough {
             return false;
         }
-        let borne_out = self.answers.values().filter(|answer| answer.height <= height).count();
-        borne_out >= enough && (borne_out == self.answers.len() || cx.now >= self.grace)
+        let borne_out = self.answers.iter().filter(|answer| answer.height <= height).count();
+        borne_out >= enough && (borne_out == answers || cx.now >= self.grace)
     }
 
     fn call(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
@@ -201,7 +227,7 @@ impl RollCall {
             } else {
                 ORDINARY_PER_CALL << self.calls.min(4)
             };
-            let order = Shuffle::new(Digest::of("cordon roll call", &self.nonce), fleet.ids());
+            let order = Shuffle::new(self.order, fleet.ids());
             let ranks = (0..count.min(fleet.ids() as usize) as u32)
                 .map(|k| (self.cursor + k) % fleet.ids());
             to.extend(
@@ -209,14 +235,15 @@ impl RollCall {
             );
             self.cursor = (self.cursor + count as u32) % fleet.ids();
         }
-        let settled = |host: &HostId, answer: &Presence| {
-            let useful = !committee.has(*host) || (answer.ready && !(self.lost && answer.voting));
+        // A member needs to hear the others more than once, so it never stops asking them.
+        let settled = |host: HostId, answer: &Presence| {
+            let useful = !committee.has(host) || (answer.ready && !seated);
             useful && answer.height <= cx.chain.height()
         };
-        to.retain(|host| {
-            *host != cx.me && !self.answers.get(host).is_some_and(|answer| settled(host, answer))
+        to.retain(|&host| {
+            host != cx.me && !self.answers.get(host).is_some_and(|answer| settled(host, answer))
         });
-        out.push(Action::Send { to, message: Message::Roll { nonce: self.nonce } });
+        out.push(Action::Send { to, message: Message::Roll { nonce: self.answers.call() } });
         // Members are few and everyone waits for them, so they do not back off.
         let wait =
             if seated { CALL_FIRST } else { (CALL_FIRST * (1 << self.calls.min(4))).min(CALL_MAX) };

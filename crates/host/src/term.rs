@@ -1,21 +1,38 @@
 //! The keys that a host votes with: one for each term, made on nomination, erased after handover.
 
-use cordon_ledger::{Accept, Context, Entry, Epoch, PublicKey, Seat, SecretKey, Statement, Time};
+use cordon_ledger::{
+    Accept, Committee, Context, Entry, Epoch, PublicKey, Seat, SecretKey, Statement, Time,
+};
 
 use crate::{Action, Message};
 
 const ACCEPT_AGAIN: Time = Time::from_millis(300);
 
+/// What new blocks mean for the votes that this host may have forgotten.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Succession {
+    SameCommittee,
+    /// It has no seat in the new committee, or one whose key was made since it started.
+    Clean,
+    /// It keeps its seat, and with it a key from before it started.
+    KeptKey,
+    /// It comes to a seat with a key from before it started.
+    OldKey,
+}
+
 pub(crate) struct TermKeys {
     /// Each with the epoch that it was made for. A member that keeps its seat keeps its key.
     keys: Vec<(Epoch, SecretKey)>,
+    /// Those that it had at the start, with which it may have cast votes that it has forgotten.
+    old: Vec<PublicKey>,
     requested: Option<Epoch>,
     accept_at: Option<Time>,
 }
 
 impl TermKeys {
     pub fn new(keys: Vec<(Epoch, SecretKey)>) -> Self {
-        Self { keys, requested: None, accept_at: None }
+        let old = keys.iter().map(|(_, key)| key.public()).collect();
+        Self { keys, old, requested: None, accept_at: None }
     }
 
     pub fn add(&mut self, epoch: Epoch, key: SecretKey) {
@@ -26,6 +43,16 @@ impl TermKeys {
         let seat = cx.chain.committee().seat_of(cx.me)?;
         let public = cx.chain.committee().members()[seat.index()].key;
         self.keys.iter().find(|(_, key)| key.public() == public).map(|(_, key)| (seat, key.clone()))
+    }
+
+    pub fn succession(&self, cx: Context, before: &Committee) -> Succession {
+        let key = |of: &Committee| Some(of.members()[of.seat_of(cx.me)?.index()].key);
+        match key(cx.chain.committee()).filter(|key| self.old.contains(key)) {
+            _ if before.epoch() == cx.chain.committee().epoch() => Succession::SameCommittee,
+            None => Succession::Clean,
+            now if now == key(before) => Succession::KeptKey,
+            Some(_) => Succession::OldKey,
+        }
     }
 
     /// Takes out the keys of terms that are over. A key for a later epoch is never touched, so a

@@ -1,0 +1,109 @@
+//! The answers to a roll call, and which of them describe one moment.
+//!
+//! Few members are without their disks at once, but a slow roll call could hear each in its turn.
+//! So a member's answer counts for voting only if the same run of its program was heard before
+//! some call and answered that call or a later one. All who count were then up when it was sent.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use cordon_ledger::HostId;
+
+use crate::Presence;
+
+struct Answer {
+    presence: Presence,
+    /// The calls at whose sending this run is known to have been up. Empty after one answer.
+    up: RangeInclusive<u64>,
+}
+
+pub(crate) struct Answers {
+    /// Random. Each call's nonce is this plus its number.
+    first_nonce: u64,
+    calls: u64,
+    latest: BTreeMap<HostId, Answer>,
+}
+
+impl Answers {
+    pub fn new(first_nonce: u64) -> Self {
+        Self { first_nonce, calls: 0, latest: BTreeMap::new() }
+    }
+
+    /// The nonce for the next call.
+    pub fn call(&mut self) -> u64 {
+        self.calls += 1;
+        self.first_nonce.wrapping_add(self.calls - 1)
+    }
+
+    /// Whether this answers one of the calls.
+    pub fn add(&mut self, from: HostId, nonce: u64, presence: Presence) -> bool {
+        let call = nonce.wrapping_sub(self.first_nonce);
+        if call >= self.calls {
+            return false;
+        }
+        let since = match self.latest.get(&from) {
+            Some(known) if call < *known.up.end() => return true,
+            Some(known) if known.presence.run == presence.run => *known.up.start(),
+            _ => self.calls,
+        };
+        self.latest.insert(from, Answer { presence, up: since..=call });
+        true
+    }
+
+    pub fn get(&self, host: HostId) -> Option<&Presence> {
+        self.latest.get(&host).map(|answer| &answer.presence)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Presence> {
+        self.latest.values().map(|answer| &answer.presence)
+    }
+
+    /// The most of `hosts` that pass `test` and were all up at one moment before they answered.
+    pub fn at_once(
+        &self,
+        hosts: impl Iterator<Item = HostId>,
+        test: impl Fn(&Presence) -> bool,
+    ) -> usize {
+        let answers = hosts.filter_map(|host| self.latest.get(&host));
+        let ups: Vec<_> = answers.filter(|a| test(&a.presence)).map(|a| &a.up).collect();
+        let up_at = |call| ups.iter().filter(|up| up.contains(call)).count();
+        ups.iter().map(|up| up_at(up.start())).max().unwrap_or(0)
+    }
+
+    pub fn clear(&mut self) {
+        self.latest.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Makes a call, which these (host, run) answer. Returns how many count.
+    fn round(answers: &mut Answers, runs: &[(u32, u64)]) -> usize {
+        let nonce = answers.call();
+        for &(host, run) in runs {
+            assert!(answers.add(HostId(host), nonce, Presence { run, ..Presence::default() }));
+        }
+        answers.at_once((0..4).map(HostId), |_| true)
+    }
+
+    #[test]
+    fn only_runs_that_overlap_count_together() {
+        let answers = &mut Answers::new(u64::MAX);
+        assert_eq!(round(answers, &[(0, 1)]), 0);
+        assert_eq!(round(answers, &[(0, 1)]), 1);
+        assert_eq!(round(answers, &[(1, 1)]), 1);
+        assert_eq!(round(answers, &[(1, 1)]), 1, "host 0 may have been gone before host 1 came");
+        assert_eq!(round(answers, &[(0, 2), (1, 1)]), 1, "host 0 has restarted");
+        assert_eq!(round(answers, &[(0, 2), (1, 1)]), 2);
+    }
+
+    #[test]
+    fn an_answer_to_no_call_is_refused() {
+        let mut answers = Answers::new(7);
+        answers.call();
+        assert!(!answers.add(HostId(0), 6, Presence::default()));
+        assert!(!answers.add(HostId(0), 8, Presence::default()));
+    }
+}
