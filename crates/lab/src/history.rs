@@ -105,7 +105,7 @@ pub enum Record {
         error: Option<String>,
     },
     Audit {
-        error: Option<String>,
+        problems: Vec<String>,
     },
     /// CPU time so far on this machine.
     Cpu {

@@ -12,7 +12,7 @@ use cordon_ledger::{Chain, Charter, Digest, Ed25519, Module};
 use rand::RngExt;
 use rayon::prelude::*;
 
-use super::layout::Layout;
+use super::{layout::Layout, operator};
 use crate::api::Api;
 use crate::history::HostId;
 use crate::inputs::Built;
@@ -48,6 +48,7 @@ pub fn found(
         ..Config::default()
     };
     fs::write(&common.roster, roster.to_bytes())?;
+    operator::configure(layout, &common, &operator)?;
     layout.local().into_par_iter().try_for_each(|host| {
         let (folder, (identity, first_term)) = (layout.home(host).join("keys"), keys(host));
         // After a power cut the host has its keys already.

@@ -1,21 +1,29 @@
 //! The lab as the fleet's operator.
 
 use std::path::Path;
-use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use cordon_agent::setup::Secret;
+use cordon_operator::{Config, Session};
 
+use super::layout::Layout;
+
+/// Writes `operator.toml` for the fleet that `hosts` describes.
+pub fn configure(layout: &Layout, hosts: &cordon_agent::Config, secret: &Secret) -> Result<()> {
+    let cordon_agent::Config { fleet, roster, modules, .. } = hosts.clone();
+    let (key, cache) = (layout.shared().join("operator.key"), layout.shared().join("operator"));
+    if !key.exists() {
+        secret.save(&key)?;
+    }
+    Config { fleet, roster, key, cache, modules }.save(&layout.operator())
+}
+
+/// Returns once the draw is certified. The handover follows.
 pub fn rotate(config: &Path) -> Result<()> {
-    command("rotate", config)
+    Session::connect(config)?.rotate().map(drop)
 }
 
-pub fn audit(config: &Path) -> Result<()> {
-    command("audit", config)
-}
-
-fn command(name: &str, config: &Path) -> Result<()> {
-    let output =
-        Command::new(std::env::current_exe()?).args([name, "--config"]).arg(config).output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
+/// What is wrong with the log's certificates and evidence.
+pub fn audit(config: &Path) -> Result<Vec<String>> {
+    Ok(cordon_operator::audit(config, None)?.problems)
 }

@@ -75,7 +75,9 @@ pub fn certified(case: &Case, verdict: &mut Verdict) {
             Record::Truth { service, bugs } => {
                 truth.extend(bugs.iter().map(|bug| (service.as_str(), bug.as_str())));
             }
-            Record::Audit { error: Some(error) } => breach(format!("the audit failed: {error}")),
+            Record::Audit { problems } => {
+                problems.iter().for_each(|p| breach(format!("audit: {p}")))
+            }
             _ => {}
         }
     }

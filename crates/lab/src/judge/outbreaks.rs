@@ -154,15 +154,21 @@ impl<'a> Outbreak<'a> {
         (!heard).then(|| "the reporters were cut off from the committee".into())
     }
 
-    /// When the first host reached each stage, by the hosts' own account.
+    /// When each stage was reached, by the hosts' own account: by a quorum where it takes one to
+    /// go on, and otherwise by the first host.
     fn stages(&self, case: &Case, indexes: &[u64]) -> BTreeMap<String, f64> {
-        let mut stages = BTreeMap::new();
+        let mut reached = BTreeMap::<_, Vec<_>>::new();
         for (host, stage, at) in indexes.first().into_iter().flat_map(|i| case.milestones(*i)) {
             if case.faults.correct(host, at) {
-                stages.entry(stage.into()).or_insert(millis((at - self.start).max(0)));
+                reached.entry(stage).or_default().push(millis((at - self.start).max(0)));
             }
         }
-        stages
+        let deciding = |(stage, times): (&str, Vec<f64>)| {
+            let by_quorum = ["admitted", "prevoted", "precommitted"].contains(&stage);
+            let rank = if by_quorum { 2 * case.faults.tolerated } else { 0 };
+            (stage.to_string(), times[rank.min(times.len() - 1)])
+        };
+        reached.into_iter().map(deciding).collect()
     }
 
     /// The lab's own view, which takes no host's word: the last time that a healthy host was

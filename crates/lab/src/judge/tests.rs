@@ -153,7 +153,7 @@ fn certified_needs_a_quorum_of_members_enough_reporters_and_a_real_bug() {
     }
     let fake = Entry { index: 2, bug: Some("invented".into()), ..entry("h2") };
     Story::new().at(9500, Record::Entry { host: 1, entry: fake }).breaks(&[Certified]);
-    Story::new().at(9500, Record::Audit { error: Some("forged".into()) }).breaks(&[Certified]);
+    Story::new().at(9500, Record::Audit { problems: vec!["forged".into()] }).breaks(&[Certified]);
 }
 
 #[test]

@@ -56,9 +56,9 @@ fn header(outcome: &Outcome) -> Markup {
         ),
         ("Hosts infected", number(outcome.infected as f64), out_of(u64::from(*hosts))),
         (
-            "Legitimate requests blocked",
+            "Legitimate blocked",
             number(outcome.legit.blocked as f64),
-            out_of(outcome.legit.sent),
+            out_of(outcome.legit.sent) + " requests",
         ),
     ];
     html! {

@@ -48,7 +48,7 @@ pub fn worm(case: &Case) -> Option<Markup> {
             Series {
                 class: "undefended",
                 points: curve.collect(),
-                label: "infected, with no defense".into(),
+                label: "with no defense".into(),
             },
             counted("protected", "protected", &protected),
             counted("infected", "infected", &infections),
@@ -61,7 +61,8 @@ pub fn worm(case: &Case) -> Option<Markup> {
             p {
                 "It starts on " (number(first)) " hosts and doubles every " (number(doubling)) " s. "
                 "With no defense it has 99% of the fleet after " (format!("{nearly_all:.0}")) " s "
-                "(the dashed line, which is computed). The solid lines are measured."
+                "(the dashed line, which is computed). The solid lines are measured"
+                @if until > seconds(case.end) { ", and drawn on past the run's end because no host is left to take" } "."
             }
             (plot.svg("Infected and protected hosts over time"))
         }

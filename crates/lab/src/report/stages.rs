@@ -7,7 +7,7 @@ use crate::outcome::{Outbreak, Outcome};
 
 /// Each stretch is named for the work in it, and ends at the milestone beside the name.
 const STRETCHES: [(&str, &str); 7] = [
-    ("caught", "the detector's replay"),
+    ("caught", "first replay"),
     ("witnessed", "witnesses' replays"),
     ("admitted", "to the committee"),
     ("prevoted", "members' replays"),
@@ -26,7 +26,11 @@ fn lengths(outbreak: &Outbreak) -> [f64; 7] {
             "certified" => outbreak.confirm_ms,
             "p50" => outbreak.immunity_ms.p50,
             "max" => outbreak.immunity_ms.max,
-            _ => outbreak.stages_ms.get(milestone).copied(),
+            // A member that was slow may have got there after the others had finished.
+            _ => outbreak
+                .stages_ms
+                .get(milestone)
+                .map(|ms| ms.min(outbreak.confirm_ms.unwrap_or(*ms))),
         };
         let length = (end.unwrap_or(reached) - reached).max(0.0);
         reached += length;
@@ -54,7 +58,7 @@ pub fn bars(outcome: &Outcome) -> Option<Markup> {
         section {
             h2 { "Where the milliseconds went" }
             p {
-                "Each stretch ends when the first host gets that far, by the hosts' own clocks."
+                "By the hosts' own clocks. A stretch at the committee ends when 2f+1 members are through it."
                 @if count > BARS_MAX { " These are the " (BARS_MAX) " slowest of " (count) " outbreaks." }
                 @if count > 1 { " The key gives medians." }
             }

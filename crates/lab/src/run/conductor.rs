@@ -13,9 +13,9 @@ use super::link::GIVE_UP_AFTER;
 use super::progress::Progress;
 use super::sight::Sight;
 use super::stage::Stage;
-use super::world::{Cue, World};
+use super::world::{Cue, Harm, World};
 use crate::fleet::operator;
-use crate::history::{Cause, FaultKind, Micros, Record, Run, SECOND};
+use crate::history::{Cause, FaultKind, HostId, Micros, Record, Run, SECOND};
 use crate::inputs::Stock;
 use crate::judge::CATCH_UP_WITHIN;
 use crate::scenario::{Action, Beat, event::Backlog};
@@ -67,12 +67,20 @@ impl Conductor {
         {
             self.wait_until(stage.now() + TICK, |_| false).await?;
         }
-        if stage.fleet.layout.operator().exists()
-            && self.world.faulty_members() <= stage.scenario.tolerated() as usize
-        {
+        self.audit().await
+    }
+
+    /// By now every fault is lifted but crashes. With a quorum dead, evidence may be out of reach.
+    async fn audit(&self) -> Result<()> {
+        let (stage, world) = (&self.stage, &self.world);
+        let dead =
+            |host: &&HostId| world.has(**host, Harm::Crashed) || world.has(**host, Harm::Lost);
+        if world.view.committee.iter().filter(dead).count() <= stage.scenario.tolerated() as usize {
             let config = stage.fleet.layout.operator();
-            let audit = spawn_blocking(move || operator::audit(&config)).await?;
-            stage.record(Record::Audit { error: audit.err().map(|error| format!("{error:#}")) });
+            match spawn_blocking(move || operator::audit(&config)).await? {
+                Ok(problems) => stage.record(Record::Audit { problems }),
+                Err(error) => self.progress.say(&format!("no audit could be made: {error:#}")),
+            }
         }
         Ok(())
     }
@@ -192,7 +200,14 @@ impl Conductor {
                 );
             }
             for _ in share(backlog.rotations, wave)..share(backlog.rotations, wave + 1) {
+                let epoch = self.world.view.epoch;
                 rotate(&stage).await;
+                let seated = |sight: &Sight| sight.view.epoch > epoch;
+                let seated = self.wait_until(stage.now() + WAVE_PATIENCE, seated).await?;
+                ensure!(
+                    seated,
+                    "a backlog is stuck: the committee of epoch {epoch} never handed over"
+                );
             }
         }
         self.tick()
@@ -286,10 +301,13 @@ impl Conductor {
 
 /// A rotation that fails is on record, and breaks no promise by itself: there may be no quorum.
 async fn rotate(stage: &Stage) {
+    // Hosts answer an operator where it last spoke from, so it must not speak twice at once.
+    static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let _turn = TURN.lock().await;
+    if stage.world.lock().finished {
+        return;
+    }
     let (config, asked) = (stage.fleet.layout.operator(), stage.now());
-    let error = match spawn_blocking(move || operator::rotate(&config)).await {
-        Ok(result) => result.err().map(|error| format!("{error:#}")),
-        Err(error) => Some(error.to_string()),
-    };
-    stage.record_at(asked, Record::Rotation { error });
+    let rotated = tokio::task::block_in_place(|| operator::rotate(&config));
+    stage.record_at(asked, Record::Rotation { error: rotated.err().map(|e| format!("{e:#}")) });
 }

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cordon_board::{CUTS_MAX, Role};
+use nix::sys::signal::Signal;
+
 use super::meter::Meter;
 use super::reader::{Depth, sweep};
 use super::stage::Stage;
@@ -93,6 +96,8 @@ impl Stage {
     /// Reads every correct host, tries every guard, and weighs everything.
     pub async fn finish(&self, meter: &Meter) {
         meter.stop();
+        let flooders = self.board.liars().filter(|(_, role)| matches!(role, Role::Junk(_)));
+        self.board.cast(flooders.map(|(host, _)| (host, Role::Honest)).collect::<Vec<_>>());
         self.tasks.close();
         self.tasks.wait().await;
         let (hosts, give_up) = (self.local(World::correct), self.now() + GRACE);
@@ -124,6 +129,16 @@ impl Stage {
             .await;
         }
         meter.report().await;
+        self.lift_faults();
         self.record(Record::Finished {});
+    }
+
+    /// The run has been recorded. The audit that follows should fail only for what is in the log.
+    fn lift_faults(&self) {
+        self.set_weather(false);
+        (0..CUTS_MAX).for_each(|cut| self.board.heal(cut));
+        self.board
+            .cast(self.board.liars().map(|(host, _)| (host, Role::Honest)).collect::<Vec<_>>());
+        self.fleet.processes.signal(&self.local(|_, _| true), Signal::SIGCONT);
     }
 }

@@ -98,12 +98,11 @@ impl Stage {
         }
     }
 
-    /// Keeps the first host to reach each stage. A certificate stops a clock only at a host that
-    /// was correct then, which is for the judge to say, so all of those are kept.
+    /// In a storm nearly every host catches or witnesses, so only the first of those is kept.
     fn milestone(&self, host: HostId, index: u64, stage: String, at: Micros) {
         let mut earliest = self.reader.earliest.lock();
         let earliest = earliest.entry((index, stage.clone())).or_insert(Micros::MAX);
-        if at < *earliest || stage == "certified" {
+        if at < *earliest || !["caught", "witnessed"].contains(&stage.as_str()) {
             *earliest = at.min(*earliest);
             self.record_at(at, Record::Milestone { host, index, stage });
         }

@@ -1,0 +1,233 @@
+//! Small fleets of real processes, driven through the command line.
+//!
+//! These judge safety and eventual progress. They assert no deadline, because a test machine may
+//! be arbitrarily slow: deadlines are for the scenarios in `scenarios/`.
+#![cfg(feature = "lab")]
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FLEET: &str = "hosts = 24\ncommittee = 4\ndatacenters = 4\nwan_rtt = \"20ms\"\n";
+
+fn cordon(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+    command.current_dir(dir).args(arguments.split_whitespace());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn scenario(seconds: u32, events: &str) -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let text = format!("{FLEET}duration = \"{seconds}s\"\nevent = [{events}]");
+    fs::write(dir.path().join("s.toml"), text).unwrap();
+    dir
+}
+
+fn json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+/// Plays a scenario and holds it to every promise but the clock.
+fn play(seconds: u32, events: &str) -> Value {
+    let dir = scenario(seconds, events);
+    let output = cordon(dir.path(), "lab run s.toml --out out").output().unwrap();
+    assert_eq!(hosts_in(dir.path()), 0);
+    safe_and_live(&dir.path().join("out"), &output)
+}
+
+fn safe_and_live(out: &Path, output: &Output) -> Value {
+    let said = [&output.stderr, &output.stdout].map(|text| String::from_utf8_lossy(text)).concat();
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{said}");
+    let result = json(&out.join("result.json"));
+    for (promise, held) in result["promises"].as_object().unwrap() {
+        assert!(held == true || promise == "deadline" || promise == "catch_up", "{said}");
+    }
+    assert_eq!(result["catch_up_ms"]["never"], 0, "{said}");
+    for outbreak in result["outbreaks"].as_array().unwrap() {
+        assert!(outbreak["confirm_ms"].is_number(), "{outbreak}\n{said}");
+        assert_eq!(outbreak["installed"], outbreak["healthy"], "{outbreak}\n{said}");
+    }
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("The promises"));
+    result
+}
+
+/// How many agents are running from files under `dir`.
+fn hosts_in(dir: &Path) -> usize {
+    let wanted = format!("\0agent\0--config\0{}/", dir.canonicalize().unwrap().display());
+    let commands = fs::read_dir("/proc").unwrap().flatten().map(|p| p.path().join("cmdline"));
+    commands
+        .filter(|file| fs::read_to_string(file).is_ok_and(|text| text.contains(&wanted)))
+        .count()
+}
+
+/// For what the test cannot wait on directly. The limit only stops a failure from hanging.
+fn eventually(what: &str, mut done: impl FnMut() -> bool) {
+    let since = Instant::now();
+    while !done() {
+        assert!(since.elapsed() < Duration::from_secs(120), "never: {what}");
+        std::thread::yield_now();
+    }
+}
+
+fn signal(name: &str, pid: impl ToString) {
+    let script = format!("kill -{name} {}", pid.to_string());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+}
+
+#[test]
+fn a_worm_is_stopped_while_legitimate_traffic_flows() {
+    let result = play(
+        3,
+        r#"{ at = "0s", do = "traffic", service = "mailgate", rate = 200 },
+           { at = "0s", do = "worm", service = "mailgate", bug = "long-header", doubling = "100ms", infected = 1, detectors = "90%" },
+           { at = "1s", do = "outbreak", reporters = 3, bugs = 2, real_every = 2 }"#,
+    );
+    assert_eq!(result["outbreaks"].as_array().unwrap().len(), 3);
+    assert!(result["legit"]["sent"].as_u64() > Some(0));
+    assert!(result["attacks"]["sent"].as_u64() > Some(0));
+    assert_eq!(result["audited"], true);
+}
+
+#[test]
+fn hosts_that_were_away_catch_up_through_a_rotation() {
+    let result = play(
+        5,
+        r#"{ at = "0s", until = "4s", do = "crash", who = "leader" },
+           { at = "0s", until = "4s", do = "cut", who = "ordinary", count = 2 },
+           { at = "0s", until = "4s", do = "cut", who = "ordinary", count = 2, one_way = true },
+           { at = "0s", until = "4s", do = "pause", who = "ordinary", count = 2 },
+           { at = "0.5s", do = "backlog", entries = 30, certificates = 3, rotations = 1 },
+           { at = "1s", do = "outbreak", reporters = 1 }"#,
+    );
+    assert_eq!(result["signatures"], 31);
+    assert!(result["epochs"].as_u64() >= Some(2));
+}
+
+#[test]
+fn no_entry_is_lost_to_a_power_cut_or_a_bad_disk() {
+    let result = play(
+        7,
+        r#"{ at = "0s", do = "backlog", entries = 6, certificates = 3 },
+           { at = "0.5s", until = "1s", do = "crash", who = "all", disk = "unsynced-lost" },
+           { at = "3s", do = "backlog", entries = 6, certificates = 3 },
+           { at = "3.5s", until = "4s", do = "crash", who = "committee", count = 1, disk = "old" },
+           { at = "3.5s", until = "4s", do = "crash", who = "ordinary", count = 3, disk = "old" },
+           { at = "3.5s", until = "4s", do = "crash", who = "ordinary", count = 3, disk = "empty" },
+           { at = "3.5s", until = "4s", do = "crash", who = "ordinary", count = 3, disk = "corrupt" },
+           { at = "6s", do = "outbreak", reporters = 1 }"#,
+    );
+    assert_eq!(result["signatures"], 13);
+}
+
+#[test]
+fn what_is_caught_without_a_quorum_is_confirmed_on_healing() {
+    let result = play(
+        4,
+        r#"{ at = "0s", until = "3s", do = "cut", who = "committee", count = 2 },
+           { at = "0.1s", do = "outbreak", reporters = 1 }"#,
+    );
+    assert_eq!(result["signatures"], 1);
+}
+
+#[test]
+fn three_machines_play_one_scenario_and_their_histories_merge() {
+    let dir = scenario(
+        2,
+        r#"{ at = "0s", until = "1.5s", do = "crash", who = "datacenter", count = 1 },
+           { at = "0.5s", do = "outbreak", reporters = 6 }"#,
+    );
+    let [_, a, b, c] = std::process::id().to_be_bytes();
+    let machines =
+        [0, 1, 2].map(|place| format!("127.{}.{b}.{}", 64 * place + a, c % 254 + 1)).join(",");
+    let start = |place| {
+        let arguments =
+            format!("lab run s.toml --out out{place} --machines {machines} --place {place}");
+        cordon(dir.path(), &arguments).spawn().unwrap()
+    };
+    let outputs = [0, 1, 2].map(start).map(|lab| lab.wait_with_output().unwrap());
+    let result = safe_and_live(&dir.path().join("out0"), &outputs[0]);
+    assert!(outputs.iter().all(|output| output.status == outputs[0].status), "{outputs:?}");
+    assert_eq!(result["outbreaks"][0]["reporters"], 6);
+
+    let merged = cordon(dir.path(), "lab merge out0 out1 out2 --out all").output().unwrap();
+    assert_eq!(safe_and_live(&dir.path().join("all"), &merged)["outbreaks"], result["outbreaks"]);
+    let partial = cordon(dir.path(), "lab merge out1 out2 --out some").output().unwrap();
+    assert_eq!(partial.status.code(), Some(2));
+}
+
+#[test]
+fn no_host_outlives_the_lab_even_if_paused() {
+    for (name, code) in [("INT", Some(2)), ("KILL", None)] {
+        let events = r#"{ at = "0s", do = "pause", who = "ordinary", count = 5 },
+                        { at = "0.2s", do = "traffic", service = "mailgate", rate = 1 }"#;
+        let dir = scenario(600, events);
+        let mut lab = cordon(dir.path(), "lab run s.toml --out out").spawn().unwrap();
+        let mut said = BufReader::new(lab.stderr.take().unwrap()).lines();
+        assert!(said.any(|line| line.unwrap().contains("traffic")));
+        assert_eq!(hosts_in(dir.path()), 24);
+        signal(name, lab.id());
+        assert_eq!(lab.wait().unwrap().code(), code);
+        eventually("the hosts are gone", || hosts_in(dir.path()) == 0);
+    }
+}
+
+#[test]
+fn down_ends_a_standing_fleet_with_its_restarted_hosts() {
+    struct Standing(TempDir, Option<Child>);
+    impl Drop for Standing {
+        fn drop(&mut self) {
+            cordon(self.0.path(), "lab down --dir fleet").output().unwrap();
+            self.1.take().map(|mut host| host.wait());
+        }
+    }
+    let mut standing = Standing(tempfile::tempdir().unwrap(), None);
+    let dir = standing.0.path().to_owned();
+    let up = || cordon(&dir, "lab up --dir fleet --hosts 8 --committee 4").output().unwrap();
+    let first = up();
+    assert!(first.status.success(), "{first:?}");
+    assert!(String::from_utf8_lossy(&up().stderr).contains("cordon lab down"));
+
+    let host = &json(&dir.join("fleet/fleet.json"))["hosts"][7];
+    signal("KILL", &host["pid"]);
+    eventually("the host is dead", || UnixStream::connect(host["api"].as_str().unwrap()).is_err());
+    fs::remove_dir_all(host["data"].as_str().unwrap()).unwrap();
+    let argv: Vec<_> = host["command"].as_array().unwrap().iter().flat_map(Value::as_str).collect();
+    standing.1 = Command::new(argv[0]).args(&argv[1..]).stderr(Stdio::null()).spawn().ok();
+    let status = || -> std::io::Result<String> {
+        let (mut api, mut reply) =
+            (UnixStream::connect(host["api"].as_str().unwrap())?, String::new());
+        api.write_all(b"GET /v1/status HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")?;
+        api.read_to_string(&mut reply).map(|_| reply)
+    };
+    eventually("it is ready again", || {
+        status().is_ok_and(|reply| reply.contains("\"ready\":true"))
+    });
+
+    assert!(cordon(&dir, "lab down --dir fleet").output().unwrap().status.success());
+    assert_eq!(hosts_in(&dir), 0);
+}
+
+#[test]
+fn a_run_that_cannot_be_made_exits_with_2_and_says_why() {
+    for (events, advice) in [
+        (r#"{ at = "0s", do = "crash", whom = "all" }"#, "unknown field `whom`"),
+        (r#"{ at = "0s", do = "traffic", service = "nope", rate = 1 }"#, "`services`"),
+        (
+            r#"{ at = "0s", do = "outbreak", service = "mailgate", bug = "x", reporters = 1 }"#,
+            "long-header",
+        ),
+        (r#"{ at = "0s", do = "backlog", entries = 1000000 }"#, "ask for fewer"),
+    ] {
+        let output =
+            cordon(scenario(1, events).path(), "lab run s.toml --out out").output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(advice), "{output:?}");
+    }
+}
