@@ -74,9 +74,13 @@ impl Processes {
 
     /// Kills all of `hosts` as nearly at once as it can, and waits until they are gone.
     pub fn kill(&self, hosts: &[HostId]) {
-        self.signal(hosts, Signal::SIGKILL);
-        for host in hosts {
-            let Some(mut child) = self.children.lock().remove(host) else { continue };
+        // Taken out first, or `reap` could find them dead and blame them for it.
+        let doomed: Vec<_> =
+            hosts.iter().filter_map(|host| self.children.lock().remove(host)).collect();
+        for child in &doomed {
+            let _ = kill(pid(child), Signal::SIGKILL);
+        }
+        for mut child in doomed {
             self.spent_us.fetch_add(cpu_us(pid(&child)), Relaxed);
             let _ = child.wait();
         }
