@@ -151,7 +151,9 @@ impl Pursuit {
                 }
             }
             Message::Want(_) if self.attempts == 0 && is_marshal() && self.wanting.insert(from) => {
-                if matches!(self.stage, Stage::Marshals { .. })
+                // Two who want it overrule two who said that they hold it, and may have lied.
+                let held = matches!(self.stage, Stage::Standby) && !self.holding.is_empty();
+                if (held || matches!(self.stage, Stage::Marshals { .. }))
                     && self.wanting.len() == MARSHALS_NEEDED
                 {
                     self.go_ahead(cx, out);
