@@ -26,7 +26,11 @@ impl Bans {
         self.until.insert(liar, now + BAN_FOR).is_none_or(|until| until <= now)
     }
 
+    pub fn has(&self, now: Time, host: HostId) -> bool {
+        self.until.get(&host).is_some_and(|&until| now < until)
+    }
+
     pub fn demote(&self, now: Time, host: HostId, rank: Rank) -> Rank {
-        if self.until.get(&host).is_some_and(|&until| now < until) { Rank::BANNED } else { rank }
+        if self.has(now, host) { Rank::BANNED } else { rank }
     }
 }

@@ -269,9 +269,13 @@ impl Intake {
             self.counts.reports_rejected += case.reports.len() as u64;
             return;
         }
-        let rank = self.bans.demote(cx.now, from, Rank::case(cx, from, &case));
-        self.counts.reports_queued += case.reports.len() as u64;
-        self.enqueue(Job { from, rank, task: Task::Admit(case) }, out);
+        // Most of a flood is from known liars, whose cases are not worth ranking.
+        let rank =
+            if self.bans.has(cx.now, from) { Rank::BANNED } else { Rank::case(cx, from, &case) };
+        let reports = case.reports.len() as u64;
+        if self.enqueue(Job { from, rank, task: Task::Admit(case) }, out) {
+            self.counts.reports_queued += reports;
+        }
     }
 
     /// A case that a member has proposed, or that this host's own disk recalls. It goes first.
@@ -279,13 +283,17 @@ impl Intake {
         self.enqueue(Job { from, rank: Rank::PROOF, task: Task::Admit(case) }, out);
     }
 
-    fn enqueue(&mut self, job: Job, out: &mut Vec<Output>) {
+    /// Whether it found a place.
+    fn enqueue(&mut self, job: Job, out: &mut Vec<Output>) -> bool {
+        let (name, mut placed) = ((job.from, job.task.signature()), true);
         for refused in self.queue.push(job) {
+            placed &= name != (refused.from, refused.task.signature());
             if let Task::Admit(case) = &refused.task {
                 self.counts.reports_refused += case.reports.len() as u64;
             }
             out.push(Output::Send(vec![refused.from], Message::Busy(refused.task.signature())));
         }
+        placed
     }
 
     /// Starts what replays it can. Seals are checked only now, so refused junk costs none.
