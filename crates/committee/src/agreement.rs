@@ -34,6 +34,8 @@ pub(crate) struct Agreement {
     wake: Option<Time>,
     decided: bool,
     equivocations: Vec<Equivocation>,
+    /// Seats that have sent a false polka. Each costs 400 µs to check, so one is all they get.
+    forgers: Vec<Seat>,
 }
 
 impl Agreement {
@@ -53,6 +55,7 @@ impl Agreement {
             wake: None,
             decided: false,
             equivocations: Vec::new(),
+            forgers: Vec::new(),
         }
     }
 
@@ -172,13 +175,14 @@ impl Agreement {
     pub fn on_polka(&mut self, cx: Context, seat: Seat, polka: &Polka, pool: &mut Pool) {
         if self.rules.polkas().any(|(round, _)| round == polka.round)
             || !polka.batch.is_well_formed()
+            || self.forgers.contains(&seat)
         {
             return;
         }
         let (round, phase, head) =
             (polka.round, Phase::Prevote, polka.batch.after(cx.chain.last()).1);
         if !cx.chain.verify_quorum(&polka.prevotes, &cx.chain.vote(round, phase, Some(head))) {
-            return;
+            return self.forgers.push(seat);
         }
         pool.want(cx, seat, &polka.batch);
         for (signer, seal) in polka.prevotes.iter() {
