@@ -95,12 +95,23 @@ impl Metrics {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("a string takes any text");
-        text
+        as_prometheus_text(&text)
     }
 }
 
+/// The library writes OpenMetrics, which leaves `_total` out of a counter's HELP and TYPE lines.
+fn as_prometheus_text(open_metrics: &str) -> String {
+    let counters = open_metrics
+        .lines()
+        .filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    let rename = |text: String, name| text.replace(&format!(" {name} "), &format!(" {name}_total "));
+    counters.fold(open_metrics.replace("# EOF\n", ""), rename)
+}
+
 fn register_protocol(registry: &mut Registry, agent: &Agent) {
-    let status = lock(&agent.protocol).host().status();
+    let protocol = lock(&agent.protocol);
+    let host = protocol.host();
+    let (status, member) = (host.status(), host.chain().committee().has(host.id()));
     let (presence, counts) = (status.presence, status.counts);
     for (name, help, value) in [
         ("reports_received", "Reports that reached this member", counts.reports_received),
@@ -118,6 +129,7 @@ fn register_protocol(registry: &mut Registry, agent: &Agent) {
         ("log_entries", "Entries in the log", presence.entries.0),
         ("log_certificates", "Certificates in the log", presence.height.0),
         ("epoch", "The sitting committee's number", presence.epoch.0),
+        ("member", "Whether this host has a seat", member.into()),
         ("paused", "Whether this host is a member that cannot confirm", presence.paused.into()),
         ("overridden", "Whether a local override is in force", presence.overridden.into()),
         ("modules_missing", "Whether this host lacks an enrolled module", presence.fetching.into()),
