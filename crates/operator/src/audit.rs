@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cordon_ledger::{Backed, Block, BuildId, Case, Chain, Entry, LogIndex, Roster, Signature};
+use cordon_ledger::{
+    Backed, Block, BuildId, Case, Chain, Entry, LogIndex, Roster, Signature, Standing,
+};
 use cordon_sandbox::Program;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,26 @@ pub(crate) struct Export {
 
 impl Format for Export {
     const NAME: &str = "cordon export 1";
+}
+
+impl Export {
+    fn roster(&self) -> Result<Roster> {
+        let roster = Roster::read(self.roster.clone())?;
+        roster.check_seals()?;
+        Ok(roster)
+    }
+
+    /// The service and the input of each signature that was in force.
+    pub fn in_force(self) -> Result<Vec<(String, Bytes)>> {
+        let mut history = History::new(self.roster()?);
+        history.extend(&self.blocks).context("the export's log does not verify")?;
+        let services = history.chain.services();
+        let in_force = |Case { signature, input, .. }| {
+            let name = services.build(signature.build)?.module.name.clone();
+            matches!(services.standing(signature), Standing::Enforced(_)).then_some((name, input))
+        };
+        Ok(self.cases.into_iter().filter_map(in_force).collect())
+    }
 }
 
 /// What is left to prove once the certificates have been checked.
@@ -145,9 +167,7 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
 
 /// Needs no fleet and no key. The caller must see that `fleet` is the one that they meant.
 pub(crate) fn audit_export(export: Export) -> Result<Audit> {
-    let roster = Roster::read(export.roster)?;
-    roster.check_seals()?;
-    let mut auditor = Auditor::new(roster, &export.blocks, false);
+    let mut auditor = Auditor::new(export.roster()?, &export.blocks, false);
     let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
     for build in auditor.builds() {
         let enrolled = auditor.history.chain.services().build(build);

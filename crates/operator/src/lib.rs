@@ -6,11 +6,16 @@
 mod audit;
 pub mod cli;
 mod config;
+mod dashboard;
+mod drill;
 mod evidence;
 mod file;
+mod founding;
 mod history;
+mod log;
 mod orders;
 mod peer;
+mod services;
 mod session;
 mod status;
 

@@ -63,6 +63,11 @@ impl Session {
 
     /// `None` if another order got in first. With too few seals it goes to `path`, as an error.
     fn seal(&mut self, mut proposal: Proposal, path: &Path) -> Result<Option<LogIndex>> {
+        let listed = self.chain().fleet().charter().operators[usize::from(self.operator)];
+        ensure!(
+            listed == self.secret.operator(),
+            "this is a viewer's key; orders need an operator's"
+        );
         let signed = &mut proposal.signed;
         let seal = self.secret.signing().seal(proposal.fleet, &signed.statement());
         signed.seals.retain(|&(operator, _)| operator != self.operator);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use cordon_host::Presence;
 use cordon_ledger::{Epoch, HostId, LogIndex};
@@ -9,6 +10,7 @@ use serde::Serialize;
 
 use crate::Session;
 
+const SETTLE_PATIENCE: Duration = Duration::from_secs(60);
 const PASSES: u32 = 4;
 const LISTED_MAX: usize = 20;
 
@@ -66,7 +68,9 @@ impl Session {
         let answers = self.roll(&hosts, PASSES);
         let (chain, fleet) = (self.chain(), self.chain().fleet());
         let is_current = |host| {
-            answers.get(&host).is_some_and(|answer| answer.ready && answer.height >= chain.height())
+            answers.get(&host).is_some_and(|answer| {
+                answer.ready && !answer.fetching && answer.height >= chain.height()
+            })
         };
         let those = |test: &dyn Fn(HostId) -> bool| {
             hosts.iter().copied().filter(|&host| test(host)).collect::<Vec<_>>()
@@ -94,6 +98,20 @@ impl Session {
             awaited: nominees.filter(|n| n.key.is_none()).map(|nominee| nominee.host).collect(),
             datacenters: (0..=u8::MAX).zip(&fleet.charter().datacenters).map(datacenter).collect(),
             services: self.services(),
+        }
+    }
+
+    /// The last status, and whether all is well in it and the log has this many entries.
+    pub(crate) fn await_settled(&mut self, entries: LogIndex) -> (Status, bool) {
+        let deadline = Instant::now() + SETTLE_PATIENCE;
+        loop {
+            let status = self.status();
+            let steady = !status.paused && status.behind.is_empty() && status.awaited.is_empty();
+            let settled = steady && status.height >= entries;
+            if settled || Instant::now() > deadline {
+                return (status, settled);
+            }
+            std::thread::sleep(self.patience());
         }
     }
 
@@ -162,7 +180,7 @@ impl fmt::Display for Status {
             let members = self.members.iter().filter(|member| member.state == state);
             let hosts: Vec<String> = members.map(|member| member.host.to_string()).collect();
             if !hosts.is_empty() {
-                writeln!(f, "  {state:10} {}", hosts.join(" "))?;
+                writeln!(f, "  {state:11} {}", hosts.join(" "))?;
             }
         }
         for Datacenter { name, hosts, current } in &self.datacenters {

@@ -1,0 +1,249 @@
+//! Enrolling and upgrading services.
+//!
+//! A signature holds for the build that it was proved on. So a new build is first *staged*, every
+//! known exploit is replayed on it, what still trips is certified on it, and only then is it made
+//! active: there is no moment at which a known bug is unguarded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cordon_host::{Message, intake};
+use cordon_ledger::{
+    Build, BuildId, Case, Digest, HostId, LogIndex, Module, Order, Signature, Standing,
+};
+use cordon_sandbox::Program;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde::Serialize;
+
+use crate::audit::Export;
+use crate::{Session, file};
+
+const HANDOFFS_AT_ONCE: usize = 32;
+const DETECTORS: usize = 64;
+/// How long the fleet may make no headway before it is given up on.
+const STALL: Duration = Duration::from_secs(30);
+
+/// Signatures to be certified, each with an input that trips it.
+pub(crate) type Exploits = BTreeMap<Signature, Bytes>;
+
+/// Each list is of the old build's entries.
+#[derive(Default, Serialize)]
+pub(crate) struct Enrolled {
+    service: String,
+    module: String,
+    /// The exploit still works, and is blocked on the new build too.
+    carried: Vec<LogIndex>,
+    /// The exploit that was caught no longer trips anything.
+    fixed: Vec<LogIndex>,
+    still_revoked: Vec<LogIndex>,
+    doubtful: BTreeMap<LogIndex, &'static str>,
+}
+
+pub(crate) fn build(folder: &Path) -> Result<(Module, Bytes)> {
+    let built = cordon_sandbox::build(folder)?;
+    built.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    let bytes = file::read(&built.path)?;
+    let module =
+        Module { name: built.name, digest: Digest(built.digest), bytes: bytes.len() as u32 };
+    Ok((module, bytes.into()))
+}
+
+impl Session {
+    /// If it is cut short, running it again carries on where it stopped.
+    pub(crate) fn enrol(&mut self, folder: &Path, force: bool) -> Result<Enrolled> {
+        let (module, bytes) = build(folder)?;
+        let (service, digest) = (module.name.clone(), module.digest);
+        if !self.chain().services().live().any(|(_, build)| build.module == module) {
+            file::replace(&self.config.cache.join(format!("{digest}.module")), &bytes)?;
+            self.order_with(Order::Enrol(module.clone()), bytes)?;
+        }
+        self.await_modules();
+        let mut report = Enrolled { service, module: digest.to_string(), ..Enrolled::default() };
+        let services = self.chain().services();
+        let is_ours = |id: &BuildId| services.build(*id).is_some_and(|b| b.module == module);
+        if let Some(service) = services.get(&module.name)
+            && let Some(staged) = service.staged.filter(is_ours)
+        {
+            self.upgrade(service.active, staged, force, &mut report)?;
+        }
+        Ok(report)
+    }
+
+    /// Hosts that are down or lying must not hold up the rest, so it waits only for headway.
+    fn await_modules(&mut self) {
+        let (mut waiting, mut since) =
+            (Vec::from_iter(self.chain().fleet().hosts()), Instant::now());
+        while !waiting.is_empty() && since.elapsed() < STALL {
+            self.follow(|_, _, _| ());
+            let height = self.chain().height();
+            let mut answers = self.roll(&waiting, 3);
+            answers.retain(|_, answer| answer.fetching || answer.height < height);
+            if answers.len() < waiting.len() {
+                since = Instant::now();
+            }
+            waiting = answers.into_keys().collect();
+        }
+        if !waiting.is_empty() {
+            eprintln!("warning: these hosts lack the module: {}", crate::status::list(&waiting));
+        }
+    }
+
+    fn upgrade(
+        &mut self,
+        old: BuildId,
+        new: BuildId,
+        force: bool,
+        report: &mut Enrolled,
+    ) -> Result<()> {
+        self.follow(|_, _, _| ());
+        let carried_through = self.chain().last().0;
+        let known = self.chain().services().build(old).context("no such build")?.clone();
+        let (before, after) = (self.program(old)?, self.program(new)?);
+        let entries: BTreeMap<Signature, LogIndex> = (known.enforced.iter().chain(&known.revoked))
+            .map(|(&bug, &index)| (Signature { build: old, bug }, index))
+            .collect();
+        let mut cases = BTreeMap::new();
+        self.fetch_cases(entries.clone(), |case| {
+            let sound =
+                before.run(&case.input).is_ok_and(|run| run.bugs.contains(&case.signature.bug));
+            sound && cases.insert(case.signature, case).is_none()
+        });
+
+        let (mut enforce, mut bar) = (Exploits::new(), Exploits::new());
+        for (signature, &index) in &entries {
+            let Some(case) = cases.get(signature) else {
+                report.doubtful.insert(index, "no host that answers has its evidence");
+                continue;
+            };
+            let revoked = known.revoked.contains_key(&signature.bug);
+            let bugs = after.run(&case.input).map(|run| run.bugs).unwrap_or_default();
+            match doubt(case, &known, &before, &after)? {
+                Some(why) => drop(report.doubtful.insert(index, why)),
+                None if bugs.is_empty() => report.fixed.push(index),
+                None if revoked => report.still_revoked.push(index),
+                None => report.carried.push(index),
+            }
+            let exploits =
+                bugs.into_iter().map(|bug| (Signature { build: new, bug }, case.input.clone()));
+            if revoked { &mut bar } else { &mut enforce }.extend(exploits);
+        }
+        ensure!(
+            force || report.doubtful.is_empty(),
+            "the old build stays active, because of these entries:\n{report}\
+             Fix the new build, or run this again with --force"
+        );
+        bar.retain(|signature, _| !enforce.contains_key(signature));
+        self.certify(enforce.into_iter().chain(bar.clone()).collect())?;
+        for signature in bar.into_keys() {
+            if let Standing::Enforced(index) = self.chain().standing(signature) {
+                self.order(Order::Revoke(index))?;
+            }
+        }
+        self.order(Order::Activate { build: new, carried_through }).map(drop)
+    }
+
+    /// Gets another fleet's signatures certified here, on the builds that are active now.
+    pub(crate) fn import(&mut self, export: Export) -> Result<usize> {
+        let (mut exploits, mut programs) = (Exploits::new(), BTreeMap::new());
+        for (name, input) in export.in_force()? {
+            let service = self.chain().services().get(&name);
+            let build = service.with_context(|| format!("first enrol the service {name}"))?.active;
+            if let std::collections::btree_map::Entry::Vacant(place) = programs.entry(build) {
+                place.insert(self.program(build)?);
+            }
+            let bugs = programs[&build].run(&input)?.bugs.into_iter();
+            exploits.extend(bugs.map(|bug| (Signature { build, bug }, input.clone())));
+        }
+        let count = exploits.len();
+        self.certify(exploits).map(|()| count)
+    }
+
+    /// Some ordinary hosts that are up, and can replay.
+    pub(crate) fn detectors(&mut self) -> Result<Vec<HostId>> {
+        let ordinary =
+            self.chain().fleet().hosts().filter(|&host| !self.chain().committee().has(host));
+        let mut answers = self.roll(&ordinary.sample(&mut rand::rng(), DETECTORS), 2);
+        answers.retain(|_, answer| answer.ready && !answer.fetching);
+        ensure!(!answers.is_empty(), "no ordinary host is ready; see `cordon status`");
+        Ok(answers.into_keys().collect())
+    }
+
+    fn certify(&mut self, exploits: Exploits) -> Result<()> {
+        let detectors = self.detectors()?;
+        self.certify_through(&detectors, exploits)
+    }
+
+    /// Hands each input to a host, which takes it as a catch of its own. There is no short cut:
+    /// an operator's signature needs the same reports and replays as any other.
+    pub(crate) fn certify_through(
+        &mut self,
+        detectors: &[HostId],
+        mut exploits: Exploits,
+    ) -> Result<()> {
+        let (mut handed, mut headway) = (BTreeMap::<Signature, Instant>::new(), Instant::now());
+        loop {
+            let before = exploits.len();
+            exploits.retain(|&signature, _| self.chain().is_open(signature));
+            match exploits.len() {
+                0 => return Ok(()),
+                left if left < before => headway = Instant::now(),
+                _ => ensure!(
+                    headway.elapsed() < STALL,
+                    "nothing is being certified; see `cordon status`"
+                ),
+            }
+            for (&signature, input) in exploits.iter().take(HANDOFFS_AT_ONCE) {
+                if handed.get(&signature).is_none_or(|at| at.elapsed() > 2 * self.patience()) {
+                    let handoff = intake::Message::Handoff { signature, input: input.clone() };
+                    self.send(
+                        detectors.choose(&mut rand::rng()).copied(),
+                        Message::Intake(handoff),
+                    );
+                    handed.insert(signature, Instant::now());
+                }
+            }
+            self.follow(|_, _, _| ());
+        }
+    }
+}
+
+/// Why the new build's replay of an old exploit cannot be taken at its word.
+fn doubt(case: &Case, known: &Build, old: &Program, new: &Program) -> Result<Option<&'static str>> {
+    if case.input.len() > new.max_request_bytes() {
+        return Ok(Some("its exploit is over the new max_request_bytes"));
+    }
+    let (before, after) = (old.run(&case.input)?, new.run(&case.input)?);
+    let tolerated = |program: &Program| -> Result<BTreeSet<String>> {
+        let faults = program.explain(&case.input)?.into_iter();
+        Ok(faults.filter(|fault| fault.tolerated).map(|fault| fault.function).collect())
+    };
+    let trips = |bugs: &BTreeMap<_, _>| before.bugs.iter().any(|bug| bugs.contains_key(bug));
+    Ok(if after.over_budget && !before.over_budget {
+        Some("its exploit now runs out of budget")
+    } else if trips(&known.enforced) && !tolerated(new)?.is_subset(&tolerated(old)?) {
+        Some("its exploit trips a fault that the new benign requests make tolerated")
+    } else if trips(&known.enforced) && trips(&known.revoked) && !after.bugs.is_empty() {
+        Some("its exploit trips a revoked bug and one in force; --force blocks both")
+    } else {
+        None
+    })
+}
+
+impl fmt::Display for Enrolled {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}, build {}", self.service, self.module)?;
+        let fates = [
+            (&self.carried, "the exploit still works, and stays blocked"),
+            (&self.fixed, "the exploit that was caught no longer trips anything"),
+            (&self.still_revoked, "stays revoked"),
+        ];
+        let settled =
+            fates.iter().flat_map(|(entries, fate)| entries.iter().map(move |i| (i, fate)));
+        let all: BTreeMap<_, _> = settled.chain(&self.doubtful).collect();
+        all.iter().try_for_each(|(index, fate)| writeln!(f, "  entry {index}: {fate}"))
+    }
+}
