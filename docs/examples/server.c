@@ -1,0 +1,40 @@
+/* A native HTTP server around a service's harness, for trying the proxy. It knows nothing of
+ * Cordon, and prints the first line of each request that reaches it.   server IP PORT */
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
+
+static int is_whole(const char *request, size_t size) {
+    const char *body = strstr(request, "\r\n\r\n"), *length = strcasestr(request, "\ncontent-length:");
+    if (!body) return 0;
+    if (strcasestr(request, "\ntransfer-encoding:")) return strstr(body, "\r\n0\r\n\r\n") != NULL;
+    return request + size - (body + 4) >= (length ? atol(length + 16) : 0);
+}
+
+int main(int argc, char **argv) {
+    if (argc != 3) return fputs("usage: server IP PORT\n", stderr), 2;
+    struct sockaddr_in address = {AF_INET, htons(atoi(argv[2])), {inet_addr(argv[1])}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0), yes = 1;
+    setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+    if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 128)) return perror("listen"), 1;
+    signal(SIGPIPE, SIG_IGN);
+    for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
+        static char request[1 << 20];
+        ssize_t size = 0, got;
+        while ((got = read(client, request + size, sizeof request - 1 - size)) > 0) {
+            request[size += got] = 0;
+            if (is_whole(request, size)) break;
+        }
+        if (!size) continue;
+        dprintf(1, "%.*s\n", (int)strcspn(request, "\r\n"), request);
+        LLVMFuzzerTestOneInput((const uint8_t *)request, size);
+        dprintf(client, "HTTP/1.1 200 OK\r\nContent-Length: 3\r\nConnection: close\r\n\r\nok\n");
+    }
+}

@@ -1,0 +1,183 @@
+openapi: 3.1.0
+info:
+  title: A Cordon host
+  version: "1"
+  description: >
+    HTTP/1.1 on the Unix socket that `api` names in agent.toml, so `curl --unix-socket` works.
+    Whoever may write to the socket may call anything here, and nothing here can lower the guard.
+    Replies may gain fields. A captured input is never part of one.
+servers:
+  - url: http://host
+paths:
+  /v1/services/{name}/check:
+    post:
+      operationId: check
+      summary: Ask whether a request may reach the service
+      description: Reports nothing, unless the host's `detect` is above zero.
+      parameters: [{ $ref: "#/components/parameters/Name" }]
+      requestBody: { $ref: "#/components/requestBodies/Raw" }
+      responses:
+        "200":
+          description: The verdict
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [verdict]
+                properties:
+                  verdict: { enum: [allow, block] }
+                  entry: { type: integer, description: The signature that blocks it }
+                  would_block:
+                    type: integer
+                    description: The signature that would, but for observe-only mode or an override
+                  unchecked:
+                    type: boolean
+                    description: Too large or over budget, so the service's `block_unchecked` decided
+        "400": { $ref: "#/components/responses/Refused" }
+        "404": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Later" }
+  /v1/services/{name}/detections:
+    post:
+      operationId: detect
+      summary: Hand in an input that may be an exploit
+      parameters: [{ $ref: "#/components/parameters/Name" }]
+      requestBody: { $ref: "#/components/requestBodies/Raw" }
+      responses:
+        "200":
+          description: The log already has every bug that it trips
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, entry]
+                properties: { status: { const: covered }, entry: { type: integer } }
+        "202":
+          description: It is kept, and pursued until the log has it. Do not send it again
+          content:
+            application/json:
+              schema: { type: object, required: [status], properties: { status: { const: reported } } }
+        "400": { $ref: "#/components/responses/Refused" }
+        "404": { $ref: "#/components/responses/Refused" }
+        "413": { $ref: "#/components/responses/Refused" }
+        "422": { $ref: "#/components/responses/Refused" }
+        "429": { $ref: "#/components/responses/Later" }
+  /v1/log:
+    get:
+      operationId: log
+      summary: A page of consecutive entries, which is empty past the end
+      parameters:
+        - { name: from, in: query, schema: { type: integer, default: 1 } }
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+        "400": { $ref: "#/components/responses/Refused" }
+        "500": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Later" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: Where this host stands
+      responses:
+        "200":
+          description: Its status
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+  /v1/reload:
+    post:
+      operationId: reload
+      summary: Read the local override again, from the file that `cordon override` writes
+      responses:
+        "200":
+          description: What is now in force
+          content: { application/json: { schema: { $ref: "#/components/schemas/Overrides" } } }
+        "409": { $ref: "#/components/responses/Refused" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Metrics for Prometheus
+      responses:
+        "200":
+          description: The text format
+          content: { text/plain: { schema: { type: string } } }
+components:
+  parameters:
+    Name: { name: name, in: path, required: true, schema: { type: string }, description: The service }
+  requestBodies:
+    Raw:
+      description: The bytes that the service's harness would be given
+      content: { application/octet-stream: {} }
+  responses:
+    Refused:
+      description: It cannot be done as asked
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status, error]
+            properties:
+              status:
+                enum: [bad_request, unknown_service, too_large, not_an_exploit, revoked, damaged, bad_override]
+              error: { type: string, description: What to do about it }
+    Later:
+      description: Send it again. A host that is catching up still blocks what it knows to block
+      headers:
+        Retry-After: { schema: { type: integer } }
+      content:
+        application/json:
+          schema: { type: object, required: [status], properties: { status: { enum: [busy, catching_up] } } }
+  schemas:
+    Hosts: { type: array, items: { type: integer }, description: Host ids }
+    Overrides:
+      type: object
+      properties:
+        everything: { type: boolean }
+        services: { type: array, items: { type: string } }
+        entries: { type: array, items: { type: integer } }
+    Entry:
+      type: object
+      required: [index, hash, kind, signers, certificate, epoch, round, enforced_at_us]
+      properties:
+        index: { type: integer, minimum: 1 }
+        hash: { type: string, description: Commits to the whole log up to here }
+        kind:
+          enum: [signature, accept, replace, draw, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave]
+        signers: { $ref: "#/components/schemas/Hosts" }
+        certificate: { type: integer, description: The number of the certificate that covers it }
+        epoch: { type: integer }
+        round: { type: integer }
+        enforced_at_us: { type: integer, description: "Since 1970, by this host's clock" }
+        service: { type: string }
+        bug: { type: string }
+        reporters: { $ref: "#/components/schemas/Hosts", description: Given by hosts that hold the evidence }
+        timeline:
+          type: object
+          description: When a recent signature passed each stage on this host
+          propertyNames: { enum: [caught, witnessed, admitted, prevoted, precommitted, certified] }
+          additionalProperties: { type: integer }
+    Status:
+      type: object
+      required: [host, ready, height, head, certificates, epoch, committee, nominees, services]
+      properties:
+        host: { type: integer }
+        ready: { type: boolean, description: It has caught up since it started }
+        ready_at_us: { type: integer }
+        height: { type: integer, description: Entries in the log }
+        head: { type: string }
+        certificates: { type: integer }
+        epoch: { type: integer }
+        committee: { $ref: "#/components/schemas/Hosts" }
+        nominees: { $ref: "#/components/schemas/Hosts", description: "The next committee, during a handover" }
+        services: { type: array, items: { type: string } }
+        overrides: { $ref: "#/components/schemas/Overrides" }
+        leader: { type: integer, description: "Given by members, as is all below: who leads the next round that has a leader" }
+        leaders: { $ref: "#/components/schemas/Hosts", description: The leader and those who would follow }
+        round: { type: integer }
+        pending: { type: integer }
+        paused: { type: boolean }
+        paused_because: { enum: [roll_call, log_lost, survey, no_key, no_quorum] }

@@ -1,0 +1,37 @@
+# Prometheus alert rules. docs/operating.md says what to do about each.
+groups:
+  - name: cordon
+    rules:
+      - alert: CordonPaused
+        expr: count(cordon_paused == 1) > count(cordon_member == 1) / 3
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Over a third of the committee cannot vote, so nothing new is confirmed" }
+      - alert: CordonCatchStuck
+        expr: min_over_time(cordon_pursuits[1m]) > 0 and changes(cordon_log_entries[1m]) == 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has caught an exploit that is not being confirmed" }
+      - alert: CordonBlockingMuch
+        expr: >
+          sum(rate(cordon_checks_total{verdict=~"block|unchecked_block"}[5m]))
+          / sum(rate(cordon_checks_total[5m])) > 0.01
+        labels: { severity: page }
+        annotations: { summary: "Over 1% of requests are blocked: a worm, or a wrong signature" }
+      - alert: CordonHostBehind
+        expr: cordon_log_entries < scalar(quantile(0.5, cordon_log_entries)) or cordon_ready == 0 or cordon_modules_missing == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is not current" }
+      - alert: CordonDisk
+        expr: increase(cordon_disk_errors_total[5m]) > 0 or min_over_time(cordon_disk_lost[5m]) == 1
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot write its log, or has not recovered it" }
+      - alert: CordonLiars
+        expr: increase(cordon_bans_total[10m]) > 0 or increase(cordon_forged_blocks_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "An enrolled host has lied to {{ $labels.instance }}" }
+      - alert: CordonOverrideForgotten
+        expr: cordon_overridden == 1
+        for: 24h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has had a local override for a day" }
