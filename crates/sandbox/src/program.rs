@@ -7,11 +7,7 @@ use memmap2::Mmap;
 use crate::Error;
 use crate::bug::{BugId, Fault, Judge};
 use crate::module::{Manifest, Module};
-#[cfg(feature = "interpreter")]
-use crate::replay::interpreter::{Code, Runner};
-use crate::replay::{self, Run};
-#[cfg(not(feature = "interpreter"))]
-use crate::replay::{Code, Runner};
+use crate::replay::{self, Code, Run, Runner};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {

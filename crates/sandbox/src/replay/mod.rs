@@ -1,12 +1,8 @@
 //! Runs requests in a module's WebAssembly, and records the faults that they trip.
 
-#![cfg_attr(feature = "interpreter", allow(dead_code))]
-
 mod code;
 mod imports;
 mod instance;
-#[cfg(feature = "interpreter")]
-pub mod interpreter;
 mod memory;
 mod numbers;
 mod recorder;
