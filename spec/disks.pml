@@ -1,0 +1,138 @@
+/* One height from end to end: votes, lost disks, roll calls, and a member that turns traitor.
+ *
+ * Checked: no two batches get a certificate, however many disks are lost one after another, as
+ * long as traitors and members not yet recovered never number more than f together.
+ *
+ * Four members, and voting as in rounds.pml. A roll call is one step here; roll.pml shows why it
+ * may be. A restart with a whole disk changes nothing. An empty disk stands for every older one,
+ * since a member that remembers less may do all that it could otherwise, and more.
+ */
+#define F 1
+#define N 4
+#define QUORUM 3
+#ifndef ROLL
+#define ROLL QUORUM
+#endif
+
+/* Members are interchangeable, so each is one number and the array is kept sorted. */
+int member[N];
+#define me member[_pid]
+#define NEXT (me & 7)      /* as in rounds.pml */
+#define LOCK (me >> 3 & 7) /* as in rounds.pml */
+#define MEMORY 63          /* both of those */
+#define TRAITOR (1 << 6)
+#define HOLDS (1 << 7)     /* has the block on its disk, and so votes no more */
+#define CALLING (1 << 8)   /* has restarted, and has not finished its roll call */
+/* What no member can know, and the promise is stated in. */
+#define LOST_BLOCK (1 << 9)
+#define LOST_VOTE (1 << 10) /* any but a round-0 prevote */
+#define RELAPSED (1 << 11)  /* has voted since it lost a vote */
+#define HAS_LOST (1 << 12)  /* for WITNESS only */
+#define UNRECOVERED (CALLING | LOST_BLOCK | LOST_VOTE)
+/* The votes that it has ever sent. Once a vote has a quorum, who cast it no longer matters. */
+#define PREVOTE(round, batch) (1 << 13 + 2 * (round) + (batch))
+#define PRECOMMIT(round, batch) (1 << 19 + 2 * (round) + (batch))
+int polkas;
+bool certified[2];
+
+#define IS(m, bits) ((member[m] & (bits)) != 0)
+#define COUNT(bits) (IS(0, bits) + IS(1, bits) + IS(2, bits) + IS(3, bits))
+#define ENOUGH(bits) (COUNT((bits) | TRAITOR) >= QUORUM)
+#define WITH_ME(bits) (COUNT(bits) + !IS(_pid, bits))
+#define ROOM_FOR_ME (!IS(_pid, TRAITOR) && WITH_ME(TRAITOR | UNRECOVERED) <= F)
+
+#define ROUND (NEXT / 2)
+#define FREES(b, r) ((r) < ROUND && (r) > (LOCK - 1) / 2 && polkas & PREVOTE(r, b))
+#define MAY_PREVOTE(b) (LOCK == 0 || (LOCK - 1) % 2 == b || FREES(b, 1))
+#ifdef VOTE_BEFORE_ROLL
+#define VOTES (!IS(_pid, TRAITOR | HOLDS) && NEXT < 2 * ROUNDS)
+#else
+#define VOTES (!IS(_pid, TRAITOR | HOLDS | CALLING) && NEXT < 2 * ROUNDS)
+#endif
+/* A traitor counts from the start of its term, since its key can seal votes for old heights. */
+#if defined(TRAITOR_AFTER_RELAPSE)
+#define MAY_TURN true
+#elif defined(NO_TRAITOR)
+#define MAY_TURN false
+#else
+#define MAY_TURN (WITH_ME(TRAITOR | RELAPSED) <= F)
+#endif
+#ifdef RECOVERED_ON_INSTALL /* without waiting for the others to hold the block */
+#define CLOSED true
+#else
+#define CLOSED ENOUGH(HOLDS)
+#endif
+
+hidden int i, vote, swap;
+
+inline clear(bits) { for (i : 0 .. N - 1) { member[i] = member[i] & ~(bits) } }
+
+inline take_stock() {
+    for (vote : 0 .. 2 * ROUNDS - 1) {
+        polkas = (ENOUGH(PREVOTE(0, vote)) -> polkas | PREVOTE(0, vote) : polkas);
+        certified[vote % 2] = certified[vote % 2] || ENOUGH(PRECOMMIT(0, vote));
+    }
+    assert(!(certified[0] && certified[1]));
+    for (vote : 0 .. 2 * ROUNDS - 1) { clear(polkas | certified[vote % 2] * PRECOMMIT(0, vote)) }
+    for (i : 0 .. N - 1) {
+        member[i] = member[i] & ~(IS(i, HOLDS) * (LOST_BLOCK | CLOSED * LOST_VOTE))
+    }
+#ifdef WITNESS /* every member loses a disk and recovers, one turns traitor, and a block is made */
+    assert(!(COUNT(HAS_LOST) == N && !COUNT(UNRECOVERED) && COUNT(TRAITOR) && COUNT(HOLDS)));
+#endif
+    i = 1;
+    do
+    :: i >= N -> break
+    :: i < N && member[i - 1] > member[i] ->
+        swap = member[i]; member[i] = member[i - 1]; member[i - 1] = swap; i = 1
+    :: else -> i++
+    od;
+    i = 0
+}
+
+inline cast(sent) { me = (me | sent | IS(_pid, LOST_VOTE) * RELAPSED) + 1; take_stock() }
+
+inline prevote(b) { VOTES && NEXT % 2 == 0 && MAY_PREVOTE(b); cast(PREVOTE(ROUND, b)) }
+
+inline precommit(b) {
+    VOTES && NEXT % 2 == 1 && polkas & PREVOTE(ROUND, b);
+    me = me & ~(7 << 3) | (1 + 2 * ROUND + b) << 3;
+    cast(PRECOMMIT(ROUND, b))
+}
+
+inline restart() {
+#ifdef WITNESS
+    me = me | HAS_LOST;
+#endif
+    me = me & ~HOLDS | IS(_pid, HOLDS) * LOST_BLOCK | CALLING;
+    take_stock()
+}
+
+active [N] proctype Place() {
+    do
+    :: d_step { prevote(0) }
+    :: d_step { prevote(1) }
+    :: d_step { precommit(0) }
+    :: d_step { precommit(1) }
+    :: d_step { VOTES; me++; take_stock() } /* gives up on a step */
+    :: d_step { /* installs the block */
+        !IS(_pid, TRAITOR | HOLDS) && (certified[0] || certified[1]);
+        me = me | HOLDS;
+        take_stock()
+    }
+    :: d_step { ROOM_FOR_ME; me = me & ~MEMORY | (NEXT > 1) * LOST_VOTE; restart() }
+    :: d_step { ROOM_FOR_ME && IS(_pid, HOLDS); restart() } /* loses the block alone */
+    :: d_step { /* finishes its roll call: enough members show no log longer than its own */
+        IS(_pid, CALLING) && (IS(_pid, HOLDS) || N - COUNT(HOLDS) >= ROLL);
+        me = me & ~CALLING;
+#ifdef RECOVERED_ON_ROLL
+        me = me & ~LOST_VOTE;
+#endif
+#ifdef RECOVERED_IF_IDLE /* 2f+1 answer that they have not voted */
+        me = (N - COUNT(HOLDS | MEMORY) >= QUORUM -> me & ~LOST_VOTE : me);
+#endif
+        take_stock()
+    }
+    :: d_step { ROOM_FOR_ME && MAY_TURN; me = TRAITOR | me & HAS_LOST; take_stock() }
+    od
+}
