@@ -4,67 +4,26 @@
 //! be arbitrarily slow: deadlines are for the scenarios in `scenarios/`.
 #![cfg(feature = "lab")]
 
+mod common;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use common::{cordon, hosts_in, json, play_on, safe_and_live, scenario_on};
 use serde_json::Value;
 use tempfile::TempDir;
 
 const FLEET: &str = "hosts = 24\ncommittee = 4\ndatacenters = 4\nwan_rtt = \"20ms\"\n";
 
-fn cordon(dir: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
-    command.current_dir(dir).args(arguments.split_whitespace());
-    command.stdout(Stdio::piped()).stderr(Stdio::piped());
-    command
-}
-
 fn scenario(seconds: u32, events: &str) -> TempDir {
-    let dir = tempfile::tempdir().unwrap();
-    let text = format!("{FLEET}duration = \"{seconds}s\"\nevent = [{events}]");
-    fs::write(dir.path().join("s.toml"), text).unwrap();
-    dir
+    scenario_on(FLEET, seconds, events)
 }
 
-fn json(path: &Path) -> Value {
-    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
-}
-
-/// Plays a scenario and holds it to every promise but the clock.
 fn play(seconds: u32, events: &str) -> Value {
-    let dir = scenario(seconds, events);
-    let output = cordon(dir.path(), "lab run s.toml --out out").output().unwrap();
-    assert_eq!(hosts_in(dir.path()), 0);
-    safe_and_live(&dir.path().join("out"), &output)
-}
-
-fn safe_and_live(out: &Path, output: &Output) -> Value {
-    let said = [&output.stderr, &output.stdout].map(|text| String::from_utf8_lossy(text)).concat();
-    assert!(matches!(output.status.code(), Some(0 | 1)), "{said}");
-    let result = json(&out.join("result.json"));
-    for (promise, held) in result["promises"].as_object().unwrap() {
-        assert!(held == true || promise == "deadline" || promise == "catch_up", "{said}");
-    }
-    assert_eq!(result["catch_up_ms"]["never"], 0, "{said}");
-    for outbreak in result["outbreaks"].as_array().unwrap() {
-        assert!(outbreak["confirm_ms"].is_number(), "{outbreak}\n{said}");
-        assert_eq!(outbreak["installed"], outbreak["healthy"], "{outbreak}\n{said}");
-    }
-    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("The promises"));
-    result
-}
-
-/// How many agents are running from files under `dir`.
-fn hosts_in(dir: &Path) -> usize {
-    let wanted = format!("\0agent\0--config\0{}/", dir.canonicalize().unwrap().display());
-    let commands = fs::read_dir("/proc").unwrap().flatten().map(|p| p.path().join("cmdline"));
-    commands
-        .filter(|file| fs::read_to_string(file).is_ok_and(|text| text.contains(&wanted)))
-        .count()
+    play_on(FLEET, seconds, events)
 }
 
 /// For what the test cannot wait on directly. The limit only stops a failure from hanging.

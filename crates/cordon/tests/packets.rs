@@ -1,0 +1,164 @@
+//! Hostile datagrams at the socket of a real agent.
+#![cfg(feature = "lab")]
+
+mod common;
+
+use std::net::{SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use common::{cordon, json};
+use cordon_agent::setup::{Secret, load_roster};
+use cordon_agent::{Config, KeyFolder};
+use cordon_host::Message;
+use cordon_ledger::{HostId, LinkKey, Roster, encode};
+use cordon_link::{Frame, Link};
+use tempfile::TempDir;
+
+const TARGET: HostId = HostId(0);
+
+/// A standing fleet, and a socket that is in nobody's roster.
+struct Attack {
+    dir: TempDir,
+    roster: Roster,
+    api: PathBuf,
+    socket: UdpSocket,
+    sent_bytes: usize,
+    received_bytes: usize,
+}
+
+impl Drop for Attack {
+    fn drop(&mut self) {
+        cordon(self.dir.path(), "lab down --dir fleet").output().unwrap();
+    }
+}
+
+fn config(dir: &Path, host: u32) -> Config {
+    Config::load(&dir.join(format!("fleet/hosts/{host}/agent.toml"))).unwrap()
+}
+
+impl Attack {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let up = cordon(dir.path(), "lab up --dir fleet --hosts 6 --committee 4").output().unwrap();
+        assert!(up.status.success(), "{up:?}");
+        let Config { roster, fleet, .. } = config(dir.path(), TARGET.0);
+        let api = json(&dir.path().join("fleet/fleet.json"))["hosts"][0]["api"].clone();
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        // It only stops a failure from hanging.
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        let (roster, api) = (load_roster(&roster, &fleet).unwrap(), api.as_str().unwrap().into());
+        Self { dir, roster, api, socket, sent_bytes: 0, received_bytes: 0 }
+    }
+
+    fn target(&self) -> (SocketAddr, LinkKey) {
+        (self.roster.hosts()[0].address(), self.roster.hosts()[0].link())
+    }
+
+    fn as_host(&self, host: u32) -> Link {
+        let secret = KeyFolder::at(&config(self.dir.path(), host).keys).identity().unwrap();
+        Link::new(HostId(host), secret.link(), 8)
+    }
+
+    fn as_operator(&self) -> Link {
+        let config = cordon_operator::Config::load(&self.dir.path().join("fleet/operator.toml"));
+        Link::new(HostId::of_operator(0), Secret::load(&config.unwrap().key).unwrap().link(), 8)
+    }
+
+    fn seal(&self, link: &mut Link, message: &[u8]) -> Vec<u8> {
+        link.seal(TARGET, self.target().1, &Frame::split(message)[0])
+    }
+
+    fn send(&mut self, datagram: &[u8]) {
+        self.sent_bytes += self.socket.send_to(datagram, self.target().0).unwrap();
+    }
+
+    /// Sends `message`, and returns all that comes back up to the first answer that is `awaited`.
+    fn ask(
+        &mut self,
+        link: &mut Link,
+        message: Message,
+        awaited: fn(&Message) -> bool,
+    ) -> Vec<Message> {
+        self.send(&self.seal(link, &encode(&message)));
+        let (mut answers, mut buffer) = (Vec::new(), [0; 2048]);
+        while !answers.last().is_some_and(awaited) {
+            let length = self.socket.recv(&mut buffer).unwrap();
+            self.received_bytes += length;
+            let (_, bytes) = link.open(&mut buffer[..length], |_| Some(self.target().1)).unwrap();
+            answers.extend(bytes.map(|bytes| Message::decode(&bytes).unwrap()));
+        }
+        answers
+    }
+
+    /// The agent answers in order, so after this nothing earlier is still to come.
+    fn call_roll(&mut self, operator: &mut Link) -> Vec<Message> {
+        self.ask(operator, Message::Roll { nonce: 1 }, |m| matches!(m, Message::Present { .. }))
+    }
+
+    fn dropped(&self, reason: &str) -> u64 {
+        let mut curl = Command::new("curl");
+        let metrics =
+            curl.args(["-s", "http://x/metrics", "--unix-socket"]).arg(&self.api).output();
+        let metrics = String::from_utf8(metrics.unwrap().stdout).unwrap();
+        let name = format!("cordon_packets_dropped_total{{reason=\"{reason}\"}} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).unwrap_or(0)
+    }
+
+    fn large_request(&self) -> Message {
+        Message::WantModule { digest: self.roster.charter().services[0].digest, offset: 0 }
+    }
+}
+
+#[test]
+fn bad_packets_are_counted_and_get_no_answer() {
+    let mut attack = Attack::new();
+    let mut operator = attack.as_operator();
+    let good = attack.seal(&mut operator, &encode(&Message::Echo(0)));
+    attack.send(&good);
+    let changed = |change: fn(&mut Vec<u8>)| {
+        let mut datagram = good.clone();
+        change(&mut datagram);
+        datagram
+    };
+    let mut impostor = Link::new(HostId(1), Secret([7; 32]).link(), 8);
+    for (reason, datagram) in [
+        ("replayed", good.clone()),
+        ("truncated", Vec::new()),
+        ("truncated", changed(|datagram| datagram.truncate(20))),
+        ("oversized", changed(|datagram| datagram.resize(9000, 0))),
+        ("version", changed(|datagram| datagram[0] ^= 0x80)),
+        ("stranger", changed(|datagram| datagram[1..5].fill(0x7f))),
+        ("forged", changed(|datagram| *datagram.last_mut().unwrap() ^= 1)),
+        ("forged", changed(|datagram| datagram.truncate(datagram.len() - 1))),
+        ("forged", attack.seal(&mut impostor, &encode(&attack.large_request()))),
+        ("malformed", attack.seal(&mut operator, b"\xff is no message")),
+    ] {
+        let before = attack.dropped(reason);
+        attack.send(&datagram);
+        assert_eq!(attack.call_roll(&mut operator).len(), 1, "a {reason} packet was answered");
+        assert_eq!(attack.dropped(reason), before + 1, "{reason}");
+    }
+}
+
+/// The attacker's socket stands for a victim, in whose name recorded packets are sent again.
+#[test]
+fn a_host_cannot_be_made_to_flood_a_third_party() {
+    let mut attack = Attack::new();
+    let (mut host, mut operator) = (attack.as_host(1), attack.as_operator());
+    attack.send(&attack.seal(&mut host, &encode(&attack.large_request())));
+    assert_eq!(attack.call_roll(&mut operator).len(), 1, "a host is answered at its own address");
+
+    let is_challenge = |message: &Message| matches!(message, Message::Challenge(_));
+    let answers = attack.ask(&mut operator, attack.large_request(), is_challenge);
+    let [Message::Challenge(cookie)] = answers[..] else { panic!("{answers:?}") };
+    attack.send(&attack.seal(&mut operator, &encode(&Message::Echo(!cookie))));
+    attack.call_roll(&mut operator);
+    attack.call_roll(&mut operator);
+    assert!(attack.received_bytes <= 3 * attack.sent_bytes);
+
+    // The true operator is there to hear the challenge, and then gets what it asked for.
+    attack.ask(&mut operator, Message::Echo(cookie), |m| matches!(m, Message::Module { .. }));
+    assert!(attack.received_bytes > 10 * attack.sent_bytes);
+}
