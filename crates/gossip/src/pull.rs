@@ -46,9 +46,9 @@ impl Puller {
         }
     }
 
-    /// Whether `peer` was asked.
+    /// Whether `peer` was asked. It stays in the race until a block is installed or its time is
+    /// up, or a liar could answer each pull with a new claim, as fast as packets go.
     pub fn on_reply(&mut self, peer: HostId) -> bool {
-        self.racing.retain(|racer| racer.0 != peer);
         self.asked
             .iter()
             .position(|&asked| asked == peer)
@@ -84,6 +84,7 @@ impl Puller {
 
     pub fn shun(&mut self, cx: Context, peer: HostId) {
         self.claims.retain(|claim| claim.0 != peer);
+        self.racing.retain(|racer| racer.0 != peer);
         self.shunned.truncate(SHUNNED_MAX - 1);
         self.shunned.push_front((peer, cx.now + SHUN_FOR));
     }
