@@ -104,7 +104,8 @@ fn as_prometheus_text(open_metrics: &str) -> String {
     let counters = open_metrics
         .lines()
         .filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
-    let rename = |text: String, name| text.replace(&format!(" {name} "), &format!(" {name}_total "));
+    let rename =
+        |text: String, name| text.replace(&format!(" {name} "), &format!(" {name}_total "));
     counters.fold(open_metrics.replace("# EOF\n", ""), rename)
 }
 

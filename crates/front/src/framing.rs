@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWr
 const HEADERS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub(crate) enum Framing {
+pub enum Framing {
     /// One HTTP/1 request, byte for byte: its first line, its headers and its body
     Http,
     /// The body of one HTTP/1 request, with any chunks joined
@@ -21,7 +21,7 @@ pub(crate) enum Framing {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Refusal {
+pub enum Refusal {
     Malformed,
     TooLarge,
     TooSlow,
@@ -31,7 +31,7 @@ pub(crate) enum Refusal {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Request {
+pub struct Request {
     /// For the server.
     pub raw: Bytes,
     /// For the guard.

@@ -18,6 +18,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 pub use client::reload;
+pub use framing::Framing;
+pub use spoe::Spoe;
 
 const CONNECTIONS_MAX: usize = 4096;
 

@@ -14,7 +14,7 @@ use spop::frames::{Ack, AgentDisconnect, AgentHello, HaproxyHello};
 use spop::{
     FramePayload, FrameType, MAX_FRAME_SIZE_LIMIT, SpopCodec, SpopFrame, TypedData, VarScope,
 };
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 
 use crate::client::{Client, Verdict};
@@ -29,7 +29,10 @@ pub struct Spoe {
 }
 
 impl Spoe {
-    pub(crate) async fn converse(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    pub async fn converse(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<()> {
         let mut frames = Framed::new(stream, SpopCodec::default());
         while let Some(frame) = frames.next().await.transpose()? {
             let reply: Box<dyn SpopFrame> = match frame.frame_type() {

@@ -6,6 +6,7 @@
 mod api;
 mod files;
 mod fleet;
+mod front;
 mod host;
 mod samples;
 mod wire;
@@ -33,6 +34,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "store", samples: files::stores, feed: files::store, heap_kib: 2 << 10 },
     Target { name: "module", samples: files::modules, feed: files::module, heap_kib: 16 << 10 },
     Target { name: "api", samples: api::requests, feed: api::request, heap_kib: 8 << 10 },
+    Target { name: "proxy", samples: front::requests, feed: front::proxy, heap_kib: 1 << 10 },
+    Target { name: "spoe", samples: front::conversations, feed: front::spoe, heap_kib: 4 << 10 },
 ];
 
 impl Target {
