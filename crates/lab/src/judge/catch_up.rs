@@ -16,23 +16,19 @@ pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
         }
     }
     let mut outcome = CatchUp { hosts: 0, max: Some(0.0), never: 0 };
-    let mut quorum_from = HashMap::new();
     for (host, back) in returns(case) {
         let next_fault = case.faults.during(host, back, Micros::MAX).map(|span| span.from).min();
         let watched_until = next_fault.unwrap_or(Micros::MAX);
         let mut times = caught_up.get(&host).into_iter().flatten().copied();
         let done = times.find(|at| (back..=watched_until).contains(at));
-        // A host learns that it is current from the committee, so its clock waits for a quorum.
-        let quorum = *quorum_from
-            .entry(back)
-            .or_insert_with(|| case.faults.quorum_from(back, CATCH_UP_WITHIN));
         let start = match done {
-            Some(done) if done - back <= CATCH_UP_WITHIN => back,
-            _ if quorum.is_some_and(|q| q + CATCH_UP_WITHIN <= watched_until.min(case.end)) => {
-                quorum.unwrap_or(back)
-            }
-            _ => continue,
+            Some(done) if done - back <= CATCH_UP_WITHIN => Some(back),
+            // A host learns that it is current from the committee, so its clock waits for a
+            // quorum; and it is late only if it then had its five seconds in peace.
+            _ => (case.faults.quorum_from(back, CATCH_UP_WITHIN))
+                .filter(|from| from + CATCH_UP_WITHIN <= watched_until.min(case.end)),
         };
+        let Some(start) = start else { continue };
         outcome.hosts += 1;
         let took = done.map(|done| (done - start).max(0));
         outcome.max = outcome.max.zip(took).map(|(max, took)| max.max(millis(took)));

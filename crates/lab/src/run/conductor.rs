@@ -9,7 +9,7 @@ use tokio::task::spawn_blocking;
 
 use super::casting::Casting;
 use super::clock::micros;
-use super::link::GIVE_UP_AFTER;
+use super::link::{GIVE_UP_AFTER, LOST_AFTER};
 use super::progress::Progress;
 use super::sight::Sight;
 use super::stage::Stage;
@@ -21,8 +21,6 @@ use crate::judge::CATCH_UP_WITHIN;
 use crate::scenario::{Action, Beat, event::Backlog};
 
 const TICK: Micros = 5_000;
-/// With `--outside-faults`, a machine that is silent for this long counts as cut off.
-const LOST_AFTER: Micros = SECOND;
 /// A backlog hands out at most this many entries before it waits for them.
 const WAVE_MAX: u32 = 250;
 const WAVE_PATIENCE: Micros = 60 * SECOND;

@@ -17,7 +17,7 @@ use tokio_util::codec::{Framed, LinesCodec};
 
 use super::clock::{Sounding, wall_us};
 use super::{feed::Feed, recorder::Recorder, world::Cue};
-use crate::history::{Micros, Record};
+use crate::history::{Micros, Record, SECOND};
 
 const PORT: u16 = 3999;
 const LINE_BYTES_MAX: usize = 64 << 20;
@@ -28,6 +28,8 @@ const PINGS_AT_FIRST: usize = 10;
 /// After a partition TCP may back off for many seconds. A new connection does not.
 const REDIAL_AFTER: Duration = Duration::from_secs(2);
 const DIAL_TIMEOUT: Duration = Duration::from_millis(600);
+/// With `--outside-faults`, a machine that is silent for this long counts as cut off.
+pub const LOST_AFTER: Micros = SECOND;
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +126,9 @@ impl Link {
         }
         let Peer { lines, connection, .. } = {
             let peer = &mut self.peers.lock()[place];
+            // However quick a power cut was, the conductor must have seen it as a loss.
+            let missed = peer.heard.is_none_or(|t| self.recorder.clock.now() - t > 2 * LOST_AFTER);
+            ensure!(peer.life == life || missed, "too soon after this place's last life");
             let lines = if peer.life == life { peer.lines } else { 0 };
             *peer = Peer { life, lines, connection: peer.connection + 1, ..*peer };
             *peer
