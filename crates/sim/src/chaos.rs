@@ -4,6 +4,7 @@
 //! Each seed leaves some kinds of fault out altogether, so that the rest go deeper.
 
 use cordon_ledger::{Epoch, Height, HostId, Order, Time};
+use cordon_liars::{BadRelay, Junk, JunkKind, Role, Treason};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
@@ -108,14 +109,20 @@ impl Chaos {
         hosts.shuffle(dice);
         hosts.sort_by_key(|&host| !world.chain().committee().has(host));
         let traitors = *[0, f - 1, f, f].choose(dice).expect("four");
-        let twins = dice.random_ratio(1, 4);
+        let (twins, lab) = (dice.random_ratio(1, 4), dice.random_ratio(1, 4));
         for (nth, host) in hosts.into_iter().enumerate() {
             if nth < traitors || !world.is_eligible(host) {
-                world.corrupt(host);
+                match lab {
+                    true => world.cast(host, role(nth < traitors, dice)),
+                    false => world.corrupt(host),
+                }
             }
             if nth < traitors && twins {
                 world.twin(host);
             }
+        }
+        if lab {
+            return;
         }
         let mut rate = || *[0.0, 0.0, 0.1, 0.5, 1.0].choose(dice).expect("five");
         world.set_tactics(Tactics {
@@ -298,5 +305,15 @@ impl Chaos {
         Promise::Deadline.holds(confirmed <= ms(1000) && installed <= ms(2000), || {
             format!("confirmed after {confirmed:?}, and on every host after {installed:?}")
         })
+    }
+}
+
+/// One of the lab's parts.
+fn role(member: bool, dice: &mut Dice) -> Role {
+    let kind = *JunkKind::EACH.choose(dice).expect("several");
+    match dice.random() {
+        _ if member => Role::Traitor(*Treason::EACH.choose(dice).expect("several")),
+        true => Role::BadRelay(*BadRelay::EACH.choose(dice).expect("several")),
+        false => Role::Junk(Junk { kind, rate: 10.0, pending: 4, flood: 0, first_bug: 0, bugs: 2 }),
     }
 }

@@ -14,6 +14,7 @@
 //! | `cabal` | traitors and lying hosts, who see everything and act as one |
 //! | `judge` | the promises |
 //! | `chaos`, `sweep` | one random script, and many |
+//! | `pressure` | how long confirmation takes when traitors keep members split |
 
 mod cabal;
 pub mod chaos;
@@ -22,6 +23,7 @@ mod judge;
 mod network;
 mod operator;
 mod plan;
+pub mod pressure;
 pub mod sandbox;
 mod seals;
 mod shell;

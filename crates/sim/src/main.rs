@@ -1,11 +1,16 @@
 //! `cargo run --profile sim -p cordon-sim -- sweep`
 
 use std::io::Write;
+use std::num::NonZero;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
+use cordon_sim::Broken;
 use cordon_sim::chaos::Chaos;
+use cordon_sim::pressure::{TRAITORS, Traitors, Worst, bugs_at_once, stream};
 use cordon_sim::sweep::{judge, sweep};
+use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +33,18 @@ enum Command {
         committee: Committee,
         #[arg(long)]
         seed: u64,
+    },
+    /// Time confirmation under ten bad leaders who release true bugs ever faster.
+    Pressure {
+        /// For each kind of traitor and each rate.
+        #[arg(long, default_value_t = 2)]
+        seeds: u64,
+        /// How long each stream lasts, in virtual seconds.
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        /// Bugs a second.
+        #[arg(long, value_delimiter = ',', default_value = "2,20,200")]
+        rates: Vec<NonZero<u32>>,
     },
 }
 
@@ -57,6 +74,38 @@ fn main() -> ExitCode {
             writeln!(std::io::stdout(), "{verdict:?}").ok();
             verdict.is_ok()
         }
+        Command::Pressure { seeds, seconds, rates } => {
+            println!("The slowest confirmation in ms (and the highest round), under {TRAITORS:?}");
+            let lasts = Duration::from_secs(seconds);
+            let mut kept =
+                row("20 at once", seeds, |traitors, seed| bugs_at_once(traitors, 20, seed));
+            for rate in rates {
+                let run = |traitors, seed| stream(traitors, rate.get(), lasts, seed);
+                kept &= row(&format!("{rate} a second"), seeds, run);
+            }
+            kept
+        }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Prints a row of a Markdown table. A missed deadline is a result, and anything else a failure.
+fn row(
+    name: &str,
+    seeds: u64,
+    run: impl Fn(Traitors, u64) -> Result<Worst, Broken> + Sync,
+) -> bool {
+    let cell = |traitors| {
+        let runs = (0..seeds).into_par_iter().map(|seed| run(traitors, seed));
+        let runs = runs.collect::<Result<Vec<_>, Broken>>()?;
+        let confirmed = runs.iter().map(|run| run.confirmed).max().unwrap_or_default();
+        let round = runs.iter().map(|run| run.round).max().unwrap_or_default();
+        Ok(format!("{} ({round})", confirmed.as_millis()))
+    };
+    let cells: Result<Vec<_>, Broken> = TRAITORS.into_par_iter().map(cell).collect();
+    match &cells {
+        Ok(cells) => println!("| {name} | {} |", cells.join(" | ")),
+        Err(broken) => println!("| {name} | {broken:?} |"),
+    }
+    cells.is_ok()
 }

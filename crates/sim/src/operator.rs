@@ -56,6 +56,13 @@ impl World {
 
     pub(crate) fn operate(&mut self) -> Verdict {
         let serial = self.chain().serial();
+        // A host that changed its keys any sooner would be a stranger to the members who lag.
+        let log = &self.judge.log[self.judge.saved.0 as usize..];
+        let mut unsaved = log.iter().flat_map(|logged| logged.installed.block.batch.entries());
+        if unsaved.any(|entry| matches!(entry, Entry::Order(_))) {
+            self.schedule(self.now + SEND_AGAIN, Event::Operator);
+            return Ok(());
+        }
         if let Some(done) = self.operator.sent.take_if(|sent| sent.serial <= serial) {
             self.follow_up(done.order)?;
         }

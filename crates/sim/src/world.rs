@@ -220,7 +220,7 @@ impl World {
         self.judge.certified.contains_key(&sandbox::signature(bug))
     }
 
-    /// When the first host installed the bug's signature.
+    /// When the first honest host installed the bug's signature.
     pub fn certified_at(&self, bug: u32) -> Option<Time> {
         self.judge.certified.get(&sandbox::signature(bug)).copied()
     }

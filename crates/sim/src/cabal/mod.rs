@@ -1,13 +1,15 @@
 //! Traitors and lying hosts. Each runs honest code, whose messages the cabal bends on their way
 //! out. It sees every vote the moment that it is sealed, and it never erases a key.
 
+mod cast;
 mod lies;
 mod votes;
 
 use cordon_host::{Host, Message, Protocol, Setup};
 use cordon_ledger::{HostId, encode};
+use cordon_liars::{Liar, Plot, Role};
 use rand::RngExt;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::World;
 use crate::shell::Machine;
@@ -28,13 +30,11 @@ pub struct Tactics {
     pub forgery: f64,
 }
 
-pub type Wrapper = Box<dyn Fn(Host, &Setup) -> Box<dyn Protocol>>;
-
 #[derive(Default)]
 pub(crate) struct Cabal {
     tactics: Tactics,
     liars: Vec<HostId>,
-    wrappers: FxHashMap<HostId, Wrapper>,
+    cast: cast::Cast,
     /// Pairs of machines, the lower first, of which one is a twin that the other does not see.
     pub apart: FxHashSet<(usize, usize)>,
     seals: votes::Seals,
@@ -44,9 +44,9 @@ pub(crate) struct Cabal {
 
 impl Cabal {
     pub fn wrap(&self, host: Host, setup: &Setup) -> Box<dyn Protocol> {
-        match self.wrappers.get(&setup.me) {
-            Some(wrap) => wrap(host, setup),
-            None => Box::new(host),
+        match self.cast.role(setup.me) {
+            Role::Honest => Box::new(host),
+            _ => Box::new(Liar::new(host, setup, Box::new(self.cast.clone()))),
         }
     }
 }
@@ -57,12 +57,6 @@ impl World {
         note!(self, "h{host} LIES from now on");
         self.judge.mark_liar(host);
         self.cabal.liars.push(host);
-    }
-
-    /// From its next start the host runs inside `wrapper`, such as one of the lab's liars.
-    pub fn corrupt_with(&mut self, host: HostId, wrapper: Wrapper) {
-        self.corrupt(host);
-        self.cabal.wrappers.insert(host, wrapper);
     }
 
     pub fn set_tactics(&mut self, tactics: Tactics) {

@@ -43,6 +43,11 @@ impl Judge {
         if known.is_none_or(|known| known.block != new.block) {
             self.check_certificate(host, new)?;
         }
+        if !self.lies(host) {
+            for signature in batch.entries().iter().filter_map(Entry::signature) {
+                self.certified.entry(signature).or_insert(now);
+            }
+        }
         if known.is_none() { self.extend(now, new) } else { Ok(()) }
     }
 
@@ -65,10 +70,7 @@ impl Judge {
     fn extend(&mut self, now: Time, new: &Installed) -> Verdict {
         for entry in new.block.batch.entries() {
             let genuine = match entry {
-                Entry::Signature(signature) => {
-                    self.certified.entry(*signature).or_insert(now);
-                    sandbox::number(*signature) < sandbox::FIRST_FAKE
-                }
+                Entry::Signature(signature) => sandbox::number(*signature) < sandbox::FIRST_FAKE,
                 Entry::Order(signed) => self.orders.contains(signed),
                 Entry::Accept(accept) => {
                     let own = key(KeyName::Term(accept.host, accept.epoch)).public();

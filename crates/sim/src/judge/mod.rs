@@ -96,7 +96,7 @@ pub(crate) struct Judge {
     pub tallies: Vec<Tally>,
     hosts: Vec<Watched>,
     /// The longest log that has been on the disks of 2f+1 members.
-    saved: Height,
+    pub saved: Height,
     /// Who has been replaced or has left since the last handover. `None` after a whole draw.
     unseated: Option<BTreeSet<HostId>>,
 }

@@ -1,0 +1,55 @@
+//! The hard cases, by hand, and then at random. The judge checks every step of each.
+
+mod deadlines;
+mod disks;
+mod partitions;
+mod planted;
+mod rotation;
+mod seeds;
+
+use cordon_ledger::{Height, HostId, Time};
+use cordon_sim::{Broken, Plan, Tactics, Verdict, World, ms};
+
+const PATIENCE: Time = Time::from_secs(30);
+const EVERY_TRICK: Tactics =
+    Tactics { silence: 0.2, mutation: 0.3, flattery: 0.5, revelation: 0.5, forgery: 0.2 };
+
+/// A fleet whose hosts are all ready. Set `TRACE` to see what happens in it.
+fn fleet(plan: Plan) -> Result<World, Broken> {
+    let mut world = World::new(plan);
+    if std::env::var_os("TRACE").is_some() {
+        world.trace_to(Box::new(|line| println!("{line}")));
+    }
+    world.start_all()?;
+    world.expect("every host is ready", PATIENCE, |world| world.all_have(Height(0)))?;
+    Ok(world)
+}
+
+/// An ordinary host that is running.
+fn detector(world: &World) -> HostId {
+    world.ordinary().into_iter().find(|&host| world.is_ready(host)).expect("one is ready")
+}
+
+/// One catch, which must be confirmed within 1 s and on every running host within 2 s.
+fn outbreak(world: &mut World, bug: u32) -> Verdict {
+    let began = world.now();
+    world.catch(detector(world), bug);
+    world.expect("confirmed", ms(1000), |world| world.is_certified(bug))?;
+    let height = world.chain().height();
+    world.expect("installed", began + ms(2000) - world.now(), |world| world.all_have(height))
+}
+
+fn rotate(world: &mut World) -> Verdict {
+    let epoch = world.chain().committee().epoch();
+    world.order_rotation();
+    world.expect("a handover", PATIENCE, |world| world.chain().committee().epoch() > epoch)
+}
+
+fn catch_up(world: &mut World, within: Time) -> Verdict {
+    let height = world.chain().height();
+    world.expect("every host catches up", within, |world| world.all_have(height))
+}
+
+fn waiting(world: &World, host: HostId) -> Option<cordon_host::Waiting> {
+    world.host(host).and_then(|host| host.status().waiting)
+}

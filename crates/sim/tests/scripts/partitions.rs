@@ -1,0 +1,78 @@
+use cordon_host::Waiting;
+use cordon_sim::Loss;
+
+use super::*;
+
+#[test]
+fn without_a_quorum_confirmation_pauses_says_so_and_resumes_unprompted() -> Verdict {
+    for lasts in [3, 20, 120].map(Time::from_secs) {
+        let mut world = fleet(Plan::new(7, lasts.as_secs()))?;
+        let (members, ordinary) = (world.members(), world.ordinary());
+        world.isolate(&[&members[..3], &ordinary[..2]].concat());
+        (1..).zip(&ordinary).for_each(|(bug, &host)| world.catch(host, bug));
+        world.run_for(lasts)?;
+        assert_eq!(world.chain().height(), Height(0));
+        assert!(members.iter().all(|&host| waiting(&world, host) == Some(Waiting::NoQuorum)));
+
+        // One detector is even restarted before anyone else has heard of its catch.
+        world.cut_power(ordinary[0]);
+        world.start(ordinary[0])?;
+        world.heal();
+        let all = |world: &World| (1..=ordinary.len() as u32).all(|bug| world.is_certified(bug));
+        world.expect("every catch is certified", ms(3000), all)?;
+        assert_eq!(world.members(), members, "a partition is no reason to replace anyone");
+    }
+    Ok(())
+}
+
+#[test]
+fn members_who_hear_but_are_not_heard_do_not_hold_the_rest_up() -> Verdict {
+    let mut world = fleet(Plan::new(7, 1))?;
+    let (members, all) = (world.members(), world.hosts());
+    world.cut(&members[..2], &all);
+    (1..=5).try_for_each(|bug| outbreak(&mut world, bug))
+}
+
+#[test]
+fn a_host_that_was_cut_off_is_current_within_five_seconds_though_peers_lie() -> Verdict {
+    for seed in 0..20 {
+        let mut world = fleet(Plan { others: 8, ..Plan::new(4, seed) })?;
+        let liars: Vec<_> = world.hosts().into_iter().filter(|&h| !world.is_eligible(h)).collect();
+        liars.into_iter().for_each(|host| world.corrupt(host));
+        world.set_tactics(Tactics { mutation: 1.0, ..Tactics::default() });
+        let straggler = *world.ordinary().last().unwrap();
+        world.isolate(&[straggler]);
+        for bug in 1..=20 {
+            world.catch(detector(&world), bug);
+            world.expect("it is certified", PATIENCE, |world| world.is_certified(bug))?;
+        }
+        world.heal();
+        catch_up(&mut world, ms(5000))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn traitors_and_one_stale_member_cannot_make_a_restarted_host_ready() -> Verdict {
+    let mut world = fleet(Plan::new(4, 1))?;
+    let (members, host) = (world.members(), *world.ordinary().last().unwrap());
+    let (traitor, stale) = (members[0], members[1]);
+    world.corrupt(traitor);
+    world.isolate(&[stale, host]);
+    world.catch(detector(&world), 1);
+    world.run_for(ms(1000))?;
+    assert!(world.is_certified(1));
+
+    // The traitor forgets the block, and lets the stale member vouch for it.
+    world.heal();
+    world.isolate(&[traitor, stale, host]);
+    world.lose_disk(traitor, Loss::Empty, true);
+    world.set_tactics(Tactics { mutation: 0.5, ..Tactics::default() });
+    for _ in 0..10 {
+        world.cut_power(host);
+        world.start_all()?;
+        world.run_for(ms(5000))?;
+    }
+    world.heal();
+    catch_up(&mut world, ms(5000))
+}

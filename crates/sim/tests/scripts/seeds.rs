@@ -1,0 +1,29 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use cordon_sim::chaos::Chaos;
+use cordon_sim::sweep::sweep;
+
+/// The first seeds, as many as suit the machine: 6,400 + 1,280 + 64 on 32 cores.
+#[test]
+fn no_seed_breaks_a_promise() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).clamp(8, 32) as u64;
+    for (seats, per_core) in [(4, 200), (7, 40), (31, 2)] {
+        let totals = sweep(seats, 0..per_core * cores);
+        assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let trace = |seed| {
+        let (mut chaos, lines) = (Chaos::new(4, seed), Rc::new(RefCell::new(Vec::new())));
+        let kept = lines.clone();
+        chaos.world.trace_to(Box::new(move |line| kept.borrow_mut().push(line.to_string())));
+        chaos.run().unwrap();
+        lines.take()
+    };
+    for seed in 0..20 {
+        assert!(trace(seed) == trace(seed) && trace(seed) != trace(seed + 1), "seed {seed}");
+    }
+}
