@@ -65,7 +65,7 @@ impl Archive {
         }
     }
 
-    /// Asks one signer, and one fellow member in case the signers are long gone.
+    /// Asks one signer, and in case the signers are long gone, a member of this term and of the last.
     pub fn on_signers(
         cx: Context,
         signature: Signature,
@@ -73,12 +73,13 @@ impl Archive {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
-        let member = cx.chain.committee().members().choose(rng).map(|member| member.host);
+        let members = [cx.chain.committee(), cx.chain.outgoing()]
+            .map(|committee| committee.members().choose(rng).map(|member| member.host));
         let to = signers
             .choose(rng)
             .copied()
             .into_iter()
-            .chain(member)
+            .chain(members.into_iter().flatten())
             .filter(|&host| host != cx.me)
             .collect();
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });

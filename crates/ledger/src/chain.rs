@@ -82,6 +82,11 @@ impl Chain {
         &self.rotation.committee
     }
 
+    /// The committee that handed over to this one, or this one if it is the first.
+    pub fn outgoing(&self) -> &Committee {
+        &self.rotation.outgoing
+    }
+
     /// The next committee, while a handover is under way.
     pub fn nominees(&self) -> &[Nominee] {
         &self.rotation.nominees

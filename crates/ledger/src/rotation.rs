@@ -19,6 +19,8 @@ pub struct Nominee {
 #[derive(Clone, Debug)]
 pub(crate) struct Rotation {
     pub committee: Arc<Committee>,
+    /// The committee before this one, or this one if it is the first.
+    pub outgoing: Arc<Committee>,
     /// Empty unless a handover is under way.
     pub nominees: Vec<Nominee>,
     pub draws: u64,
@@ -32,8 +34,10 @@ impl Rotation {
         let seed = fleet.charter().seed;
         let hosts = draw::committee(fleet, seed);
         let member = |&host: &HostId| Some(Member { host, key: fleet.get(host)?.first_term() });
-        let committee = Committee::new(Epoch(0), hosts.iter().filter_map(member).collect()).into();
-        Self { committee, nominees: Vec::new(), draws: 0, seed, taken: hosts.into_iter().collect() }
+        let members = hosts.iter().filter_map(member).collect();
+        let committee = Arc::new(Committee::new(Epoch(0), members));
+        let (outgoing, taken) = (committee.clone(), hosts.into_iter().collect());
+        Self { committee, outgoing, nominees: Vec::new(), draws: 0, seed, taken }
     }
 
     pub fn draw(&mut self, fleet: &Fleet, entropy: Digest) {
@@ -83,6 +87,7 @@ impl Rotation {
         if let Some(members) = self.nominees.iter().map(member).collect::<Option<Vec<_>>>()
             && !members.is_empty()
         {
+            self.outgoing = self.committee.clone();
             self.committee = Committee::new(self.committee.epoch().next(), members).into();
             self.nominees.clear();
         }
