@@ -124,7 +124,7 @@ impl Agreement {
         peers: &Peers,
     ) {
         let heads: Vec<Digest> = ballot.batches.iter().map(|batch| self.head(cx, batch)).collect();
-        ballot.votes.iter().for_each(|vote| self.pace.observe(seat, (vote.round, vote.phase)));
+        ballot.votes.iter().for_each(|vote| self.pace.on_vote(seat, (vote.round, vote.phase)));
         for &Vote { round, phase, batch, seal } in &ballot.votes {
             let cast = Cast { round, phase, head: batch.map(|at| heads[usize::from(at)]) };
             let earlier = self.rules.vote_of(seat, round, phase);
@@ -338,7 +338,7 @@ impl Agreement {
                 Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => {
                     return follow(head);
                 }
-                None if cx.now < deadline && peers.is_useful(cx, leader) => {
+                None if cx.now < deadline && self.expects(cx, peers, leader) => {
                     return Choice::Wait(deadline);
                 }
                 _ => {}
@@ -375,13 +375,19 @@ impl Agreement {
         let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
         let hopeless =
             leading + self.yet_to_vote(cx, peers, Phase::Prevote) < cx.chain.committee().quorum();
-        if self.rules.step() == Step::Prevote && (hopeless || self.has_come(cx, deadline)) {
+        if self.rules.step() == Step::Prevote
+            && (hopeless || self.has_come(cx, Phase::Prevote, deadline))
+        {
             self.rules.give_up_step();
         }
     }
 
+    fn expects(&self, cx: Context, peers: &Peers, seat: Seat) -> bool {
+        peers.is_useful(cx, seat) && self.pace.awaits(seat)
+    }
+
     fn yet_to_vote(&self, cx: Context, peers: &Peers, phase: Phase) -> usize {
-        let expected = |&seat: &Seat| seat == self.me || peers.is_useful(cx, seat);
+        let expected = |&seat: &Seat| seat == self.me || self.expects(cx, peers, seat);
         cx.chain
             .committee()
             .seats()
@@ -400,12 +406,15 @@ impl Agreement {
             return true;
         }
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Precommit) else { return false };
-        self.yet_to_vote(cx, peers, Phase::Precommit) == 0 || self.has_come(cx, deadline)
+        self.yet_to_vote(cx, peers, Phase::Precommit) == 0
+            || self.has_come(cx, Phase::Precommit, deadline)
     }
 
-    fn has_come(&mut self, cx: Context, deadline: Time) -> bool {
+    fn has_come(&mut self, cx: Context, phase: Phase, deadline: Time) -> bool {
         if cx.now < deadline {
             self.wake_at(deadline);
+        } else {
+            self.pace.on_timeout(phase);
         }
         deadline <= cx.now
     }

@@ -12,6 +12,7 @@ pub(crate) type Position = (Round, Phase);
 /// Covers a sync and a busy scheduler, even where the network takes no time.
 const SLACK: Time = Time::from_millis(20);
 const TIMEOUT_MAX: Time = Time::from_secs(5);
+const PATIENT_FROM: Round = Round(8);
 
 /// Most of a round trip: the far members may have heard of the case a one-way trip later than
 /// the near ones, and their votes take another to come back. It grows with each round.
@@ -23,6 +24,8 @@ pub fn timeout(round_trip: Time, round: Round) -> Time {
 pub(crate) struct Pace {
     /// The furthest step at which each seat has been seen to vote.
     positions: Vec<Option<Position>>,
+    /// Seats that let a timeout run out, and have not shown this member a prevote in time since.
+    tardy: Vec<bool>,
     round: Round,
     entered: Time,
     /// When a quorum was first seen past each phase of the round.
@@ -31,7 +34,29 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub fn new(seats: usize, now: Time) -> Self {
-        Self { positions: vec![None; seats], round: Round(0), entered: now, passed: [None; 2] }
+        let (positions, tardy) = (vec![None; seats], vec![false; seats]);
+        Self { positions, tardy, round: Round(0), entered: now, passed: [None; 2] }
+    }
+
+    /// The wait for votes of `phase` has run out.
+    pub fn on_timeout(&mut self, phase: Phase) {
+        for (tardy, position) in self.tardy.iter_mut().zip(&self.positions) {
+            *tardy |= *position < Some((self.round, phase));
+        }
+    }
+
+    /// The seat has sent this vote itself.
+    pub fn on_vote(&mut self, seat: Seat, position: Position) {
+        self.observe(seat, position);
+        if position.1 == Phase::Prevote && position.0 >= self.round {
+            self.tardy[seat.index()] = false;
+        }
+    }
+
+    /// Traitors who keep their votes secret cost one timeout, and not two in every round. Late
+    /// rounds wait for everyone again, so that a slow, correct member is not left out for ever.
+    pub fn awaits(&self, seat: Seat) -> bool {
+        !self.tardy[seat.index()] || self.round >= PATIENT_FROM
     }
 
     pub fn observe(&mut self, seat: Seat, position: Position) {
