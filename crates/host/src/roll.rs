@@ -16,6 +16,8 @@ use crate::{Action, Message, Presence};
 
 /// A member also asks ordinary hosts, in case the whole committee was rolled back.
 const ORDINARY_NEEDED: usize = 8;
+/// Then f+1 are enough, since the fleet is meant to work with no more correct ones than that.
+const FEW_WILL_DO_AFTER: Time = Time::from_secs(2);
 const ORDINARY_PER_CALL: usize = 24;
 const SURVEY_PER_CALL: usize = 2000;
 const SURVEY_AT_LEAST: Time = Time::from_secs(3);
@@ -206,8 +208,10 @@ impl RollCall {
             Some(since) if cx.now >= since + SURVEY_AT_LEAST => others * 2 / 3,
             Some(_) => others,
             None => {
-                members
-                    + ORDINARY_NEEDED.min((others + 1).saturating_sub(committee.size()).div_ceil(2))
+                let half = (others + 1).saturating_sub(committee.size()).div_ceil(2);
+                let patient = cx.now < self.started + FEW_WILL_DO_AFTER;
+                let most = if patient { half } else { half.min(committee.plurality()) };
+                members + ORDINARY_NEEDED.min(most)
             }
         };
         if answers < enough {
