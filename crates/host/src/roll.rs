@@ -21,8 +21,6 @@ const FEW_WILL_DO_AFTER: Time = Time::from_secs(2);
 const ORDINARY_PER_CALL: usize = 24;
 const SURVEY_PER_CALL: usize = 2000;
 const SURVEY_AT_LEAST: Time = Time::from_secs(3);
-/// After this long without a quorum of members, f+1 will do for answering, though not for voting.
-const SETTLE_AFTER: Time = Time::from_secs(2);
 /// How long a claim of a longer log has to be made good, beyond two round trips.
 const CLAIM_GRACE: Time = Time::from_millis(300);
 const CALL_FIRST: Time = Time::from_millis(200);
@@ -59,7 +57,7 @@ pub(crate) struct RollCall {
     grace: Time,
     high_water: Height,
     surveying: Option<Time>,
-    /// It may answer clients.
+    /// It may answer clients: it has been sure once.
     pub ready: bool,
     /// 2f+1 members have confirmed its log. Only then may it vote.
     sure: bool,
@@ -173,12 +171,9 @@ impl RollCall {
         }
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
-        let vouched = |needed| vouching >= needed && height >= self.high_water;
-        let (by_quorum, by_plurality) =
-            (vouched(committee.quorum()), vouched(committee.plurality()));
-        self.sure = self.sure || if seated { self.member_is_current(cx) } else { by_quorum };
-        let settled = cx.now >= self.started + SETTLE_AFTER && cx.now >= self.grace;
-        self.ready |= self.sure || (settled && by_plurality);
+        let vouched = vouching >= committee.quorum() && height >= self.high_water;
+        self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouched };
+        self.ready |= self.sure;
         // What a member forgot can matter only up to the next height, and only if that had begun.
         let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
         if !seated || self.quorum_says(cx, idle) {
