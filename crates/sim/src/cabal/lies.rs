@@ -117,6 +117,7 @@ impl World {
         let Some(&liar) = self.cabal.liars.choose(&mut self.dice) else { return };
         let (height, members) = (self.chain().height().next(), self.members());
         let (entry, proof) = match self.dice.random_range(0..8) {
+            0 if self.chain().committee().epoch().0 > 0 => return self.forge_as_outgoing(liar),
             0..3 => return self.forge_quorum(),
             3..6 => {
                 let case = self.forge_case();

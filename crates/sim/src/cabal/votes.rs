@@ -146,10 +146,36 @@ impl World {
         self.show(height, step, seals);
     }
 
+    /// The outgoing committee certifies the next block. All its keys are lent for this: they are
+    /// worth nothing at a height after the handover.
+    pub(super) fn forge_as_outgoing(&mut self, liar: HostId) {
+        let Some(last) = self
+            .judge
+            .log
+            .iter()
+            .rev()
+            .map(|logged| &logged.installed)
+            .find(|last| last.committee.epoch() < self.chain().committee().epoch())
+        else {
+            return;
+        };
+        let (chain, round) = (self.chain(), Round(0));
+        let (epoch, height) = (last.committee.epoch(), chain.height().next());
+        let batch = fake_batch();
+        let head = Some(batch.after(chain.last()).1);
+        let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
+        let seal = |host| self.term_key(host, last.height).seal(chain.fleet().id(), &vote);
+        let seals = last.committee.seats().zip(last.committee.hosts().map(seal));
+        let certificate = last.committee.gather(seals).expect("every seat gave a seal");
+        let blocks = vec![Block { batch, round, certificate }];
+        let page = gossip::Message::Blocks { first: height, blocks, more: false };
+        self.say(liar, &self.hosts(), &Message::Gossip(page));
+    }
+
     /// Hosts that are retired, or were broken into after their term, offer another block for
     /// `height`. Each seals it with every key that it still has.
     pub fn offer_other_history(&mut self, height: Height, to: HostId) {
-        let batch = Batch([Entry::Signature(sandbox::signature(sandbox::FIRST_FAKE))].into());
+        let batch = fake_batch();
         let logged = &self.judge.log[height.0 as usize - 1].installed;
         let (committee, head) = (logged.committee.clone(), Some(batch.after(logged.previous).1));
         let (epoch, round, phase) = (committee.epoch(), Round(0), Phase::Precommit);
@@ -174,4 +200,8 @@ impl World {
         let page = Message::Gossip(gossip::Message::Blocks { first: height, blocks, more: true });
         committee.hosts().for_each(|member| self.say(member, &[to], &page));
     }
+}
+
+fn fake_batch() -> Batch {
+    Batch([Entry::Signature(sandbox::signature(sandbox::FIRST_FAKE))].into())
 }
