@@ -19,7 +19,7 @@ void cordon_construct(void);
 void cordon_main(const uint8_t *data, size_t size);
 
 /* The host notes the fault, and returns a harmless address to use in place of the bad one. */
-void *cordon_fault(u64 pointer, u64 size, u32 access);
+void *cordon_fault(u64 base, u64 pointer, u64 size, u32 access);
 void *cordon_overrun(char *variable, u64 room, u32 label, u64 offset, u64 size, u32 access);
 void cordon_misuse(u32 misuse, u64 subject);
 _Noreturn void cordon_out_of_memory(void);
@@ -38,12 +38,13 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 
 /* ---- Accesses ---- */
 
-INLINE void *cordon_check(void *pointer, u64 size, u32 access) {
-    u64 at = (u64)pointer;
-    struct object *object = object_of(at);
-    if (LIKELY(fits(at - object->start, size, object->size) && (!(access & WRITE) || writable(at))))
-        return address_of(at);
-    return cordon_fault(at, size, access);
+/* `base` is the pointer that was indexed. It names the object even when the index is so large
+ * that it changes the slot, and a loop over an array need look the object up only once. */
+INLINE void *cordon_check(void *base, void *pointer, u64 size, u32 access) {
+    struct object *object = object_of((u64)base);
+    if (LIKELY(fits((u64)pointer - object->start, size, object->size) && (!(access & WRITE) || writable((u64)base))))
+        return address_of((u64)pointer);
+    return cordon_fault((u64)base, (u64)pointer, size, access);
 }
 
 /* For an access that names its variable. Most of these fold away. */
@@ -54,7 +55,7 @@ INLINE void *cordon_within(char *variable, u64 room, u32 label, void *offset, u6
 
 INLINE void cordon_callee(void *function, u32 access) {
     if (LIKELY((u64)function - 1 < 1 << 20)) return;
-    cordon_fault((u64)function, 1, access);
+    cordon_fault((u64)function, (u64)function, 1, access);
     cordon_exit();
 }
 
@@ -68,7 +69,7 @@ INLINE size_t cordon_room(const void *pointer) {
 static INLINE u64 span(const void *pointer, u64 size, u32 access) {
     u64 room = (access & WRITE) && !writable((u64)pointer) ? 0 : cordon_room(pointer);
     if (LIKELY(size <= room)) return size;
-    cordon_fault((u64)pointer, size, access | RANGE);
+    cordon_fault((u64)pointer, (u64)pointer, size, access | RANGE);
     return room;
 }
 

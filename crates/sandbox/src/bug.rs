@@ -98,9 +98,11 @@ impl Judge<'_> {
             Kind::Overrun | Kind::Underrun if let Some(routine) = entrusted => {
                 ("entrusted", routine)
             }
-            Kind::Overrun | Kind::Underrun | Kind::StackExhausted => ("bounds", object),
-            Kind::UseAfterFree => ("freed", object),
-            Kind::DoubleFree => ("freed twice", object),
+            Kind::Overrun | Kind::Underrun | Kind::StackExhausted => {
+                ("bounds", self.sites.family(object))
+            }
+            Kind::UseAfterFree => ("freed", self.sites.kin(object)),
+            Kind::DoubleFree => ("freed twice", self.sites.kin(object)),
             Kind::Overlap => ("overlap", function),
             Kind::BadFree => ("bad free", function),
             Kind::StaleVariable => ("stale", function),

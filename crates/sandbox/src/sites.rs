@@ -16,6 +16,10 @@ pub struct Sites<'a> {
     strings: &'a [u8],
     /// Pairs of a function and an array that it was told the size of.
     entrusted: &'a [u8],
+    /// Sorted pairs of an object and the one that its overruns are named after: see `families.rs`.
+    families: &'a [u8],
+    /// The same, for its uses after being freed.
+    kin: &'a [u8],
 }
 
 #[derive(Default)]
@@ -29,13 +33,27 @@ pub struct Site<'a> {
     pub variable: &'a str,
 }
 
-fn pair(function_id: u32, array: u32) -> [u8; 8] {
-    (u64::from(function_id) << 32 | u64::from(array)).to_le_bytes()
+fn pair(first: u32, second: u32) -> [u8; 8] {
+    (u64::from(first) << 32 | u64::from(second)).to_be_bytes()
+}
+
+fn head(pairs: &[u8], object: u32) -> u32 {
+    let (pairs, _) = pairs.as_chunks();
+    let found = pairs.binary_search_by_key(&object.into(), |pair| u64::from_be_bytes(*pair) >> 32);
+    found.map_or(object, |index| u64::from_be_bytes(pairs[index]) as u32)
 }
 
 impl<'a> Sites<'a> {
     pub fn is_entrusted(&self, function_id: u32, array: u32) -> bool {
         self.entrusted.as_chunks().0.contains(&pair(function_id, array))
+    }
+
+    pub fn family(&self, object: u32) -> u32 {
+        head(self.families, object)
+    }
+
+    pub fn kin(&self, object: u32) -> u32 {
+        head(self.kin, object)
     }
 
     /// Site 0, like any unknown number, is nowhere.
@@ -64,9 +82,11 @@ pub struct SiteTable {
     records: Vec<u8>,
     strings: String,
     entrusted: Vec<u8>,
+    families: Vec<u8>,
+    kin: Vec<u8>,
     interned: HashMap<String, u32>,
     functions: HashMap<String, [u32; 4]>,
-    lines: HashMap<(u32, u32), u32>,
+    numbers: HashMap<[u32; 5], u32>,
 }
 
 impl SiteTable {
@@ -75,6 +95,8 @@ impl SiteTable {
             records: &self.records,
             strings: self.strings.as_bytes(),
             entrusted: &self.entrusted,
+            families: &self.families,
+            kin: &self.kin,
         }
     }
 
@@ -85,10 +107,7 @@ impl SiteTable {
 
     /// One site stands for a whole line of a function.
     pub fn code(&mut self, symbol: &str, line: u32) -> u32 {
-        let key = (self.functions[symbol][0], line);
-        let site = self.lines.get(&key).copied().unwrap_or_else(|| self.variable(symbol, line, ""));
-        self.lines.insert(key, site);
-        site
+        self.variable(symbol, line, "")
     }
 
     pub fn entrance(&mut self, symbol: &str) -> u32 {
@@ -97,12 +116,20 @@ impl SiteTable {
 
     pub fn variable(&mut self, symbol: &str, line: u32, name: &str) -> u32 {
         let ([id, function, file, _], name) = (self.functions[symbol], self.intern(name));
-        self.add([id, function, file, line, name])
+        let record = [id, function, file, line, name];
+        let site = self.numbers.get(&record).copied().unwrap_or_else(|| self.add(record));
+        self.numbers.insert(record, site);
+        site
     }
 
     pub fn entrust(&mut self, symbol: &str, array: u32) {
         self.entrusted
             .extend(self.functions.get(symbol).iter().flat_map(|[id, ..]| pair(*id, array)));
+    }
+
+    pub fn relate(&mut self, families: Vec<(u32, u32)>, kin: Vec<(u32, u32)>) {
+        [self.families, self.kin] = [families, kin]
+            .map(|pairs| pairs.into_iter().flat_map(|(object, head)| pair(object, head)).collect());
     }
 
     pub fn global(&mut self, file: &str, name: &str) -> u32 {

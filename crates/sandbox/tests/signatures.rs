@@ -37,6 +37,9 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
         each('i', &[4, 8, 1024].map(|full| long("", full) + "!")),
         each('j', &["qr", "qw", "xr", "xw"]),
         each('l', &[long("", 5), long("", 3000)]),
+        each('m', &[long("s", 10), long("h", 10), long("r", 10)]),
+        each('n', &["", "z"]),
+        each('o', &[[1], [30], [39], [40], [45], [60]]),
         each('t', &[[8, 1], [9, 0], [200, 0]]),
         each('u', &[[8, 0]]),
     ]
@@ -118,8 +121,10 @@ fn a_fault_that_the_benign_requests_miss_is_a_bug_until_it_is_enrolled() {
 }
 
 #[test]
-fn a_function_that_is_exempt_from_the_sanitizer_is_not_reported() {
-    assert_eq!(PROGRAM.run(&record('v', "")).unwrap(), Outcome::default());
+fn what_the_sanitizer_lets_pass_is_not_reported() {
+    for letter in ['p', 'v'] {
+        assert_eq!(PROGRAM.run(&record(letter, "")).unwrap(), Outcome::default());
+    }
 }
 
 #[test]

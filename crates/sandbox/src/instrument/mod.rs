@@ -3,6 +3,7 @@
 //! The checks go in before any optimization, so no fault is optimized away and a bug's name does
 //! not depend on what was inlined.
 
+mod families;
 mod frame;
 mod jumps;
 mod link;
@@ -90,6 +91,8 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     let setjmp = &setjmp.expect("the C library defines it").name;
     let context =
         Context { linked: &linked, roles: Roles::new(&linked), objects: objects.collect(), setjmp };
+
+    families::record(&context, &mut sites);
 
     let mut ir = vec![PREAMBLE.to_string()];
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));

@@ -1,7 +1,5 @@
 //! Rewrites one function so that every access goes through a check in `runtime.c`.
 
-use std::collections::HashMap;
-
 use super::frame::{Frame, is_fixed_transfer};
 use super::jumps::{self, Jumps};
 use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
@@ -17,7 +15,6 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         sites,
         frame: Frame::new(function),
         jumps: Jumps::default(),
-        labels: HashMap::new(),
         lines: Vec::new(),
         line: function.line,
     };
@@ -38,8 +35,6 @@ struct Rewriter<'a> {
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
     jumps: Jumps,
-    /// The site that names each variable.
-    labels: HashMap<&'a str, u32>,
     lines: Vec<String>,
     line: u32,
 }
@@ -63,10 +58,8 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    fn label(&mut self, variable: &'a str) -> u32 {
-        let (function, line) = (&self.function.name, self.function.line);
-        let name = text::bare(variable).trim_end_matches(".addr");
-        *self.labels.entry(variable).or_insert_with(|| self.sites.variable(function, line, name))
+    fn label(&mut self, variable: &str) -> u32 {
+        self.sites.variable(&self.function.name, self.function.line, text::bare(variable))
     }
 
     fn is_obedient(&self) -> bool {
@@ -181,7 +174,7 @@ impl<'a> Rewriter<'a> {
     }
 
     fn dynamic_variable(&mut self, name: &'a str, ty: &str, count: &Operand, align: &str) {
-        let label = self.sites.variable(&self.function.name, self.line, "alloca");
+        let label = self.sites.variable(&self.function.name, self.line, text::bare(name));
         let end = self.value(format!("getelementptr {ty}, ptr null, {} {}", count.ty, count.value));
         let size = self.value(format!("ptrtoint ptr {end} to i64"));
         let stack = self.value("call ptr @llvm.stacksave.p0()".to_string());
@@ -210,7 +203,7 @@ impl<'a> Rewriter<'a> {
                 let (room, offset) = (size_of(ty), self.frame.offset(address));
                 format!("@cordon_within(ptr {place}, i64 {room}, i32 {label}, ptr {offset}")
             }
-            _ => format!("@cordon_check(ptr {}", self.context.tagged(address)),
+            _ => self.context.tagged(&format!("@cordon_check(ptr {root}, ptr {address}")),
         };
         self.value(format!("call ptr {call}, i64 {size}, i32 {access})"))
     }

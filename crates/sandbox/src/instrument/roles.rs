@@ -62,10 +62,20 @@ impl<'a> Roles<'a> {
         roles
     }
 
+    pub fn allocates(&self, call: &Call) -> bool {
+        allocates(call, &self.allocators)
+    }
+
     /// Whether a longjmp may be under way when this call returns.
     pub fn may_jump(&self, call: &Call) -> bool {
         self.jumping.contains(target(call))
     }
+}
+
+/// Libraries often take their allocator as a function pointer.
+fn allocates(call: &Call, allocators: &BTreeSet<&str>) -> bool {
+    let has_size = call.arguments.iter().any(|argument| argument.ty == "i64");
+    allocators.contains(target(call)) || (target(call) == INDIRECT && has_size)
 }
 
 fn target(call: &Call) -> &str {
@@ -123,7 +133,7 @@ impl<'a> Flow<'a> {
                     Op::Access { address, .. } if !locals.contains(address) => {
                         (instruction.result.as_ref(), all & PARAMETER | CONTENT)
                     }
-                    Op::Call(call) if flow.allocates(call, allocators) => {
+                    Op::Call(call) if flow.allocates_as_told(call, allocators) => {
                         (instruction.result.as_ref(), NEW_BLOCK)
                     }
                     Op::Call(_) => (instruction.result.as_ref(), all | CONTENT),
@@ -147,11 +157,11 @@ impl<'a> Flow<'a> {
         names(text).filter_map(|(_, name)| self.sources.get(name)).fold(0, |all, one| all | one)
     }
 
-    fn allocates(&self, call: &Call, allocators: &BTreeSet<&str>) -> bool {
+    fn allocates_as_told(&self, call: &Call, allocators: &BTreeSet<&str>) -> bool {
         let has_size = call.arguments.iter().any(|argument| argument.ty == "i64");
         let sizes = call.arguments.iter().filter(|argument| argument.ty != "ptr" || !has_size);
         let told = sizes.into_iter().any(|size| self.of(&size.value) & PARAMETER != 0);
-        told && (allocators.contains(target(call)) || (target(call) == INDIRECT && has_size))
+        told && allocates(call, allocators)
     }
 
     fn branches(&self) -> impl Iterator<Item = &'a str> + use<'a> {

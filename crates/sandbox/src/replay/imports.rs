@@ -45,9 +45,9 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
     })
 }
 
-fn fault(mut guest: Guest, pointer: u64, size: u64, flags: u32) -> Result<u64> {
+fn fault(mut guest: Guest, base: u64, pointer: u64, size: u64, flags: u32) -> Result<u64> {
     let (recorder, mut memory) = enter(&mut guest)?;
-    Ok(recorder.fault(&mut memory, pointer, size, flags)?)
+    Ok(recorder.fault(&mut memory, base, pointer, size, flags)?)
 }
 
 fn overrun(

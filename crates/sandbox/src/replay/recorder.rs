@@ -13,6 +13,8 @@ use crate::layout::{access, label, misuse};
 pub const TRIPS_MAX: usize = 256;
 /// Failed checks allowed for any request: enough for a 16-bit length to run its course four times.
 const FAULTS_MIN: u64 = 1 << 18;
+/// No 32-bit index takes a pointer this far. One that is farther only has its slot by chance.
+const STRAY_BYTES: u64 = 1 << 38;
 /// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
 const ZERO_READS: u64 = 32;
 
@@ -93,20 +95,29 @@ impl Recorder {
     pub fn fault(
         &mut self,
         memory: &mut Memory,
+        base: u64,
         pointer: u64,
         size: u64,
         flags: u32,
     ) -> Result<u64, Stop> {
-        let slot = pointer >> SLOT_SHIFT;
+        // `old[new - old]` goes from one object to another, and works natively.
+        let reached = memory.object(pointer >> SLOT_SHIFT);
+        let crossed = pointer >> SLOT_SHIFT != base >> SLOT_SHIFT
+            && pointer >> SLOT_SHIFT >= memory.map.static_slots.into();
+        if crossed && pointer.wrapping_sub(reached.start).saturating_add(size) <= reached.size {
+            return self.spend().map(|()| u64::from(pointer as u32));
+        }
+        let slot = base >> SLOT_SHIFT;
         let object = memory.object(slot);
         let access = Access { offset: pointer.wrapping_sub(object.start) as i64, size, flags };
         let dead = object.label & label::DEAD != 0;
-        let stale = pointer >> GENERATION_SHIFT != object.start >> GENERATION_SHIFT;
+        let stale = base >> GENERATION_SHIFT != object.start >> GENERATION_SHIFT;
         let (kind, label) = match slot {
             POISON_SLOT => return self.ignore(memory, &access),
             _ if object.start == 0 => (Kind::WildPointer, 0),
             FIRST_STACK_SLOT.. if dead || stale => (Kind::StaleVariable, 0),
             _ if dead => (Kind::UseAfterFree, object.label & !label::DEAD),
+            _ if base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
             _ if access.reach(object.size).1 == 0 => (Kind::WildPointer, 0),
             _ => {

@@ -90,6 +90,25 @@ static void smash(const uint8_t *p, size_t n) {
     for (const uint8_t *at = small; n > 4 && *at != ';'; at++) sink++;
 }
 
+/* m: a buffer that is on the stack, on the heap, or replaced in another function. */
+struct holder { uint8_t *bytes; };
+static void replace(struct holder *holder) { uint8_t *larger = malloc(9); holder->bytes = larger; }
+static void store(struct holder *holder, const uint8_t *p, size_t n) {
+    uint8_t local[8];
+    holder->bytes = n && *p == 's' ? local : malloc(8);
+    if (n && *p == 'r') replace(holder);
+    copy(holder->bytes, p, n);
+}
+
+/* n: one early free, of nodes that two constructors make. */
+static int *new_leaf(void) { return calloc(1, sizeof(int)); }
+static int *new_branch(void) { return calloc(3, sizeof(int)); }
+static void prune(const uint8_t *p, size_t n) { int *node = n % 2 ? new_leaf() : new_branch(); free(node); sink = *node; }
+
+/* o: a 64-bit index. p: no bug, though the index goes from one block to another. */
+static void huge_index(const uint8_t *p, size_t n) { long *table = calloc(2, 8); if (n == 1) sink = table[1ull << *p % 61]; }
+static void rebase(const uint8_t *p, size_t n) { char *old = malloc(8), *new = realloc(old, 99); old[new - old + 50] = 1; }
+
 /* t: reads a byte too many, as benign requests show. Other kinds and extents are bugs. */
 static long touch(uint8_t *p, size_t at, int write) { if (write) p[at] = 0; return p[at]; }
 static void sloppy(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
@@ -123,6 +142,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'j': stale(p, n); break;
         case 'k': sink = descend(p, n); break;
         case 'l': smash(p, n); break;
+        case 'm': store(&(struct holder){0}, p, n); break;
+        case 'n': prune(p, n); break;
+        case 'o': huge_index(p, n); break;
+        case 'p': rebase(p, n); break;
         case 't': sloppy(p, n); break;
         case 'u': elsewhere(p, n); break;
         case 'v': exempt(p, n); break;

@@ -1,0 +1,174 @@
+//! Finds the objects that are one buffer as the programmer sees it.
+//!
+//! `s = n < 16 ? local : malloc(n)` makes two objects, and so does a field that is allocated in one
+//! function and replaced in another; but overrunning either is the same bug. Objects that are ever
+//! assigned to one variable or field form a family. Parameters join nothing, or every buffer that
+//! met a shared routine would be one.
+
+use std::collections::{BTreeMap, HashMap};
+
+use petgraph::unionfind::UnionFind;
+
+use super::Context;
+use super::frame::Frame;
+use super::syntax::{Function, Instruction, Op, Origin};
+use super::text::{bare, names, rename};
+use crate::sites::SiteTable;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Node {
+    Object(u32),
+    /// A variable, a field, a merge of two values, or what a function returns.
+    Holder(String),
+}
+
+#[derive(Default)]
+struct Graph {
+    nodes: BTreeMap<Node, usize>,
+    assignments: Vec<[usize; 2]>,
+    /// What a function returns, and a call's result.
+    returns: Vec<[usize; 2]>,
+}
+
+pub fn record(context: &Context, sites: &mut SiteTable) {
+    let mut graph = Graph::default();
+    for function in context.linked.functions.values().filter(|f| f.origin == Origin::Service) {
+        let values = function.body.iter().filter_map(|i| Some((i.result.as_deref()?, i))).collect();
+        Walk { function, context, frame: Frame::new(function), values, graph: &mut graph, sites }
+            .run();
+    }
+    let mut joined = UnionFind::new(graph.nodes.len());
+    for &[to, from] in &graph.assignments {
+        joined.union(to, from);
+    }
+    let families = graph.relatives(&joined);
+    // The nodes of a tree come from many constructors, and one early free can hit any of them.
+    loop {
+        let heads = graph.heads(&joined);
+        let made = graph
+            .returns
+            .iter()
+            .filter(|[returned, _]| heads.contains_key(&joined.find(*returned)));
+        let made: Vec<_> =
+            made.filter(|[returned, result]| !joined.equiv(*returned, *result)).collect();
+        if made.is_empty() {
+            return sites.relate(families, graph.relatives(&joined));
+        }
+        for &[returned, result] in made {
+            joined.union(returned, result);
+        }
+    }
+}
+
+impl Graph {
+    fn node(&mut self, node: Node) -> usize {
+        let next = self.nodes.len();
+        *self.nodes.entry(node).or_insert(next)
+    }
+
+    fn objects(&self) -> impl DoubleEndedIterator<Item = (u32, usize)> {
+        self.nodes.iter().filter_map(|(node, index)| match node {
+            Node::Object(label) => Some((*label, *index)),
+            Node::Holder(_) => None,
+        })
+    }
+
+    /// The lowest label in each set that has one.
+    fn heads(&self, joined: &UnionFind<usize>) -> HashMap<usize, u32> {
+        self.objects().rev().map(|(label, index)| (joined.find(index), label)).collect()
+    }
+
+    /// Each object that is named after another, in order.
+    fn relatives(&self, joined: &UnionFind<usize>) -> Vec<(u32, u32)> {
+        let heads = self.heads(joined);
+        let pairs = self.objects().map(|(label, index)| (label, heads[&joined.find(index)]));
+        pairs.filter(|(label, head)| label != head).collect()
+    }
+}
+
+struct Walk<'a> {
+    function: &'a Function,
+    context: &'a Context<'a>,
+    frame: Frame<'a>,
+    values: HashMap<&'a str, &'a Instruction>,
+    graph: &'a mut Graph,
+    sites: &'a mut SiteTable,
+}
+
+impl<'a> Walk<'a> {
+    fn run(&mut self) {
+        for Instruction { result, op, text, .. } in &self.function.body {
+            let (holder, assigned) = match (op, result) {
+                (Op::Access { ty, address, stored: Some(value), .. }, _) if ty == "ptr" => {
+                    (self.cell(address), value)
+                }
+                (Op::Return, _) if text.starts_with("ret ptr") => {
+                    (Some(self.function.name.clone()), text)
+                }
+                (Op::Other, Some(name)) if is_merge(text) => (Some(self.local(name)), text),
+                _ => continue,
+            };
+            let Some(holder) = holder.map(|holder| self.graph.node(Node::Holder(holder))) else {
+                continue;
+            };
+            for (_, value) in names(assigned) {
+                let source = self.source(value);
+                self.graph.assignments.extend(source.map(|source| [holder, source]));
+            }
+        }
+    }
+
+    fn local(&self, name: &str) -> String {
+        format!("{}{name}", self.function.name)
+    }
+
+    /// The variable or field at an address. A field behind a pointer is known only by its type.
+    fn cell(&self, address: &'a str) -> Option<String> {
+        let root = self.frame.root(address);
+        let named = root.starts_with('@') || self.frame.variables.contains_key(root);
+        let Some(Op::Offset { ty, base, indices }) =
+            self.values.get(address).map(|value| &value.op)
+        else {
+            return named.then(|| {
+                if root.starts_with('@') { address.to_string() } else { self.local(address) }
+            });
+        };
+        let within = match bare(ty).split_once(':') {
+            Some((record, _unit)) if !named && ty.starts_with('%') => record.to_string(),
+            _ => self.cell(base)?,
+        };
+        Some(within + &rename(indices, |_| Some("any".to_string())))
+    }
+
+    /// Where a pointer comes from, if that is known.
+    fn source(&mut self, pointer: &'a str) -> Option<usize> {
+        let (root, function) = (self.frame.root(pointer), self.function);
+        if let Some(object) = self.context.objects.get(root) {
+            return (!object.global.constant).then(|| self.graph.node(Node::Object(object.label)));
+        }
+        let Instruction { op, text, line, .. } = *self.values.get(root)?;
+        let node = match op {
+            Op::Alloca { count, .. } => {
+                let line = if count.is_some() { *line } else { function.line };
+                Node::Object(self.sites.variable(&function.name, line, bare(root)))
+            }
+            Op::Access { address, .. } => Node::Holder(self.cell(address)?),
+            Op::Call(call) if self.context.roles.allocates(call) => {
+                Node::Object(self.sites.code(&function.name, *line))
+            }
+            Op::Call(call) if call.callee.starts_with('@') => {
+                let pair = [call.callee.clone(), self.local(root)]
+                    .map(|name| self.graph.node(Node::Holder(name)));
+                self.graph.returns.push(pair);
+                return Some(pair[1]);
+            }
+            Op::Other if is_merge(text) => Node::Holder(self.local(root)),
+            _ => return None,
+        };
+        Some(self.graph.node(node))
+    }
+}
+
+fn is_merge(text: &str) -> bool {
+    text.starts_with("phi ptr") || (text.starts_with("select ") && text.contains(", ptr "))
+}
