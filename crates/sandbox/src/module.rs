@@ -29,7 +29,7 @@ pub struct Manifest {
     pub tolerated: Vec<Tolerated>,
 }
 
-/// Work allowed for one request. A step is a call, a turn of a loop, or 16 bytes copied.
+/// Work allowed for one request. A step is a call, a turn of a loop, or 128 bytes copied.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Budget {

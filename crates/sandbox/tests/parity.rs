@@ -55,6 +55,7 @@ fn the_c_library_computes_what_glibc_does() {
         "fF",
         "inf",
         "word",
+        "/",
         ":",
         "::",
         "1.2.",
@@ -67,7 +68,7 @@ fn the_c_library_computes_what_glibc_does() {
         .map(|index: u32| {
             let text: String =
                 (0..rng.usize(..6)).map(|_| PIECES[rng.usize(..PIECES.len())]).collect();
-            [&[index as u8 % 16], text.as_bytes()].concat()
+            [&[(index % 19) as u8], text.as_bytes()].concat()
         })
         .collect();
     let (differences, truth) =

@@ -1,4 +1,4 @@
-//! Runs of binary records. Most legitimate ones trip the over-read that the service tolerates.
+//! Runs of binary records. One in four trips the over-read that the service tolerates.
 
 use std::ops::RangeInclusive;
 
@@ -11,6 +11,7 @@ pub const SERVICE: Service =
     Service { name: "namecache", bugs: &["long-name", "bad-class", "blank-text"], generate };
 
 fn generate(rng: &mut Rng, bug: Option<&str>, bytes: usize) -> Vec<u8> {
+    let odd_keys = usize::from(rng.get_seed() % 4 == 3);
     let trigger = bug.map(|bug| match bug {
         "long-name" => {
             let length = beyond(rng, 256);
@@ -26,7 +27,10 @@ fn generate(rng: &mut Rng, bug: Option<&str>, bytes: usize) -> Vec<u8> {
         }
         1 => record(b'C', &[rng.u8(..16), rng.u8(..)]),
         2 => record(b'T', (text(rng, ' ', 1..=90) + &" ".repeat(rng.usize(..20))).as_bytes()),
-        _ => record(b'K', text(rng, '/', 4..=40).as_bytes()),
+        _ => {
+            let length = rng.usize(2..20) * 2 + odd_keys;
+            record(b'K', text(rng, '/', length..=length).as_bytes())
+        }
     };
     parts(rng, bytes, trigger, ordinary).concat()
 }

@@ -164,7 +164,6 @@ char *strtok(char *s, const char *separators) {
     return strtok_r(s, separators, &rest);
 }
 
-char *basename(const char *path) { return strrchr(path, '/') ? strrchr(path, '/') + 1 : (char *)path; }
 char *strerror(int error) { return "Unknown error"; }
 char *strerror_r(int error, char *to, size_t n) { return strerror(error); }
 int __xpg_strerror_r(int error, char *to, size_t n) { return strlcpy(to, strerror(error), n), 0; }

@@ -1,5 +1,6 @@
 /* The calendar. The zone is UTC and the clock stands still, so that every replay is the same. */
 #include <cordon.h>
+#include <ctype.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/time.h>
@@ -95,6 +96,51 @@ size_t strftime(char *to, size_t size, const char *format, const struct tm *t) {
     }
     if (size) to[length] = 0;
     return length;
+}
+
+static const char *read_name(const char *s, const char *const *names, int count, int *to) {
+    for (*to = 0; *to < count; ++*to) {
+        if (!strncasecmp(s, names[*to], strlen(names[*to]))) return s + strlen(names[*to]);
+        if (!strncasecmp(s, names[*to], 3)) return s + 3;
+    }
+    return 0;
+}
+
+static const char *read_number(const char *s, int low, int high, int origin, int *to) {
+    while (*s == ' ') s++;
+    if (!isdigit(*s)) return 0;
+    int value = *s++ - '0';
+    for (int places = high / 10; places && value * 10 <= high && isdigit(*s); places /= 10) value = value * 10 + *s++ - '0';
+    return low <= value && value <= high ? *to = value - origin, s : 0;
+}
+
+static const char *read_field(const char *s, int letter, struct tm *t) {
+    switch (letter) {
+    case 'a': case 'A': return read_name(s, DAYS, 7, &t->tm_wday);
+    case 'b': case 'B': case 'h': return read_name(s, MONTHS, 12, &t->tm_mon);
+    case 'd': case 'e': return read_number(s, 1, 31, 0, &t->tm_mday);
+    case 'F': return strptime(s, "%Y-%m-%d", t);
+    case 'H': return read_number(s, 0, 23, 0, &t->tm_hour);
+    case 'm': return read_number(s, 1, 12, 1, &t->tm_mon);
+    case 'M': return read_number(s, 0, 59, 0, &t->tm_min);
+    case 'R': return strptime(s, "%H:%M", t);
+    case 'S': return read_number(s, 0, 61, 0, &t->tm_sec);
+    case 'T': return strptime(s, "%H:%M:%S", t);
+    case 'y': return (s = read_number(s, 0, 99, 0, &t->tm_year)) ? t->tm_year += t->tm_year < 69 ? 100 : 0, s : 0;
+    case 'Y': return read_number(s, 0, 9999, 1900, &t->tm_year);
+    case 'z': return s + strspn(s, "Z+-:0123456789");
+    case 'Z': return s + strcspn(s, " \t\r\n");
+    default: return letter == '%' && *s == '%' ? s + 1 : 0;
+    }
+}
+
+char *strptime(const char *s, const char *format, struct tm *t) {
+    for (; s && *format; format++) {
+        if (isspace(*format)) s += strspn(s, " \t\r\n");
+        else if (*format == '%' && format[1]) s = read_field(s, *++format, t);
+        else s = *s == *format ? s + 1 : 0;
+    }
+    return (char *)s;
 }
 
 char *asctime_r(const struct tm *t, char *to) { return strftime(to, 26, "%c\n", t) ? to : 0; }

@@ -21,7 +21,7 @@ type Result<T = ()> = std::result::Result<T, reencode::Error>;
 
 /// The linker makes the stack pointer the first global.
 const STACK: u32 = 0;
-const BYTES_PER_STEP: i64 = 16;
+const BYTES_PER_STEP: i64 = 128;
 
 pub fn finish(wasm: &[u8], static_slots: u64) -> std::result::Result<(Vec<u8>, MemoryMap), Error> {
     let mut finisher = Finisher::default();

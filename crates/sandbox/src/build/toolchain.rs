@@ -20,7 +20,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "runtime.c"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
-    "libc/stdlib.c" "libc/string.c" "libc/time.c"
+    "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c"
 );
 
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";

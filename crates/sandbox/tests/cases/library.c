@@ -4,6 +4,8 @@
 #include <arpa/inet.h>
 #include <ctype.h>
 #include <errno.h>
+#include <fnmatch.h>
+#include <libgen.h>
 #include <math.h>
 #include <stdarg.h>
 #include <time.h>
@@ -51,13 +53,16 @@ static void others(int which, char *s) {
     case 5: gmtime_r(&time, &t), t.tm_mon -= time % 30, t.tm_mday += 45; return mix("%ld", timegm(&t));
     case 6: return mix("%s", inet_pton(AF_INET, s, &t) ? inet_ntop(AF_INET, &t, out, 16) : "no");
     case 7: return mix("%s", inet_pton(AF_INET6, s, &t) && !strchr(s, '.') ? inet_ntop(AF_INET6, &t, out, 46) : "no");
+    case 8: return mix("%d %d %d", fnmatch("*[0-5]?*", s, 0), fnmatch("[!1]*F*", s, FNM_CASEFOLD | FNM_PATHNAME), fnmatch(s, "1/7", 0));
+    case 9: return mix("%s %s", basename(strcpy(out, s)), dirname(strcpy(out + 100, s)));
+    case 10: t = (struct tm){0}, rest = strptime(s, "%d %H", &t); return mix("%ld %d", from(rest, s), rest ? t.tm_mday * 24 + t.tm_hour : 0);
     }
 }
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char *s = strndup((const char *)data + 1, size - 1);
     hash = 0;
-    (data[0] < 8 ? numbers : others)(data[0] % 8, s);
+    data[0] < 8 ? numbers(data[0], s) : others(data[0] - 8, s);
     free(s);
     if (hash * 0x9e3779b97f4a7c15 >> 63) *(volatile char *)s;
     return 0;
