@@ -16,6 +16,9 @@ const STRANGERS_CLAIMS_MAX: usize = 4;
 const RACERS: usize = 2;
 /// After this long the next peer is asked too. A late reply is still welcome.
 const HEDGE: Time = Time::from_millis(30);
+/// One peer is asked for one page this seldom. Liars who answer each pull with a new claim would
+/// otherwise keep the queue full for ever.
+const ASK_AGAIN: Time = Time::from_millis(500);
 const ASKED_MAX: usize = 64;
 const SHUNNED_MAX: usize = 128;
 const SHUN_FOR: Time = Time::from_secs(60);
@@ -23,7 +26,7 @@ const SHUN_FOR: Time = Time::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Puller {
     claims: VecDeque<(HostId, Height)>,
-    /// When each pull for the next block stops holding others back.
+    /// The recent pulls for the next block, oldest first, and when each stops holding others back.
     racing: Vec<(HostId, Time)>,
     /// Those who owe a reply, oldest first.
     asked: VecDeque<HostId>,
@@ -46,8 +49,7 @@ impl Puller {
         }
     }
 
-    /// Whether `peer` was asked. It stays in the race until a block is installed or its time is
-    /// up, or a liar could answer each pull with a new claim, as fast as packets go.
+    /// Whether `peer` was asked.
     pub fn on_reply(&mut self, peer: HostId) -> bool {
         self.asked
             .iter()
@@ -66,8 +68,8 @@ impl Puller {
     }
 
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.racing.retain(|racer| racer.1 > cx.now);
-        while self.racing.len() < RACERS
+        self.racing.retain(|racer| racer.1 + ASK_AGAIN > cx.now);
+        while self.next_turn() <= cx.now
             && let Some((peer, _)) = self.claims.pop_front()
         {
             if self.racing.iter().all(|racer| racer.0 != peer) {
@@ -94,6 +96,11 @@ impl Puller {
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        self.racing.iter().map(|racer| racer.1).min().filter(|_| !self.claims.is_empty())
+        (!self.claims.is_empty()).then(|| self.next_turn())
+    }
+
+    /// From when fewer than [`RACERS`] are running.
+    fn next_turn(&self) -> Time {
+        self.racing.iter().nth_back(RACERS - 1).map_or(Time::ZERO, |racer| racer.1)
     }
 }
