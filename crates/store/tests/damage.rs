@@ -1,0 +1,141 @@
+//! A store that is torn, changed or refused at every byte.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use cordon_host::{Catch, LoggedBlock, Record};
+use cordon_ledger::{
+    Batch, Block, BuildId, Digest, Entry, Epoch, Height, LogIndex, Quorum, Round, Signature,
+};
+use cordon_store::{Disk, Store};
+
+const KEY: [u8; 32] = [1; 32];
+
+#[derive(Default)]
+struct Memory {
+    bytes: Mutex<Vec<u8>>,
+    /// The next sync fails, and drops all from this offset on.
+    fail_from: Mutex<Option<usize>>,
+}
+
+impl Disk for Memory {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.bytes.lock().unwrap().len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        into.copy_from_slice(&self.bytes.lock().unwrap()[offset as usize..][..into.len()]);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, new: &[u8]) -> io::Result<()> {
+        let mut bytes = self.bytes.lock().unwrap();
+        bytes.resize(offset as usize, 0);
+        bytes.extend(new);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let Some(from) = self.fail_from.lock().unwrap().take() else { return Ok(()) };
+        self.bytes.lock().unwrap()[from..].fill(0);
+        Err(io::Error::other("the sync failed"))
+    }
+}
+
+fn block(height: u64) -> Record {
+    let entry = Entry::Signature(Signature { build: BuildId(0), bug: [height as u8; 16] });
+    Record::Block(LoggedBlock {
+        height: Height(height),
+        epoch: Epoch(0),
+        previous: (LogIndex(height - 1), Digest::default()),
+        block: Block {
+            batch: Batch([entry].into()),
+            round: Round(0),
+            certificate: Quorum::default(),
+        },
+        signers: Vec::new(),
+        enforced_at_us: 0,
+    })
+}
+
+fn catch(input: Vec<u8>) -> Record {
+    Record::Catch(Catch { build: BuildId(0), bugs: vec![[7; 16]], input: input.into() })
+}
+
+fn records() -> Vec<Record> {
+    vec![block(1), catch(vec![0xC0; 40]), block(2), Record::Lost(false), block(3)]
+}
+
+fn open(bytes: &[u8], key: [u8; 32]) -> (Store<Memory>, Arc<Memory>, Vec<Record>) {
+    let disk = Arc::new(Memory { bytes: Mutex::new(bytes.to_vec()), ..Memory::default() });
+    let mut read = Vec::new();
+    (Store::open(disk.clone(), key, |record| read.push(record)).unwrap(), disk, read)
+}
+
+/// `bytes`, after a store has been opened on them and `records` saved in it.
+fn extended(bytes: &[u8], key: [u8; 32], records: &[Record]) -> Vec<u8> {
+    let (mut store, disk, _) = open(bytes, key);
+    records.iter().for_each(|record| store.append(record));
+    store.on_flushed(store.flush().run(true).unwrap());
+    disk.bytes.lock().unwrap().clone()
+}
+
+/// How many of the records end at or before `offset`.
+fn whole_before(offset: usize) -> usize {
+    let records = records();
+    (1..=records.len()).filter(|&n| extended(&[], KEY, &records[..n]).len() <= offset).count()
+}
+
+#[test]
+fn a_write_torn_at_any_byte_keeps_the_records_before_it_and_those_written_later() {
+    let file = extended(&[], KEY, &records());
+    for length in 0..=file.len() {
+        let whole = &records()[..whole_before(length)];
+        assert_eq!(open(&file[..length], KEY).2, whole, "torn at {length}");
+        let mut later = open(&extended(&file[..length], KEY, &[block(9)]), KEY).2;
+        later.retain(|record| *record != Record::Lost(true));
+        assert_eq!(later, [whole, &[block(9)]].concat(), "torn at {length}");
+    }
+}
+
+#[test]
+fn any_flipped_bit_costs_one_record_and_is_reported_unless_it_is_in_the_last() {
+    let file = extended(&[], KEY, &records());
+    for at in 0..file.len() {
+        let mut expected = records();
+        expected[whole_before(at)] = Record::Lost(true);
+        expected.pop_if(|last| *last == Record::Lost(true));
+        for bit in 0..8 {
+            let mut file = file.clone();
+            file[at] ^= 1 << bit;
+            assert_eq!(open(&file, KEY).2, expected, "bit {bit} of byte {at}");
+        }
+    }
+}
+
+#[test]
+fn what_a_failed_sync_dropped_is_written_again() {
+    for from in 0..extended(&[], KEY, &records()).len() {
+        let (mut store, disk, _) = open(&[], KEY);
+        records().iter().for_each(|record| store.append(record));
+        *disk.fail_from.lock().unwrap() = Some(from);
+        assert!(store.flush().run(true).is_err());
+        store.on_flushed(store.flush().run(true).unwrap());
+        assert_eq!(open(&disk.bytes.lock().unwrap(), KEY).2, records());
+    }
+}
+
+#[test]
+fn a_captured_input_cannot_pass_itself_off_as_a_record() {
+    let mut file = extended(&[], KEY, &[catch(extended(&[], [2; 32], &[block(1)])), block(2)]);
+    file[0] ^= 1;
+    assert_eq!(open(&file, KEY).2, [Record::Lost(true), block(2)]);
+}
+
+#[test]
+fn blocks_after_a_gap_are_not_served_until_the_gap_is_filled() {
+    let file = extended(&[], KEY, &[block(1), block(3)]);
+    let served = |file| (0..5).filter(|&n| open(file, KEY).0.block(Height(n)).is_some()).count();
+    let filled = extended(&file, KEY, &[block(2), block(3)]);
+    assert_eq!((served(&file), served(&filled)), (1, 3));
+}
