@@ -1,9 +1,11 @@
-//! One record on the disk: a mark, a version, a length, a keyed hash and the record.
+//! One record on the disk: a mark, a version, a length, a keyed hash, the record and an end mark.
 
 use cordon_host::Record;
 use cordon_ledger::{decode, encode};
 
 const MARK: [u8; 3] = [0xC0, 0xD0, 0x4E];
+/// Unlike any byte that a frame begins with, so that the next frame cannot complete a torn one.
+const END: u8 = 0xED;
 const VERSION: u8 = 1;
 const CHECK_BYTES: usize = 16;
 const HEADER_BYTES: usize = MARK.len() + 1 + 4 + CHECK_BYTES;
@@ -37,8 +39,9 @@ impl Key {
     pub fn write(&self, record: &Record, into: &mut Vec<u8>) -> usize {
         let body = encode(record);
         let length = (body.len() as u32).to_le_bytes();
-        into.extend([&MARK[..], &[VERSION], &length, &self.check(VERSION, &body), &body].concat());
-        HEADER_BYTES + body.len()
+        let check = self.check(VERSION, &body);
+        into.extend([&MARK[..], &[VERSION], &length, &check, &body, &[END]].concat());
+        HEADER_BYTES + body.len() + 1
     }
 
     pub fn read(&self, bytes: &[u8]) -> Frame {
@@ -51,14 +54,15 @@ impl Key {
         if [m0, m1, m2] != MARK || length > RECORD_BYTES_MAX {
             return Frame::Damaged;
         }
-        let Some(body) = bytes.get(HEADER_BYTES..HEADER_BYTES + length) else {
-            return Frame::Short(HEADER_BYTES + length);
+        let whole = HEADER_BYTES + length + 1;
+        let Some([body @ .., end]) = bytes.get(HEADER_BYTES..whole) else {
+            return Frame::Short(whole);
         };
-        if self.check(version, body) != *check {
+        if *end != END || self.check(version, body) != *check {
             return Frame::Damaged;
         }
         match decode(body).filter(|_| version == VERSION) {
-            Some(record) => Frame::Sound(Box::new(record), HEADER_BYTES + length),
+            Some(record) => Frame::Sound(Box::new(record), whole),
             None => Frame::Newer,
         }
     }
