@@ -62,6 +62,11 @@ pub enum Record {
         host: HostId,
         how: String,
     },
+    /// This machine has done its part of a step's start, so long after it was due.
+    Played {
+        step: usize,
+        late_us: Micros,
+    },
     View(View),
     /// Bugs that really exist and that the lab let loose. Any other signature is a fake.
     Truth {

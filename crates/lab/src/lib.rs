@@ -25,6 +25,10 @@ pub use wire::hooks;
 
 /// Few threads, so that the lab cannot crowd out the hosts that it measures.
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    // Among thousands of busy hosts the lab would be seconds late with its faults and catches,
+    // which makes a scenario gentler than it says. Only root may do this; `lab_late_ms` tells.
+    // Hosts do not inherit it: the threads that start them exist already.
+    let _ = rustix::process::nice(-15);
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads((cores / 8).clamp(2, 4)).enable_all().build()?;

@@ -44,6 +44,8 @@ pub struct Outbreak {
     pub covered: bool,
     pub at_s: f64,
     pub reporters: usize,
+    /// From the first reporter's catch to the last one's.
+    pub caught_over_ms: f64,
     pub input_bytes_max: usize,
     pub entries: Vec<u64>,
     /// More than one means that it took a view change.
@@ -118,6 +120,8 @@ pub struct Cost {
     /// Cores kept busy, on average, while the scenario played.
     pub hosts_cores: f64,
     pub lab_cores: f64,
+    /// The most that any step was behind the scenario's clock.
+    pub lab_late_ms: f64,
     /// Of a core, for one host, before the first event.
     pub idle_cpu_percent: Option<f64>,
     /// An ordinary host's own memory before the first event: the mean, and the most.

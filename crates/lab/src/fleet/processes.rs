@@ -20,6 +20,7 @@ pub struct Processes {
     /// started only from these, which last as long as the fleet.
     parents: rayon::ThreadPool,
     children: Mutex<BTreeMap<HostId, Child>>,
+    dying: Mutex<Vec<Child>>,
     /// Every host's standard error. One shared descriptor, opened for appending.
     log: File,
     /// The CPU time of hosts that the lab has killed.
@@ -31,8 +32,8 @@ pub struct Processes {
 impl Processes {
     pub fn new(log: File) -> Result<Self> {
         let parents = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
-        let (children, spent_us, closed) = Default::default();
-        Ok(Self { parents, children, log, spent_us, closed })
+        let (children, dying, spent_us, closed) = Default::default();
+        Ok(Self { parents, children, dying, log, spent_us, closed })
     }
 
     /// Starts `hosts` several at a time. `command` is called just before each starts.
@@ -56,6 +57,7 @@ impl Processes {
             self.children.lock().insert(host, child);
             Ok(())
         };
+        self.bury();
         self.parents.install(|| hosts.par_iter().try_for_each(start))
     }
 
@@ -72,18 +74,22 @@ impl Processes {
         }
     }
 
-    /// Kills all of `hosts` as nearly at once as it can, and waits until they are gone.
+    /// Kills all of `hosts` as nearly at once as it can. It does not wait for them to be gone,
+    /// which on a busy machine would give the fleet a second to recover before the next event.
     pub fn kill(&self, hosts: &[HostId]) {
         // Taken out first, or `reap` could find them dead and blame them for it.
         let doomed: Vec<_> =
             hosts.iter().filter_map(|host| self.children.lock().remove(host)).collect();
+        self.spent_us.fetch_add(doomed.iter().map(|child| cpu_us(pid(child))).sum(), Relaxed);
         for child in &doomed {
             let _ = kill(pid(child), Signal::SIGKILL);
         }
-        for mut child in doomed {
-            self.spent_us.fetch_add(cpu_us(pid(&child)), Relaxed);
-            let _ = child.wait();
-        }
+        self.dying.lock().extend(doomed);
+    }
+
+    /// Waits until every killed host has let go of its files and ports.
+    fn bury(&self) {
+        self.dying.lock().drain(..).for_each(|mut child| drop(child.wait()));
     }
 
     /// Kills every host, and starts no more.
@@ -91,6 +97,7 @@ impl Processes {
         *self.closed.write() = true;
         let hosts: Vec<_> = self.children.lock().keys().copied().collect();
         self.kill(&hosts);
+        self.bury();
     }
 
     /// Lets the hosts outlive this value and this process.
@@ -100,6 +107,7 @@ impl Processes {
 
     /// The hosts that have exited by themselves, and how.
     pub fn reap(&self) -> Vec<(HostId, String)> {
+        self.dying.lock().retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         let mut dead = Vec::new();
         for (host, _) in self.pids() {
             let mut children = self.children.lock();

@@ -16,11 +16,17 @@ pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
         }
     }
     let mut outcome = CatchUp { hosts: 0, max: Some(0.0), never: 0 };
-    for (host, back) in returns(case) {
+    let needed = case.log.needed();
+    for (host, back, height) in returns(case) {
         let next_fault = case.faults.during(host, back, Micros::MAX).map(|span| span.from).min();
         let watched_until = next_fault.unwrap_or(Micros::MAX);
         let mut times = caught_up.get(&host).into_iter().flatten().copied();
-        let done = times.find(|at| (back..=watched_until).contains(at));
+        let mut done = times.find(|at| (back..=watched_until).contains(at));
+        // On a busy machine the lab may not yet have heard of the newest signature. It counts too.
+        let unheard = needed.iter().filter(|(index, since)| *index > height && *since <= back);
+        if let Some((index, _)) = unheard.max() {
+            done = done.zip(case.log.enforced(host, &[*index])).map(|(a, b)| a.max(b));
+        }
         let start = match done {
             Some(done) if done - back <= CATCH_UP_WITHIN => Some(back),
             // A host learns that it is current from the committee, so its clock waits for a
@@ -42,13 +48,14 @@ pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
     outcome
 }
 
-/// Each time that a correct host's last fault ended.
-fn returns(case: &Case) -> Vec<(HostId, Micros)> {
+/// Each time that a correct host's last fault ended, with the height that it was to reach.
+fn returns(case: &Case) -> Vec<(HostId, Micros, u64)> {
     let mut returns = Vec::new();
     for host in 0..case.run.hosts {
         let absences = case.faults.spans(host).iter().filter(|span| span.kind.stays_correct());
-        let ends = absences.map(|span| span.to).filter(|to| *to != Micros::MAX);
-        returns.extend(ends.filter(|&to| case.faults.untouched(host, to, to)).map(|to| (host, to)));
+        let last =
+            absences.filter(|s| s.to != Micros::MAX && case.faults.untouched(host, s.to, s.to));
+        returns.extend(last.map(|span| (host, span.to, span.height)));
     }
     returns.dedup();
     returns

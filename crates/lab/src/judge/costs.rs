@@ -33,6 +33,9 @@ pub fn cost(case: &Case) -> Cost {
                 add(&mut cost.member_counters, members);
                 add(&mut cost.ordinary_counters, ordinary);
             }
+            Record::Played { late_us, .. } => {
+                cost.lab_late_ms = cost.lab_late_ms.max(millis(*late_us))
+            }
             Record::Clock { error_us, .. } => {
                 cost.clock_error_ms = cost.clock_error_ms.max(millis(*error_us));
             }

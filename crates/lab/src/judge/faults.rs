@@ -10,6 +10,8 @@ pub struct Span {
     pub from: Micros,
     /// `Micros::MAX` if it never ended.
     pub to: Micros,
+    /// The log's height then, as far as the lab knew.
+    pub height: u64,
 }
 
 pub struct Faults {
@@ -32,15 +34,15 @@ impl Faults {
                 Record::Fault { cause, kind, hosts } => {
                     for &host in hosts.iter().filter(|&&host| host < run.hosts) {
                         let (cause, kind) = (*cause, kind.clone());
-                        let span = Span { cause, kind, from: line.t, to: Micros::MAX };
+                        let span = Span { cause, kind, from: line.t, to: Micros::MAX, height: 0 };
                         faults.spans[host as usize].push(span);
                     }
                 }
-                Record::Healed { cause, hosts, .. } => {
+                Record::Healed { cause, hosts, height } => {
                     for &host in hosts.iter().filter(|&&host| host < run.hosts) {
                         let spans = faults.spans[host as usize].iter_mut();
-                        let ended = spans.filter(|span| span.cause == *cause);
-                        ended.for_each(|span| span.to = span.to.min(line.t));
+                        let ended = spans.filter(|span| span.cause == *cause && span.to > line.t);
+                        ended.for_each(|span| (span.to, span.height) = (line.t, *height));
                     }
                 }
                 Record::View(view) if faults.committees.last().is_none_or(|c| c.1 < view.epoch) => {

@@ -49,6 +49,12 @@ impl<'a> Log<'a> {
         times.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
+    /// The indexes that outbreaks need, each with when any host first enforced it.
+    pub fn needed(&self) -> Vec<(u64, Micros)> {
+        let first = |index: &u64| Some((*index, self.enforcers(*index).map(|(_, at)| at).min()?));
+        self.enforced.keys().filter_map(first).collect()
+    }
+
     pub fn enforcers(&self, index: u64) -> impl Iterator<Item = (HostId, Micros)> {
         self.enforced.get(&index).into_iter().flatten().map(|(host, at)| (*host, *at))
     }

@@ -89,6 +89,9 @@ impl<'a> Outbreak<'a> {
         let entries = self.indexes.clone().unwrap_or_default();
         let rounds = entries.iter().filter_map(|index| case.log.entries.get(index)?.1.round).max();
         let end = self.start + worst.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
+        // In reverse, so that a reporter which had to try again keeps its first time.
+        let reporters: BTreeMap<_, _> =
+            self.catches.iter().rev().map(|c| (c.call.host, c.at)).collect();
         outcome::Outbreak {
             service: self.service.into(),
             bug: self.bug.into(),
@@ -101,7 +104,8 @@ impl<'a> Outbreak<'a> {
             in_time: complaint.is_none(),
             covered,
             at_s: case.seconds(self.start),
-            reporters: self.catches.iter().map(|c| c.call.host).collect::<BTreeSet<_>>().len(),
+            reporters: reporters.len(),
+            caught_over_ms: millis(reporters.values().max().map_or(0, |at| at - self.start)),
             input_bytes_max: self.catches.iter().map(|c| c.call.bytes).max().unwrap_or(0),
             rounds: rounds.filter(|_| !covered).map(|round| round + 1),
             faulty_members,

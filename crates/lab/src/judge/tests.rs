@@ -262,6 +262,19 @@ fn catch_up_takes_five_seconds_at_most_given_a_quorum() {
 }
 
 #[test]
+fn catching_up_includes_a_signature_that_the_lab_had_not_heard_of_yet() {
+    let mut story = Story::new();
+    story.fault(500, Some(1500), FaultKind::Cut, &[7]).at(1500, Record::CaughtUp { host: 7 });
+    story.edit(|record| {
+        if let Record::Healed { height, .. } = record {
+            *height = 0;
+        }
+    });
+    story.enforces(&[7], Some(6500)).breaks(&[]);
+    story.enforces(&[7], Some(6501)).breaks(&[CatchUp]);
+}
+
+#[test]
 fn one_legitimate_request_blocked_is_a_breach() {
     let mut story = Story::new();
     let outcome =

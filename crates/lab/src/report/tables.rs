@@ -84,6 +84,7 @@ pub fn costs(outcome: &Outcome) -> Markup {
     let mut rows = vec![
         ("Cores kept busy by the hosts", format!("{:.2} of {}", cost.hosts_cores, cost.cores)),
         ("Cores kept busy by the lab", format!("{:.2}", cost.lab_cores)),
+        ("The lab's latest event was behind by", milliseconds(Some(cost.lab_late_ms))),
         ("An idle host's own memory", format!("{:.1} MB", cost.idle_memory_mb)),
         ("The largest member, at its peak", format!("{:.0} MB", cost.member_peak_mb)),
         ("Packets sent by each host", number(cost.packets_per_host.round())),

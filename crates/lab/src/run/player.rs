@@ -208,6 +208,7 @@ impl Player {
             }
             Action::Cut(_) | Action::Backlog(_) | Action::Rotate(_) => {}
         }
+        stage.record(Record::Played { step, late_us: stage.now() - at });
         for (cause, hosts) in replaced {
             stage.healed(cause, &hosts);
         }
