@@ -96,6 +96,17 @@ fn what_is_caught_without_a_quorum_is_confirmed_on_healing() {
 }
 
 #[test]
+fn hosts_that_turn_bad_later_still_count_in_an_earlier_outbreak() {
+    let result = play(
+        4,
+        r#"{ at = "0s", do = "outbreak", reporters = 1 },
+           { at = "3s", do = "worm", doubling = "1h", infected = 2, detectors = 0 },
+           { at = "3s", do = "bad-relays", count = 2, behaviour = "swallow" }"#,
+    );
+    assert_eq!(result["outbreaks"][0]["installed"], 24);
+}
+
+#[test]
 fn three_machines_play_one_scenario_and_their_histories_merge() {
     let dir = scenario(
         2,

@@ -150,9 +150,12 @@ impl<'a> Case<'a> {
         round((at - self.began) as f64 / SECOND as f64, 3)
     }
 
+    /// Only correct hosts' readings say anything about the log.
     fn readings(&self) -> impl Iterator<Item = (Micros, &'a Reading)> {
         self.lines.iter().filter_map(|line| match &line.record {
-            Record::Reading(reading) => Some((line.t, reading)),
+            Record::Reading(reading) if self.faults.correct(reading.host, line.t) => {
+                Some((line.t, reading))
+            }
             _ => None,
         })
     }

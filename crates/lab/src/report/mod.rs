@@ -49,11 +49,7 @@ fn header(outcome: &Outcome) -> Markup {
     let out_of = |whole: u64| format!("of {}", number(whole as f64));
     let tiles = [
         ("Time to confirm", worst(|o| o.confirm_ms), format!("to a certificate{among}")),
-        (
-            "Time to immunity",
-            worst(|o| o.immunity_ms.max),
-            format!("to the last healthy host{among}"),
-        ),
+        ("Time to immunity", worst(|o| o.immunity_ms.max), format!("to the last host{among}")),
         ("Hosts infected", number(outcome.infected as f64), out_of(u64::from(*hosts))),
         (
             "Legitimate blocked",

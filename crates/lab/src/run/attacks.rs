@@ -10,7 +10,7 @@ use rand_distr::{Distribution, Exp1, Zipf};
 use tokio::sync::Semaphore;
 
 use super::clock::micros;
-use super::reader::sweep;
+use super::reader::{Depth, sweep};
 use super::stage::Stage;
 use super::world::{Harm, World};
 use crate::history::{Cause, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND};
@@ -90,7 +90,7 @@ impl Stage {
         .await;
         if self.outside_faults {
             // The power may go without warning, and take the hosts' times with it.
-            self.read_news(&self.local(World::correct)).await;
+            sweep(self.local(World::answers), |host| self.read(host, Depth::News)).await;
         }
     }
 

@@ -113,24 +113,27 @@ impl Stage {
             self.read(host, Depth::Last).await;
         })
         .await;
-        let outbreaks = self.released();
-        if !outbreaks.is_empty() && !hosts.is_empty() {
-            let machines = self.fleet.layout.machines();
-            let tests = hosts.len().max(LAST_TESTS_MIN / machines as usize) as u32;
-            sweep((0..tests).collect(), |test| {
-                let (host, turn) =
-                    (hosts[test as usize % hosts.len()], test * machines + self.fleet.layout.place);
-                self.test(
-                    host,
-                    outbreaks[test as usize % outbreaks.len()],
-                    turn / outbreaks.len() as u32,
-                )
-            })
-            .await;
-        }
+        let incorrect = self.local(|world, host| world.answers(host) && !world.correct(host));
+        sweep(incorrect, |host| self.read(host, Depth::News)).await;
+        self.test_guards(&hosts).await;
         meter.report().await;
         self.lift_faults();
         self.record(Record::Finished {});
+    }
+
+    /// Goes round the hosts, the outbreaks and their variants together.
+    async fn test_guards(&self, hosts: &[HostId]) {
+        let (outbreaks, layout) = (self.released(), &self.fleet.layout);
+        if outbreaks.is_empty() || hosts.is_empty() {
+            return;
+        }
+        let tests = hosts.len().max(LAST_TESTS_MIN / layout.machines() as usize) as u32;
+        let test = |turn: u32| {
+            let host = hosts[turn as usize % hosts.len()];
+            let variant = turn / outbreaks.len() as u32 * layout.machines() + layout.place;
+            self.test(host, outbreaks[turn as usize % outbreaks.len()], variant)
+        };
+        sweep((0..tests).collect(), test).await;
     }
 
     /// The run has been recorded. The audit that follows should fail only for what is in the log.

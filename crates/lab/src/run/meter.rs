@@ -74,13 +74,12 @@ impl Meter {
     /// Adds up one process's life: call it once, at the end or before the host is killed.
     pub async fn weigh(&self, host: HostId) {
         let (fleet, world) = (&self.stage.fleet, &self.stage.world);
-        let answers = world.lock().answers(host);
-        let counters = if answers { fleet.api.counters(host).await } else { None };
+        let counters = fleet.api.counters(host).await;
         let peak_kb = fleet.processes.memory_kb(host, Memory::Peak).unwrap_or(0);
         let mut tally =
             if world.lock().sat.contains(&host) { &self.members } else { &self.ordinary }.lock();
-        // What a liar spends on lying is the lab's cost, not the system's.
-        if world.lock().last_lied[host as usize].is_none() {
+        // What a host spends on a flood is the lab's cost, not the system's.
+        if self.stage.board.counter(host, Counter::JunkOffered).load(SeqCst) == 0 {
             tally.peak_kb = tally.peak_kb.max(peak_kb);
         }
         for (name, value) in counters.unwrap_or_default() {

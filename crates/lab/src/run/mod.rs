@@ -20,6 +20,7 @@ mod recorder;
 mod roles;
 mod sight;
 mod stage;
+mod taking;
 mod world;
 
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};

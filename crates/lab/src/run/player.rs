@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Context, Result, anyhow};
 use cordon_board::{CUTS_MAX, Counter, Outbreak, Role};
 use nix::sys::signal::Signal;
-use tokio::task::block_in_place;
+use tokio::task::{JoinHandle, block_in_place};
 
-use super::reader::{Depth, sweep};
 use super::stage::Stage;
+use super::taking::Taking;
 use super::world::{Cue, Ended, World};
 use super::{meter::Meter, roles};
 use crate::fleet::disk;
@@ -25,12 +25,15 @@ pub struct Player {
     cuts: [Option<usize>; CUTS_MAX as usize],
     /// Each local host's synced lengths at earlier moments, for `disk = "old"`.
     marks: HashMap<HostId, Vec<u64>>,
+    /// By step: what is left of killing or pausing its hosts.
+    takings: HashMap<usize, JoinHandle<()>>,
 }
 
 impl Player {
     pub fn new(stage: Arc<Stage>) -> Self {
         let meter = Arc::new(Meter::new(stage.clone()));
-        Self { stage, meter, cuts: [None; CUTS_MAX as usize], marks: HashMap::new() }
+        let (marks, takings) = Default::default();
+        Self { stage, meter, cuts: [None; CUTS_MAX as usize], marks, takings }
     }
 
     /// Returns whether every promise held. The first `missed` cues were given before this
@@ -61,6 +64,11 @@ impl Player {
         }
         if let Cue::Start { step, hosts, .. } = &cue {
             self.before(*step, hosts).await;
+        }
+        if let Cue::End { step, .. } = &cue
+            && let Some(taking) = self.takings.remove(step)
+        {
+            taking.await?;
         }
         let ended = self.note(&cue)?;
         match cue {
@@ -107,7 +115,7 @@ impl Player {
         Ok(())
     }
 
-    /// Takes what a host knows before it is lost, and puts the fault on record before it bites.
+    /// A fault goes on record before it bites.
     async fn before(&mut self, step: usize, cast: &[HostId]) {
         let (stage, cause) = (&self.stage, Cause::Step(step));
         let hosts = stage.fleet.layout.only_local(cast);
@@ -117,28 +125,23 @@ impl Player {
             Action::Cut(_) => FaultKind::Cut,
             Action::Worm(_) => FaultKind::Infected,
             Action::Traitors(_) | Action::Junk(_) | Action::BadRelays(_) => {
-                return self.before_lying(step, cast).await;
+                return self.before_lying(step, cast);
             }
             Action::Outbreak(_) | Action::Backlog(_) | Action::Rotate(_) => {
                 return self.mark_disks();
             }
             Action::Traffic(_) => return,
         };
-        if kind != FaultKind::Cut {
-            stage.read_news(&hosts).await;
-        }
-        if kind == FaultKind::Crashed {
-            let members = stage.local(|world, host| world.member(host) && hosts.contains(&host));
-            sweep(members, |host| self.meter.weigh(host)).await;
-        }
-        if !hosts.is_empty() {
+        if kind.stops_answers() {
+            let taking = Taking { stage: stage.clone(), meter: self.meter.clone(), step, kind };
+            self.takings.insert(step, taking.take(hosts).await);
+        } else if !hosts.is_empty() {
             stage.record(Record::Fault { cause, kind, hosts });
         }
     }
 
-    async fn before_lying(&self, step: usize, cast: &[HostId]) {
+    fn before_lying(&self, step: usize, cast: &[HostId]) {
         let stage = &self.stage;
-        stage.read_news(&stage.fleet.layout.only_local(cast)).await;
         let mut by_lie = BTreeMap::<String, Vec<HostId>>::new();
         for (host, role) in self.roles(step, cast) {
             if stage.fleet.layout.local().contains(&host) {
@@ -201,12 +204,10 @@ impl Player {
         match &stage.scenario.steps[step].action {
             Action::Outbreak(outbreak) => stage.outbreak(step, at, outbreak.over, cast),
             Action::Worm(_) | Action::Traffic(_) => self.stream(step),
-            Action::Crash(_) => block_in_place(|| stage.fleet.processes.kill(&hosts)),
-            Action::Pause(_) => stage.fleet.processes.signal(&hosts, Signal::SIGSTOP),
             Action::Traitors(_) | Action::Junk(_) | Action::BadRelays(_) => {
                 stage.fleet.poke(&hosts)
             }
-            Action::Cut(_) | Action::Backlog(_) | Action::Rotate(_) => {}
+            _ => {}
         }
         stage.record(Record::Played { step, late_us: stage.now() - at });
         for (cause, hosts) in replaced {
@@ -300,13 +301,5 @@ impl Player {
             marks.retain(|mark| *mark < synced);
             marks.push(synced);
         }
-    }
-}
-
-impl Stage {
-    /// Only hosts that can be believed are read.
-    pub async fn read_news(&self, hosts: &[HostId]) {
-        let hosts = hosts.iter().copied().filter(|&host| self.world.lock().correct(host));
-        sweep(hosts.collect(), |host| self.read(host, Depth::News)).await;
     }
 }

@@ -47,7 +47,8 @@ pub async fn sweep<F: Future<Output = ()>>(hosts: Vec<HostId>, each: impl Fn(Hos
 }
 
 impl Stage {
-    /// Records what a correct host shows of its log, if it is ready to show any.
+    /// Records what a host shows of its log, if it is ready to show any. A liar is read only for
+    /// the times of outbreaks before it turned: its lies are to its peers, never in its API.
     pub async fn read(&self, host: HostId, depth: Depth) {
         let cursor = self.reader.cursors.lock().entry(host).or_default().clone();
         let mut read_to = cursor.lock().await;
@@ -84,6 +85,7 @@ impl Stage {
             self.record(Record::Page { id: id.clone(), from, entries });
         }
         reading.pages.push(id);
+        let believed = self.world.lock().believed(host);
         for api::Entry { entry, enforced_at_us, timeline } in page {
             let signature = entry.service.clone().zip(entry.bug.clone());
             if entry.index > read_to && signature.is_some_and(|s| self.plan.wanted.contains(&s)) {
@@ -94,7 +96,9 @@ impl Stage {
                     wall.inspect(|wall| self.milestone(host, entry.index, stage, clock.at(*wall)));
                 }
             }
-            self.take_entry(host, entry);
+            if believed {
+                self.take_entry(host, entry);
+            }
         }
     }
 

@@ -213,9 +213,12 @@ impl World {
         !self.has(host, Harm::Crashed) && !self.has(host, Harm::Paused)
     }
 
-    /// Whether it answers, and its answers can be believed.
+    pub fn believed(&self, host: HostId) -> bool {
+        !self.has(host, Harm::Lying) && !self.has(host, Harm::Infected)
+    }
+
     pub fn correct(&self, host: HostId) -> bool {
-        self.answers(host) && !self.has(host, Harm::Lying) && !self.has(host, Harm::Infected)
+        self.answers(host) && self.believed(host)
     }
 
     pub fn member(&self, host: HostId) -> bool {

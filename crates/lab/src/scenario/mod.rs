@@ -237,9 +237,12 @@ mod tests {
 
     #[test]
     fn every_shipped_scenario_parses() {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-        for file in std::fs::read_dir(folder).unwrap() {
-            Scenario::load(&file.unwrap().path(), Overrides::default()).unwrap();
+        let mut paths = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")];
+        while let Some(path) = paths.pop() {
+            match std::fs::read_dir(&path) {
+                Ok(folder) => paths.extend(folder.map(|entry| entry.unwrap().path())),
+                Err(_) => drop(Scenario::load(&path, Overrides::default()).unwrap()),
+            }
         }
     }
 }
