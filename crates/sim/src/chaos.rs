@@ -31,9 +31,11 @@ enum Fault {
     Weather,
     BlindSpots,
     Roster,
+    /// Some hosts stay cut off, with the liars for company, while the committee moves on.
+    Stranded,
 }
 
-const FAULTS: [Fault; 12] = [
+const FAULTS: [Fault; 13] = [
     Fault::Crash,
     Fault::PowerCut,
     Fault::Blackout,
@@ -46,6 +48,7 @@ const FAULTS: [Fault; 12] = [
     Fault::Weather,
     Fault::BlindSpots,
     Fault::Roster,
+    Fault::Stranded,
 ];
 
 pub struct Chaos {
@@ -56,6 +59,7 @@ pub struct Chaos {
     kinds: Vec<Fault>,
     bugs: u32,
     roster_changed: bool,
+    stranded: Vec<HostId>,
 }
 
 impl Chaos {
@@ -75,7 +79,8 @@ impl Chaos {
         }
         let count = dice.random_range(1..=6);
         let kinds = FAULTS.sample(&mut dice, count).copied().collect();
-        Self { world: World::new(plan), faults: 0, dice, kinds, bugs: 0, roster_changed: false }
+        let world = World::new(plan);
+        Self { world, faults: 0, dice, kinds, bugs: 0, roster_changed: false, stranded: Vec::new() }
     }
 
     pub fn run(&mut self) -> Verdict {
@@ -96,6 +101,7 @@ impl Chaos {
             }
             self.storm()?;
         }
+        self.stranded.clear();
         self.calm()?;
         self.settle()?;
         self.timed_outbreak()
@@ -203,6 +209,7 @@ impl Chaos {
                 ..weather
             }),
             Fault::Roster => self.change_roster(victims[0]),
+            Fault::Stranded => return self.strand(victims),
             Fault::Blackout => {
                 victims = if dice.random() { world.hosts() } else { world.members() };
                 victims.retain(|&host| world.chain().fleet().get(host).is_some());
@@ -234,6 +241,21 @@ impl Chaos {
         }
     }
 
+    /// The first time, chooses who is stranded. Later, restarts one of them where it is.
+    fn strand(&mut self, victims: Vec<HostId>) -> Verdict {
+        self.stranded.retain(|&host| self.world.chain().fleet().get(host).is_some());
+        if let Some(&host) = self.stranded.choose(&mut self.dice) {
+            self.strike(host, Fault::LostDisk);
+            self.world.start(host)?;
+            return self.world.run_for(up_to(ms(3000), &mut self.dice));
+        }
+        self.stranded = [victims, vec![self.any_host()]].concat();
+        self.calm()?;
+        self.world.order_rotation();
+        let epoch = self.world.chain().committee().epoch();
+        self.world.run_until(ms(3000), |world| world.chain().committee().epoch() > epoch).map(drop)
+    }
+
     /// Once in a run: the fleet has only one host to spare.
     fn change_roster(&mut self, host: HostId) {
         if !self.world.is_honest(host) || std::mem::replace(&mut self.roster_changed, true) {
@@ -250,9 +272,15 @@ impl Chaos {
         }
     }
 
-    /// Ends every fault but the liars.
+    /// Ends every fault but the liars and the stranding.
     fn calm(&mut self) -> Verdict {
         self.world.heal();
+        if !self.stranded.is_empty() {
+            let mut rest = self.world.hosts();
+            rest.retain(|&host| self.world.is_honest(host) && !self.stranded.contains(&host));
+            self.world.cut(&self.stranded, &rest);
+            self.world.cut(&rest, &self.stranded);
+        }
         self.world.set_weather(Weather::default());
         for host in self.world.hosts() {
             if self.kinds.contains(&Fault::SickDisk) {

@@ -393,7 +393,7 @@ impl World {
     fn end_flush(&mut self, at: usize) -> Verdict {
         let (host, process) = (self.machines[at].host, self.machines[at].process());
         let (flush, syncs, height) = process.flushing.take().expect("each start has one end");
-        // Now and then the kernel writes back what nobody asked it to sync.
+        // Sooner or later the kernel writes back what nobody asked it to sync.
         let sync = syncs > 0 || self.dice.random_ratio(1, 3);
         let Ok(flushed) = flush.run(sync) else {
             note!(self, "h{host} fails to flush");
@@ -405,6 +405,8 @@ impl World {
         if sync {
             note!(self, "h{host} has synced");
             self.judge.on_synced(host, height);
+        } else {
+            self.flush_by(at, self.now + ms(LAZY_WRITE_MS.end));
         }
         self.start_flush(at);
         (0..syncs).try_for_each(|_| self.step(at, Input::Synced))
