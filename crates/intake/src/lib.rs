@@ -21,6 +21,7 @@ use cordon_ledger::{
     Backed, BugId, BuildId, Case, Context, Digest, HostId, Rejection, Replayed, Seal, SecretKey,
     Signature, Standing, Statement, Time,
 };
+use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
@@ -269,9 +270,7 @@ impl Intake {
             self.counts.reports_rejected += case.reports.len() as u64;
             return;
         }
-        // Most of a flood is from known liars, whose cases are not worth ranking.
-        let rank =
-            if self.bans.has(cx.now, from) { Rank::BANNED } else { Rank::case(cx, from, &case) };
+        let rank = self.bans.demote(cx.now, from, Rank::case(cx, from, &case));
         let reports = case.reports.len() as u64;
         if self.enqueue(Job { from, rank, task: Task::Admit(case) }, out) {
             self.counts.reports_queued += reports;
@@ -315,13 +314,13 @@ impl Intake {
                     out.push(Output::Send(vec![from], Message::Held(signature)));
                     continue;
                 }
-                Task::Admit(case) => match Backed::verify(case, cx.chain) {
+                Task::Admit(case) => match self.check_seals(cx, case) {
                     Ok(backed) => Task::Confirm(backed),
                     // Honest enough, if a handover came in between.
                     Err(Rejection::TooFewReports) => continue,
                     Err(_) => {
                         self.counts.reports_rejected += cx.chain.committee().plurality() as u64;
-                        self.ban(cx, [from]);
+                        self.ban(cx, rank, [from]);
                         self.queue.on_forged(cx.now);
                         continue;
                     }
@@ -332,6 +331,18 @@ impl Intake {
             let job = self.queue.start(cx.now, Job { from, rank, task });
             self.counts.replays += 1;
             out.push(Output::Replay { job, build: signature.build, input });
+        }
+    }
+
+    /// A forger can claim the best rank there is. One seal, chosen privately, usually gives it
+    /// away for a fraction of what checking them all would cost.
+    fn check_seals(&mut self, cx: Context, case: Case) -> Result<Backed, Rejection> {
+        case.check_reporters(cx.chain)?;
+        let sample = self.rng.random_range(0..case.reports.len());
+        if case.are_sealed(cx.chain, &case.reports[sample..=sample]) {
+            Backed::verify(case, cx.chain)
+        } else {
+            Err(Rejection::BadSeal)
         }
     }
 
@@ -357,11 +368,11 @@ impl Intake {
                 // Replay is deterministic, so all of them lied. The signature is not at fault.
                 Err(backed) => {
                     self.counts.reports_rejected += backed.case().reports.len() as u64;
-                    self.ban(cx, backed.case().reporters().chain([from]));
+                    self.ban(cx, rank, backed.case().reporters().chain([from]));
                     out.extend((rank == Rank::PROOF).then_some(Output::FalseProof { from }));
                 }
             },
-            _ if !bugs.contains(&signature.bug) => self.ban(cx, [from]),
+            _ if !bugs.contains(&signature.bug) => self.ban(cx, rank, [from]),
             Task::Witness { input, .. } => {
                 let seal = report(cx, &self.identity, signature, Digest::of_bytes(&input));
                 out.push(Output::Send(vec![from], Message::Report { signature, seal }));
@@ -381,9 +392,9 @@ impl Intake {
         }
     }
 
-    fn ban(&mut self, cx: Context, liars: impl IntoIterator<Item = HostId>) {
+    fn ban(&mut self, cx: Context, rank: Rank, liars: impl IntoIterator<Item = HostId>) {
         self.counts.bans +=
-            liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar)).count() as u64;
+            liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar, rank)).count() as u64;
     }
 
     pub fn on_installed(&mut self, cx: Context) {

@@ -31,8 +31,8 @@ impl Rank {
     pub const BANNED: Self = Self(u32::MAX);
     /// Ranks are kept in sixteenths of a place.
     const PLACE: u32 = 16;
-    const TRUSTED: Self = Self(24 * Self::PLACE);
-    const UNASSIGNED: Self = Self(NEAR_WITNESSES as u32 * Self::PLACE);
+    pub const TRUSTED: Self = Self(24 * Self::PLACE);
+    pub const UNASSIGNED: Self = Self(NEAR_WITNESSES as u32 * Self::PLACE);
 
     pub fn case(cx: Context, sender: HostId, case: &Case) -> Self {
         let assigned: Vec<_> =
@@ -57,7 +57,7 @@ impl Rank {
         if assigned { Self(Self::PLACE) } else { Self::UNASSIGNED }
     }
 
-    fn is_trusted(self) -> bool {
+    pub fn is_trusted(self) -> bool {
         self <= Self::TRUSTED
     }
 }

@@ -38,6 +38,11 @@ impl Case {
 
     /// Whether each report was sealed by the enrolled host that it names.
     pub fn is_sealed(&self, chain: &Chain) -> bool {
+        self.are_sealed(chain, &self.reports)
+    }
+
+    /// As [`Case::is_sealed`], for some of its reports.
+    pub fn are_sealed(&self, chain: &Chain, reports: &[Report]) -> bool {
         let input = Digest::of_bytes(&self.input);
         let digest =
             Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());
@@ -45,7 +50,7 @@ impl Case {
             let key = chain.fleet().get(report.host)?.identity();
             Some(Claim { key, digest, seal: report.seal })
         };
-        self.reports.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|c| chain.verify(&c))
+        reports.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|c| chain.verify(&c))
     }
 }
 
