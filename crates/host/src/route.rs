@@ -30,6 +30,9 @@ impl Host {
                 self.extend(Some(from), &blocks);
             }
             Message::Intake(message) => {
+                if operator && let intake::Message::Handoff { signature, .. } = message {
+                    self.out.actions.push(Action::Reached(signature, Stage::Caught));
+                }
                 let seat = Seat(self.member.as_ref());
                 self.intake.on_message(cx, &seat, from, message, &mut self.out.intake);
             }

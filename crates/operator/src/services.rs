@@ -78,7 +78,7 @@ impl Session {
         let (mut waiting, mut since) =
             (Vec::from_iter(self.chain().fleet().hosts()), Instant::now());
         while !waiting.is_empty() && since.elapsed() < STALL {
-            self.follow(|_, _, _| ());
+            std::thread::sleep(self.patience());
             let height = self.chain().height();
             let mut answers = self.roll(&waiting, 3);
             answers.retain(|_, answer| answer.fetching || answer.height < height);

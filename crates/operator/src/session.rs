@@ -1,6 +1,6 @@
 //! An operator's connection to the fleet: it follows the log, and asks hosts where they stand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -124,43 +124,45 @@ impl Session {
     /// As a host's roll call does, it counts an answer only once the log bears it out.
     pub(crate) fn catch_up(&mut self) -> Reach {
         let (mut reach, mut calls) = (Reach::Nobody, 0);
-        let (nonce, mut answers) = (rand::random(), BTreeMap::new());
+        let (nonce, mut answers, mut failed) = (rand::random(), BTreeMap::new(), BTreeSet::new());
         while calls < CALLS_MAX && reach != Reach::Quorum {
             // The members that this history knows of may all be gone.
             let others = self.chain().fleet().hosts().sample(&mut rand::rng(), ORDINARY_PER_CALL);
             self.send(self.members().into_iter().chain(others), Message::Roll { nonce });
             let (height, until) = (self.chain().height(), Instant::now() + self.patience());
+            let committee = self.chain().committee().clone();
             while !self.is_vouched_for(&answers)
+                && self.members_whose(&answers, |a| a.height > height) < committee.plurality()
                 && let Some(answer) = self.next_presence(nonce, until)
             {
                 answers.extend([answer]);
             }
-            let (epoch, ahead) =
-                (self.chain().committee().epoch(), |p: &Presence| p.height > height);
-            let mut sources: Vec<_> = answers.iter().filter(|(_, p)| ahead(p)).collect();
-            // Liars claim the most, so the tallest claim that f+1 hosts make goes first.
-            sources.sort_by_key(|(_, presence)| std::cmp::Reverse(presence.height));
-            let boasts = self.chain().committee().plurality().min(sources.len().max(1)) - 1;
-            sources.rotate_left(boasts);
-            self.download(sources.into_iter().map(|(&host, p)| (host, p.height)).collect());
-            calls += u32::from(self.chain().committee().epoch() == epoch);
-            reach = match answers.is_empty() {
-                true => Reach::Nobody,
-                false if self.is_vouched_for(&answers) => Reach::Quorum,
-                false => Reach::Some,
-            };
-            // Those who could not make their claim good are asked afresh, and need not be.
-            answers.retain(|_, presence| presence.height <= self.chain().height());
+            if self.is_vouched_for(&answers) {
+                answers.retain(|host, answer| answer.height <= height || !failed.contains(host));
+            }
+            let ahead = answers.iter().filter(|(_, answer)| answer.height > height);
+            failed.extend(self.download(ahead.map(|(&host, a)| (host, a.height)).collect()));
+            calls += u32::from(self.chain().committee().epoch() == committee.epoch());
+            if !answers.is_empty() {
+                reach = if self.is_vouched_for(&answers) { Reach::Quorum } else { Reach::Some };
+            }
+            answers.retain(|_, answer| answer.height <= self.chain().height());
         }
         self.save_cache();
         reach
     }
 
     fn is_vouched_for(&self, answers: &BTreeMap<HostId, Presence>) -> bool {
-        let (committee, height) = (self.chain().committee(), self.chain().height());
-        let answers = committee.hosts().filter_map(|member| answers.get(&member));
-        answers.filter(|answer| answer.ready && answer.height <= height).count()
-            >= committee.quorum()
+        let borne_out = |answer: &Presence| answer.ready && answer.height <= self.chain().height();
+        self.members_whose(answers, borne_out) >= self.chain().committee().quorum()
+    }
+
+    fn members_whose(
+        &self,
+        answers: &BTreeMap<HostId, Presence>,
+        test: impl Fn(&Presence) -> bool,
+    ) -> usize {
+        self.chain().committee().hosts().filter(|m| answers.get(m).is_some_and(&test)).count()
     }
 
     fn next_presence(&mut self, wanted: u64, until: Instant) -> Option<(HostId, Presence)> {
@@ -173,26 +175,28 @@ impl Session {
         }
     }
 
-    /// Pulls pages from each source for as long as it delivers. After a failure, from more at once.
-    fn download(&mut self, mut sources: Vec<(HostId, Height)>) {
-        let mut width = 1;
+    /// Pulls pages from the sources in turn, so that no one of them can drip the log. After a
+    /// failure it asks more at once. Returns those that did not deliver.
+    fn download(&mut self, mut sources: Vec<(HostId, Height)>) -> Vec<HostId> {
+        let (mut width, mut failed) = (2, Vec::new());
         while !sources.is_empty() {
-            let height = self.chain().height();
-            let asked = width.min(sources.len());
+            let (height, asked) = (self.chain().height(), width.min(sources.len()));
             self.pull(sources[..asked].iter().map(|&(host, _)| host));
             let until = Instant::now() + self.patience();
             while self.chain().height() == height && self.receive(until).is_some() {}
             if self.chain().height() == height {
-                sources.drain(..asked);
-                width = (width * 4).min(ORDINARY_PER_CALL);
+                failed.extend(sources.drain(..asked).map(|(host, _)| host));
+                width = ORDINARY_PER_CALL;
             } else {
-                width = width.div_ceil(2);
+                sources.rotate_left(asked);
+                width = 2;
             }
             sources.retain(|&(_, claim)| claim > self.chain().height());
         }
+        failed
     }
 
-    pub(crate) fn save_cache(&mut self) {
+    fn save_cache(&mut self) {
         if self.history.blocks.len() >= self.cached_blocks + CACHE_AFTER_BLOCKS {
             // Only a cache: a folder that cannot be written costs time, and nothing else.
             self.history.save(&log_cache(&self.config)).ok();
@@ -209,7 +213,7 @@ impl Session {
         mut read: impl FnMut(HostId, Message) -> Option<T>,
     ) -> BTreeMap<HostId, T> {
         let mut answers = BTreeMap::new();
-        let mut silent: std::collections::BTreeSet<HostId> = hosts.iter().copied().collect();
+        let mut silent: BTreeSet<HostId> = hosts.iter().copied().collect();
         for _ in 0..passes {
             let to: Vec<HostId> = silent.iter().copied().collect();
             let mut bursts = to.chunks(BURST_HOSTS).peekable();

@@ -164,8 +164,9 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "log          {} entries, head {}", self.height, &self.head[..16])?;
         writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
+        let answers = |host: &HostId| self.unreachable.binary_search(host).is_err();
         for (label, hosts) in [
-            ("behind", &self.behind),
+            ("lagging", &self.behind.iter().copied().filter(answers).collect()),
             ("unreachable", &self.unreachable),
             ("overridden", &self.overridden),
             ("to be seated", &self.awaited),
