@@ -7,7 +7,9 @@ use anyhow::{Context, Result};
 use cordon_host::Message;
 use cordon_ledger::{Fleet, HostId, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
-use socket2::SockRef;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::sockopt::set_socket_recv_buffer_size;
+use rustix::net::{RecvFlags, recv};
 
 const BUFFER_BYTES: usize = 8 << 20;
 
@@ -25,7 +27,7 @@ impl Peer {
             false => (Ipv6Addr::UNSPECIFIED, 0).into(),
         };
         let socket = UdpSocket::bind(local).context("cannot open a UDP socket")?;
-        SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES)?;
+        set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
         Ok(Self { socket, link: Link::new(HostId::of_operator(operator), secret, usize::MAX) })
     }
 
@@ -43,10 +45,10 @@ impl Peer {
     pub fn receive(&mut self, fleet: &Fleet, until: Instant) -> Option<(HostId, Message)> {
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
         loop {
-            self.socket
-                .set_read_timeout(Some(until.checked_duration_since(Instant::now())?))
-                .ok()?;
-            if let Ok(length) = self.socket.recv(&mut buffer)
+            // Not the socket's own timeout, which is rounded up to the kernel's tick.
+            let wait = until.checked_duration_since(Instant::now())?.try_into().ok()?;
+            poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&wait)).ok();
+            if let Ok((length, _)) = recv(&self.socket, &mut buffer, RecvFlags::DONTWAIT)
                 && let Ok((from, Some(bytes))) =
                     self.link.open(&mut buffer[..length], |host| Some(fleet.get(host)?.link()))
                 && let Some(message) = Message::decode(&bytes)

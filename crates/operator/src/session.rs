@@ -220,13 +220,12 @@ impl Session {
             while let Some(burst) = bursts.next() {
                 self.send(burst.iter().copied(), question.clone());
                 let gap = if bursts.peek().is_some() { BURST_GAP } else { self.patience() };
-                let mut until = Instant::now() + gap;
+                let until = Instant::now() + gap;
                 while !silent.is_empty()
                     && let Some((from, message)) = self.receive(until)
                 {
                     if let Some(answer) = read(from, message).filter(|_| silent.remove(&from)) {
                         answers.insert(from, answer);
-                        until = until.max(Instant::now() + BURST_GAP);
                     }
                 }
             }
