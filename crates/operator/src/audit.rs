@@ -193,3 +193,6 @@ impl fmt::Display for Audit {
         writeln!(f, "{}", if self.ok { "The log and its evidence verify." } else { "FAILED" })
     }
 }
+
+#[cfg(test)]
+mod tests;
