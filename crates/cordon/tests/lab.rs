@@ -9,6 +9,7 @@ mod common;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -38,6 +39,15 @@ fn eventually(what: &str, mut done: impl FnMut() -> bool) {
 fn signal(name: &str, pid: impl ToString) {
     let script = format!("kill -{name} {}", pid.to_string());
     assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+}
+
+/// One of three instances, on loopback addresses that no other test or process id has.
+fn instance(dir: &Path, test: u8, place: u8, options: &str) -> Child {
+    let [_, a, b, c] = std::process::id().to_be_bytes();
+    let address = |place: u8| format!("127.{}.{b}.{c}", 1 + 3 * (2 * (a % 40) + test) + place);
+    let machines = [0, 1, 2].map(address).join(",");
+    let arguments = format!("--out out{place} --machines {machines} --place {place} {options}");
+    cordon(dir, &format!("lab run s.toml {arguments}")).spawn().unwrap()
 }
 
 #[test]
@@ -113,14 +123,7 @@ fn three_machines_play_one_scenario_and_their_histories_merge() {
         r#"{ at = "0s", until = "1.5s", do = "crash", who = "datacenter", count = 1 },
            { at = "0.5s", do = "outbreak", reporters = 6 }"#,
     );
-    let [_, a, b, c] = std::process::id().to_be_bytes();
-    let machines =
-        [0, 1, 2].map(|place| format!("127.{}.{b}.{}", 64 * place + a, c % 254 + 1)).join(",");
-    let start = |place| {
-        let arguments =
-            format!("lab run s.toml --out out{place} --machines {machines} --place {place}");
-        cordon(dir.path(), &arguments).spawn().unwrap()
-    };
+    let start = |place| instance(dir.path(), 0, place, "");
     let outputs = [0, 1, 2].map(start).map(|lab| lab.wait_with_output().unwrap());
     let result = safe_and_live(&dir.path().join("out0"), &outputs[0]);
     assert!(outputs.iter().all(|output| output.status == outputs[0].status), "{outputs:?}");
@@ -130,6 +133,27 @@ fn three_machines_play_one_scenario_and_their_histories_merge() {
     assert_eq!(safe_and_live(&dir.path().join("all"), &merged)["outbreaks"], result["outbreaks"]);
     let partial = cordon(dir.path(), "lab merge out1 out2 --out some").output().unwrap();
     assert_eq!(partial.status.code(), Some(2));
+}
+
+#[test]
+fn a_machine_that_lost_power_joins_again() {
+    let dir = scenario(600, r#"{ at = "0s", do = "outbreak", reporters = 1 }"#);
+    let start = |place| instance(dir.path(), 1, place, "--outside-faults");
+    let [mut first, mut second, mut third] = [0, 1, 2].map(start);
+    let mut said = BufReader::new(first.stderr.take().unwrap()).lines();
+    let mut hear = |text| assert!(said.any(|line| line.unwrap().contains(text)), "{text}");
+    hear("signature confirmed");
+    third.kill().and_then(|()| third.wait()).unwrap();
+    hear("place 2 is lost");
+    eventually("its hosts are gone", || hosts_in(dir.path()) == 16);
+    let mut third = instance(dir.path(), 1, 2, "--outside-faults --resume");
+    hear("place 2 is back");
+    eventually("its hosts are back", || hosts_in(dir.path()) == 24);
+    signal("INT", first.id());
+    for lab in [&mut first, &mut second, &mut third] {
+        assert_eq!(lab.wait().unwrap().code(), Some(2));
+    }
+    assert_eq!(hosts_in(dir.path()), 0);
 }
 
 #[test]

@@ -25,7 +25,7 @@ use processes::Processes;
 pub use standing::{Up, down, up};
 
 /// Starting fails when no host has become ready for this long.
-const BOOT_PATIENCE: Duration = Duration::from_secs(90);
+const BOOT_PATIENCE: Duration = Duration::from_secs(240);
 
 /// Marks a folder as the lab's, so that it never clears one of the user's.
 const MARKER: &str = ".cordon-lab";

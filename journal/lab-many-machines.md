@@ -1,0 +1,34 @@
+# One scenario on many machines
+
+**The problem.** One machine has process ids for about 10,000 hosts. For 40,000, instances of the lab
+must agree on who is harmed when, with no remote shell and no commands on the wire.
+
+| Option | Verdict |
+|---|---|
+| No link: each machine derives everything from the seed and a start time | `leader`, `committee`, the end of a backlog and the worm's size depend on the run, and only some machines can see them |
+| One lab that reaches every host's API through a relay | Every request crosses the network, and its time is part of the clock being measured |
+| **Place 0 announces the scenario's state; each machine acts on its own hosts** | Chosen. A cue is a step's number and the hosts drawn for it. History flows back as it is made |
+
+One machine is the same code with no link, so the many-machine path is exercised by every run. Both
+directions are lists that only grow, so a broken connection needs two counters to resume, and a machine
+that lost power reads the cues from the start to learn the state.
+
+**Weather on a board.** Delay, cuts and roles are in one memory-mapped file on each machine. Cutting off
+4,000 hosts is 4,000 stores and no messages, takes effect everywhere at one instant, and costs an idle
+host nothing. Signals or a control socket would have woken every host just before each outbreak.
+
+**Clocks.** Offsets come from the quickest of sixty pings, every three seconds, and a host's time is
+converted with the offset in force when it was *taken*: it may be read ten minutes later, and 50 ppm of
+drift would by then be 30 ms. The error given is half of the round trip, a true bound; over a link with
+80 ms of its own it will say 40 ms although a symmetric path does far better.
+
+**Silence is not an excuse by default.** It was tempting to treat any silent machine as partitioned. But
+an overloaded machine is silent too, and its late hosts would drop out of `healthy` exactly when the
+system was failing. So that takes `--outside-faults`.
+
+**Tried:** six instances on loopback addresses, 200 hosts. One was killed and resumed, and another was
+frozen with its hosts for 4 s; all eight outbreaks were judged, and the 67 hosts that came back were
+current within 326 ms. Loopback shares one clock, so it shows nothing about offsets.
+
+**A wrong guess.** The first version started the members, waited until they were ready, and only then
+started the rest. It waited for ever: a member also asks ordinary hosts before it trusts its log.
