@@ -8,6 +8,7 @@
 use cordon_ledger::{Context, Digest, Height, HostId, Shuffle, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use crate::answers::Answers;
@@ -18,6 +19,7 @@ use crate::{Action, Message, Presence};
 const ORDINARY_NEEDED: usize = 8;
 /// Then f+1 are enough, since the fleet is meant to work with no more correct ones than that.
 const FEW_WILL_DO_AFTER: Time = Time::from_secs(2);
+const PROBES: usize = 3;
 const ORDINARY_PER_CALL: usize = 24;
 const SURVEY_PER_CALL: usize = 2000;
 const SURVEY_AT_LEAST: Time = Time::from_secs(3);
@@ -48,6 +50,8 @@ pub(crate) struct RollCall {
     started: Time,
     answers: Answers,
     calls: u32,
+    /// Until somebody answers that it is ready, an ordinary host asks only a few members.
+    heard_ready: bool,
     due: Time,
     /// Seeds this host's own order of the fleet.
     order: Digest,
@@ -74,6 +78,7 @@ impl RollCall {
             started: cx.now,
             answers: Answers::new(rng.random()),
             calls: 0,
+            heard_ready: false,
             due: cx.now,
             order: Digest(rng.random()),
             cursor: 0,
@@ -118,6 +123,9 @@ impl RollCall {
         }
         if first && presence.height > cx.chain.height() {
             self.extend_grace(cx);
+        }
+        if presence.ready && !std::mem::replace(&mut self.heard_ready, true) {
+            (self.due, self.calls) = (self.due.min(cx.now), 0);
         }
         true
     }
@@ -220,6 +228,10 @@ impl RollCall {
         let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
         let seated = committee.has(cx.me);
         let mut to: Vec<HostId> = committee.hosts().collect();
+        // When a whole fleet starts, members must be left in peace to finish their own roll call.
+        if !seated && !self.heard_ready {
+            to = to.sample(rng, PROBES << (self.calls / 2).min(4)).copied().collect();
+        }
         if seated && !self.sure {
             let count = if self.surveying.is_some() {
                 SURVEY_PER_CALL
@@ -244,8 +256,9 @@ impl RollCall {
         });
         out.push(Action::Send { to, message: Message::Roll { nonce: self.answers.call() } });
         // Members are few and everyone waits for them, so they do not back off.
+        let most = if self.heard_ready { CALL_MAX } else { CALL_MAX / 2 };
         let wait =
-            if seated { CALL_FIRST } else { (CALL_FIRST * (1 << self.calls.min(4))).min(CALL_MAX) };
+            if seated { CALL_FIRST } else { (CALL_FIRST * (2 << self.calls.min(4))).min(most) };
         self.due = cx.now + fleet.charter().round_trip + wait.mul_f32(rng.random_range(0.5..1.0));
         self.calls += 1;
     }
