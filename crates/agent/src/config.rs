@@ -29,6 +29,9 @@ pub struct Config {
     pub code_cache: Option<PathBuf>,
     /// How many requests the guard can run at once. One, if not given.
     pub api_threads: Option<usize>,
+    /// About how long a push takes to cross this datacenter, 20 if not given. Gossip holds its
+    /// repairs back for that long. Where hosts share cores, allow 1 for each host on a core.
+    pub push_time_ms: Option<u16>,
     /// The guard counts what it would block, and allows it.
     #[serde(default)]
     pub observe_only: bool,

@@ -12,7 +12,7 @@ use cordon_ledger::Time;
 pub(crate) const STORE_FILE: &str = "store";
 /// An ordinary host's copy of the log can be fetched again, so it is written once the outbreak
 /// has passed, and synced when the kernel sees fit.
-const LAZY_MS: std::ops::Range<u64> = 700..1500;
+const LAZY_MS: std::ops::Range<u64> = 2000..3000;
 const LAZY_BYTES_MAX: usize = 256 << 10;
 const RETRY: Time = Time::from_millis(250);
 

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use cordon_host::gossip::PUSH_TIME;
 use cordon_host::{Host, Protocol, Recovery, Setup};
 use cordon_ledger::{Chain, HostId, Time};
 use cordon_link::Link;
@@ -51,9 +52,11 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         identity: secret.signing(),
         term_keys: keys.term_keys()?,
         high_water: keys.high_water(),
+        push_time: config.push_time_ms.map_or(PUSH_TIME, |ms| Time::from_millis(ms.into())),
         seed: rand::random(),
     };
     let host = Host::new(Time::ZERO, setup.clone(), recovery);
+    crate::verifier::rehearse(host.chain());
     let guard = Guard::default();
     guard.rebuild(host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {

@@ -1,7 +1,8 @@
 //! Tells neighbours that the log has grown, once the push has had its turn.
 //!
-//! Announcements are most of gossip's packets and are rarely needed, so they wait, and go in two
-//! waves. Links are symmetric, so whichever end speaks first saves the other from speaking.
+//! Announcements are most of gossip's packets and are rarely needed. Sent early, they slow the
+//! very push that would make them needless, so they wait for as long as a push takes. Links are
+//! symmetric, so whichever end speaks first saves the other from speaking.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,17 +13,22 @@ use rand::rngs::StdRng;
 
 use crate::{Message, Output, Overlay};
 
-/// When each wave goes, in milliseconds after the install, and how many neighbours it reaches.
-const WAVES: [(Range<u64>, usize); 2] = [(15..45, 4), (60..160, usize::MAX)];
+/// When each wave goes, in push times after the install, and how many neighbours it reaches.
+/// With 30% of hosts bad, two parents and the first wave miss one host in six million.
+const WAVES: [(Range<f32>, usize); 2] = [(0.8..2.0, 11), (3.0..4.0, usize::MAX)];
 
-#[derive(Default)]
 pub(crate) struct Announcer {
+    push_time: Time,
     due: [Option<Time>; WAVES.len()],
     /// The height that each neighbour has claimed or been told.
     knows: BTreeMap<HostId, Height>,
 }
 
 impl Announcer {
+    pub fn new(push_time: Time) -> Self {
+        Self { push_time, due: Default::default(), knows: BTreeMap::new() }
+    }
+
     pub fn on_height(&mut self, overlay: &Overlay, peer: HostId, height: Height) {
         if overlay.neighbours.contains(&peer) {
             self.knows.insert(peer, height);
@@ -30,8 +36,8 @@ impl Announcer {
     }
 
     pub fn on_installed(&mut self, now: Time, rng: &mut StdRng) {
-        for (due, (delay_ms, _)) in self.due.iter_mut().zip(WAVES) {
-            due.get_or_insert(now + Time::from_millis(rng.random_range(delay_ms)));
+        for (due, (delay, _)) in self.due.iter_mut().zip(WAVES) {
+            due.get_or_insert(now + self.push_time.mul_f32(rng.random_range(delay)));
         }
     }
 

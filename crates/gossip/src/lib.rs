@@ -20,6 +20,8 @@ pub use overlay::Overlay;
 use poll::Poller;
 use pull::Puller;
 
+/// Enough for hosts that each have a machine of their own.
+pub const PUSH_TIME: Time = Time::from_millis(20);
 /// More new blocks than this are a catch-up: children are told, and pull if they need to.
 const PUSH_BLOCKS_MAX: usize = 2;
 
@@ -62,13 +64,14 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(cx: Context, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
+    /// `push_time` is about how long a push takes to cross this host's datacenter.
+    pub fn new(cx: Context, push_time: Time, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
         let overlay = Overlay::derive(cx.chain, cx.me);
         out.push(Output::Warm(overlay.peers().collect()));
         Self {
             overlay,
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().ids()),
-            announcer: Announcer::default(),
+            announcer: Announcer::new(push_time),
             poller: Poller::new(cx, &mut rng),
             puller: Puller::default(),
             rng,

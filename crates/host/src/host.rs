@@ -31,6 +31,8 @@ pub struct Setup {
     pub term_keys: Vec<(Epoch, SecretKey)>,
     /// The last [`Action::HighWater`].
     pub high_water: Height,
+    /// About how long a push takes to cross this host's datacenter.
+    pub push_time: Time,
     /// Fresh at each start, and secret.
     pub seed: [u8; 32],
 }
@@ -123,7 +125,7 @@ impl Host {
         Self {
             me: setup.me,
             now,
-            gossip: Gossip::new(cx, StdRng::from_rng(&mut rng), &mut out.gossip),
+            gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
             intake: Intake::new(setup.identity.clone(), StdRng::from_rng(&mut rng)),
             member: None,
             roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost),

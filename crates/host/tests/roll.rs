@@ -80,8 +80,14 @@ fn a_retired_committee_cannot_vouch_for_a_seat_in_a_later_one() {
     let blocks = rotate(&mut chain);
     let me = chain.committee().hosts().find(|&host| !first.committee().has(host)).unwrap();
     let term_keys = vec![(Epoch(1), term_key(Epoch(1), me))];
-    let setup =
-        Setup { me, identity: identity(me), term_keys, high_water: Height(0), seed: [0; 32] };
+    let setup = Setup {
+        me,
+        identity: identity(me),
+        term_keys,
+        high_water: Height(0),
+        push_time: cordon_host::gossip::PUSH_TIME,
+        seed: [0; 32],
+    };
     let from = first.committee().members()[0].host;
     let (mut host, mut now) = (Host::new(Time::ZERO, setup, Recovery::new(first)), Time::ZERO);
 

@@ -45,6 +45,7 @@ pub fn found(
         roster: shared.join("roster"),
         modules: vec![shared.join("modules")],
         code_cache: Some(shared.join("code")),
+        push_time_ms: Some(push_time_ms(layout)),
         ..Config::default()
     };
     fs::write(&common.roster, roster.to_bytes())?;
@@ -61,6 +62,12 @@ pub fn found(
     })?;
     let chain = Chain::new(Arc::new(roster), Arc::new(Ed25519));
     Ok((common.fleet, chain.committee().hosts().map(|host| host.0).collect()))
+}
+
+/// A push costs each host about a millisecond of a core that it shares with the others.
+fn push_time_ms(layout: &Layout) -> u16 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (layout.local().len() / cores).clamp(20, 250) as u16
 }
 
 /// Also copies the modules to where the hosts will look for them.
