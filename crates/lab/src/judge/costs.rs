@@ -37,7 +37,7 @@ pub fn cost(case: &Case) -> Cost {
                 cost.lab_late_ms = cost.lab_late_ms.max(millis(*late_us))
             }
             Record::Clock { error_us, .. } => {
-                cost.clock_error_ms = cost.clock_error_ms.max(millis(*error_us));
+                cost.clock_error_ms = cost.clock_error_ms.max(*error_us as f64 / 1e3);
             }
             _ => {}
         }

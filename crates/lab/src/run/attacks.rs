@@ -40,6 +40,9 @@ impl Stage {
                 let stage = self.clone();
                 self.tasks.spawn(async move {
                     stage.sleep_until(at + micros(over.mul_f64(turn as f64 / turns as f64))).await;
+                    if turn > 0 && !stage.world.lock().playing.contains(&step) {
+                        return;
+                    }
                     let input = stage.plan.strains[outbreak as usize].seen(turn as u64);
                     stage.report(host, Purpose::Outbreak(outbreak), &input).await;
                 });

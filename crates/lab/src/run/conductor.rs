@@ -47,14 +47,20 @@ impl Conductor {
     pub async fn conduct(mut self) -> Result<()> {
         let stage = self.stage.clone();
         self.open().await?;
-        let mut last_beat = self.zero;
+        let (mut last_beat, mut last_deadline) = (self.zero, self.zero);
         for beat in stage.scenario.beats() {
             last_beat = self.zero + micros(beat.at);
             self.wait_until(last_beat - self.lead(), |_| false).await?;
             self.beat(beat, last_beat).await?;
+            if let (true, Action::Outbreak(it)) =
+                (beat.starts, &stage.scenario.steps[beat.step].action)
+            {
+                last_deadline = last_deadline.max(last_beat + micros(it.over) + 2 * SECOND);
+            }
         }
-        self.wait_until(self.zero + micros(stage.scenario.duration), |_| false).await?;
         // What was caught, or healed, just before the end still gets all of its time.
+        let end = last_deadline.max(self.zero + micros(stage.scenario.duration));
+        self.wait_until(end, |_| false).await?;
         let last_catch = stage.link.recorder.sight().last_catch.max(last_beat);
         self.wait_until(last_catch + CATCH_UP_WITHIN + SECOND, Sight::promises_kept).await?;
         self.progress.say("reading every host's log");
