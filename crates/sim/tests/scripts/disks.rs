@@ -1,5 +1,5 @@
 use cordon_host::Waiting;
-use cordon_sim::{Ailment, Loss};
+use cordon_sim::{Ailment, Loss, Weather};
 
 use super::*;
 
@@ -40,6 +40,34 @@ fn the_whole_fleet_loses_power_at_every_step_of_a_commit() -> Verdict {
         world.hosts().into_iter().for_each(|host| world.cut_power(host));
         Ok(())
     })
+}
+
+/// A block and the first vote on the next are written together, and either can be torn.
+#[test]
+fn the_fleet_loses_power_between_two_heights() -> Verdict {
+    for seed in 0..300 {
+        let mut world = fleet(Plan::new(4, seed))?;
+        world.members().into_iter().for_each(|host| world.set_disk(host, Ailment::None, ms(50)));
+        let detector = detector(&world);
+        world.catch(detector, 1);
+        world.run_for(ms(50))?;
+        world.catch(detector, 2);
+        world.expect("the first is certified", PATIENCE, |world| world.is_certified(1))?;
+        world.run_events(2, PATIENCE)?;
+        world.hosts().into_iter().for_each(|host| world.cut_power(host));
+        world.run_for(ms(100))?;
+        // For a while each member must go by its own disk, and is tempted with another bug.
+        world.set_weather(Weather { blind_spots: 1.0, ..Weather::default() });
+        world.start_all()?;
+        world.crash(detector);
+        world.run_for(ms(1500))?;
+        world.ordinary().into_iter().for_each(|host| world.catch(host, 3));
+        world.run_for(ms(300))?;
+        world.set_weather(Weather::default());
+        world.start(detector)?;
+        world.expect("what was reported is certified", PATIENCE, World::owes_nothing)?;
+    }
+    Ok(())
 }
 
 #[test]
