@@ -10,6 +10,9 @@ pub struct Frame<'a> {
     /// The types of the variables whose size is fixed.
     pub variables: HashMap<&'a str, &'a str>,
     pub escaping: BTreeSet<&'a str>,
+    /// Pointer variables that are only ever loaded and stored whole. Each gets a twin that keeps
+    /// the pointer that it started from, so that stepping it does not mean a new look-up.
+    pub cursors: BTreeSet<&'a str>,
     pub has_dynamic: bool,
     /// The base of each `getelementptr`.
     bases: HashMap<&'a str, &'a str>,
@@ -20,6 +23,7 @@ impl<'a> Frame<'a> {
         let mut frame = Frame {
             variables: HashMap::new(),
             escaping: BTreeSet::new(),
+            cursors: BTreeSet::new(),
             has_dynamic: false,
             bases: HashMap::new(),
         };
@@ -36,6 +40,11 @@ impl<'a> Frame<'a> {
         let travelling = function.body.iter().flat_map(travelling).flat_map(names);
         let roots = travelling.map(|(_, name)| frame.root(name));
         frame.escaping = roots.filter(|root| frame.variables.contains_key(root)).collect();
+        frame.cursors =
+            frame.variables.iter().filter(|(_, ty)| **ty == "ptr").map(|(name, _)| *name).collect();
+        for (_, name) in function.body.iter().flat_map(other_than_whole_pointers).flat_map(names) {
+            frame.cursors.remove(name);
+        }
         frame
     }
 
@@ -79,6 +88,18 @@ fn travelling(instruction: &Instruction) -> Vec<&str> {
         Op::Call(call) if call.callee.starts_with("@llvm.lifetime") => Vec::new(),
         Op::Call(call) if is_fixed_transfer(call) && instruction.result.is_none() => Vec::new(),
         _ => vec![&instruction.text],
+    }
+}
+
+fn other_than_whole_pointers(instruction: &Instruction) -> Option<&str> {
+    match &instruction.op {
+        Op::Access { before, .. }
+            if before.starts_with("load ptr") || before.starts_with("store ptr") =>
+        {
+            Some(before)
+        }
+        Op::Call(call) if call.callee.starts_with("@llvm.lifetime") => None,
+        _ => Some(&instruction.text),
     }
 }
 

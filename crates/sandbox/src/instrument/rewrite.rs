@@ -1,5 +1,7 @@
 //! Rewrites one function so that every access goes through a check in `runtime.c`.
 
+use std::collections::HashMap;
+
 use super::frame::{Frame, is_fixed_transfer};
 use super::jumps::{self, Jumps};
 use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
@@ -15,6 +17,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         sites,
         frame: Frame::new(function),
         jumps: Jumps::default(),
+        bases: HashMap::new(),
         lines: Vec::new(),
         line: function.line,
     };
@@ -35,6 +38,8 @@ struct Rewriter<'a> {
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
     jumps: Jumps,
+    /// For each value that was loaded from a cursor, what was loaded from its twin.
+    bases: HashMap<&'a str, String>,
     lines: Vec<String>,
     line: u32,
 }
@@ -82,6 +87,9 @@ impl<'a> Rewriter<'a> {
                 self.lines.push(format!("{} = {text}", derived(name, "place")));
             }
         }
+        for twin in self.frame.cursors.iter().map(|cursor| derived(cursor, "base")) {
+            self.lines.push(format!("{twin} = alloca ptr\nstore ptr null, ptr {twin}"));
+        }
         if self.function.calls().any(jumps::is_setjmp) {
             self.lines.push(format!("{} = alloca i8", jumps::FRAME));
         }
@@ -120,6 +128,9 @@ impl<'a> Rewriter<'a> {
                 self.dynamic_variable(name, ty, count, align);
             }
             (_, Op::Access { ty, address, stored, before, after }) => {
+                if self.frame.cursors.contains(address.as_str()) {
+                    self.follow_cursor(address, result, stored);
+                }
                 let flags = match stored {
                     Some(_) => access::WRITE,
                     None if ty == "ptr" => access::LOADS_POINTER,
@@ -194,6 +205,27 @@ impl<'a> Rewriter<'a> {
         Some((root.to_string(), &object.global.ty, object.label))
     }
 
+    fn follow_cursor(
+        &mut self,
+        cursor: &str,
+        loaded: &'a Option<String>,
+        stored: &'a Option<String>,
+    ) {
+        let twin = derived(cursor, "base");
+        if let Some(stored) = stored {
+            self.lines.push(format!("store ptr {}, ptr {twin}", self.base(stored)));
+        } else if let Some(loaded) = loaded {
+            let base = self.value(format!("load ptr, ptr {twin}"));
+            self.bases.insert(loaded, base);
+        }
+    }
+
+    /// The earliest pointer that this one is known to have been derived from.
+    fn base(&self, pointer: &'a str) -> String {
+        let root = self.frame.root(pointer);
+        self.bases.get(root).cloned().unwrap_or_else(|| self.context.tagged(root))
+    }
+
     /// Checks an access, and returns the address at which to make it.
     fn check(&mut self, address: &'a str, size: &str, flags: u32) -> String {
         let (access, root) = (self.access(flags), self.frame.root(address));
@@ -203,7 +235,11 @@ impl<'a> Rewriter<'a> {
                 let (room, offset) = (size_of(ty), self.frame.offset(address));
                 format!("@cordon_within(ptr {place}, i64 {room}, i32 {label}, ptr {offset}")
             }
-            _ => self.context.tagged(&format!("@cordon_check(ptr {root}, ptr {address}")),
+            _ => format!(
+                "@cordon_check(ptr {}, ptr {}",
+                self.base(address),
+                self.context.tagged(address)
+            ),
         };
         self.value(format!("call ptr {call}, i64 {size}, i32 {access})"))
     }

@@ -10,7 +10,7 @@ use crate::layout::{self, FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRAT
 use crate::layout::{access, label, misuse};
 
 /// Distinct trips kept for one request. A request with more counts as over budget.
-pub const TRIPS_MAX: usize = 256;
+pub const TRIPS_MAX: usize = 1024;
 /// Failed checks allowed for any request: enough for a 16-bit length to run its course four times.
 const FAULTS_MIN: u64 = 1 << 18;
 /// No 32-bit index takes a pointer this far. One that is farther only has its slot by chance.
@@ -102,8 +102,9 @@ impl Recorder {
     ) -> Result<u64, Stop> {
         // `old[new - old]` goes from one object to another, and works natively.
         let reached = memory.object(pointer >> SLOT_SHIFT);
-        let crossed = pointer >> SLOT_SHIFT != base >> SLOT_SHIFT
-            && pointer >> SLOT_SHIFT >= memory.map.static_slots.into();
+        let allowed =
+            flags & access::WRITE == 0 || pointer >> SLOT_SHIFT >= memory.map.static_slots.into();
+        let crossed = allowed && pointer >> SLOT_SHIFT != base >> SLOT_SHIFT;
         if crossed && pointer.wrapping_sub(reached.start).saturating_add(size) <= reached.size {
             return self.spend().map(|()| u64::from(pointer as u32));
         }

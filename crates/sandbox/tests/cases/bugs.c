@@ -107,7 +107,7 @@ static void prune(const uint8_t *p, size_t n) { int *node = n % 2 ? new_leaf() :
 
 /* o: a 64-bit index. p: no bug, though the index goes from one block to another. */
 static void huge_index(const uint8_t *p, size_t n) { long *table = calloc(2, 8); if (n == 1) sink = table[1ull << *p % 61]; }
-static void rebase(const uint8_t *p, size_t n) { char *old = malloc(8), *new = realloc(old, 99); old[new - old + 50] = 1; }
+static void rebase(const uint8_t *p, size_t n) { char *old = malloc(8), *new = realloc(old, 99); old += new - old; old[50] = 1; }
 
 /* t: reads a byte too many, as benign requests show. Other kinds and extents are bugs. */
 static long touch(uint8_t *p, size_t at, int write) { if (write) p[at] = 0; return p[at]; }
