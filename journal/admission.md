@@ -19,3 +19,4 @@ for a single report, and a flood of those costs one decryption each.
 **A trap that we nearly built.** The obvious response to a false case is to ban its reporters and
 void their reports. Then a banned liar witnesses an honest detector's case *truthfully*, the case
 falls below f+1, and the true catch is refused. So a ban only sends a *sender* to the back.
+Even that was too much: see `liars.md`.

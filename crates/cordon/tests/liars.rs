@@ -5,7 +5,7 @@ mod common;
 
 use std::process::Command;
 
-use common::play_on;
+use common::{cordon, json, play_on, scenario_on};
 
 /// Two traitors, so that they can act together.
 const FLEET: &str = "hosts = 30\ncommittee = 7\ndatacenters = 3\nwan_rtt = \"20ms\"\n";
@@ -74,4 +74,15 @@ fn a_build_for_production_holds_no_liar() {
     for name in ["cordon-liars ", "cordon-lab ", "cordon-board ", "cordon-sim ", "cordon-fuzz "] {
         assert!(!crates.contains(name), "{name}is in a build for production");
     }
+}
+
+/// Shows that the traitors' lies are real, and that the judge would see one that got through.
+#[test]
+fn a_quorum_of_traitors_does_certify_a_fake_and_the_judge_says_so() {
+    let events = r#"{ at = "0s", do = "traitors", who = "committee", count = 5, behaviour = "fake" },
+                    { at = "0.5s", do = "outbreak", reporters = 1 }"#;
+    let dir = scenario_on(FLEET, 1, events);
+    let output = cordon(dir.path(), "lab run s.toml --out out").output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert_eq!(json(&dir.path().join("out/result.json"))["promises"]["certified"], false);
 }
