@@ -165,7 +165,7 @@ impl Outcome {
 }
 
 fn words(ms: Option<f64>) -> String {
-    ms.filter(|ms| ms.is_finite()).map_or("never".into(), |ms| format!("{ms:.0} ms"))
+    ms.filter(|ms| ms.is_finite()).map_or("never".into(), |ms| format!("{} ms", ms.round()))
 }
 
 /// The summary that ends every run. Its last line is the number that matters.

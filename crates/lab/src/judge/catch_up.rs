@@ -40,7 +40,9 @@ pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
         outcome.max = outcome.max.zip(took).map(|(max, took)| max.max(millis(took)));
         outcome.never += usize::from(took.is_none());
         if took.is_none_or(|took| took > CATCH_UP_WITHIN) {
-            let how = took.map_or("never caught up".into(), |us| format!("took {} ms", us / 1000));
+            let how = took.map_or("was still behind at the end".into(), |us| {
+                format!("took {} ms", us / 1000)
+            });
             let text = format!("host {host}, back at {:.1} s, {how}", case.seconds(back));
             verdict.breach(Promise::CatchUp, text);
         }

@@ -63,7 +63,7 @@ impl<'a> Outbreak<'a> {
     }
 
     pub fn judge(&self, case: &Case, verdict: &mut Verdict) -> outcome::Outbreak {
-        let covered = self.catches.iter().all(|c| matches!(c.call.reply, Reply::Covered { .. }));
+        let covered = self.covered(case);
         let confirm = if covered { Some(0) } else { self.confirmed(case) };
         let times = self.immunities(case, covered);
         let worst = times.last().copied().unwrap_or(Some(0));
@@ -115,6 +115,13 @@ impl<'a> Outbreak<'a> {
             entries,
             curve_ms: Spread::curve(&times),
         }
+    }
+
+    /// Whether the first reporter knew the bug, and the log had all that the others would need.
+    fn covered(&self, case: &Case) -> bool {
+        let known = |index: &u64| case.log.enforcers(*index).any(|(_, at)| at <= self.start);
+        matches!(self.catches[0].call.reply, Reply::Covered { .. })
+            && self.indexes.as_ref().is_some_and(|indexes| indexes.iter().all(known))
     }
 
     /// How long until a correct host had certificates for all that the first input needs.

@@ -231,14 +231,15 @@ fn the_only_excuses_are_more_than_f_members_or_reporters_cut_off() {
 }
 
 #[test]
-fn a_covered_outbreak_has_times_of_zero() {
-    let outcome = Story::new()
-        .edit(|record| {
-            if let Record::Detection { call, .. } = record {
-                call.reply = Reply::Covered { entry: 1 };
-            }
-        })
-        .breaks(&[]);
+fn only_an_outbreak_that_was_covered_before_it_began_has_times_of_zero() {
+    let mut story = Story::new();
+    story.edit(|record| {
+        if let Record::Detection { call, .. } = record {
+            call.reply = Reply::Covered { entry: 1 };
+        }
+    });
+    assert_eq!(story.breaks(&[]).outbreaks[0].immunity_ms.max, Some(170.0));
+    let outcome = story.enforces(&[4], Some(900)).breaks(&[]);
     let outbreak = &outcome.outbreaks[0];
     assert_eq!((outbreak.confirm_ms, outbreak.immunity_ms.max), (Some(0.0), Some(0.0)));
 }
