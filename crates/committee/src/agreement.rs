@@ -1,6 +1,6 @@
 //! Agreement on one block.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cordon_ledger::{Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time};
 
@@ -26,6 +26,8 @@ pub(crate) struct Agreement {
     batches: BTreeMap<Digest, Batch>,
     /// The batches handed to the driver in this round.
     proposed: Vec<Digest>,
+    /// Rounds with a new precommit, which may have completed a certificate.
+    to_tally: BTreeSet<Round>,
     unsynced: VecDeque<Intent>,
     sealed: Vec<(Intent, Seal)>,
     /// Whether anyone has voted other than this member did, so that a polka is worth sending.
@@ -48,6 +50,7 @@ impl Agreement {
             named: Named::default(),
             batches: BTreeMap::new(),
             proposed: Vec::new(),
+            to_tally: BTreeSet::new(),
             unsynced: VecDeque::new(),
             sealed: Vec::new(),
             contested: false,
@@ -153,6 +156,7 @@ impl Agreement {
     fn count(&mut self, cx: Context, seat: Seat, cast: Cast, batch: Option<&Batch>, seal: Seal) {
         if let Some(batch) = batch {
             self.remember(cx, batch);
+            self.to_tally.extend((cast.phase == Phase::Precommit).then_some(cast.round));
         }
         self.contested |= batch.is_none() || self.batches.len() > 1;
         self.rules.add_vote(seat, cast, seal);
@@ -294,8 +298,8 @@ impl Agreement {
         false
     }
 
-    fn certificate(&self, cx: Context) -> Option<Block> {
-        (0..=self.round().next().0).rev().map(Round).find_map(|round| {
+    fn certificate(&mut self, cx: Context) -> Option<Block> {
+        std::mem::take(&mut self.to_tally).into_iter().rev().find_map(|round| {
             let head = self.front_runner(round, Phase::Precommit)?.1;
             let votes =
                 self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
@@ -406,8 +410,10 @@ impl Agreement {
             return true;
         }
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Precommit) else { return false };
-        self.yet_to_vote(cx, peers, Phase::Precommit) == 0
-            || self.has_come(cx, Phase::Precommit, deadline)
+        // Late rounds run their full time. A committee that is half connected would otherwise go
+        // through thousands, and keep the votes of them all.
+        let all_in = !self.pace.is_patient() && self.yet_to_vote(cx, peers, Phase::Precommit) == 0;
+        all_in || self.has_come(cx, Phase::Precommit, deadline)
     }
 
     fn has_come(&mut self, cx: Context, phase: Phase, deadline: Time) -> bool {

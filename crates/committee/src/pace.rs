@@ -56,7 +56,11 @@ impl Pace {
     /// Traitors who keep their votes secret cost one timeout, and not two in every round. Late
     /// rounds wait for everyone again, so that a slow, correct member is not left out for ever.
     pub fn awaits(&self, seat: Seat) -> bool {
-        !self.tardy[seat.index()] || self.round >= PATIENT_FROM
+        !self.tardy[seat.index()] || self.is_patient()
+    }
+
+    pub fn is_patient(&self) -> bool {
+        self.round >= PATIENT_FROM
     }
 
     pub fn observe(&mut self, seat: Seat, position: Position) {
