@@ -74,6 +74,7 @@ impl TermKeys {
         }
         let epoch = cx.chain.committee().epoch().next();
         let Some((_, key)) = self.keys.iter().find(|(made_for, _)| *made_for == epoch) else {
+            self.accept_at = None;
             if self.requested.replace(epoch) != Some(epoch) {
                 out.push(Action::MakeTermKey(epoch));
             }
