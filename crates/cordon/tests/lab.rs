@@ -10,7 +10,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use common::{cordon, hosts_in, json, play_on, safe_and_live, scenario_on};
@@ -193,7 +193,9 @@ fn down_ends_a_standing_fleet_with_its_restarted_hosts() {
     eventually("the host is dead", || UnixStream::connect(host["api"].as_str().unwrap()).is_err());
     fs::remove_dir_all(host["data"].as_str().unwrap()).unwrap();
     let argv: Vec<_> = host["command"].as_array().unwrap().iter().flat_map(Value::as_str).collect();
-    standing.1 = Command::new(argv[0]).args(&argv[1..]).stderr(Stdio::null()).spawn().ok();
+    let log = fs::File::create(dir.join("restarted.log")).unwrap();
+    let again =
+        standing.1.insert(Command::new(argv[0]).args(&argv[1..]).stderr(log).spawn().unwrap());
     let status = || -> std::io::Result<String> {
         let (mut api, mut reply) =
             (UnixStream::connect(host["api"].as_str().unwrap())?, String::new());
@@ -201,6 +203,11 @@ fn down_ends_a_standing_fleet_with_its_restarted_hosts() {
         api.read_to_string(&mut reply).map(|_| reply)
     };
     eventually("it is ready again", || {
+        assert!(
+            again.try_wait().unwrap().is_none(),
+            "{:?}",
+            fs::read_to_string(dir.join("restarted.log"))
+        );
         status().is_ok_and(|reply| reply.contains("\"ready\":true"))
     });
 
