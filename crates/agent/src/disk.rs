@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, Result, bail};
 use cordon_ledger::Time;
 
+use crate::predecessor::outwait;
+
 pub(crate) const STORE_FILE: &str = "store";
 /// An ordinary host's copy of the log can be fetched again, so it is written once the outbreak
 /// has passed, and synced when the kernel sees fit.
@@ -36,7 +38,8 @@ impl FileDisk {
         let file = file.with_context(|| {
             format!("cannot open {}; check `data` and its owner", path.display())
         })?;
-        if let Err(TryLockError::WouldBlock) = file.try_lock() {
+        let held = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
+        if outwait(|| file.try_lock(), held).is_err_and(|error| held(&error)) {
             bail!("another agent is using {}; stop it first", folder.display());
         }
         Ok(Self { file, folder: folder.to_owned(), name_is_durable: false.into(), synced })

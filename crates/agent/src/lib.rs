@@ -15,6 +15,7 @@ mod keys;
 mod metrics;
 mod net;
 mod overrides;
+mod predecessor;
 mod programs;
 pub mod setup;
 mod start;

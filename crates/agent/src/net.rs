@@ -18,6 +18,7 @@ use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::metrics::Traffic;
+use crate::predecessor::outwait;
 use crate::visitors::Visitors;
 use crate::{Datagram, Wire};
 
@@ -65,7 +66,8 @@ impl Net {
         traffic: Arc<Traffic>,
         registry: &Registry,
     ) -> Result<Self> {
-        let mut socket = open(address, None).with_context(|| {
+        let held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+        let mut socket = outwait(|| open(address, None), held).with_context(|| {
             format!("cannot listen on {address}; free that UDP port, or set `listen`")
         })?;
         // Only now, so that a second agent on this address fails above and does not share it.
