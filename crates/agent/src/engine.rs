@@ -24,6 +24,8 @@ const DATAGRAMS_PER_TURN: usize = 16;
 /// An agent whose disk has refused this much stops, rather than grow without bound.
 const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
+const MEMBER_PRIORITY: i32 = 15;
+
 pub(crate) struct Engine {
     pub agent: Arc<Agent>,
     pub poll: Poll,
@@ -44,6 +46,7 @@ pub(crate) struct State {
     followed: Option<(Epoch, u64)>,
     /// Blocks to be logged once the hurry is over.
     unlogged: Option<(u64, u64)>,
+    usual_niceness: Option<i32>,
     stopping: bool,
 }
 
@@ -99,12 +102,24 @@ impl Engine {
         let version = Some((host.chain().committee().epoch(), host.chain().serial()));
         if std::mem::replace(&mut self.state.followed, version) != version {
             self.net.follow_committee(host.chain(), host.id(), self.poll.registry());
+            self.follow_seat(host.chain().committee().has(host.id()));
         }
         if host.is_ready() && !self.agent.is_ready() {
             self.agent.ready_at_us.store(wall_clock_us(), SeqCst);
             tracing::info!(host = host.id().0, entries = host.chain().last().0.0, "caught up");
         }
         Ok(())
+    }
+
+    /// The whole fleet waits for its members, so they go ahead of their machines' other work
+    /// where the system allows it. The threads that they borrow inherit that.
+    fn follow_seat(&mut self, seated: bool) {
+        use rustix::process::{getpriority_process, setpriority_process};
+        let usual = *self
+            .state
+            .usual_niceness
+            .get_or_insert_with(|| getpriority_process(None).unwrap_or(0));
+        setpriority_process(None, if seated { usual - MEMBER_PRIORITY } else { usual }).ok();
     }
 
     fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) -> Result<()> {

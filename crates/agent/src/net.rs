@@ -158,7 +158,10 @@ impl Net {
     }
 
     pub fn send(&mut self, now: Time, fleet: &Fleet, to: &[HostId], message: &Message) {
-        let frames: Rc<[Frame]> = Frame::split(&encode(message)).into();
+        // Blocks for many are a push, and each receiver has a second parent.
+        let is_push = to.len() > 1 && matches!(message, Message::Gossip(_));
+        let split = if is_push { Frame::split_without_spares } else { Frame::split };
+        let frames: Rc<[Frame]> = split(&encode(message)).into();
         for &peer in to {
             if frames.len() <= PROMPT_FRAMES_MAX {
                 frames.iter().for_each(|frame| self.send_frame(now, fleet, peer, frame));

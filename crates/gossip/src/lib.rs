@@ -12,18 +12,23 @@ mod pull;
 use std::collections::BTreeSet;
 
 use cordon_ledger::{Block, Context, Epoch, Height, HostId, Time};
+use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use announce::Announcer;
 pub use overlay::Overlay;
 use poll::Poller;
-use pull::Puller;
+use pull::{Claim, Puller};
 
 /// Enough for hosts that each have a machine of their own.
 pub const PUSH_TIME: Time = Time::from_millis(20);
 /// More new blocks than this are a catch-up: children are told, and pull if they need to.
 const PUSH_BLOCKS_MAX: usize = 2;
+/// The longest that a host puts off pulling a long gap from afar, and its share for each host in
+/// the datacenter.
+const FAR_DELAY_MAX: Time = Time::from_millis(1800);
+const FAR_DELAY_PER_HOST: Time = Time::from_micros(600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -73,7 +78,7 @@ impl Gossip {
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().ids()),
             announcer: Announcer::new(push_time),
             poller: Poller::new(cx, &mut rng),
-            puller: Puller::default(),
+            puller: Puller::new(push_time),
             rng,
         }
     }
@@ -102,7 +107,7 @@ impl Gossip {
                 self.on_height(cx, from, theirs, out);
             }
             Message::Have(theirs) => {
-                self.poller.on_answer(cx, from, out);
+                self.poller.on_answer(cx, from, &self.overlay, out);
                 self.on_height(cx, from, theirs, out);
             }
             Message::Blocks { first, mut blocks, more } => {
@@ -114,7 +119,7 @@ impl Gossip {
                 if !expected || self.puller.shuns(cx, from) {
                     return Vec::new();
                 }
-                self.puller.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, true);
+                self.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, true);
                 if first <= height.next() && last > height.0 {
                     return blocks.split_off((height.next().0 - first.0) as usize);
                 }
@@ -135,15 +140,35 @@ impl Gossip {
             let known = self.is_source(cx, peer)
                 || self.overlay.neighbours.contains(&peer)
                 || self.poller.has(peer);
-            self.puller.on_claim(cx, peer, theirs, known);
+            self.on_claim(cx, peer, theirs, known);
             self.puller.pull(cx, out);
         }
     }
 
     /// As [`Gossip::on_height`], from a peer that this host chose to ask.
     pub fn on_answer(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
-        self.puller.on_claim(cx, peer, theirs, true);
+        if pull::is_long(cx, theirs) {
+            self.poller.poll_near(cx, &self.overlay, out);
+        }
+        self.on_claim(cx, peer, theirs, true);
         self.puller.pull(cx, out);
+    }
+
+    /// A datacenter that comes back from a cut should fetch its pages once, and pass them round.
+    /// So the wait for a distant peer is random, and short for only a few of its hosts.
+    fn on_claim(&mut self, cx: Context, peer: HostId, height: Height, known: bool) {
+        let (fleet, mut long_from) = (cx.chain.fleet(), cx.now);
+        let near = self.overlay.near().contains(&peer) || self.overlay.parents.contains(&peer);
+        if let Some(home) =
+            fleet.datacenter_of(cx.me).filter(|_| !near && !cx.chain.committee().has(cx.me))
+        {
+            let hosts = fleet.positions(home);
+            let most = (FAR_DELAY_PER_HOST * hosts).min(FAR_DELAY_MAX);
+            let most = if fleet.datacenter_of(peer) == Some(home) { most / 2 } else { most };
+            long_from +=
+                most.mul_f64(f64::from(self.rng.random_range(1..=hosts)).log(f64::from(hosts + 1)));
+        }
+        self.puller.on_claim(cx, Claim { peer, height, long_from }, known);
     }
 
     /// `blocks` now end the log. `from` sent them, unless this host made the certificate itself.
@@ -160,8 +185,9 @@ impl Gossip {
             let first = Height(height.next().0 - blocks.len() as u64);
             out.push(Output::Send(to, Message::Blocks { first, blocks, more: false }));
         } else {
-            out.push(Output::Send(self.overlay.children.clone(), Message::Have(height)));
-            self.poller.poll_neighbours(cx, &self.overlay, out);
+            let mut to = [&self.overlay.children, self.overlay.near()].concat();
+            to.retain(|&peer| Some(peer) != from && self.announcer.is_news(peer, height));
+            out.push(Output::Send(to, Message::Have(height)));
         }
         // Only now: a handover travels by the overlay that its receivers still have.
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
@@ -170,7 +196,9 @@ impl Gossip {
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
         self.announcer.on_installed(cx.now, &mut self.rng);
-        self.puller.on_installed(cx, from);
+        if self.puller.on_installed(cx, from) {
+            self.poller.poll_near(cx, &self.overlay, out);
+        }
         self.puller.pull(cx, out);
     }
 

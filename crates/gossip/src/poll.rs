@@ -10,6 +10,8 @@ use rand::rngs::StdRng;
 use crate::{Message, Output, Overlay};
 
 const PEERS: usize = 8;
+const ASKED_ON_RETURN: usize = 2;
+const NEAR_POLLED: usize = 6;
 const PERIOD_MS: std::ops::Range<u64> = 900..1100;
 /// Added to a round trip before a poll counts as unanswered and the next peer is tried.
 const PATIENCE: Time = Time::from_millis(200);
@@ -39,21 +41,30 @@ impl Poller {
         self.peers.contains(&peer)
     }
 
-    pub fn on_answer(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
+    pub fn on_answer(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        overlay: &Overlay,
+        out: &mut Vec<Output>,
+    ) {
         if from != self.peers[self.polls % PEERS] || self.awaited.take().is_none() {
             return;
         }
-        // Back from a cut. The first to answer may be a liar, or as far behind: ask them all.
+        // Back from a cut. The first to answer may be a liar, or as far behind: ask more.
         if std::mem::take(&mut self.misses) >= MISSES_WHEN_CUT_OFF {
-            out.push(Output::Send(self.peers.to_vec(), Message::Poll(cx.chain.height())));
+            let others =
+                (1..=ASKED_ON_RETURN).map(|k| self.peers[(self.polls + PEERS - k) % PEERS]);
+            out.push(Output::Send(others.collect(), Message::Poll(cx.chain.height())));
+            self.poll_near(cx, overlay, out);
         }
     }
 
     /// A host that is far behind looks for sources nearby.
-    pub fn poll_neighbours(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+    pub fn poll_near(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
         if self.polled_neighbours.is_none_or(|at| cx.now > at + Time::from_secs(1)) {
             self.polled_neighbours = Some(cx.now);
-            let some = overlay.neighbours.iter().copied().take(PEERS).collect();
+            let some = overlay.near().iter().copied().take(NEAR_POLLED).collect();
             out.push(Output::Send(some, Message::Poll(cx.chain.height())));
         }
     }

@@ -1,8 +1,9 @@
 //! Fetches missing blocks from peers who claim to have them, any of whom may be lying.
 //!
 //! A claim earns a place in a short queue and nothing else: no claim, however high, makes a host
-//! wait. Two peers race for every page, so a slow liar loses to an honest peer instead of
-//! setting the pace.
+//! wait. A block or two is cheap, so two peers race for it. A long gap takes a large page, and a
+//! whole datacenter may want the same one, so it is asked of one peer, nearby if possible. Over
+//! many pages the last winner races a challenger, so that a slow liar cannot set the pace.
 
 use std::collections::VecDeque;
 
@@ -10,6 +11,7 @@ use cordon_ledger::{Context, Height, HostId, Time};
 
 use crate::{Message, Output};
 
+const SHORT_GAP_MAX: u64 = 4;
 const CLAIMS_MAX: usize = 32;
 /// Strangers are many, so they get only this much of the queue.
 const STRANGERS_CLAIMS_MAX: usize = 4;
@@ -23,57 +25,90 @@ const ASKED_MAX: usize = 64;
 const SHUNNED_MAX: usize = 128;
 const SHUN_FOR: Time = Time::from_secs(60);
 
+pub(crate) struct Claim {
+    pub peer: HostId,
+    pub height: Height,
+    /// Until then a long gap is left for a nearer peer to fill.
+    pub long_from: Time,
+}
+
+struct Racer {
+    peer: HostId,
+    long: bool,
+    /// When it stops holding others back.
+    until: Time,
+}
+
+pub(crate) fn is_long(cx: Context, theirs: Height) -> bool {
+    theirs.0 > cx.chain.height().0 + SHORT_GAP_MAX
+}
+
 #[derive(Default)]
 pub(crate) struct Puller {
-    claims: VecDeque<(HostId, Height)>,
-    /// The recent pulls for the next block, oldest first, and when each stops holding others back.
-    racing: Vec<(HostId, Time)>,
-    /// Those who owe a reply, oldest first.
+    push_time: Time,
+    claims: VecDeque<Claim>,
+    /// The recent pulls for the next block, oldest first.
+    racing: Vec<Racer>,
+    /// The last page was not the end of its sender's log.
+    paging: bool,
+    due: Option<Time>,
+    /// Those who owe a reply, newest first.
     asked: VecDeque<HostId>,
     shunned: VecDeque<(HostId, Time)>,
 }
 
 impl Puller {
-    pub fn on_claim(&mut self, cx: Context, peer: HostId, height: Height, known: bool) {
-        if height <= cx.chain.height() || self.shuns(cx, peer) || peer.as_operator().is_some() {
+    pub fn new(push_time: Time) -> Self {
+        Self { push_time, ..Self::default() }
+    }
+
+    pub fn on_claim(&mut self, cx: Context, claim: Claim, known: bool) {
+        let peer = claim.peer;
+        if claim.height <= cx.chain.height() || self.shuns(cx, peer) || peer.as_operator().is_some()
+        {
             return;
         }
-        if let Some(claim) = self.claims.iter_mut().find(|claim| claim.0 == peer) {
-            claim.1 = height;
+        if let Some(earlier) = self.claims.iter_mut().find(|earlier| earlier.peer == peer) {
+            earlier.height = claim.height;
         } else if self.claims.len() < if known { CLAIMS_MAX } else { STRANGERS_CLAIMS_MAX } {
             // One that still owes a reply goes behind all who do not.
             let owes = |peer: &HostId| self.asked.contains(peer);
-            let first_debtor = self.claims.iter().position(|claim| owes(&claim.0));
+            let first_debtor = self.claims.iter().position(|claim| owes(&claim.peer));
             let at = first_debtor.filter(|_| !owes(&peer)).unwrap_or(self.claims.len());
-            self.claims.insert(at, (peer, height));
+            self.claims.insert(at, claim);
         }
     }
 
     /// Whether `peer` was asked.
     pub fn on_reply(&mut self, peer: HostId) -> bool {
-        self.asked
-            .iter()
-            .position(|&asked| asked == peer)
-            .and_then(|at| self.asked.remove(at))
-            .is_some()
+        let at = self.asked.iter().position(|&asked| asked == peer);
+        at.and_then(|at| self.asked.remove(at)).is_some()
     }
 
-    /// The winner of the last race runs in the next.
-    pub fn on_installed(&mut self, cx: Context, winner: Option<HostId>) {
+    /// The winner of the last race runs in the next. Returns whether it has more.
+    pub fn on_installed(&mut self, cx: Context, winner: Option<HostId>) -> bool {
         self.racing.clear();
-        self.claims.retain(|claim| claim.1 > cx.chain.height());
-        if let Some(at) = self.claims.iter().position(|claim| Some(claim.0) == winner) {
-            self.claims.make_contiguous()[..=at].rotate_right(1);
+        self.claims.retain(|claim| claim.height > cx.chain.height());
+        let at = self.claims.iter().position(|claim| Some(claim.peer) == winner);
+        self.paging = at.is_some();
+        if let Some(claim) = at.and_then(|at| self.claims.remove(at)) {
+            self.claims.push_front(Claim { long_from: Time::ZERO, ..claim });
         }
+        self.paging
     }
 
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.racing.retain(|racer| racer.1 + ASK_AGAIN > cx.now);
-        while self.next_turn() <= cx.now
-            && let Some((peer, _)) = self.claims.pop_front()
+        self.racing.retain(|racer| racer.until + ASK_AGAIN > cx.now);
+        while let Some(at) = self.claims.iter().position(|claim| self.turn(cx, claim) <= cx.now)
+            && let Some(Claim { peer, height, .. }) = self.claims.remove(at)
         {
-            if self.racing.iter().all(|racer| racer.0 != peer) {
-                self.racing.push((peer, cx.now + HEDGE));
+            if self.racing.iter().all(|racer| racer.peer != peer) {
+                let long = is_long(cx, height);
+                self.racing.push(Racer {
+                    peer,
+                    long,
+                    until: cx.now + self.patience(cx, peer, long),
+                });
                 self.asked.truncate(ASKED_MAX - 1);
                 self.asked.push_front(peer);
                 out.push(Output::Send(
@@ -82,11 +117,30 @@ impl Puller {
                 ));
             }
         }
+        self.due = self.claims.iter().map(|claim| self.turn(cx, claim)).min();
+    }
+
+    /// Long and short pulls take turns apart, so tall tales never delay the newest block.
+    fn turn(&self, cx: Context, claim: &Claim) -> Time {
+        let long = is_long(cx, claim.height);
+        let racers = if long && !self.paging { 1 } else { RACERS };
+        let rival = self.racing.iter().filter(|racer| racer.long == long).nth_back(racers - 1);
+        let free = rival.map_or(Time::ZERO, |racer| racer.until);
+        if long { free.max(claim.long_from) } else { free }
+    }
+
+    fn patience(&self, cx: Context, peer: HostId, long: bool) -> Time {
+        if !long || self.paging || cx.chain.committee().has(cx.me) {
+            return HEDGE;
+        }
+        let fleet = cx.chain.fleet();
+        let far = fleet.datacenter_of(peer) != fleet.datacenter_of(cx.me);
+        HEDGE + self.push_time + if far { fleet.charter().round_trip } else { Time::ZERO }
     }
 
     pub fn shun(&mut self, cx: Context, peer: HostId) {
-        self.claims.retain(|claim| claim.0 != peer);
-        self.racing.retain(|racer| racer.0 != peer);
+        self.claims.retain(|claim| claim.peer != peer);
+        self.racing.retain(|racer| racer.peer != peer);
         self.shunned.truncate(SHUNNED_MAX - 1);
         self.shunned.push_front((peer, cx.now + SHUN_FOR));
     }
@@ -96,11 +150,6 @@ impl Puller {
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        (!self.claims.is_empty()).then(|| self.next_turn())
-    }
-
-    /// From when fewer than [`RACERS`] are running.
-    fn next_turn(&self) -> Time {
-        self.racing.iter().nth_back(RACERS - 1).map_or(Time::ZERO, |racer| racer.1)
+        self.due
     }
 }

@@ -68,6 +68,15 @@ impl Frame {
         frames
     }
 
+    /// As [`Frame::split`], for a short message that reaches its receiver by another way too.
+    pub fn split_without_spares(message: &[u8]) -> Vec<Self> {
+        let (mut frames, data) = (Self::split(message), message.len().div_ceil(SHARD_BYTES));
+        if (1..=GROUP_SHARDS).contains(&data) {
+            frames.truncate(data);
+        }
+        frames
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }

@@ -1,0 +1,48 @@
+//! The overlay's shape, at sizes from one host a datacenter to thousands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cordon_gossip::Overlay;
+use cordon_ledger::{
+    Chain, Charter, Digest, Ed25519, HostId, HostRecord, Operator, PublicKey, Roster, Time,
+};
+
+fn overlays(datacenters: u8, each: u32) -> Vec<Overlay> {
+    let key = PublicKey([0; 32]);
+    let record = |dc| HostRecord::new(key, key.0, key, ([127, 0, 0, 1], 1).into(), dc, true);
+    let hosts: Vec<_> =
+        (0..datacenters).flat_map(|dc| (0..each).map(move |_| record(dc))).collect();
+    let charter = Charter {
+        operators: vec![Operator { key, link: key.0 }],
+        operators_needed: 1,
+        committee: 4,
+        seed: Digest::default(),
+        round_trip: Time::ZERO,
+        rotate_every: Time::from_secs(60),
+        replace_after: Time::from_secs(60),
+        datacenters: (0..datacenters).map(|dc| dc.to_string()).collect(),
+        services: Vec::new(),
+    };
+    let chain = Chain::new(Arc::new(Roster::draft(charter, &hosts).unwrap()), Arc::new(Ed25519));
+    chain.fleet().hosts().map(|host| Overlay::derive(&chain, host)).collect()
+}
+
+#[test]
+fn both_trees_reach_every_host_and_neighbours_are_mutual() {
+    for (datacenters, each) in [(8, 1), (4, 2), (2, 17), (3, 166), (2, 3333)] {
+        let all = overlays(datacenters, each);
+        let mut pushes = BTreeMap::new();
+        let mut seeded: Vec<_> = all.iter().flat_map(|overlay| overlay.seeds.clone()).collect();
+        seeded.sort();
+        for (me, overlay) in (0..).map(HostId).zip(&all) {
+            let of = |host: &HostId| &all[host.0 as usize];
+            assert!(overlay.neighbours.iter().all(|other| of(other).neighbours.contains(&me)));
+            assert!(overlay.children.iter().all(|child| of(child).parents.contains(&me)));
+            overlay.children.iter().for_each(|&child| *pushes.entry(child).or_insert(0) += 1);
+            assert!(overlay.parents.len() == 2 || seeded.binary_search(&me).is_ok());
+            assert!(each < 166 || (overlay.neighbours.len() >= 15 && overlay.near().len() == 8));
+        }
+        assert!(pushes.iter().all(|(host, &count)| all[host.0 as usize].parents.len() == count));
+    }
+}
