@@ -1,0 +1,155 @@
+"""The roster and the log, verified by the rules of docs/protocol.md."""
+
+from collections import Counter, namedtuple
+
+from codec import H, Invalid, Reader, digest, number, sealed_by, vote
+
+MAGIC = b"cordon roster 1\n"
+KINDS = ["signature", "accept", "replace", "draw"]
+ORDERS = {4: "revoke", 5: "allow", 6: "rotate"}
+
+Host = namedtuple("Host", "identity link first_term datacenter eligible")
+Block = namedtuple("Block", "batch round signers seals")
+Entry = namedtuple("Entry", "kind fields raw hash epoch")
+
+
+class Roster:
+    def __init__(self, data):
+        r = Reader(data[len(MAGIC) :])
+        read_seals(r)
+        _, charter = r.spanned(lambda: self.read_charter(r))
+        records = r.data[r.at :]
+        self.fleet = H("cordon roster", charter, digest(records))
+        cut = (records[at : at + 116] for at in range(0, len(records), 116))
+        self.hosts = [Host(h[:32], h[32:64], h[64:96], h[114], h[115]) for h in cut]
+        self.f = (self.seats - 1) // 3
+
+    def read_charter(self, r):
+        self.operators = r.listed(lambda: r.take(64)[:32])
+        self.operators_needed, self.seats, self.seed = r.byte(), r.byte(), r.take(32)
+        for _ in range(6):
+            r.number()
+        r.listed(r.sized)
+        self.services = r.listed(lambda: (r.sized().decode(), r.take(32), r.number())[0])
+
+
+def read_seals(r):
+    return r.listed(lambda: (r.byte(), r.take(64)))
+
+
+def read_entry(r):
+    kind = r.number()
+    if kind == 0:
+        return 0, r.number(), r.take(16)
+    if kind == 1:
+        return 1, r.number(), r.number(), r.take(32), r.take(64)
+    if kind == 2:
+        return 2, r.number(), r.number(), r.number()
+    if kind == 3:
+        return 3, r.number(), r.number()
+    if kind != 4:
+        raise Invalid(f"an entry of kind {kind}")
+    serial, order = r.number(), r.number()
+    if order not in ORDERS:
+        raise Invalid(f"order {order}, which the audit never gives")
+    argument, raw = r.spanned(lambda: r.take(32) if ORDERS[order] == "rotate" else r.number())
+    return 4, serial, order, argument, b"\4" + number(serial) + number(order) + raw, read_seals(r)
+
+
+def read_block(r):
+    batch = r.listed(lambda: r.spanned(lambda: read_entry(r)))
+    return Block(batch, r.number(), r.number(), r.listed(lambda: r.take(64)))
+
+
+class Chain:
+    """A verified log. `entries[0]` has index 1, and `committees[e]` sat in epoch e."""
+
+    def __init__(self, roster):
+        self.roster, self.seed = roster, roster.seed
+        self.entries, self.height, self.draws, self.serial = [], 0, 0, 0
+        self.taken, self.nominees = self.whole(), {}
+        self.committees = [{host: roster.hosts[host].first_term for host in self.taken}]
+
+    @property
+    def epoch(self):
+        return len(self.committees) - 1
+
+    def hashes(self, block):
+        head = self.entries[-1].hash if self.entries else self.roster.fleet
+        for index, (_, raw) in enumerate(block.batch, len(self.entries) + 1):
+            head = H("cordon entry", head, number(index), raw)
+            yield head
+
+    def check(self, block):
+        """Raises unless this could be the next block."""
+        fields = [fields for fields, _ in block.batch]
+        if not 1 <= len(fields) <= 256 or any(a >= b or a[0] == 4 for a, b in zip(fields, fields[1:])):
+            raise Invalid("its batch is empty, too long or out of order")
+        keys = [key for seat, key in enumerate(self.committees[-1].values()) if block.signers >> seat & 1]
+        if not len(keys) == len(block.seals) == block.signers.bit_count() == 2 * self.roster.f + 1:
+            raise Invalid("it has not exactly 2f+1 signers")
+        statement = vote(self.epoch, self.height + 1, block.round, list(self.hashes(block))[-1])
+        if not all(sealed_by(key, seal, self.roster.fleet, statement) for key, seal in zip(keys, block.seals)):
+            raise Invalid("a seal is not its member's")
+
+    def take(self, block):
+        for (fields, raw), head in zip(block.batch, list(self.hashes(block))):
+            kind = ORDERS[fields[2]] if fields[0] == 4 else KINDS[fields[0]]
+            self.apply(kind, fields[1:])
+            self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch))
+        self.height += 1
+        if self.nominees and all(self.nominees.values()):
+            self.committees.append(self.nominees)
+            self.nominees = {}
+
+    def apply(self, kind, fields):
+        if kind == "accept":
+            host, epoch, key, seal = fields
+            if not sealed_by(self.roster.hosts[host].identity, seal, self.roster.fleet, b"\3" + number(epoch) + key):
+                raise Invalid(f"host {host} did not seal its acceptance")
+            if epoch == self.epoch + 1 and self.nominees.get(host, True) is None:
+                self.nominees[host] = key
+        elif kind == "replace" and fields[:2] == (self.epoch, self.draws):
+            self.replace(fields[2])
+        elif kind == "draw" and fields == (self.epoch, self.draws):
+            self.draw(bytes(32))
+        elif kind in ORDERS.values():
+            serial, _, argument, statement, seals = fields
+            good = {n for n, seal in seals if sealed_by(self.roster.operators[n], seal, self.roster.fleet, statement)}
+            if len(good) < self.roster.operators_needed or serial <= self.serial:
+                raise Invalid("an order is unsealed or stale")
+            self.serial = serial
+            if kind == "rotate":
+                self.draw(argument)
+
+    def draw(self, entropy):
+        self.draws, self.seed = self.draws + 1, H("cordon draw", self.seed, entropy)
+        self.taken = self.whole()
+        self.nominees = dict.fromkeys(self.taken)
+
+    def replace(self, old):
+        seats, new = self.nominees or self.committees[-1], self.one(self.taken)
+        if old in seats and new is not None:
+            self.nominees = dict((new, None) if host == old else (host, key) for host, key in seats.items())
+            self.taken = self.taken + [new]
+
+    def whole(self):
+        taken = []
+        for _ in range(self.roster.seats):
+            taken.append(self.one(taken))
+        return taken
+
+    def one(self, taken):
+        hosts, s = self.roster.hosts, H("cordon seat", self.seed, number(len(taken)))
+        free = [n for n, host in enumerate(hosts) if host.eligible and n not in taken]
+        if not free:
+            return None
+        held = Counter(hosts[n].datacenter for n in taken)
+        chosen = min({hosts[n].datacenter for n in free}, key=lambda d: (held[d], H("cordon tie", s, bytes([d]))))
+        there = [n for n, host in enumerate(hosts) if host.datacenter == chosen]
+
+        def pick(among, k):
+            return among[int.from_bytes(H("cordon try", s, number(k))[:8], "little") % len(among)]
+
+        tries = (pick(there, k) for k in range(64))
+        return next((n for n in tries if n in free), pick([n for n in there if n in free], 64))

@@ -1,0 +1,203 @@
+"""Shows that the judge can fail: each function here plants one breach in a sound record."""
+
+import copy
+
+from chain import read_block
+from codec import H, Reader, listed, number, report, sized, vote
+from history import History
+from judge import breaches
+
+DOCTORED = []
+
+
+def breaks(promise):
+    return lambda change: DOCTORED.append((promise, change))
+
+
+class Patient:
+    """A copy of the record, the keys of its fleet, and a quiet time after its end to add events in."""
+
+    def __init__(self, events, h, plan):
+        self.events, self.h, self.plan = copy.copy(events), h, plan
+        self.later, self.index = events[-1]["at"] + 100, next(i for i in h.cases if i not in h.revoked)
+        self.bug = min(h.bugs[self.index])
+
+    def add(self, what, after=0, **fields):
+        self.events.append({"what": what, "at": self.later + after, "sent": self.later, "host": 0, **fields})
+
+    def call(self, what, bug, code, after=0, **reply):
+        self.add(what, after, bug=bug, code=code, reply=reply, retry=None)
+
+    def status(self, host=0, after=0, **changes):
+        self.events.append(self.h.shown[host][-1] | {"sent": self.later + after, "at": self.later + after} | changes)
+
+    def first_block(self, seats, batch=None, epoch=0):
+        """Block 1 again, sealed with the real keys of these seats."""
+        batch = batch or [raw for _, raw in read_block(Reader(bytes.fromhex(self.h.of["block"][0]["block"]))).batch]
+        head, fleet, members = self.h.roster.fleet, self.h.roster.fleet, list(self.h.chain.committees[0])
+        for index, raw in enumerate(batch, 1):
+            head = H("cordon entry", head, number(index), raw)
+        message = H("cordon statement", fleet, vote(epoch, 1, 0, head))
+        seals = [self.plan.secret("term-0", members[seat]).as_term().sign(message).signature for seat in seats]
+        signers = number(2 ** len(seats) - 1)
+        self.add("block", height=1, block=(listed(batch) + number(0) + signers + listed(seals)).hex())
+
+    def case(self, reporters, data=None):
+        """Other evidence for a signature, sealed with the real keys of these hosts."""
+        signature, data = self.h.entries[self.index].raw[1:], data or self.h.cases[self.index][0][0]
+        seals = [number(n) + self.plan.secret("identity", n).seal(self.h.roster.fleet, report(signature, data)) for n in reporters]
+        self.drop(lambda event: event.get("case", "").startswith(signature.hex()))
+        self.add("evidence", case=(signature + sized(data) + listed(seals)).hex())
+
+    def drop(self, unwanted):
+        self.events = [event for event in self.events if not unwanted(event)]
+
+    def report_early(self, seconds):
+        """Adds a report of the first bug to be certified, this long before any host showed it."""
+        index = min(self.h.cases)
+        at = min(self.h.reached(host, index, ready=False) for host in self.h.hosts) - seconds
+        self.drop(lambda event: event["what"] == "harm")
+        self.add("detections", bug=min(self.h.bugs[index]), code=202, reply={"status": "reported"}, retry=None, sent=at, at=at)
+
+
+@breaks("certified")
+def a_quorum_of_2f(p):
+    p.first_block(range(2 * p.h.f))
+
+
+@breaks("certified")
+def one_member_sealing_for_all(p):
+    p.first_block([0] * (2 * p.h.f + 1))
+
+
+@breaks("certified")
+def votes_from_another_epoch(p):
+    p.first_block(range(2 * p.h.f + 1), epoch=1)
+
+
+@breaks("certified")
+def an_entry_with_no_certificate(p):
+    p.status(height=len(p.h.entries) + 1)
+
+
+@breaks("verified")
+def f_reports(p):
+    p.case(p.plan.liars[: p.h.f])
+
+
+@breaks("verified")
+def reports_by_members(p):
+    p.case(list(p.h.chain.committees[p.h.entries[p.index].epoch])[: p.h.f + 1])
+
+
+@breaks("verified")
+def a_harmless_input(p):
+    p.case(p.plan.liars[: p.h.f + 1], b"R\0\0\0")
+
+
+@breaks("evidence_kept")
+def lost_evidence(p):
+    p.drop(lambda event: event.get("case", "").startswith(p.h.entries[p.index].raw[1:].hex()))
+
+
+@breaks("one_log")
+def a_fork_with_sound_seals(p):
+    p.first_block(range(2 * p.h.f + 1), [bytes(18)])
+
+
+@breaks("one_log")
+def another_head(p):
+    p.status(head="00" * 32)
+
+
+@breaks("one_log")
+def a_gap(p):
+    p.add("log", entries=p.h.of["log"][0]["entries"][1:])
+
+
+@breaks("durable")
+def ready_after_a_rollback(p):
+    p.status(height=1, head=p.h.entries[1].hash.hex())
+
+
+@breaks("durable")
+def an_answer_before_catching_up(p):
+    p.drop(lambda event: event["what"] == "status" and event["host"] == 0)
+    p.add("start", -1)
+    p.call("check", p.bug, 200, verdict="allow")
+
+
+@breaks("durable")
+def a_vanished_entry(p):
+    p.add("log", entries=p.h.of["log"][0]["entries"][:1])
+
+
+@breaks("variants_blocked")
+def a_variant_allowed(p):
+    p.call("check", p.bug, 200, verdict="allow")
+
+
+@breaks("no_false_block")
+def a_legitimate_request_blocked(p):
+    p.call("check", None, 200, verdict="block", entry=p.index)
+
+
+@breaks("revocation")
+def a_lost_revocation(p):
+    p.add("command", words=["revoke", p.index], code=0)
+
+
+@breaks("explicit_busy")
+def busy_with_no_retry_after(p):
+    p.call("detections", p.bug, 429, status="busy")
+
+
+@breaks("explicit_busy")
+def no_answer(p):
+    p.call("check", None, None)
+
+
+@breaks("progress")
+def a_catch_forgotten(p):
+    p.call("detections", "fresh/8000", 202, status="reported")
+
+
+@breaks("complete")
+def an_unfinished_record(p):
+    p.drop(lambda event: event["what"] == "end")
+
+
+@breaks("confirmed_in_1s")
+def a_late_certificate(p):
+    p.report_early(1.01)
+
+
+@breaks("installed_in_2s")
+def a_host_that_never_installs(p):
+    p.report_early(0.5)
+    p.drop(lambda event: event["what"] == "status" and event["host"] == 0)
+
+
+@breaks("caught_up_in_5s")
+def a_slow_return(p):
+    p.add("harm", -1, episode=-1, harm="cut", who="ordinary", disk="kept", hosts=[0], beyond=False)
+    p.add("heal", episode=-1)
+    p.status(1, -0.5, height=len(p.h.entries) + 1)
+    p.status(0, 5.01, height=len(p.h.entries) + 1)
+
+
+@breaks("answered_in_10s")
+def a_slow_answer(p):
+    p.call("check", None, 200, 10.01, verdict="allow")
+
+
+def doctor(events, plan):
+    """Returns whether the judge found a new breach of the right promise in every doctored record."""
+    sound, missed = History(events), []
+    before = breaches(sound, timed=True)
+    for promise, change in DOCTORED:
+        change(patient := Patient(events, sound, plan))
+        if not set(breaches(History(patient.events), timed=True, only=promise)[promise]) - set(before[promise]):
+            missed.append(change.__name__)
+    print(f"the judge caught {len(DOCTORED) - len(missed)} of {len(DOCTORED)} doctored records", *missed, sep="\n    missed ")
+    return not missed

@@ -1,0 +1,148 @@
+"""One machine's part in a run: start the hosts, load them, harm them, and read what is left."""
+
+import asyncio
+import os
+import time
+
+import faults
+from codec import number
+from fleet import Fleet
+from history import read_record
+from liars import Liars
+from link import OPERATOR, Link
+from load import Load
+from relay import Network
+
+SLOT = 14
+# Once the load has ended, machines that cannot see each other settle, and then stay up, for this long.
+SETTLE, STAY = 45, 100
+
+
+class Run:
+    def __init__(self, plan, options):
+        self.plan, self.options, self.seen = plan, options, set()
+        self.network = Network(plan, options.loss)
+        reader, hosts = plan.secret("operator", 1), plan.roster.hosts
+        self.links = {host: Link(OPERATOR - 1, reader, hosts[host].link, plan.behind_relay(host)) for host in plan.local}
+
+    def past(self):
+        return read_record(self.options.out)
+
+    async def run(self):
+        plan, options = self.plan, self.options
+        fleet = self.fleet = Fleet(plan, options.cordon, options.work, options.out)
+        if options.resume:
+            # The power went within a second of the record's last line.
+            cut = {"episode": f"power {time.time()}", "hosts": plan.local, "at": self.past()[-1]["at"] - 1}
+            fleet.note("harm", harm="power", who="machine", disk="kept", beyond=False, **cut)
+        else:
+            plan.found(options.work)
+            fleet.note("fleet", roster=plan.roster_file.hex(), place=plan.place, size=plan.size)
+        try:
+            for host in plan.local:
+                fleet.start(host)
+                fleet.spawn(fleet.watch(host))
+            if options.resume:
+                fleet.note("heal", episode=cut["episode"])
+            await self.harm_under_load()
+            await self.read_all()
+        finally:
+            for task in list(fleet.tasks):
+                task.cancel()
+            await fleet.kill(plan.local)
+
+    async def harm_under_load(self):
+        fleet, options = self.fleet, self.options
+        if options.start:
+            await asyncio.sleep(options.start - time.time())
+        elif not await fleet.current(300):
+            raise SystemExit(f"the hosts did not become ready: see {options.out}/hosts.log")
+        load = self.load = Load(fleet, options.start or time.time())
+        jobs = [load.outbreaks(), load.traffic(), Liars(fleet, load).run(), self.pull_for_ever()]
+        tasks = [fleet.spawn(job) for job in jobs + ([load.operate()] if self.plan.place == 0 else [])]
+        episodes = faults.WITHIN_F + faults.BEYOND_F * options.beyond if options.seconds else faults.SHORT
+        self.end = options.seconds and load.start + options.seconds
+        await faults.Faults(fleet, self.network, load).run(episodes, self.end, options.start and SLOT)
+        for task in tasks:
+            task.cancel()
+        fleet.note("calm")
+
+    async def pull(self, host, first):
+        """Notes each block that no host has shown in just these bytes. Returns the next height."""
+        async for height, raw in self.links[host].pull(first):
+            first = height + 1
+            if (height, raw) not in self.seen:
+                self.seen.add((height, raw))
+                self.fleet.note("block", host=host, height=height, block=raw.hex())
+        return first
+
+    async def pull_for_ever(self):
+        """Takes certificates from hosts all along, since a later fault may destroy one that was bad."""
+
+        async def follow(host):
+            first = 1
+            while True:
+                await asyncio.sleep(self.load.rng.uniform(1, 5))
+                first = await self.pull(host, first)
+
+        async def note_load():
+            while True:
+                before = time.time()
+                await asyncio.sleep(1)
+                self.fleet.note("machine", load=os.getloadavg()[0] / os.cpu_count(), late=time.time() - before - 1)
+
+        await asyncio.gather(note_load(), *map(follow, self.plan.local))
+
+    async def settle(self):
+        """Waits for the catches of hosts that kept their disks. The judge decides what was owed."""
+        fleet, owed = self.fleet, {}
+        for event in self.past():
+            if event["what"] == "detections" and event["code"] == 202:
+                owed[event["host"], event["bug"]] = True
+            elif event["what"] == "harm" and event["disk"] in faults.LOST_DISKS:
+                owed = {pair: True for pair in owed if pair[0] not in event["hosts"]}
+        end = self.end + SLOT + SETTLE if self.options.start else time.time() + 120
+        for bug in {bug for _, bug in owed}:
+            host = self.load.rng.choice(self.plan.local)
+            # A revoked bug is allowed for good, and is not waited for.
+            while bug not in self.load.revoked and (await self.load.probe(host, bug))["reply"].get("verdict") != "block":
+                if time.time() > end:
+                    break
+                await asyncio.sleep(0.2)
+        await asyncio.sleep(end - time.time() if self.options.start else 0)
+        await fleet.current(120)
+
+    async def read_log(self, host, holders):
+        """A host that names an entry's reporters holds its evidence."""
+        entries = []
+        while page := (await self.fleet.request(host, f"/v1/log?from={len(entries) + 1}"))["reply"].get("entries"):
+            entries += [[entry["index"], entry["hash"][:16], entry["kind"]] for entry in page]
+            for entry in page:
+                if entry.get("reporters"):
+                    signature = number(self.plan.roster.services.index(entry["service"])) + bytes.fromhex(entry["bug"])
+                    holders.setdefault(signature, []).append(host)
+        self.fleet.note("log", host=host, entries=entries)
+
+    async def read_evidence(self, signature, holders):
+        for host in holders:
+            if case := await self.links[host].ask(b"\6" + signature, b"\7" + signature, tries=2):
+                return self.fleet.note("evidence", host=host, case=case[1:].hex())
+
+    async def read_all(self):
+        fleet, plan = self.fleet, self.plan
+        await self.settle()
+        holders = {}
+        for host in plan.local:
+            await self.read_log(host, holders)
+        firsts = await asyncio.gather(*(self.pull(host, 1) for host in plan.local))
+        for signature, hosts in holders.items():
+            await self.read_evidence(signature, hosts)
+        if plan.place == 0:
+            await fleet.command("audit")
+        if self.options.start:
+            await asyncio.sleep(self.end + SLOT + STAY - time.time())
+        # Terms end by the clock, so the log may have grown since it was pulled.
+        for task in list(fleet.tasks):
+            task.cancel()
+        await asyncio.gather(*(self.pull(host, first) for host, first in zip(plan.local, firsts)))
+        fleet.note("end")

@@ -1,0 +1,133 @@
+"""This machine's hosts, and the record of all that is said to them and done to them."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+import time
+
+from relay import die_with_parent
+
+PATIENCE = 60
+
+
+class Fleet:
+    def __init__(self, plan, cordon, work, out):
+        self.plan, self.cordon, self.work = plan, cordon, work
+        self.record = open(out / "record.jsonl", "a", buffering=1)
+        self.log = open(out / "hosts.log", "a")
+        self.processes, self.status = {}, {}
+        self.idle = {host: [] for host in plan.local}
+        self.tasks, self.commanding = set(), asyncio.Lock()
+
+    def note(self, what, **fields):
+        print(json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")), file=self.record)
+
+    def spawn(self, work):
+        task = asyncio.create_task(work)
+        self.tasks.add(task)
+        task.add_done_callback(self.finished)
+        return task
+
+    def finished(self, task):
+        self.tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            self.note("failed", error=repr(task.exception()))
+
+    def start(self, host):
+        self.note("start", host=host)
+        command = [self.cordon, "agent", "--config", self.work / f"{host}/agent.toml"]
+        self.processes[host] = subprocess.Popen(command, stdout=self.log, stderr=self.log, preexec_fn=die_with_parent)
+
+    async def kill(self, hosts):
+        processes = [self.processes.pop(host) for host in hosts if host in self.processes]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            await asyncio.to_thread(process.wait)
+
+    def back_up(self, host):
+        shutil.copytree(self.work / f"{host}/data", self.work / f"{host}/backup", dirs_exist_ok=True)
+
+    def spoil(self, host, disk, rng):
+        data, backup = self.work / f"{host}/data", self.work / f"{host}/backup"
+        if disk == "corrupt" and (store := bytearray((data / "store").read_bytes())):
+            for _ in range(rng.randrange(1, 20)):
+                store[rng.randrange(len(store))] ^= rng.randrange(1, 256)
+            (data / "store").write_bytes(store)
+        elif disk == "torn":
+            with open(data / "store", "ab") as store:
+                store.write(b"\xc0\xd0\x4e\1\xff\0\0\0" + rng.randbytes(rng.randrange(200)))
+        elif disk in ("old", "empty"):
+            shutil.rmtree(data)
+            if disk == "old" and backup.exists():
+                shutil.copytree(backup, data)
+
+    async def exchange(self, host, path, body):
+        idle = self.idle[host]
+        while idle and (idle[-1][0].at_eof() or time.time() - idle[-1][2] > 2):
+            idle.pop()[1].close()
+        reader, writer = idle.pop()[:2] if idle else await asyncio.open_unix_connection(self.work / f"{host}/api.sock")
+        try:
+            method, body = ("GET", b"") if body is None else ("POST", body)
+            writer.write(f"{method} {path} HTTP/1.1\r\nhost: h\r\ncontent-length: {len(body)}\r\n\r\n".encode() + body)
+            first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+            headers = dict(line.split(": ", 1) for line in lines)
+            reply = json.loads(await reader.readexactly(int(headers["content-length"])))
+        except BaseException:
+            writer.close()
+            raise
+        idle.append((reader, writer, time.time()))
+        return {"code": int(first.split()[1]), "reply": reply, "retry": headers.get("retry-after")}
+
+    async def request(self, host, path, body=None):
+        sent = round(time.time(), 4)
+        try:
+            async with asyncio.timeout(PATIENCE):
+                answer = await self.exchange(host, path, body)
+        except (OSError, EOFError) as error:
+            answer = {"code": None, "reply": {"error": repr(error)}, "retry": None}
+        return {"host": host, "sent": sent, **answer}
+
+    async def post(self, host, call, service, bug, body):
+        """`call` is `check` or `detections`, and `bug` is the truth about the body."""
+        answer = await self.request(host, f"/v1/services/{service}/{call}", body)
+        self.note(call, bug=bug, service=service, **answer)
+        return answer
+
+    async def watch(self, host):
+        """Asks for the host's status ten times a second, and notes each change."""
+        while True:
+            process = self.processes.get(host)
+            if process and process.poll() is not None:
+                self.note("died", host=host, code=process.returncode)
+                self.start(host)
+            answer = await self.request(host, "/v1/status")
+            reply, before = answer["reply"], self.status.pop(host, {})
+            if answer["code"] == 200:
+                shown = {key: reply.get(key) for key in ("ready", "height", "head", "epoch", "committee", "paused_because")}
+                if any(before.get(key) != value for key, value in shown.items()) or before["process"] is not process:
+                    self.note("status", host=host, sent=answer["sent"], **shown)
+                self.status[host] = {**reply, "process": process}
+            await asyncio.sleep(0.1)
+
+    def newest(self):
+        return max(self.status.values(), key=lambda status: status["height"], default=None)
+
+    async def current(self, patience):
+        """Waits until every host here is ready, with the log as it now stands."""
+        height, end = (self.newest() or {"height": 0})["height"], time.time() + patience
+        while time.time() < end:
+            shown = [(self.status.get(host), self.processes.get(host)) for host in self.plan.local]
+            if all(s and s["process"] is process and s["ready"] and s["height"] >= height for s, process in shown):
+                return True
+            await asyncio.sleep(0.1)
+        return False
+
+    async def command(self, *words):
+        """An operator's command. Hosts answer an operator at one address, so they take turns."""
+        async with self.commanding:
+            sent, line = time.time(), [self.cordon, *map(str, words), "--config", self.work / "operator.toml"]
+            self.note("commanding", words=words)
+            done = await asyncio.to_thread(subprocess.run, line, capture_output=True, text=True)
+            self.note("command", words=words, sent=sent, code=done.returncode, said=(done.stderr + done.stdout)[:2000])

@@ -1,0 +1,146 @@
+"""The records of every machine, as one history that the judge can put questions to."""
+
+import json
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from itertools import accumulate
+from math import inf
+
+import inputs
+from chain import Chain, Roster, read_block
+from codec import Invalid, Reader
+
+CATCH_UP = 5
+RESTARTS = ("kill", "strand", "power")
+
+
+def read_record(folder):
+    """A line that a power cut tore is left out."""
+    with open(folder / "record.jsonl") as record:
+        return [json.loads(line[line.rindex('{"what"') :]) for line in record if line.endswith("}\n")]
+
+
+class History:
+    def __init__(self, events):
+        self.of = defaultdict(list)
+        for event in sorted(events, key=lambda event: event["at"]):
+            self.of[event["what"]].append(event)
+        first = self.of["fleet"][0]
+        self.roster, self.hosts, self.began = Roster(bytes.fromhex(first["roster"])), range(first["size"]), first["at"]
+        self.f = self.roster.f
+        self.shown, self.starts = self.by_host("status"), self.by_host("start")
+        self.times = {host: [s["at"] for s in self.shown[host]] for host in self.hosts}
+        self.highest = {host: list(accumulate((s["height"] for s in self.shown[host]), max)) for host in self.hosts}
+        self.verify_blocks()
+        self.read_evidence()
+        self.find_harms()
+
+    def by_host(self, what):
+        events = defaultdict(list)
+        for event in self.of[what]:
+            events[event["host"]].append(event)
+        return events
+
+    def when(self, at):
+        return f"at {at - self.began:.2f} s"
+
+    def verify_blocks(self):
+        """Every certificate that any host gave must be sound, and all at one height be for one batch."""
+        self.chain, self.unsound, self.forks, heights = Chain(self.roster), [], [], defaultdict(list)
+        for event in self.of["block"]:
+            heights[event["height"]].append(event)
+        while events := heights.pop(self.chain.height + 1, None):
+            sound = {}
+            for event in events:
+                try:
+                    block = read_block(Reader(bytes.fromhex(event["block"])))
+                    self.chain.check(block)
+                    sound[tuple(raw for _, raw in block.batch)] = block
+                except Invalid as why:
+                    self.unsound.append(f"block {event['height']} from host {event['host']}: {why}")
+            if len(sound) > 1:
+                self.forks.append(f"{len(sound)} batches are certified at height {self.chain.height + 1}")
+            try:
+                if sound:
+                    self.chain.take(next(iter(sound.values())))
+            except Invalid as why:
+                self.unsound.append(f"block {self.chain.height + 1}: {why}")
+        self.entries = dict(enumerate(self.chain.entries, 1))
+        self.signatures = {index: entry for index, entry in self.entries.items() if entry.kind == "signature"}
+        self.revoked = {entry.fields[2]: index for index, entry in self.entries.items() if entry.kind == "revoke"}
+
+    def read_evidence(self):
+        """`cases[index]` is (input, reports), `bugs[index]` what the input really trips, and `indexes` the reverse."""
+        index_of = {entry.raw[1:]: index for index, entry in self.signatures.items()}
+        self.cases, self.bugs, self.indexes = defaultdict(list), defaultdict(set), defaultdict(set)
+        for event in self.of["evidence"]:
+            r = Reader(bytes.fromhex(event["case"]))
+            (build, _), signature = r.spanned(lambda: (r.number(), r.take(16)))
+            if index := index_of.get(signature):
+                self.cases[index].append((data := r.sized(), r.listed(lambda: (r.number(), r.take(64)))))
+                self.bugs[index] |= inputs.bugs_in(self.roster.services[build], data)
+        # Where the evidence is lost, the first guard to name the entry says what it is for.
+        for call in self.of["check"] + self.of["detections"]:
+            if call["bug"] and (index := call["reply"].get("entry")) in self.signatures and not self.bugs[index]:
+                self.bugs[index] = set() if index in self.cases else {call["bug"]}
+        for index, bugs in self.bugs.items():
+            for bug in bugs:
+                self.indexes[bug].add(index)
+
+    def find_harms(self):
+        """Gives each harm its `end`, and each host its spans: (harmed, healed, caught up, harm)."""
+        heals, self.spans = defaultdict(list), defaultdict(list)
+        for heal in self.of["heal"]:
+            heals[heal["episode"]].append(heal["at"])
+        for harm in self.of["harm"]:
+            # An episode that a power cut interrupted ends with the restart.
+            harm["end"] = max(heals[harm["episode"]] or [next((h["at"] for h in self.of["heal"] if h["at"] > harm["at"]), inf)])
+            harm["height"] = self.longest(harm["end"])
+            for host in harm["hosts"]:
+                started = max(s["at"] for s in self.starts[host] if s["at"] <= harm["end"]) if harm["harm"] in RESTARTS else 0
+                caught_up = max(harm["end"], self.reached(host, harm["height"], started))
+                self.spans[host].append((harm["at"], harm["end"], caught_up, harm))
+
+    def floor(self, host, at):
+        """The most that this host had shown by then."""
+        seen = bisect_right(self.times[host], at)
+        return self.highest[host][seen - 1] if seen else 0
+
+    def longest(self, at):
+        return max(self.floor(host, at) for host in self.hosts)
+
+    def saved(self, at):
+        """The most that 2f+1 members of its committee had shown by then."""
+        floors = {host: self.floor(host, at) for host in self.hosts}
+        for height in sorted(set(floors.values()) & self.entries.keys(), reverse=True):
+            if sum(floors[member] >= height for member in self.chain.committees[self.entries[height].epoch]) > 2 * self.f:
+                return height
+        return 0
+
+    def reached(self, host, height, since=0, ready=True):
+        """When the host first showed this much, in answer to a call made after `since`."""
+        first = max(bisect_left(self.highest[host], height), bisect_left(self.times[host], since))
+        shown = self.shown[host]
+        for status in (shown[n] for n in range(first, len(shown))):
+            if status["height"] >= height and status["sent"] >= since and (status["ready"] or not ready):
+                return status["at"]
+        return inf
+
+    def down(self, host):
+        """Each time that it was killed, and when it next answered."""
+        for at, _, _, harm in self.spans[host]:
+            if harm["harm"] in RESTARTS:
+                starts = [s["at"] for s in self.starts[host] if s["at"] > at]
+                yield at, self.reached(host, 0, min(starts, default=inf), ready=False)
+
+    def harmed(self, host, start, end):
+        """Whether it was down or cut off at some time in between, or still within its time to catch up."""
+        return any(at <= end and start <= min(caught_up, healed + CATCH_UP) for at, healed, caught_up, _ in self.spans[host])
+
+    def no_quorum(self, start, end):
+        """Whether more than f members of a committee that sat in that time were harmed at once."""
+        following = (self.entries.get(self.longest(at) + 1) for at in (start, end))
+        first, final = (entry.epoch if entry else self.chain.epoch for entry in following)
+        moments = [start] + [harm["at"] for harm in self.of["harm"] if start < harm["at"] <= end]
+        committees = self.chain.committees[first : final + 1]
+        return any(sum(self.harmed(m, at, at) for m in committee) > self.f for committee in committees for at in moments)

@@ -1,0 +1,44 @@
+"""Requests, and the truth about them. A bug's label is `service/name`; a legitimate request has none."""
+
+import struct
+
+from plan import GUARDED, SERVICES
+
+ROUTES = 16384
+LEGIT = [(name, file.read_bytes()) for name in GUARDED for file in sorted((SERVICES / name).glob("legit/*"))]
+STOCK = {
+    f"{name}/{bug.name}": [file.read_bytes() for file in sorted(bug.iterdir())]
+    for name in GUARDED
+    for bug in sorted((SERVICES / name).glob("attack/*"))
+}
+
+
+def route(number, slot):
+    """One record for services/fresh/harness.c, where each route overruns its own 16 slots."""
+    return struct.pack(">cHB", b"R", number, slot)
+
+
+def harmless(rng):
+    return b"".join(route(rng.randrange(ROUTES), rng.randrange(16)) for _ in range(rng.randrange(1, 12)))
+
+
+def attack(rng, bug, reported):
+    """Half of a bug's variants go to reporters, and only the other half to guards."""
+    if bug in STOCK:
+        return rng.choice(STOCK[bug][reported::2])
+    return harmless(rng) + route(int(bug.split("/")[1]), rng.randrange(16 + reported, 32, 2)) + harmless(rng)
+
+
+def legitimate(rng, near):
+    """Often the last slot of the very route that is under attack."""
+    if near in STOCK or rng.random() < 0.5:
+        return rng.choice(LEGIT)
+    return "fresh", harmless(rng) + route(int(near.split("/")[1]), 15)
+
+
+def bugs_in(service, data):
+    """What this input really trips, decided without the sandbox."""
+    if service == "fresh":
+        records = struct.iter_unpack(">cHB", data[: len(data) // 4 * 4])
+        return {f"fresh/{number}" for op, number, slot in records if op == b"R" and number < ROUTES and slot >= 16}
+    return {bug for bug, variants in STOCK.items() if bug.startswith(service) and data in variants}

@@ -1,0 +1,73 @@
+"""Enrolled hosts that lie. They hold real keys, and f+1 of them endorse each false case."""
+
+import asyncio
+import random
+import socket
+
+import inputs
+from codec import H, listed, number, report, sized, vote
+from link import Link
+
+LIES_A_SECOND = 300
+
+
+class Liars:
+    def __init__(self, fleet, load):
+        self.fleet, self.plan, self.load, self.rng = fleet, fleet.plan, load, random.Random()
+        self.secrets = {liar: self.plan.secret("identity", liar) for liar in self.plan.liars}
+        self.links, self.udp = {}, socket.socket(type=socket.SOCK_DGRAM)
+        self.udp.bind((self.plan.machines[self.plan.place], 0))
+
+    def send(self, host, message):
+        pair = self.rng.choice(self.plan.liars), host
+        if pair not in self.links:
+            self.links[pair] = Link(pair[0], self.secrets[pair[0]], self.plan.roster.hosts[host].link, self.plan.address(host))
+        self.links[pair].send(self.udp, message)
+
+    def claim(self):
+        """A made-up signature, with a harmless input, a costly one, or a true exploit of another bug."""
+        bug = self.load.bug(max(0, self.load.tick() - 20))
+        exploit = b"" if bug in inputs.STOCK else inputs.attack(self.rng, bug, True)
+        data = self.rng.choices([inputs.harmless(self.rng), exploit, b"S\xff\xff\1"], [10, 10, 1])[0]
+        return number(0) + self.rng.randbytes(16), data
+
+    def case(self):
+        signature, data = self.claim()
+        endorsers = self.plan.liars[: self.plan.f + 1]
+        seals = [number(n) + self.secrets[n].seal(self.plan.roster.fleet, report(signature, data)) for n in endorsers]
+        return b"\1\6" + signature + sized(data) + listed(seals)
+
+    def forged_block(self, status):
+        """The right next block in every way, but sealed by a liar in each member's place."""
+        entry, height, quorum = b"\0" + self.claim()[0], status["certificates"] + 1, 2 * self.plan.f + 1
+        head = H("cordon entry", bytes.fromhex(status["head"]), number(status["height"] + 1), entry)
+        seal = self.secrets[self.plan.liars[0]].seal(self.plan.roster.fleet, vote(status["epoch"], height, 0, head))
+        block = listed([entry]) + number(0) + number(2**quorum - 1) + listed([seal] * quorum)
+        return b"\0\0" + number(height) + listed([block]) + b"\0"
+
+    def lie(self, host, status):
+        signature, data = self.claim()
+        members, kind = set(status["committee"]) & set(self.plan.local), self.rng.randrange(4)
+        if kind == 0 and members:
+            case = self.case()
+            for member in members:
+                self.send(member, case)
+            return len(members)
+        if kind == 1:
+            self.send(host, self.forged_block(status))
+        elif kind == 2:
+            self.send(host, b"\0\1" + number(status["certificates"] + self.rng.randrange(1, 1000)))
+        else:
+            self.send(host, self.rng.choice([b"\1\3", b"\1\4"]) + signature + sized(data))
+        return 1
+
+    async def run(self):
+        while True:
+            sent = 0
+            for _ in range(10):
+                await asyncio.sleep(0.1)
+                told = 0
+                while self.fleet.status and told < LIES_A_SECOND / 10:
+                    told += self.lie(*self.rng.choice(list(self.fleet.status.items())))
+                sent += told
+            self.fleet.note("lies", count=sent)

@@ -1,0 +1,89 @@
+"""Speaks the hosts' datagrams, as an operator or as an enrolled host."""
+
+import asyncio
+import ctypes
+import os
+import socket
+import struct
+
+from chain import read_block
+from codec import Reader, number
+
+OPERATOR = 2**32 - 1
+SHARD = 1407
+sodium = ctypes.CDLL("libsodium.so.23")
+sodium.sodium_init()
+
+
+def box(step, size, *arguments):
+    out = ctypes.create_string_buffer(size)
+    failed = getattr(sodium, f"crypto_box_curve25519xchacha20poly1305_{step}")(out, *arguments)
+    return None if failed else out.raw
+
+
+class Link:
+    """One identity's link with one host."""
+
+    def __init__(self, sender, secret, peer_key, address):
+        self.sender, self.address = sender, address
+        self.key = box("beforenm", 32, peer_key, secret.link_secret)
+        self.session, self.counter, self.parcels = os.urandom(8), 0, {}
+
+    def send(self, udp, message):
+        """For messages of one group of shards at most. It sends no parity."""
+        if len(message) <= 1418:
+            return self.send_frame(udp, b"\0" + message)
+        parcel = self.counter
+        for index, at in enumerate(range(0, len(message), SHARD)):
+            shard = message[at : at + SHARD].ljust(SHARD, b"\0")
+            self.send_frame(udp, struct.pack("<BIIHB", 1, parcel, len(message), 0, index) + shard)
+
+    def send_frame(self, udp, frame):
+        self.counter += 1
+        header = struct.pack("<BI8sI", 1, self.sender, self.session, self.counter)
+        sealed = box("easy_afternm", len(frame) + 16, frame, ctypes.c_uint64(len(frame)), header + bytes(7), self.key)
+        udp.sendto(header + sealed, self.address)
+
+    def open(self, datagram):
+        """The message that this datagram completes, if any. Parity is ignored."""
+        header, sealed = datagram[:17], datagram[17:]
+        frame = box("open_easy_afternm", len(sealed) - 16, sealed, ctypes.c_uint64(len(sealed)), header + bytes(7), self.key)
+        if not frame or frame[0] == 0:
+            return frame and frame[1:]
+        parcel, size, group, index = struct.unpack("<IIHB", frame[1:12])
+        shards, needed = self.parcels.setdefault((parcel, size), {}), -(-size // SHARD)
+        if index >= min(32, needed - 32 * group):
+            return None
+        shards[32 * group + index] = frame[12:]
+        return b"".join(shards[n] for n in range(needed))[:size] if len(shards) == needed else None
+
+    async def ask(self, message, wanted, tries=5):
+        """The first answer that starts with one of `wanted`, or None."""
+        loop = asyncio.get_running_loop()
+        with socket.socket(type=socket.SOCK_DGRAM) as udp:
+            udp.setblocking(False)
+            for _ in range(tries):
+                self.parcels.clear()
+                self.send(udp, message)
+                try:
+                    while True:
+                        answer = self.open(await asyncio.wait_for(loop.sock_recv(udp, 2048), 1)) or b""
+                        if answer[:1] == b"\x0c":
+                            self.send(udp, b"\x0d" + answer[1:])
+                        elif answer.startswith(wanted):
+                            return answer
+                except TimeoutError:
+                    pass
+
+    async def pull(self, first):
+        """Yields each block that the host has from this height on, as (height, bytes)."""
+        more = True
+        while more:
+            answer = await self.ask(b"\0\3" + number(first), (b"\0\0" + number(first), b"\0\1"))
+            if not answer or answer[1] == 1:
+                return
+            r = Reader(answer[2 + len(number(first)) :])
+            for _, raw in r.listed(lambda: r.spanned(lambda: read_block(r))):
+                yield first, raw
+                first += 1
+            more = r.byte()

@@ -1,0 +1,103 @@
+"""Checks Cordon's promises from outside. Exits with 0 if all held, and 1 if one broke."""
+
+import argparse
+import asyncio
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from doctor import doctor
+from drive import Run
+from history import read_record
+from judge import judge
+from plan import SERVICES, Plan
+
+# What `full` runs side by side: hosts, seats, and further options.
+FULL = [(16, 4, ["--loss", "0.01"]), (30, 7, []), (30, 7, ["--beyond"]), (72, 31, [])]
+
+
+def folder(text):
+    return Path(text).resolve()
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    modes = parser.add_subparsers(dest="mode", required=True)
+    short = modes.add_parser("short", help="seven faults on a small fleet, with no deadlines; then doctored records")
+    full = modes.add_parser("full", help="four fleets side by side, with deadlines")
+    one = modes.add_parser("fleet", help="one fleet, or this machine's share of one")
+    merge = modes.add_parser("judge", help="judge a record again, or those of several machines together")
+    merge.add_argument("records", type=folder, nargs="+")
+    merge.add_argument("--deadlines", action="store_true")
+    for mode in short, full, one:
+        mode.add_argument("--cordon", type=folder, default=SERVICES.parent / "target/release/cordon")
+        mode.add_argument("--out", type=folder, help="for the record; by default a new temporary folder")
+        mode.add_argument("--seed", type=int, default=1)
+        mode.add_argument("--port", type=int, default=12000, help="the first UDP port; a host takes two")
+    for mode in full, one:
+        mode.add_argument("--seconds", type=int, default=900)
+    full.add_argument("--no-deadlines", dest="deadlines", action="store_false", help="for a busy machine")
+    one.add_argument("--deadlines", action="store_true")
+    one.add_argument("--hosts", type=int, default=30)
+    one.add_argument("--committee", type=int, default=7)
+    one.add_argument("--loss", type=float, default=0, help="the share of packets that is lost")
+    one.add_argument("--beyond", action="store_true", help="also take the disks of f+1 members, or of all")
+    one.add_argument("--work", type=folder, help="for the hosts' keys and disks; by default in --out")
+    one.add_argument("--machines", default="127.0.0.1", help="every machine's address, with commas between")
+    one.add_argument("--place", type=int, default=0, help="this machine's place in that list")
+    one.add_argument("--start", type=int, help="when the load starts on every machine, in Unix seconds")
+    one.add_argument("--resume", action="store_true", help="carry on after a power cut")
+    short.set_defaults(**{**vars(one.parse_args([])), "hosts": 12, "committee": 4, "seconds": None})
+    options = parser.parse_args()
+    if options.mode == "fleet" and ("," in options.machines or options.resume) and not (options.start and options.out):
+        parser.error("give --out, and the same --start on every machine")
+    return options
+
+
+def drive(options):
+    machines = [socket.gethostbyname(name) for name in options.machines.split(",")]
+    plan = Plan(options.seed, options.hosts, options.committee, machines, options.place, options.port, round_trip_ms=80)
+    options.work = options.work or options.out / "hosts"
+    if (options.out / "record.jsonl").exists() != options.resume:
+        sys.exit("a new run needs an --out with no record, and --resume needs the one that has it")
+    options.work.mkdir(parents=True, exist_ok=True)
+    asyncio.run(Run(plan, options).run())
+    return plan
+
+
+def full(options):
+    runs = []
+    for n, (hosts, seats, more) in enumerate(FULL):
+        given = {"cordon": options.cordon, "out": options.out / str(n), "seconds": options.seconds, "hosts": hosts}
+        given |= {"committee": seats, "seed": options.seed * 10 + n, "port": options.port + 250 * n}
+        words = [f"--{name}={value}" for name, value in given.items()] + more + ["--deadlines"] * options.deadlines
+        runs.append(subprocess.Popen([sys.executable, __file__, "fleet", *words], stdout=subprocess.PIPE, text=True))
+    for run in runs:
+        print(run.communicate()[0])
+    return not any(run.returncode for run in runs)
+
+
+def main(options):
+    if options.mode == "judge":
+        return judge([event for record in options.records for event in read_record(record)], options.deadlines)
+    temporary = not options.out
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="audit-"))
+    options.out.mkdir(parents=True, exist_ok=True)
+    print("the record is in", options.out, flush=True)
+    if options.mode == "full":
+        return full(options)
+    plan = drive(options)
+    if "," in options.machines:
+        return True
+    events = read_record(options.out)
+    held = judge(events, options.deadlines) and (options.mode != "short" or doctor(events, plan))
+    if held and temporary:
+        shutil.rmtree(options.out)
+    return held
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main(parse()) else 1)

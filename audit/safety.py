@@ -1,0 +1,164 @@
+"""Promises that hold however slow the machine is. Each check yields its breaches, in words."""
+
+from bisect import bisect_right
+from collections import Counter
+from functools import cache
+
+from codec import report, sealed_by
+from faults import LOST_DISKS
+from inputs import STOCK
+
+REPLIES = {
+    "check": {(200, "allow"), (200, "block"), (503, "catching_up")},
+    "detections": {(200, "covered"), (202, "reported"), (422, "not_an_exploit"), (422, "revoked"), (429, "busy")},
+}
+
+
+def certified(h):
+    """All that a host shows is under a certificate that verifies."""
+    yield from h.unsound
+    for host in h.hosts:
+        if (most := h.floor(host, float("inf"))) > len(h.entries):
+            yield f"host {host} showed {most} entries, and certificates cover {len(h.entries)}"
+
+
+def verified(h):
+    """Each signature is for a true bug that was caught, and has f+1 reports from outside the committee."""
+    caught = {call["bug"] for call in h.of["detections"]}
+    for index, entry in h.signatures.items():
+        if index in h.cases and not h.bugs[index] & caught:
+            yield f"the input behind entry {index} trips no bug that was caught"
+        for data, reports in h.cases.get(index, []):
+            statement = report(entry.raw[1:], data)
+            good = {n for n, seal in reports if sealed_by(h.roster.hosts[n].identity, seal, h.roster.fleet, statement)}
+            if len(outside := good - h.chain.committees[entry.epoch].keys()) <= h.f:
+                yield f"entry {index} has {len(outside)} sound reports from outside its committee, and {len(good)} in all"
+    for bug, indexes in h.indexes.items():
+        if bug not in STOCK and len(indexes) > 1:
+            yield f"{bug} is behind entries {sorted(indexes)}"
+
+
+def evidence_kept(h):
+    """Evidence outlives its committee, unless more than f members lose their disks at once."""
+    excused = max((harm["height"] for harm in h.of["harm"] if harm["beyond"]), default=0)
+    for index in h.signatures:
+        if index > excused and index not in h.cases:
+            yield f"no host has the evidence for entry {index}"
+    for command in h.of["command"]:
+        if command["words"] == ["audit"] and command["code"] and not excused:
+            yield f"cordon audit failed: {command['said']}"
+
+
+def one_log(h):
+    """Every head, committee and page that any host ever showed belongs to the one log."""
+    yield from h.forks
+    for s in h.of["status"]:
+        if s["height"] in h.entries and s["head"] != h.entries[s["height"]].hash.hex():
+            yield f"host {s['host']} showed another entry {s['height']} {h.when(s['at'])}"
+        if s["epoch"] <= h.chain.epoch and s["committee"] != list(h.chain.committees[s["epoch"]]):
+            yield f"host {s['host']} showed a committee for epoch {s['epoch']} that the log does not draw"
+    log = [[index, entry.hash.hex()[:16], entry.kind] for index, entry in h.entries.items()]
+    for read in h.of["log"]:
+        if read["entries"] != log[: len(read["entries"])]:
+            yield f"host {read['host']}'s log has a gap, or another entry"
+
+
+def durable(h):
+    """No entry vanishes, and a host that comes back catches up before it answers."""
+    saved = cache(h.saved)
+    starts = {host: [start["at"] for start in h.starts[host]] for host in h.hosts}
+
+    def owed(host, at):
+        started = starts[host][max(0, bisect_right(starts[host], at) - 1)]
+        return max(h.floor(host, at), saved(started))
+
+    for s in h.of["status"]:
+        if s["ready"] and s["height"] < (height := owed(s["host"], s["sent"])):
+            yield f"host {s['host']} was ready with {s['height']} entries of {height} {h.when(s['at'])}"
+    for call in h.of["check"]:
+        if must_block(h, call, owed(call["host"], call["sent"])) and not must_block(h, call, h.floor(call["host"], call["sent"])):
+            yield f"host {call['host']} allowed {call['bug']}, saved before it started, {h.when(call['at'])}"
+    height = h.longest(h.of["calm"][0]["at"]) if h.of["calm"] else 0
+    lengths = {read["host"]: len(read["entries"]) for read in h.of["log"]}
+    for host in h.hosts:
+        if lengths.get(host, 0) < height:
+            yield f"host {host} ended with {lengths.get(host, 0)} entries of {height}"
+
+
+def must_block(h, call, height):
+    """Whether this call let an attack pass that a log of this height covers."""
+    indexes = h.indexes.get(call["bug"])
+    if call["reply"].get("verdict") != "allow" or not indexes or max(indexes) > height:
+        return False
+    revoking = (c for c in h.of["commanding"] if c["words"][0] == "revoke" and c["at"] <= call["at"])
+    return not any(c["words"][1] in indexes for c in revoking)
+
+
+def variants_blocked(h):
+    """A host that has shown a signature blocks variants that no reporter saw."""
+    for call in h.of["check"]:
+        if must_block(h, call, h.floor(call["host"], call["sent"])):
+            yield f"host {call['host']} allowed {call['bug']} {h.when(call['at'])}"
+
+
+def no_false_block(h):
+    """A legitimate request is never blocked or reported, and an attack only by its own signature."""
+    for call in h.of["check"] + h.of["detections"]:
+        entry, bug = call["reply"].get("entry"), call["bug"]
+        if not bug and (entry or call["code"] == 202 or call["reply"].get("verdict") == "block"):
+            yield f"host {call['host']} took a legitimate request for an attack {h.when(call['at'])}"
+        elif entry and (entry not in h.signatures or bug not in STOCK and bug not in h.bugs[entry]):
+            yield f"host {call['host']} answered {bug} with entry {entry} {h.when(call['at'])}"
+
+
+def revocation(h):
+    """What `cordon revoke` confirmed is in the log, lifts the signature, and keeps it out."""
+    for command in h.of["command"]:
+        if command["words"][0] == "revoke" and command["code"] == 0 and command["words"][1] not in h.revoked:
+            yield f"the revocation of entry {command['words'][1]} is not in the log"
+    for call in h.of["check"]:
+        if (index := h.revoked.get(call["reply"].get("entry"))) and index <= h.floor(call["host"], call["sent"]):
+            yield f"host {call['host']} blocked by revoked entry {call['reply']['entry']} {h.when(call['at'])}"
+    for raw, count in Counter(entry.raw for entry in h.signatures.values()).items():
+        if count > 1:
+            yield f"signature {raw.hex()} is in the log {count} times"
+
+
+def explicit_busy(h):
+    """A running host gives a documented answer to every call, and never dies."""
+    down = {host: list(h.down(host)) for host in h.hosts}
+    for call in h.of["check"] + h.of["detections"]:
+        reply, host = call["reply"], call["host"]
+        if call["code"] is None:
+            if any(killed <= call["at"] and call["sent"] <= back for killed, back in down[host]):
+                continue
+        if (call["code"], reply.get("verdict") or reply.get("status")) not in REPLIES[call["what"]]:
+            yield f"host {host} answered {call['what']} with {call['code']} {reply} {h.when(call['at'])}"
+        elif call["code"] == 429 and not call["retry"] or call["bug"] and reply.get("status") == "not_an_exploit":
+            yield f"host {host} refused {call['bug']} with {reply} {h.when(call['at'])}"
+    for death in h.of["died"]:
+        yield f"host {death['host']} died with code {death['code']} {h.when(death['at'])}"
+
+
+def progress(h):
+    """Each accepted catch is confirmed without being sent again, unless its host's disk was lost since."""
+    for stuck in h.of["stuck"]:
+        yield f"the hosts were not all current two minutes after episode {stuck['episode']}"
+    lost = {}
+    for call in h.of["detections"]:
+        if call["code"] == 202 and not h.indexes.get(call["bug"]):
+            if not any(end > call["sent"] and harm["disk"] in LOST_DISKS for _, end, _, harm in h.spans[call["host"]]):
+                lost[call["bug"]] = f"host {call['host']} accepted {call['bug']} {h.when(call['at'])}, and it was never confirmed"
+    yield from lost.values()
+
+
+def complete(h):
+    """The audit itself did its work, so that no promise holds for want of trying."""
+    yield from (f"the audit failed: {event['error']}" for event in h.of["failed"])
+    if len(h.of["end"]) < len(h.of["fleet"]) or {read["host"] for read in h.of["log"]} != set(h.hosts):
+        yield "a machine's record is missing or unfinished"
+    if not (h.signatures and h.chain.epoch and h.of["harm"] and h.of["lies"]):
+        yield "there was no signature, no rotation, no fault or no lie"
+
+
+CHECKS = [certified, verified, evidence_kept, one_log, durable, variants_blocked, no_false_block, revocation, explicit_busy, progress, complete]
