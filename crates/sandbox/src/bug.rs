@@ -106,7 +106,10 @@ impl Judge<'_> {
             Kind::Overlap => ("overlap", function),
             Kind::BadFree => ("bad free", function),
             Kind::StaleVariable => ("stale", function),
-            Kind::WildPointer => ("wild", function),
+            Kind::WildPointer => {
+                let family = self.sites.expected_family(trip.place.site, trip.place.write);
+                family.map_or(("wild", function), |family| ("bounds", family))
+            }
         };
         let mut bug = BugId::default();
         let mut hasher = blake3::Hasher::new();

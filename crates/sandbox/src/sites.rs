@@ -20,6 +20,8 @@ pub struct Sites<'a> {
     families: &'a [u8],
     /// The same, for its uses after being freed.
     kin: &'a [u8],
+    /// Sorted pairs of a site (doubled, plus one for a write) and the family that it accesses.
+    expected: &'a [u8],
 }
 
 #[derive(Default)]
@@ -37,10 +39,10 @@ fn pair(first: u32, second: u32) -> [u8; 8] {
     (u64::from(first) << 32 | u64::from(second)).to_be_bytes()
 }
 
-fn head(pairs: &[u8], object: u32) -> u32 {
+fn look_up(pairs: &[u8], first: u32) -> Option<u32> {
     let (pairs, _) = pairs.as_chunks();
-    let found = pairs.binary_search_by_key(&object.into(), |pair| u64::from_be_bytes(*pair) >> 32);
-    found.map_or(object, |index| u64::from_be_bytes(pairs[index]) as u32)
+    let found = pairs.binary_search_by_key(&first.into(), |pair| u64::from_be_bytes(*pair) >> 32);
+    found.ok().map(|index| u64::from_be_bytes(pairs[index]) as u32)
 }
 
 impl<'a> Sites<'a> {
@@ -49,11 +51,15 @@ impl<'a> Sites<'a> {
     }
 
     pub fn family(&self, object: u32) -> u32 {
-        head(self.families, object)
+        look_up(self.families, object).unwrap_or(object)
     }
 
     pub fn kin(&self, object: u32) -> u32 {
-        head(self.kin, object)
+        look_up(self.kin, object).unwrap_or(object)
+    }
+
+    pub fn expected_family(&self, site: u32, write: bool) -> Option<u32> {
+        look_up(self.expected, site << 1 | u32::from(write))
     }
 
     /// Site 0, like any unknown number, is nowhere.
@@ -84,6 +90,7 @@ pub struct SiteTable {
     entrusted: Vec<u8>,
     families: Vec<u8>,
     kin: Vec<u8>,
+    expected: Vec<u8>,
     interned: HashMap<String, u32>,
     functions: HashMap<String, [u32; 4]>,
     numbers: HashMap<[u32; 5], u32>,
@@ -97,6 +104,7 @@ impl SiteTable {
             entrusted: &self.entrusted,
             families: &self.families,
             kin: &self.kin,
+            expected: &self.expected,
         }
     }
 
@@ -125,6 +133,11 @@ impl SiteTable {
     pub fn entrust(&mut self, symbol: &str, array: u32) {
         self.entrusted
             .extend(self.functions.get(symbol).iter().flat_map(|[id, ..]| pair(*id, array)));
+    }
+
+    /// To be called in order.
+    pub fn expect(&mut self, site: u32, write: bool, family: u32) {
+        self.expected.extend(pair(site << 1 | u32::from(write), family));
     }
 
     pub fn relate(&mut self, families: Vec<(u32, u32)>, kin: Vec<(u32, u32)>) {

@@ -28,6 +28,8 @@ struct Graph {
     assignments: Vec<[usize; 2]>,
     /// What a function returns, and a call's result.
     returns: Vec<[usize; 2]>,
+    /// For a site, and whether it writes, the pointer through which it accesses bytes.
+    buffers: BTreeMap<(u32, bool), usize>,
 }
 
 pub fn record(context: &Context, sites: &mut SiteTable) {
@@ -41,7 +43,12 @@ pub fn record(context: &Context, sites: &mut SiteTable) {
     for &[to, from] in &graph.assignments {
         joined.union(to, from);
     }
-    let families = graph.relatives(&joined);
+    let (families, heads) = (graph.relatives(&joined), graph.heads(&joined));
+    for (&(site, write), &pointer) in &graph.buffers {
+        if let Some(&head) = heads.get(&joined.find(pointer)) {
+            sites.expect(site, write, head);
+        }
+    }
     // The nodes of a tree come from many constructors, and one early free can hit any of them.
     loop {
         let heads = graph.heads(&joined);
@@ -97,7 +104,8 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn run(&mut self) {
-        for Instruction { result, op, text, .. } in &self.function.body {
+        for Instruction { result, op, text, line } in &self.function.body {
+            self.note_buffers(op, *line);
             let (holder, assigned) = match (op, result) {
                 (Op::Access { ty, address, stored: Some(value), .. }, _) if ty == "ptr" => {
                     (self.cell(address), value)
@@ -114,6 +122,28 @@ impl<'a> Walk<'a> {
             for (_, value) in names(assigned) {
                 let source = self.source(value);
                 self.graph.assignments.extend(source.map(|source| [holder, source]));
+            }
+        }
+    }
+
+    /// A buffer that was never allocated is one more member of its family: the empty one.
+    fn note_buffers(&mut self, op: &'a Op, line: u32) {
+        let pointers = match op {
+            Op::Access { ty, address, stored, .. } if ty == "i8" => {
+                vec![(address, stored.is_some())]
+            }
+            Op::Call(call) if call.callee.starts_with("@\"mem") && call.arguments.len() == 3 => {
+                vec![(&call.arguments[0].value, true), (&call.arguments[1].value, false)]
+            }
+            _ => return,
+        };
+        for (pointer, write) in pointers {
+            let loaded = self.values.get(self.frame.root(pointer));
+            if loaded.is_some_and(|value| matches!(value.op, Op::Access { .. }))
+                && let Some(source) = self.source(pointer)
+            {
+                let site = self.sites.code(&self.function.name, line);
+                self.graph.buffers.entry((site, write)).or_insert(source);
             }
         }
     }

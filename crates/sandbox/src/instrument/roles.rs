@@ -74,8 +74,8 @@ impl<'a> Roles<'a> {
 
 /// Libraries often take their allocator as a function pointer.
 fn allocates(call: &Call, allocators: &BTreeSet<&str>) -> bool {
-    let has_size = call.arguments.iter().any(|argument| argument.ty == "i64");
-    allocators.contains(target(call)) || (target(call) == INDIRECT && has_size)
+    let has_size = call.arguments.iter().any(|argument| argument.ty.starts_with('i'));
+    allocators.contains(target(call)) || (target(call) == INDIRECT && call.ty == "ptr" && has_size)
 }
 
 fn target(call: &Call) -> &str {
@@ -158,7 +158,7 @@ impl<'a> Flow<'a> {
     }
 
     fn allocates_as_told(&self, call: &Call, allocators: &BTreeSet<&str>) -> bool {
-        let has_size = call.arguments.iter().any(|argument| argument.ty == "i64");
+        let has_size = call.arguments.iter().any(|argument| argument.ty.starts_with('i'));
         let sizes = call.arguments.iter().filter(|argument| argument.ty != "ptr" || !has_size);
         let told = sizes.into_iter().any(|size| self.of(&size.value) & PARAMETER != 0);
         told && allocates(call, allocators)

@@ -109,6 +109,12 @@ static void prune(const uint8_t *p, size_t n) { int *node = n % 2 ? new_leaf() :
 static void huge_index(const uint8_t *p, size_t n) { long *table = calloc(2, 8); if (n == 1) sink = table[1ull << *p % 61]; }
 static void rebase(const uint8_t *p, size_t n) { char *old = malloc(8), *new = realloc(old, 99); old += new - old; old[50] = 1; }
 
+/* q: a distance back into a window that may not exist yet. */
+static void look_back(const uint8_t *p, size_t n) {
+    char *window = n % 2 ? calloc(8, 1) : NULL, copied[2];
+    if (n > 1) memcpy(copied, window - n, n % 2 + 1); else sink = window[-1];
+}
+
 /* t: reads a byte too many, as benign requests show. Other kinds and extents are bugs. */
 static long touch(uint8_t *p, size_t at, int write) { if (write) p[at] = 0; return p[at]; }
 static void sloppy(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
@@ -146,6 +152,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'n': prune(p, n); break;
         case 'o': huge_index(p, n); break;
         case 'p': rebase(p, n); break;
+        case 'q': look_back(p, n); break;
         case 't': sloppy(p, n); break;
         case 'u': elsewhere(p, n); break;
         case 'v': exempt(p, n); break;
