@@ -19,7 +19,7 @@ class Patient:
 
     def __init__(self, events, h, plan):
         self.events, self.h, self.plan = copy.copy(events), h, plan
-        self.later, self.index = events[-1]["at"] + 100, next(i for i in h.cases if i not in h.revoked)
+        self.later, self.index = events[-1]["at"] + 100, min(i for i in h.cases if i not in h.revoked and h.entries[i].fields[0] == 0)
         self.bug = min(h.bugs[self.index])
 
     def add(self, what, after=0, **fields):
@@ -53,11 +53,12 @@ class Patient:
         self.events = [event for event in self.events if not unwanted(event)]
 
     def report_early(self, seconds):
-        """Adds a report of the first bug to be certified, this long before any host showed it."""
-        index = min(self.h.cases)
+        """Moves the report of the first fresh bug to this long before any host showed its entry."""
+        index = min(i for i in self.h.cases if self.h.entries[i].fields[0] == 0)
         at = min(self.h.reached(host, index, ready=False) for host in self.h.hosts) - seconds
-        self.drop(lambda event: event["what"] == "harm")
-        self.add("detections", bug=min(self.h.bugs[index]), code=202, reply={"status": "reported"}, retry=None, sent=at, at=at)
+        bug = min(self.h.bugs[index])
+        self.drop(lambda event: event["what"] == "harm" or event["what"] == "detections" and event["bug"] == bug)
+        self.add("detections", bug=bug, code=202, reply={"status": "reported"}, retry=None, sent=at, at=at)
 
 
 @breaks("certified")

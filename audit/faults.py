@@ -10,7 +10,7 @@ import relay
 
 Episode = namedtuple("Episode", "harm who disk", defaults=["kept"])
 # To `strand` hosts is to kill them and start them again where they reach only each other.
-# A `flood` is a cut, during which one host catches hundreds of bugs. `mute` is a cut one way.
+# A `flood` is a cut, during which one host catches a thousand bugs. `mute` is a cut one way.
 LOST_DISKS = ("old", "empty", "corrupt")
 
 SHORT = [
@@ -81,7 +81,7 @@ class Faults:
         else:
             self.cut(hosts, relay.MUTE if episode.harm == "mute" else relay.CUT)
             if episode.harm == "flood" and (host := rng.choice(self.plan.honest)) in self.plan.local:
-                await self.load.flood(host, number)
+                await self.load.flood(host, number, costly=self.long and rng.random() < 0.5)
             await asyncio.sleep(seconds)
             self.cut(hosts, relay.JOINED)
         fleet.note("heal", episode=number)

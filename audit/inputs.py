@@ -5,6 +5,7 @@ import struct
 from plan import GUARDED, SERVICES
 
 ROUTES = 16384
+COSTLY = b"S\xff\xff\1"  # Harmless, and over any budget.
 LEGIT = [(name, file.read_bytes()) for name in GUARDED for file in sorted((SERVICES / name).glob("legit/*"))]
 STOCK = {
     f"{name}/{bug.name}": [file.read_bytes() for file in sorted(bug.iterdir())]

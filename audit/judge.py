@@ -20,7 +20,7 @@ def spread(values):
 
 def coverage(h):
     calls = h.of["check"] + h.of["detections"]
-    replies = Counter(str(call["reply"].get("verdict") or call["reply"].get("status")) for call in calls)
+    replies = Counter(call["reply"].get("verdict") or call["reply"].get("status") or "host down" for call in calls)
     harms = Counter(harm for _, harm in {(harm["episode"], harm["harm"]) for harm in h.of["harm"]})
     yield f"{len(h.hosts)} hosts, {h.roster.seats} seats, {max(e['at'] for e in calls) - h.began:.0f} s, faults {dict(harms)}"
     yield f"{len(h.entries)} entries, {len(h.signatures)} signatures, {len(h.revoked)} revoked, {h.chain.epoch} handovers"

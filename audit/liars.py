@@ -28,7 +28,7 @@ class Liars:
         """A made-up signature, with a harmless input, a costly one, or a true exploit of another bug."""
         bug = self.load.bug(max(0, self.load.tick() - 20))
         exploit = b"" if bug in inputs.STOCK else inputs.attack(self.rng, bug, True)
-        data = self.rng.choices([inputs.harmless(self.rng), exploit, b"S\xff\xff\1"], [10, 10, 1])[0]
+        data = self.rng.choices([inputs.harmless(self.rng), exploit, inputs.COSTLY], [10, 10, 1])[0]
         return number(0) + self.rng.randbytes(16), data
 
     def case(self):

@@ -8,7 +8,7 @@ import inputs
 
 BUGS_A_SECOND = 2
 CHECKS_A_SECOND = 200
-FLOOD = 400
+FLOOD = 1100
 
 
 class Load:
@@ -47,10 +47,12 @@ class Load:
                 if not self.quiet:
                     self.fleet.spawn(self.report(host, self.bug(tick)))
 
-    async def flood(self, host, episode):
-        """More true bugs at one host than its queue should hold."""
+    async def flood(self, host, episode, costly):
+        """More true bugs than one host can hold, and perhaps as many inputs that use up a replay's budget."""
         for n in range(episode * FLOOD, (episode + 1) * FLOOD):
             self.fleet.spawn(self.report(host, f"fresh/{inputs.ROUTES // 2 + n % (inputs.ROUTES // 2)}"))
+            if costly:
+                self.fleet.spawn(self.fleet.post(host, "detections", "fresh", None, inputs.COSTLY))
             await asyncio.sleep(0.001)
 
     async def traffic(self):

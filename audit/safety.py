@@ -111,6 +111,13 @@ def no_false_block(h):
             yield f"host {call['host']} answered {bug} with entry {entry} {h.when(call['at'])}"
 
 
+def rolled_back(h, host, index, call):
+    """Whether it lost its disk, and has shown neither that entry nor `ready` since. It then blocks what it knows."""
+    lost = max((at for at, _, _, harm in h.spans[host] if harm["disk"] in LOST_DISKS and at < call["at"]), default=None)
+    started = lost and min(start["at"] for start in h.starts[host] if start["at"] > lost)
+    return lost and call["sent"] < min(h.reached(host, 0, started), h.reached(host, index, started, ready=False))
+
+
 def revocation(h):
     """What `cordon revoke` confirmed is in the log, lifts the signature, and keeps it out."""
     for command in h.of["command"]:
@@ -118,7 +125,8 @@ def revocation(h):
             yield f"the revocation of entry {command['words'][1]} is not in the log"
     for call in h.of["check"]:
         if (index := h.revoked.get(call["reply"].get("entry"))) and index <= h.floor(call["host"], call["sent"]):
-            yield f"host {call['host']} blocked by revoked entry {call['reply']['entry']} {h.when(call['at'])}"
+            if not rolled_back(h, call["host"], index, call):
+                yield f"host {call['host']} blocked by revoked entry {call['reply']['entry']} {h.when(call['at'])}"
     for raw, count in Counter(entry.raw for entry in h.signatures.values()).items():
         if count > 1:
             yield f"signature {raw.hex()} is in the log {count} times"
