@@ -27,7 +27,9 @@ def outbreaks(h):
         if any(flood["at"] <= start <= flood["end"] + CATCH_UP for flood in floods):
             continue
         times = {host: h.reached(host, index, ready=False) - start for host in h.hosts}
-        healthy = [(took, host) for host, took in times.items() if not h.harmed(host, start, start + min(took, INSTALL))]
+        healthy = [
+            (took, host) for host, took in times.items() if not h.harmed(host, start, start + min(took, INSTALL))
+        ]
         found.append((bug, start, min(times.values()), *max(healthy, default=(0, None))))
     return found
 

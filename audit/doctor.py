@@ -11,7 +11,11 @@ DOCTORED = []
 
 
 def breaks(promise):
-    return lambda change: DOCTORED.append((promise, change))
+    def register(change):
+        DOCTORED.append((promise, change))
+        return change
+
+    return register
 
 
 class Patient:
@@ -19,7 +23,10 @@ class Patient:
 
     def __init__(self, events, h, plan):
         self.events, self.h, self.plan = copy.copy(events), h, plan
-        self.later, self.index = events[-1]["at"] + 100, min(i for i in h.cases if i not in h.revoked and h.entries[i].fields[0] == 0)
+        self.later, self.index = (
+            events[-1]["at"] + 100,
+            min(i for i in h.cases if i not in h.revoked and h.entries[i].fields[0] == 0),
+        )
         self.bug = min(h.bugs[self.index])
 
     def add(self, what, after=0, **fields):
@@ -45,7 +52,10 @@ class Patient:
     def case(self, reporters, data=None):
         """Other evidence for a signature, sealed with the real keys of these hosts."""
         signature, data = self.h.entries[self.index].raw[1:], data or self.h.cases[self.index][0][0]
-        seals = [number(n) + self.plan.secret("identity", n).seal(self.h.roster.fleet, report(signature, data)) for n in reporters]
+        seals = [
+            number(n) + self.plan.secret("identity", n).seal(self.h.roster.fleet, report(signature, data))
+            for n in reporters
+        ]
         self.drop(lambda event: event.get("case", "").startswith(signature.hex()))
         self.add("evidence", case=(signature + sized(data) + listed(seals)).hex())
 
@@ -148,6 +158,13 @@ def a_lost_revocation(p):
     p.add("command", words=["revoke", p.index], code=0)
 
 
+@breaks("revocation")
+def a_revoked_signature_enforced(p):
+    if not p.h.revoked:  # On a very slow machine no revocation may have got through.
+        return a_lost_revocation(p)
+    p.call("check", p.bug, 200, verdict="block", entry=min(p.h.revoked))
+
+
 @breaks("explicit_busy")
 def busy_with_no_retry_after(p):
     p.call("detections", p.bug, 429, status="busy")
@@ -200,5 +217,9 @@ def doctor(events, plan):
         change(patient := Patient(events, sound, plan))
         if not set(breaches(History(patient.events), timed=True, only=promise)[promise]) - set(before[promise]):
             missed.append(change.__name__)
-    print(f"the judge caught {len(DOCTORED) - len(missed)} of {len(DOCTORED)} doctored records", *missed, sep="\n    missed ")
+    print(
+        f"the judge caught {len(DOCTORED) - len(missed)} of {len(DOCTORED)} doctored records",
+        *missed,
+        sep="\n    missed ",
+    )
     return not missed

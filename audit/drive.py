@@ -23,7 +23,9 @@ class Run:
         self.plan, self.options, self.seen = plan, options, set()
         self.network = Network(plan, options.loss)
         reader, hosts = plan.secret("operator", 1), plan.roster.hosts
-        self.links = {host: Link(OPERATOR - 1, reader, hosts[host].link, plan.behind_relay(host)) for host in plan.local}
+        self.links = {
+            host: Link(OPERATOR - 1, reader, hosts[host].link, plan.behind_relay(host)) for host in plan.local
+        }
 
     def past(self):
         return read_record(self.options.out)
@@ -105,7 +107,9 @@ class Run:
         for bug in {bug for _, bug in owed}:
             host = self.load.rng.choice(self.plan.local)
             # A revoked bug is allowed for good, and is not waited for.
-            while bug not in self.load.revoked and (await self.load.probe(host, bug))["reply"].get("verdict") != "block":
+            while (
+                bug not in self.load.revoked and (await self.load.probe(host, bug))["reply"].get("verdict") != "block"
+            ):
                 if time.time() > end:
                     break
                 await asyncio.sleep(0.2)

@@ -22,9 +22,20 @@ SHORT = [
     Episode("flood", "f+1"),
     Episode("kill", "ordinary", "corrupt"),
 ]
-WITHIN_F = SHORT + [
-    Episode(harm, who) for harm in ("kill", "pause", "cut", "mute") for who in ("leaders", "f+1", "committee", "datacenter")
-] + [Episode(harm, who, disk) for harm in ("kill", "strand") for who in ("leaders", "ordinary") for disk in LOST_DISKS]
+WITHIN_F = (
+    SHORT
+    + [
+        Episode(harm, who)
+        for harm in ("kill", "pause", "cut", "mute")
+        for who in ("leaders", "f+1", "committee", "datacenter")
+    ]
+    + [
+        Episode(harm, who, disk)
+        for harm in ("kill", "strand")
+        for who in ("leaders", "ordinary")
+        for disk in LOST_DISKS
+    ]
+)
 BEYOND_F = [Episode("kill", who, disk) for who in ("f+1", "committee") for disk in LOST_DISKS]
 
 

@@ -21,7 +21,9 @@ class Fleet:
         self.tasks, self.commanding = set(), asyncio.Lock()
 
     def note(self, what, **fields):
-        print(json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")), file=self.record)
+        print(
+            json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")), file=self.record
+        )
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -105,7 +107,9 @@ class Fleet:
             answer = await self.request(host, "/v1/status")
             reply, before = answer["reply"], self.status.pop(host, {})
             if answer["code"] == 200:
-                shown = {key: reply.get(key) for key in ("ready", "height", "head", "epoch", "committee", "paused_because")}
+                shown = {
+                    key: reply.get(key) for key in ("ready", "height", "head", "epoch", "committee", "paused_because")
+                }
                 if any(before.get(key) != value for key, value in shown.items()) or before["process"] is not process:
                     self.note("status", host=host, sent=answer["sent"], **shown)
                 self.status[host] = {**reply, "process": process}

@@ -94,10 +94,14 @@ class History:
             heals[heal["episode"]].append(heal["at"])
         for harm in self.of["harm"]:
             # An episode that a power cut interrupted ends with the restart.
-            harm["end"] = max(heals[harm["episode"]] or [next((h["at"] for h in self.of["heal"] if h["at"] > harm["at"]), inf)])
+            harm["end"] = max(
+                heals[harm["episode"]] or [next((h["at"] for h in self.of["heal"] if h["at"] > harm["at"]), inf)]
+            )
             harm["height"] = self.longest(harm["end"])
             for host in harm["hosts"]:
-                started = max(s["at"] for s in self.starts[host] if s["at"] <= harm["end"]) if harm["harm"] in RESTARTS else 0
+                started = (
+                    max(s["at"] for s in self.starts[host] if s["at"] <= harm["end"]) if harm["harm"] in RESTARTS else 0
+                )
                 caught_up = max(harm["end"], self.reached(host, harm["height"], started))
                 self.spans[host].append((harm["at"], harm["end"], caught_up, harm))
 
@@ -113,7 +117,10 @@ class History:
         """The most that 2f+1 members of its committee had shown by then."""
         floors = {host: self.floor(host, at) for host in self.hosts}
         for height in sorted(set(floors.values()) & self.entries.keys(), reverse=True):
-            if sum(floors[member] >= height for member in self.chain.committees[self.entries[height].epoch]) > 2 * self.f:
+            if (
+                sum(floors[member] >= height for member in self.chain.committees[self.entries[height].epoch])
+                > 2 * self.f
+            ):
                 return height
         return 0
 
@@ -135,7 +142,9 @@ class History:
 
     def harmed(self, host, start, end):
         """Whether it was down or cut off at some time in between, or still within its time to catch up."""
-        return any(at <= end and start <= min(caught_up, healed + CATCH_UP) for at, healed, caught_up, _ in self.spans[host])
+        return any(
+            at <= end and start <= min(caught_up, healed + CATCH_UP) for at, healed, caught_up, _ in self.spans[host]
+        )
 
     def no_quorum(self, start, end):
         """Whether more than f members of a committee that sat in that time were harmed at once."""
@@ -143,4 +152,6 @@ class History:
         first, final = (entry.epoch if entry else self.chain.epoch for entry in following)
         moments = [start] + [harm["at"] for harm in self.of["harm"] if start < harm["at"] <= end]
         committees = self.chain.committees[first : final + 1]
-        return any(sum(self.harmed(m, at, at) for m in committee) > self.f for committee in committees for at in moments)
+        return any(
+            sum(self.harmed(m, at, at) for m in committee) > self.f for committee in committees for at in moments
+        )

@@ -21,7 +21,9 @@ class Liars:
     def send(self, host, message):
         pair = self.rng.choice(self.plan.liars), host
         if pair not in self.links:
-            self.links[pair] = Link(pair[0], self.secrets[pair[0]], self.plan.roster.hosts[host].link, self.plan.address(host))
+            self.links[pair] = Link(
+                pair[0], self.secrets[pair[0]], self.plan.roster.hosts[host].link, self.plan.address(host)
+            )
         self.links[pair].send(self.udp, message)
 
     def claim(self):

@@ -47,7 +47,9 @@ class Link:
     def open(self, datagram):
         """The message that this datagram completes, if any. Parity is ignored."""
         header, sealed = datagram[:17], datagram[17:]
-        frame = box("open_easy_afternm", len(sealed) - 16, sealed, ctypes.c_uint64(len(sealed)), header + bytes(7), self.key)
+        frame = box(
+            "open_easy_afternm", len(sealed) - 16, sealed, ctypes.c_uint64(len(sealed)), header + bytes(7), self.key
+        )
         if not frame or frame[0] == 0:
             return frame and frame[1:]
         parcel, size, group, index = struct.unpack("<IIHB", frame[1:12])

@@ -29,7 +29,9 @@ class Load:
     async def report(self, host, bug):
         """A detector that is told to come back later does so, once."""
         for _ in range(2):
-            answer = await self.fleet.post(host, "detections", bug.split("/")[0], bug, inputs.attack(self.rng, bug, True))
+            answer = await self.fleet.post(
+                host, "detections", bug.split("/")[0], bug, inputs.attack(self.rng, bug, True)
+            )
             if not answer["retry"]:
                 return
             await asyncio.sleep(int(answer["retry"]))
@@ -63,7 +65,9 @@ class Load:
                 bug = self.bug(self.rng.randint(self.rng.choice([0, max(0, now - 10)]), now))
                 service, body = inputs.legitimate(self.rng, bug)
                 call = self.rng.choices(["probe", "check", "detections"], [10, 8, 2])[0]
-                self.fleet.spawn(self.probe(host, bug) if call == "probe" else self.fleet.post(host, call, service, None, body))
+                self.fleet.spawn(
+                    self.probe(host, bug) if call == "probe" else self.fleet.post(host, call, service, None, body)
+                )
 
     async def operate(self):
         """Rotates the committee, and revokes signatures, at moments that have nothing to do with the faults."""

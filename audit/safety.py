@@ -76,7 +76,9 @@ def durable(h):
         if s["ready"] and s["height"] < (height := owed(s["host"], s["sent"])):
             yield f"host {s['host']} was ready with {s['height']} entries of {height} {h.when(s['at'])}"
     for call in h.of["check"]:
-        if must_block(h, call, owed(call["host"], call["sent"])) and not must_block(h, call, h.floor(call["host"], call["sent"])):
+        if must_block(h, call, owed(call["host"], call["sent"])) and not must_block(
+            h, call, h.floor(call["host"], call["sent"])
+        ):
             yield f"host {call['host']} allowed {call['bug']}, saved before it started, {h.when(call['at'])}"
     height = h.longest(h.of["calm"][0]["at"]) if h.of["calm"] else 0
     lengths = {read["host"]: len(read["entries"]) for read in h.of["log"]}
@@ -156,7 +158,9 @@ def progress(h):
     for call in h.of["detections"]:
         if call["code"] == 202 and not h.indexes.get(call["bug"]):
             if not any(end > call["sent"] and harm["disk"] in LOST_DISKS for _, end, _, harm in h.spans[call["host"]]):
-                lost[call["bug"]] = f"host {call['host']} accepted {call['bug']} {h.when(call['at'])}, and it was never confirmed"
+                lost[call["bug"]] = (
+                    f"host {call['host']} accepted {call['bug']} {h.when(call['at'])}, and it was never confirmed"
+                )
     yield from lost.values()
 
 
@@ -169,4 +173,16 @@ def complete(h):
         yield "there was no signature, no rotation, no fault or no lie"
 
 
-CHECKS = [certified, verified, evidence_kept, one_log, durable, variants_blocked, no_false_block, revocation, explicit_busy, progress, complete]
+CHECKS = [
+    certified,
+    verified,
+    evidence_kept,
+    one_log,
+    durable,
+    variants_blocked,
+    no_false_block,
+    revocation,
+    explicit_busy,
+    progress,
+    complete,
+]
