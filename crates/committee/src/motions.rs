@@ -51,6 +51,15 @@ impl Peers {
         self.is_present(cx.now, seat) && !self.lies(seat)
     }
 
+    /// Whether more than f seats have long been quiet, so that the fault is likely this member's.
+    fn is_cut_off(&self, cx: Context) -> bool {
+        // Short of the whole period, since the seats did not all fall quiet at the same moment.
+        let period = cx.chain.fleet().charter().replace_after;
+        let long = (period / 2).max(ABSENT_AFTER).min(period);
+        self.heard.iter().filter(|&&heard| cx.now >= heard + long).count()
+            >= cx.chain.committee().plurality()
+    }
+
     /// 2f+1 seals for `entry` from members who are present, if there are that many.
     pub fn carry(&mut self, cx: Context, entry: &Entry) -> Option<Quorum> {
         let committee = cx.chain.committee();
@@ -80,12 +89,15 @@ pub(crate) struct Motions {
     drawn: Time,
     /// When the list of nominees last changed.
     nominated: Time,
+    /// When this member was last cut off or paused. Others' silence counts only from then: a
+    /// seal keeps, and traitors could gather a quorum from members cut off at different times.
+    cut_off: Time,
     sealed: Vec<(Entry, Seal)>,
 }
 
 impl Motions {
     pub fn new(now: Time, drawn: Time) -> Self {
-        Self { seated: now, drawn, nominated: now, sealed: Vec::new() }
+        Self { seated: now, drawn, nominated: now, cut_off: now, sealed: Vec::new() }
     }
 
     pub fn on_nominated(&mut self, now: Time, drawn: Time) {
@@ -102,14 +114,18 @@ impl Motions {
     ) -> &[(Entry, Seal)] {
         let (charter, committee) = (cx.chain.fleet().charter(), cx.chain.committee());
         let (epoch, draw) = (committee.epoch(), cx.chain.draws());
+        if peers.is_cut_off(cx) {
+            self.cut_off = cx.now;
+        }
         let mut failed = Vec::new();
         // The rate limit: a committee sits for a while before it unseats anyone.
         if cx.now >= self.seated + charter.replace_after / 3 {
-            let dead = |seat: Seat| cx.now >= peers.heard[seat.index()] + charter.replace_after;
+            let quiet_since = |seat: Seat| peers.heard[seat.index()].max(self.cut_off);
+            let dead = |seat: Seat| cx.now >= quiet_since(seat) + charter.replace_after;
             let seats = committee.seats().filter(|&seat| dead(seat) || peers.lies(seat));
             failed.extend(seats.map(|seat| committee.members()[seat.index()].host));
         }
-        if cx.now >= self.nominated + ACCEPT_WITHIN + 2 * charter.round_trip {
+        if cx.now >= self.nominated.max(self.cut_off) + ACCEPT_WITHIN + 2 * charter.round_trip {
             let waiting = cx.chain.nominees().iter().filter(|nominee| nominee.key.is_none());
             failed.extend(waiting.map(|nominee| nominee.host).filter(|&host| !accepted(host)));
         }

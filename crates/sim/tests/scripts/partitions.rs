@@ -76,3 +76,22 @@ fn traitors_and_one_stale_member_cannot_make_a_restarted_host_ready() -> Verdict
     world.heal();
     catch_up(&mut world, ms(5000))
 }
+
+/// A motion's seals keep, so traitors could gather these from members cut off at different times.
+#[test]
+fn members_who_were_out_of_touch_blame_nobody_else_for_it() -> Verdict {
+    for seed in 0..10 {
+        let mut world = fleet(Plan::new(7, seed))?;
+        let members = world.members();
+        members.iter().for_each(|&host| world.pause(host, Time::from_secs(40)));
+        world.run_for(Time::from_secs(50))?;
+        assert_eq!(world.members(), members);
+
+        members.iter().for_each(|&host| world.isolate(&[host]));
+        world.run_for(Time::from_secs(40))?;
+        world.heal();
+        world.run_for(Time::from_secs(10))?;
+        assert_eq!(world.members(), members);
+    }
+    Ok(())
+}
