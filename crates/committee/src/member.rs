@@ -172,6 +172,8 @@ impl Member {
         };
         if sound {
             self.pool.admit_sealed(cx, entry, proof);
+        } else if let Some(seat) = cx.chain.committee().seat_of(from) {
+            self.pool.strike(&entry, seat);
         }
     }
 

@@ -135,6 +135,13 @@ impl Pool {
         self.wanted.get(entry).is_some_and(|wanted| wanted.sources.contains(&from))
     }
 
+    /// `seat` has offered a false proof. It is not asked again, and gets no second try.
+    pub fn strike(&mut self, entry: &Entry, seat: Seat) {
+        if let Some(wanted) = self.wanted.get_mut(entry) {
+            wanted.sources.retain(|&source| source != seat);
+        }
+    }
+
     /// Until when a proof for any of `entries` is worth waiting for: one round trip and a replay,
     /// from when it was named or from `named_by`, whichever is earlier.
     pub fn awaited<'a>(
