@@ -13,6 +13,7 @@ mod bans;
 mod marshal;
 mod pursuit;
 mod queue;
+mod repeats;
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,7 @@ use bans::Bans;
 use marshal::Marshal;
 use pursuit::Pursuit;
 use queue::{Job, Queue, Rank, Task};
+use repeats::Repeats;
 
 const PURSUITS_MAX: usize = 1024;
 const PURSUIT_BYTES_MAX: usize = 16 << 20;
@@ -136,6 +138,7 @@ pub struct Intake {
     marshal: Marshal,
     queue: Queue,
     bans: Bans,
+    repeats: Repeats,
     rng: StdRng,
     counts: Counts,
 }
@@ -157,6 +160,7 @@ impl Intake {
             marshal: Marshal::default(),
             queue: Queue::default(),
             bans: Bans::default(),
+            repeats: Repeats::default(),
             rng,
             counts: Counts::default(),
         }
@@ -253,8 +257,9 @@ impl Intake {
                 self.enqueue(Job { from, rank, task: Task::Marshal { signature, input } }, out);
             }
             Message::Check { input, .. } if !member => {
-                let rank = self.bans.demote(cx.now, from, Rank::witness(cx, from));
-                self.enqueue(Job { from, rank, task: Task::Witness { signature, input } }, out);
+                let task = Task::Witness { signature, input };
+                let job = Job { from, rank: Rank::witness(cx, from), task };
+                self.enqueue(Job { rank: self.demote(cx, &job), ..job }, out);
             }
             Message::Offer(_) | Message::Handoff { .. } | Message::Check { .. } => {}
             answer => {
@@ -282,6 +287,10 @@ impl Intake {
         self.enqueue(Job { from, rank: Rank::PROOF, task: Task::Admit(case) }, out);
     }
 
+    fn demote(&self, cx: Context, job: &Job) -> Rank {
+        self.bans.demote(cx.now, job.from, self.repeats.demote(job))
+    }
+
     /// Whether it found a place.
     fn enqueue(&mut self, job: Job, out: &mut Vec<Output>) -> bool {
         let (name, mut placed) = ((job.from, job.task.signature()), true);
@@ -297,13 +306,14 @@ impl Intake {
 
     /// Starts what replays it can. Seals are checked only now, so refused junk costs none.
     pub fn dispatch(&mut self, cx: Context, seated: &impl Seated, out: &mut Vec<Output>) {
-        while let Some(Job { from, rank, task }) = self.queue.pop(cx.now) {
+        while let Some(job) = self.queue.pop(cx.now) {
+            // Its sender may have been caught lying while it waited.
+            let demoted = self.demote(cx, &job);
+            let Job { from, rank, task } = job;
             let signature = task.signature();
             if !cx.chain.is_open(signature) {
                 continue;
             }
-            // Its sender may have been caught lying while it waited.
-            let demoted = self.bans.demote(cx.now, from, rank);
             let task = match task {
                 task if demoted != rank => {
                     self.enqueue(Job { from, rank: demoted, task }, out);
@@ -374,6 +384,7 @@ impl Intake {
             },
             _ if !bugs.contains(&signature.bug) => self.ban(cx, rank, [from]),
             Task::Witness { input, .. } => {
+                self.repeats.on_witnessed(from, signature);
                 let seal = report(cx, &self.identity, signature, Digest::of_bytes(&input));
                 out.push(Output::Send(vec![from], Message::Report { signature, seal }));
             }
@@ -399,6 +410,7 @@ impl Intake {
 
     pub fn on_installed(&mut self, cx: Context) {
         self.pursuits.retain(|&signature, _| cx.chain.is_open(signature));
+        self.repeats.on_installed(cx);
     }
 
     /// The committee has changed, or who may report has, so members have dropped their cases.
