@@ -59,8 +59,9 @@ impl TermKeys {
     /// host that is reading the log again after losing its disk does not erase the one it needs.
     pub fn take_expired(&mut self, cx: Context) -> Vec<PublicKey> {
         let committee = cx.chain.committee();
-        let in_use =
-            |key: &SecretKey| committee.members().iter().any(|member| member.key == key.public());
+        // Only in this host's own seat: a nominee may accept with any key, another's included.
+        let mine = committee.seat_of(cx.me).map(|seat| committee.members()[seat.index()].key);
+        let in_use = |key: &SecretKey| mine == Some(key.public());
         let expired =
             self.keys.extract_if(.., |(epoch, key)| *epoch <= committee.epoch() && !in_use(key));
         expired.map(|(_, key)| key.public()).collect()
