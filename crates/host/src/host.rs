@@ -299,7 +299,9 @@ impl Host {
         let before = self.chain.committee().clone();
         let (mut done, mut reporters_changed) = (0, false);
         while done < blocks.len() {
-            let Ok(run) = self.chain.certify(&blocks[done..]) else {
+            // The first goes alone, so that a forged page costs one certificate and not hundreds.
+            let end = if done == 0 { 1 } else { blocks.len() };
+            let Ok(run) = self.chain.certify(&blocks[done..end]) else {
                 let from = from.expect("a member checks each seal of its own certificate");
                 self.forged_blocks += 1;
                 self.gossip.on_forged(cx!(self), from, &mut self.out.gossip);
