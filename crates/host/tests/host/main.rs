@@ -1,14 +1,12 @@
-//! A member with an empty disk reads its way through a handover, and back to its seat.
+//! One host, driven by hand.
+
+mod hostile;
+mod roll;
 
 use std::sync::Arc;
 
-use cordon_host::{
-    Action, Host, Input, Message, Presence, Protocol, Recovery, Setup, Waiting, gossip,
-};
-use cordon_ledger::{
-    Accept, Batch, Block, Chain, Charter, Digest, Ed25519, Entry, Epoch, Height, HostId,
-    HostRecord, Operator, Phase, Roster, Round, SecretKey, Statement, Time,
-};
+use cordon_host::{Action, Host, Input, Message, Presence, Protocol, Recovery, Setup, gossip};
+use cordon_ledger::*;
 
 fn identity(host: HostId) -> SecretKey {
     SecretKey::from_seed([host.0 as u8; 32])
@@ -19,6 +17,10 @@ fn term_key(epoch: Epoch, host: HostId) -> SecretKey {
 }
 
 fn genesis() -> Chain {
+    genesis_with(Arc::new(Ed25519))
+}
+
+fn genesis_with(verifier: Arc<dyn Verifier>) -> Chain {
     let charter = Charter {
         operators: vec![Operator { key: identity(HostId(99)).public(), link: [0; 32] }],
         operators_needed: 1,
@@ -28,14 +30,14 @@ fn genesis() -> Chain {
         rotate_every: Time::from_secs(3600),
         replace_after: Time::from_secs(3600),
         datacenters: vec!["only".into()],
-        services: Vec::new(),
+        services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
     };
     let record = |host| {
         let (key, first_term) = (identity(host).public(), term_key(Epoch(0), host).public());
         HostRecord::new(key, [0; 32], first_term, ([127, 0, 0, 1], 1).into(), 0, true)
     };
     let hosts: Vec<_> = (0..12).map(HostId).map(record).collect();
-    Chain::new(Arc::new(Roster::draft(charter, &hosts).unwrap()), Arc::new(Ed25519))
+    Chain::new(Arc::new(Roster::draft(charter, &hosts).unwrap()), verifier)
 }
 
 fn certify(chain: &mut Chain, entries: &[Entry]) -> Block {
@@ -48,10 +50,11 @@ fn certify(chain: &mut Chain, entries: &[Entry]) -> Block {
     block
 }
 
-fn rotate(chain: &mut Chain) -> Vec<Block> {
+/// `key_of` gives the key that each nominee accepts with.
+fn rotate(chain: &mut Chain, key_of: impl Fn(HostId) -> PublicKey) -> Vec<Block> {
     let draw = certify(chain, &[Entry::Draw { epoch: Epoch(0), draw: 0 }]);
     let accept = |host| {
-        let (epoch, key) = (Epoch(1), term_key(Epoch(1), host).public());
+        let (epoch, key) = (Epoch(1), key_of(host));
         let seal = identity(host).seal(chain.fleet().id(), &Statement::Accept { epoch, key });
         Entry::Accept(Box::new(Accept { host, epoch, key, seal }))
     };
@@ -74,35 +77,27 @@ fn answer_a_call(host: &mut Host, now: &mut Time, height: Height, run: u64) {
     }
 }
 
-#[test]
-fn a_retired_committee_cannot_vouch_for_a_seat_in_a_later_one() {
-    let (first, mut chain) = (genesis(), genesis());
-    let blocks = rotate(&mut chain);
-    let me = chain.committee().hosts().find(|&host| !first.committee().has(host)).unwrap();
-    let term_keys = vec![(Epoch(1), term_key(Epoch(1), me))];
+fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
     let setup = Setup {
         me,
         identity: identity(me),
-        term_keys,
+        term_keys: vec![(epoch, term_key(epoch, me))],
         high_water: Height(0),
-        push_time: cordon_host::gossip::PUSH_TIME,
+        push_time: gossip::PUSH_TIME,
         seed: [0; 32],
     };
-    let from = first.committee().members()[0].host;
-    let (mut host, mut now) = (Host::new(Time::ZERO, setup, Recovery::new(first)), Time::ZERO);
+    let mut host = Host::new(Time::ZERO, setup, Recovery::new(chain));
+    step(&mut host, Time::ZERO, Input::Module { digest: Digest::default(), loaded: true });
+    host
+}
 
-    // The first committee lies that nothing has happened, and then shows the handover.
-    answer_a_call(&mut host, &mut now, Height(0), 1);
-    assert!(host.is_ready());
-    let message =
-        Message::Gossip(gossip::Message::Blocks { first: Height(1), blocks, more: false });
-    host.step(now, Input::Message { from, message }, &mut Vec::new());
-    assert_eq!(host.chain().height(), Height(2));
-    assert_eq!(host.status().waiting, Some(Waiting::RollCall));
+fn step(host: &mut Host, now: Time, input: Input) -> Vec<Action> {
+    let mut actions = Vec::new();
+    host.step(now, input, &mut actions);
+    actions
+}
 
-    // Its own committee will do, once each member has answered twice without a restart.
-    for (run, waiting) in [(2, Some(Waiting::RollCall)), (3, Some(Waiting::RollCall)), (3, None)] {
-        answer_a_call(&mut host, &mut now, Height(2), run);
-        assert_eq!(host.status().waiting, waiting);
-    }
+fn first_blocks(from: HostId, blocks: Vec<Block>) -> Input {
+    let page = gossip::Message::Blocks { first: Height(1), blocks, more: false };
+    Input::Message { from, message: Message::Gossip(page) }
 }

@@ -1,0 +1,145 @@
+//! Peers that keep to the rules of each message, and use them against the host.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use cordon_host::{committee, intake};
+
+use super::*;
+
+/// Counts the seals that a host checks, which is most of what a peer can make it spend.
+#[derive(Default)]
+struct Meter(AtomicUsize);
+
+impl Verifier for Meter {
+    fn verify(&self, claims: &[Claim]) -> bool {
+        self.0.fetch_add(claims.len(), SeqCst);
+        Ed25519.verify(claims)
+    }
+}
+
+fn signature(bug: u8) -> Signature {
+    Signature { build: BuildId(0), bug: [bug; 16] }
+}
+
+fn members<const N: usize>() -> [HostId; N] {
+    std::array::from_fn(|seat| genesis().committee().members()[seat].host)
+}
+
+fn ordinary<const N: usize>() -> [HostId; N] {
+    let chain = genesis();
+    let mut hosts = chain.fleet().hosts().filter(|&host| !chain.committee().has(host));
+    std::array::from_fn(|_| hosts.next().unwrap())
+}
+
+fn seated(chain: Chain, me: HostId) -> (Host, Time) {
+    let (mut host, mut now) = (start(chain, me, Epoch(0)), Time::ZERO);
+    (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
+    assert!(host.status().round.is_some());
+    (host, now)
+}
+
+#[test]
+fn a_nominee_that_names_a_members_old_key_does_not_stop_its_erasure() {
+    let mut later = genesis();
+    rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let me = members::<4>().into_iter().find(|&host| !later.committee().has(host)).unwrap();
+    let (mine, traitor) = (term_key(Epoch(0), me).public(), later.committee().members()[0].host);
+    let key_of = |host| if host == traitor { mine } else { term_key(Epoch(1), host).public() };
+
+    let (mut host, now) = seated(genesis(), me);
+    let from = members::<4>().into_iter().find(|&host| host != me).unwrap();
+    step(&mut host, now, first_blocks(from, rotate(&mut genesis(), key_of)));
+    let mut after_syncs = (0..4).flat_map(|_| step(&mut host, now, Input::Synced));
+    assert!(after_syncs.any(|action| matches!(action, Action::EraseTermKey(key) if key == mine)));
+}
+
+#[test]
+fn a_forged_page_costs_one_certificate() {
+    let (meter, [me, traitor]) = (Arc::new(Meter::default()), members());
+    let (mut host, now) = seated(genesis_with(meter.clone()), me);
+    let mut block = certify(&mut genesis(), &[Entry::Signature(signature(1))]);
+    block.round = Round(1);
+    step(&mut host, now, first_blocks(traitor, vec![block; 200]));
+    assert_eq!((host.status().forged_blocks, meter.0.load(SeqCst)), (1, 3));
+}
+
+#[test]
+fn a_traitor_gets_one_try_at_proving_a_motion() {
+    let (meter, [me, traitor]) = (Arc::new(Meter::default()), members());
+    let (mut host, now) = seated(genesis_with(meter.clone()), me);
+    let (chain, entry) = (genesis(), Entry::Draw { epoch: Epoch(0), draw: 0 });
+    let (batch, round, phase) = (Batch::select([&entry]).unwrap(), Round(0), Phase::Prevote);
+    let vote = chain.vote(round, phase, Some(batch.after(chain.last()).1));
+    let seal = term_key(Epoch(0), traitor).seal(chain.fleet().id(), &vote);
+    let votes = vec![committee::Vote { round, phase, batch: Some(0), seal }];
+    let ballot = committee::Ballot { height: Height(1), batches: vec![batch], votes };
+    let forged = committee::Proof::Motion(Quorum { signers: 0b111, seals: vec![seal; 3] });
+    let said = [committee::Message::Ballot(ballot), committee::Message::Proof(entry, forged)];
+    for message in said.into_iter().cycle().take(200).map(Message::Committee) {
+        step(&mut host, now, Input::Message { from: traitor, message });
+    }
+    assert_eq!(meter.0.load(SeqCst), 1 + 3);
+}
+
+/// Whether the host answers a pull from `first`. The answer weighs as much as a full page.
+fn is_served(host: &mut Host, now: Time, from: HostId, first: u64) -> bool {
+    let message = Message::Gossip(gossip::Message::Pull { first: Height(first) });
+    let actions = step(host, now, Input::Message { from, message });
+    let served = actions.iter().any(|action| matches!(action, Action::Serve { .. }));
+    if served {
+        let bytes = vec![0; 64_000].into();
+        let message = Message::Module { digest: Digest::default(), offset: 0, bytes };
+        step(host, now, Input::Served { to: from, message });
+    }
+    served
+}
+
+fn with_two_blocks(me: HostId) -> Host {
+    let mut chain = genesis();
+    (1..=2).for_each(|bug| drop(certify(&mut chain, &[Entry::Signature(signature(bug))])));
+    start(chain, me, Epoch(0))
+}
+
+#[test]
+fn a_flood_of_pulls_for_the_newest_block_leaves_no_debt_behind() {
+    let [me, liar, straggler] = ordinary();
+    let mut host = with_two_blocks(me);
+    (0..10_000).for_each(|_| assert!(is_served(&mut host, Time::ZERO, liar, 2)));
+    assert!(is_served(&mut host, Time::from_secs(1), straggler, 1));
+}
+
+#[test]
+fn one_greedy_peer_gets_its_share_of_the_pages_and_no_more() {
+    let [me, liar, straggler] = ordinary();
+    let (mut host, mut pages) = (with_two_blocks(me), [0, 0]);
+    for now in (0..4000).map(Time::from_millis) {
+        while is_served(&mut host, now, liar, 1) {
+            pages[0] += 1;
+        }
+        pages[1] += u32::from(is_served(&mut host, now, straggler, 1));
+    }
+    // 16 MB/s is 250 pages a second, of which two rations are a quarter each. Add the burst.
+    assert!(pages[1] >= 250 && pages[0] + pages[1] <= 1125, "{pages:?}");
+}
+
+#[test]
+fn one_true_bug_does_not_buy_a_witness_for_ever() {
+    let [me, liar, detector] = ordinary();
+    let (mut host, mut actions) = (start(genesis(), me, Epoch(0)), VecDeque::new());
+    for (from, bug) in [(liar, 1); 64].into_iter().chain([(detector, 2)]) {
+        let check = intake::Message::Check { signature: signature(bug), input: vec![bug].into() };
+        let message = Message::Intake(check);
+        actions.extend(step(&mut host, Time::ZERO, Input::Message { from, message }));
+    }
+    let mut replayed = Vec::new();
+    while let Some(action) = actions.pop_front() {
+        if let Action::Replay { job, input, .. } = action {
+            replayed.push(input[0]);
+            let bugs = Some(vec![signature(input[0]).bug]);
+            actions.extend(step(&mut host, Time::ZERO, Input::Replayed { job, bugs }));
+        }
+    }
+    let place = replayed.iter().position(|&bug| bug == 2).unwrap();
+    assert!(place <= 4, "the detector waited for {place} replays");
+}
