@@ -1,0 +1,93 @@
+# The simulator: judge what is sealed, not what is installed
+
+**The problem.** A fork needs a long run of bad luck, so a checker that waits for two hosts to install
+different blocks almost never fires, even on broken code.
+
+**The choice.** The judge records each vote that a correct member seals, and takes traitors to have
+sealed everything. It fails a run as soon as a second certificate *could* be put together, and earlier
+still, when one member votes twice, against its lock, without a replay, or before the vote's own bytes
+are on the fake platter. No planted bug below had to get as far as a fork.
+
+Each seed picks only a few of the 13 kinds of fault, and strikes after a random number of *events*, so
+that faults land inside a commit. Ballots are repeated, which hides plain loss, so one kind of weather
+takes a link down for one step of one round.
+
+    cargo run --profile sim -p cordon-sim -- sweep --seats 7 --seeds 2000
+    cargo run --profile sim -p cordon-sim -- trace --seats 7 --seed 206
+    cargo run --profile sim -p cordon-sim -- pressure
+    scripts/plant-bugs
+    scripts/million-seeds
+
+A seed replays on the code that it ran on. Any change to the protocol deals the seeds anew.
+
+## What it found
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| A power cut tore block h and kept a note for h+1. Recovery kept the highest notes only, and forgot its lock at h | 1 seed in 15,000 | Keep the notes of every height not in the log |
+| After a failed fsync and a restart, a vote was read from the page cache, "synced", and sealed | 8 in 15,000 | Write recalled notes again |
+| A catch got its 202 on the word of two marshals, who held it in memory | 8 stalled runs in 15,000, with the next | Answer once it is synced or in the log |
+| A nominee changed its identity, and members locked on an acceptance that others could no longer check | The log stopped for good | Drop such entries when the order is installed |
+| f traitors and one stale member made a restarted host ready | By script. 100,000 seeds had missed it | Readiness takes 2f+1 |
+| New members asked only the signers for evidence, so copies were never passed on | By script | Ask the outgoing committee too |
+| A restarted member waited for half of a small fleet's ordinary hosts | Most of 26 stalled runs in 20,000, with 7 seats | f+1 will do after 2 s |
+| A half-connected committee raced through rounds, and searched them all at each step | One seed ran for minutes; now 4 s | Late rounds run their full time |
+| A host nominated twice in one catch-up spun until its key was made | 3 in 170,000 | Clear the timer |
+| A record torn one byte short was completed by the next one's first byte | The store's test at every byte | An end mark |
+
+Two of its alarms were its own fault: its operator restarted a host with new keys before the other members
+had the order. That is a real way to stop a committee, so the operating guide now says when to restart.
+
+**Found and not fixed.** Members who lose their disks can forget a first prevote and cast another. Then
+round 0 can have two polkas, correct members can lock on both, and the height never ends. Nothing false is
+installed. The seeds that showed it had two of four members forget at one height, which is beyond f, but by
+argument one traitor and one forgetful member can do the same (`docs/safety.md`). A restarted member could
+prevote nil in its first round 0, which closes the hole and costs a round after restarts. It is not built.
+
+## Planted bugs
+
+All 17 are caught. Seeds that fail, of the first 250 with 4 seats:
+
+| Bug | Seeds | Bug | Seeds |
+|---|---|---|---|
+| A quorum of 2f | 250 | A vote before its sync | 250 |
+| Votes forgotten at a restart | 82 | A ballot never sent again | 55 |
+| A catch confirmed before its sync | 41 | A replay ignored | 22 |
+| One reporter counted twice | 18 | Members as reporters | 8 |
+| A motion with no quorum | 6 | A certificate of the last epoch | 4 |
+| A polka taken for a certificate | 4 | A lock forgotten at a restart | 3 |
+| Ready on one member's word | 3 | One signer in several seats | 2 |
+| An order nobody signed | 2 | The page cache trusted | first at seed 1,358 |
+| Only the highest notes recalled | none of 5,000; a script | | |
+
+That last script took seven tries to fail on the bug. Packets in flight, and then the peers' ballots, kept
+handing the member the block that it had torn.
+
+## Where deadlines break
+
+31 members, 12 datacenters, 80 ms, and traitors in the leader's seat and the next nine. They give true bugs
+to a few members at a time, while honest hosts catch two a second. Slowest confirmation in ms:
+
+| | Silent | Stall | Slow | Censor | Partial | Equivocate | Hidden polkas at random |
+|---|---|---|---|---|---|---|---|
+| 20 bugs at once (4 seeds) | 315 | 206 | 237 | 278 | 479 | 217 | 191 |
+| 2 a second for 60 s (4 seeds) | 244 | 156 | 245 | 310 | 600 | 245 | 310 |
+| 20 a second for 5 s (2 seeds) | 361 | 205 | 598 | 283 | 596 | 273 | 430 |
+| 200 | 407 | 356 | 983 | 451 | 430 | 375 | 360 |
+| 1,000 | 687 | 353 | 929 | 364 | 591 | 399 | 369 |
+| 2,000 | 687 | 460 | **1,008** | 563 | 838 | 434 | 447 |
+
+Checking a seal takes no virtual time, so real machines will break sooner: slow traitors leave no room from
+200 a second on.
+
+`Partial` completes a polka in secret and shows it to one member just too late for the others. At first that
+took 1,927 ms: two heights of four rounds, each round with two full timeouts. We looked for a rule of choice
+that it cannot split (follow only a polka that someone precommitted; follow the most prevotes; alternate) and
+found an attack on each, on paper. What helped was to stop waiting for seats that have let a timeout run out:
+777 ms on the same seeds. The attack was tuned to the old timing, so a better one may do worse to us.
+
+## Cost
+
+On a busy machine a seed takes about 15 ms of CPU with 4 seats, 33 ms with 7 and 0.4 s with 31. With 4 seats
+over half is Ed25519, though each seal is checked once. Taking correct members' seals on trust would save
+about a quarter, by estimate, and would hide a member that seals the wrong statement; we kept the checks.
