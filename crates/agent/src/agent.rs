@@ -23,6 +23,8 @@ const DETECTION_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) const SAMPLES_MAX: usize = 256;
 
+const DETECTIONS_WAITING_MAX: usize = 64;
+
 /// What other threads hand to the engine. Each has at most one for each job or connection.
 pub(crate) enum Event {
     Input(Input),
@@ -39,7 +41,23 @@ pub enum Detection {
     UnknownService,
 }
 
+/// The detections that wait for the sandbox.
+pub(crate) struct Detections {
+    places: tokio::sync::Semaphore,
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Default for Detections {
+    fn default() -> Self {
+        Self {
+            places: tokio::sync::Semaphore::new(DETECTIONS_WAITING_MAX),
+            turn: Default::default(),
+        }
+    }
+}
+
 pub struct Agent {
+    pub(crate) detections: Detections,
     pub(crate) protocol: Mutex<Box<dyn Protocol>>,
     pub(crate) store: Mutex<Store<FileDisk>>,
     pub(crate) config: Config,
@@ -111,7 +129,7 @@ impl Agent {
 
     /// Replays a captured input, and reports each bug in it that the log does not have.
     pub async fn detect(&self, service: &str, input: Option<Bytes>) -> Detection {
-        let detection = match self.replay(service, input) {
+        let detection = match self.replay_in_turn(service, input).await {
             Ok(catch) => {
                 let (sender, reply) = oneshot::channel();
                 self.post(Event::Caught(catch, sender));
@@ -122,6 +140,20 @@ impl Agent {
         };
         self.metrics.on_detection(detection);
         detection
+    }
+
+    /// Yields first, so that the guard's requests go in between, and so that a flood of detections
+    /// is counted and refused rather than left to wait unseen.
+    async fn replay_in_turn(
+        &self,
+        service: &str,
+        input: Option<Bytes>,
+    ) -> Result<Catch, Detection> {
+        let _place =
+            self.detections.places.try_acquire().map_err(|_| Detection::Taken(Reply::Busy))?;
+        let _turn = self.detections.turn.lock().await;
+        tokio::task::yield_now().await;
+        self.replay(service, input)
     }
 
     fn replay(&self, service: &str, input: Option<Bytes>) -> Result<Catch, Detection> {

@@ -77,6 +77,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         guard,
         samples: Arc::new(Semaphore::new(SAMPLES_MAX)),
         programs: Programs::new(config),
+        detections: Default::default(),
         timeline: Mutex::default(),
         metrics,
         ready_at_us: 0.into(),

@@ -14,6 +14,7 @@ mod marshal;
 mod pursuit;
 mod queue;
 mod repeats;
+mod retries;
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ use marshal::Marshal;
 use pursuit::Pursuit;
 use queue::{Job, Queue, Rank, Task};
 use repeats::Repeats;
+use retries::Retries;
 
 const PURSUITS_MAX: usize = 1024;
 const PURSUIT_BYTES_MAX: usize = 16 << 20;
@@ -134,7 +136,7 @@ pub struct Counts {
 pub struct Intake {
     identity: SecretKey,
     pursuits: BTreeMap<Signature, Pursuit>,
-
+    retries: Retries,
     marshal: Marshal,
     queue: Queue,
     bans: Bans,
@@ -156,7 +158,7 @@ impl Intake {
         Self {
             identity,
             pursuits: BTreeMap::new(),
-
+            retries: Retries::default(),
             marshal: Marshal::default(),
             queue: Queue::default(),
             bans: Bans::default(),
@@ -411,21 +413,37 @@ impl Intake {
     pub fn on_installed(&mut self, cx: Context) {
         self.pursuits.retain(|&signature, _| cx.chain.is_open(signature));
         self.repeats.on_installed(cx);
+        self.retries.on_installed(cx.now);
     }
 
     /// The committee has changed, or who may report has, so members have dropped their cases.
     pub fn on_handover(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.pursuits.values_mut().for_each(|pursuit| pursuit.on_handover(cx, out));
+        self.pursuits.values_mut().for_each(|pursuit| pursuit.on_handover(cx));
+        self.on_tick(cx, out);
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        for pursuit in self.pursuits.values_mut().filter(|pursuit| pursuit.due() <= cx.now) {
+        let mut due: Vec<_> =
+            self.pursuits.values_mut().filter(|pursuit| pursuit.due() <= cx.now).collect();
+        // A fresh catch does not wait behind those that have been tried for minutes.
+        due.sort_by_key(|pursuit| (pursuit.tries(), pursuit.due()));
+        for pursuit in due {
+            if cx.now < self.retries.allowed_from() {
+                break;
+            }
+            let before = out.len();
             pursuit.on_due(cx, &mut self.rng, out);
+            self.retries.charge(cx.now, &out[before..]);
         }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        self.pursuits.values().map(Pursuit::due).chain(self.queue.next_tick()).min()
+        let retry = self.pursuits.values().map(Pursuit::due).min();
+        retry
+            .map(|due| due.max(self.retries.allowed_from()))
+            .into_iter()
+            .chain(self.queue.next_tick())
+            .min()
     }
 }
 

@@ -35,10 +35,16 @@ const WAVE_BYTES_PER_MS: usize = 2048;
 const WITNESSES_MAX: usize = 512;
 
 enum Stage {
-    Marshals { windows: u32 },
-    Witnesses { asked: usize },
+    Marshals {
+        windows: u32,
+    },
+    Witnesses {
+        asked: usize,
+    },
     Members,
     Standby,
+    /// The committee has changed since it last asked.
+    HandedOver,
 }
 
 pub(crate) struct Pursuit {
@@ -48,6 +54,8 @@ pub(crate) struct Pursuit {
     stage: Stage,
     due: Time,
     attempts: u32,
+    /// How often it has come due.
+    tries: u32,
     /// Checked only once there are f+1, in one batch.
     reports: BTreeMap<HostId, Seal>,
     /// Witnesses that have been asked, and may answer once.
@@ -67,6 +75,7 @@ impl Pursuit {
             stage: Stage::Standby,
             due: cx.now,
             attempts: 0,
+            tries: 0,
             reports: BTreeMap::from([(cx.me, report(cx, identity, signature, digest))]),
             asked: BTreeSet::new(),
             wanting: BTreeSet::new(),
@@ -106,6 +115,10 @@ impl Pursuit {
 
     pub fn input(&self) -> &Bytes {
         &self.input
+    }
+
+    pub fn tries(&self) -> u32 {
+        self.tries
     }
 
     pub fn due(&self) -> Time {
@@ -202,7 +215,12 @@ impl Pursuit {
     }
 
     pub fn on_due(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
+        self.tries = self.tries.saturating_add(1);
         match self.stage {
+            Stage::HandedOver => {
+                self.drop_forged_reports(cx);
+                self.gather(cx, out);
+            }
             Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => {
                 self.ask_marshals(cx, windows + 1, out)
             }
@@ -227,13 +245,9 @@ impl Pursuit {
     }
 
     /// The new members have never heard of this, and a reporter may now be one of them.
-    pub fn on_handover(&mut self, cx: Context, out: &mut Vec<Output>) {
+    pub fn on_handover(&mut self, cx: Context) {
         if matches!(self.stage, Stage::Members | Stage::Standby) && self.reports.len() > 1 {
-            self.drop_forged_reports(cx);
-            match self.case(cx) {
-                Some(case) => self.submit(cx, case, out),
-                None => self.gather(cx, out),
-            }
+            (self.stage, self.due) = (Stage::HandedOver, cx.now);
         }
     }
 
@@ -254,7 +268,6 @@ impl Pursuit {
 
     fn gather(&mut self, cx: Context, out: &mut Vec<Output>) {
         match self.case(cx) {
-            // Only where one report is enough, and it is this host's own.
             Some(case) => self.submit(cx, case, out),
             None if matches!(self.stage, Stage::Witnesses { .. }) => {}
             None => self.ask_witnesses(cx, 0, out),

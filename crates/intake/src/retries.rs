@@ -1,0 +1,46 @@
+//! Bounds what one host spends on trying again, however many signatures it pursues.
+//!
+//! Each pursuit backs off by itself, but a long pause leaves hundreds of them. Together they
+//! would load the network more the longer it lasted, and then keep it from ending.
+
+use cordon_ledger::Time;
+
+use crate::{Message, Output};
+
+/// What one message costs while the log is growing, and while it stands still.
+const COST_MOVING: Time = Time::from_micros(500);
+const COST_STALLED: Time = Time::from_millis(5);
+const STALLED_AFTER: Time = Time::from_secs(1);
+/// An input counts as one more message for each of these.
+const BYTES_PER_MESSAGE: usize = 12_000;
+/// Far more than a lone catch needs, even with 40% of its witnesses dead.
+const BURST: Time = Time::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Retries {
+    paid_at: Time,
+    moving_until: Time,
+}
+
+impl Retries {
+    pub fn allowed_from(&self) -> Time {
+        self.paid_at.saturating_sub(BURST)
+    }
+
+    pub fn on_installed(&mut self, now: Time) {
+        self.moving_until = now + STALLED_AFTER;
+    }
+
+    pub fn charge(&mut self, now: Time, sent: &[Output]) {
+        let messages = |output: &Output| match output {
+            Output::Send(to, Message::Check { input, .. }) => {
+                to.len() * (1 + input.len() / BYTES_PER_MESSAGE)
+            }
+            Output::Send(to, _) => to.len(),
+            _ => 0,
+        };
+        let cost = if now < self.moving_until { COST_MOVING } else { COST_STALLED };
+        self.paid_at =
+            self.paid_at.max(now) + cost * sent.iter().map(messages).sum::<usize>() as u32;
+    }
+}
