@@ -26,6 +26,7 @@ counts more than the times.
 | A relay answers each pull with a new claim (`relays/false-height`) | 19,721 packets a host | A peer keeps its place in the race for 30 ms | 5,905: three liars took turns |
 | | | One pull a page from a peer in 500 ms | 2,856 |
 | Two marshals say "held" first (`junk/mute`, 30% liars) | 8 of 60 catches waited over 250 ms | Two who want it overrule them | 3 of 60 |
+| Every member's disk is wiped (`disks/committee-wiped`) | The log came back, but the audit found no evidence for 51 entries | Six hosts, chosen by the signature's hash, copy each case. The detector has it too, but nobody can tell who that was | The audit passes |
 
 Found by reading, and fixed without a run to show the harm: a recorded operator's request sent again
 in a victim's name drew a page of the log to the victim; 4 MB of empty lists decoded to some 200 MB;

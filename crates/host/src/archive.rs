@@ -1,5 +1,6 @@
 //! Evidence outlives the committee that signed it: those who signed keep it for good, and each
-//! new member copies what it lacks, slowly, checking it as a signer would.
+//! new member copies what it lacks, slowly, checking it as a signer would. So do a few ordinary
+//! hosts for each signature, its custodians, in case every member loses its disk.
 
 use std::collections::BTreeSet;
 
@@ -12,11 +13,13 @@ use crate::{Action, Job, Message, Record};
 const PACE: Time = Time::from_millis(40);
 /// A member that has just sat down has better things to do.
 const START_AFTER: Time = Time::from_secs(1);
+/// Gossip goes first.
+const INSTALL_PAUSE: Time = Time::from_millis(300);
 const PASS_AGAIN: Time = Time::from_secs(5);
 
 pub(crate) struct Archive {
     held: BTreeSet<Signature>,
-    /// Empty unless this host is a member.
+    /// What this host should keep, as a member or a custodian, and does not.
     missing: BTreeSet<Signature>,
     /// Where this pass through `missing` has got to.
     last_asked: Option<Signature>,
@@ -35,7 +38,7 @@ impl Archive {
     }
 
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
-        self.missing.clear();
+        self.missing.retain(|&signature| is_custodian(cx, signature));
         for (build, state) in cx.chain.services().live().filter(|_| seated) {
             let all = state.enforced.keys().map(|&bug| Signature { build, bug });
             self.missing.extend(all.filter(|signature| !self.held.contains(signature)));
@@ -43,11 +46,14 @@ impl Archive {
         self.due = cx.now + START_AFTER;
     }
 
-    /// For a member, which may have been left out of the quorum.
-    pub fn on_installed(&mut self, now: Time, installed: &Installed) {
+    /// A member may have been left out of the quorum.
+    pub fn on_installed(&mut self, cx: Context, installed: &Installed, seated: bool) {
+        if self.missing.is_empty() {
+            (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
+        }
         let all = installed.block.batch.entries().iter().filter_map(|entry| entry.signature());
-        self.missing.extend(all.filter(|signature| !self.held.contains(signature)));
-        self.due = self.due.max(now + START_AFTER);
+        let mine = all.filter(|&signature| seated || is_custodian(cx, signature));
+        self.missing.extend(mine.filter(|signature| !self.held.contains(signature)));
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Action>) {
@@ -65,7 +71,8 @@ impl Archive {
         }
     }
 
-    /// Asks one signer, and in case the signers are long gone, a member of this term and of the last.
+    /// Asks one signer, and in case the signers are long gone, a member of this term, one of the
+    /// last, and a custodian.
     pub fn on_signers(
         cx: Context,
         signature: Signature,
@@ -80,6 +87,7 @@ impl Archive {
             .copied()
             .into_iter()
             .chain(members.into_iter().flatten())
+            .chain(cx.chain.fleet().custodians(signature).choose(rng).copied())
             .filter(|&host| host != cx.me)
             .collect();
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
@@ -114,4 +122,8 @@ impl Archive {
     pub fn next_tick(&self) -> Option<Time> {
         (!self.missing.is_empty()).then_some(self.due)
     }
+}
+
+fn is_custodian(cx: Context, signature: Signature) -> bool {
+    cx.chain.fleet().custodians(signature).contains(&cx.me)
 }

@@ -373,9 +373,9 @@ impl Host {
             } else {
                 let notes = self.notes.remove(&installed.height.next()).unwrap_or_default();
                 member.on_installed(cx, &installed, self.drawn, notes, &mut self.out.committee);
-                self.archive.on_installed(self.now, &installed);
             }
         }
+        self.archive.on_installed(cx, &installed, self.member.is_some());
         reporters_changed
     }
 

@@ -55,7 +55,9 @@ impl Host {
                     member.submit(cx, from, entry, &mut self.out.committee);
                 }
             }
-            Message::WantEvidence(signature) if operator || self.chain.committee().has(from) => {
+            Message::WantEvidence(signature)
+                if operator || self.chain.committee().has(from) || self.keeps(from, signature) =>
+            {
                 self.serve(from, Query::Evidence(signature));
             }
             Message::Evidence(case) => self.archive.on_evidence(cx, case, &mut self.out.actions),
@@ -73,6 +75,11 @@ impl Host {
             | Message::WantEvidence(_) => {}
             Message::WantTimeline(_) | Message::Timeline(..) => {}
         }
+    }
+
+    /// A custodian is shown an exploit only once it is blocked.
+    fn keeps(&self, host: HostId, signature: Signature) -> bool {
+        !self.chain.is_open(signature) && self.chain.fleet().custodians(signature).contains(&host)
     }
 
     fn serve(&mut self, to: HostId, query: Query) {

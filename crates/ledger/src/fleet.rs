@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Charter, Digest, HostId, HostRecord, LinkKey, Roster};
+use crate::{Charter, Digest, HostId, HostRecord, LinkKey, Roster, Signature};
 
 #[derive(Clone, Debug)]
 pub struct Fleet {
@@ -58,6 +58,15 @@ impl Fleet {
             Some(operator) => Some(self.charter().operators.get(usize::from(operator))?.link),
             None => self.get(peer).map(HostRecord::link),
         }
+    }
+
+    /// The hosts that keep a signature's evidence beside the members, in case those all lose it.
+    /// They are founders, so that the answer never changes.
+    pub fn custodians(&self, signature: Signature) -> [HostId; 6] {
+        let (digest, founders) =
+            (Digest::of("cordon custodians", &signature), self.roster.hosts().len());
+        let (words, _) = digest.0.as_chunks();
+        std::array::from_fn(|which| HostId(u32::from_le_bytes(words[which]) % founders as u32))
     }
 
     pub fn datacenters(&self) -> u8 {

@@ -34,7 +34,7 @@ impl Session {
         let mut helpful = BTreeSet::new();
         loop {
             for (signature, index) in entries.by_ref().take(CASES_AT_ONCE - wanted.len()) {
-                let holders = self.holders(index, &helpful);
+                let holders = self.holders(signature, index, &helpful);
                 wanted.insert(signature, Wanted { holders, asks: 0, due: Instant::now() });
             }
             let now = Instant::now();
@@ -60,12 +60,19 @@ impl Session {
         }
     }
 
-    /// The members that certified an entry and those who sit now, the likeliest first.
-    fn holders(&self, index: LogIndex, helpful: &BTreeSet<HostId>) -> VecDeque<HostId> {
+    /// The members that certified an entry and those who sit now, the likeliest first, and then
+    /// its custodians.
+    fn holders(
+        &self,
+        signature: Signature,
+        index: LogIndex,
+        helpful: &BTreeSet<HostId>,
+    ) -> VecDeque<HostId> {
         let then = self.history.entry(index).into_iter().flat_map(|(b, _)| b.committee.hosts());
         let mut holders = Vec::from_iter(then.chain(self.members()).collect::<BTreeSet<_>>());
         holders.shuffle(&mut rand::rng());
         holders.sort_by_key(|holder| !helpful.contains(holder));
+        holders.extend(self.chain().fleet().custodians(signature));
         holders.into()
     }
 
