@@ -28,8 +28,12 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub fn new(held: BTreeSet<Signature>) -> Self {
-        Self { held, missing: BTreeSet::new(), last_asked: None, replaying: None, due: Time::ZERO }
+    /// A custodian whose disk has lost a case, or never got it, fetches it again.
+    pub fn new(cx: Context, held: BTreeSet<Signature>) -> Self {
+        let lacks =
+            |&signature: &Signature| is_custodian(cx, signature) && !held.contains(&signature);
+        let (missing, due) = (enforced(cx).filter(lacks).collect(), cx.now + START_AFTER);
+        Self { held, missing, last_asked: None, replaying: None, due }
     }
 
     pub fn on_saved(&mut self, signature: Signature) {
@@ -39,9 +43,8 @@ impl Archive {
 
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
         self.missing.retain(|&signature| is_custodian(cx, signature));
-        for (build, state) in cx.chain.services().live().filter(|_| seated) {
-            let all = state.enforced.keys().map(|&bug| Signature { build, bug });
-            self.missing.extend(all.filter(|signature| !self.held.contains(signature)));
+        if seated {
+            self.missing.extend(enforced(cx).filter(|signature| !self.held.contains(signature)));
         }
         self.due = cx.now + START_AFTER;
     }
@@ -126,4 +129,10 @@ impl Archive {
 
 fn is_custodian(cx: Context, signature: Signature) -> bool {
     cx.chain.fleet().custodians(signature).contains(&cx.me)
+}
+
+fn enforced(cx: Context) -> impl Iterator<Item = Signature> {
+    let builds = cx.chain.services().live();
+    builds
+        .flat_map(|(build, state)| state.enforced.keys().map(move |&bug| Signature { build, bug }))
 }

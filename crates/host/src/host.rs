@@ -132,7 +132,7 @@ impl Host {
             keys: TermKeys::new(setup.term_keys),
             catches: Catches::default(),
             modules,
-            archive: Archive::new(disk.evidence),
+            archive: Archive::new(cx, disk.evidence),
             allowances: Allowances::default(),
             syncs: VecDeque::new(),
             out,
