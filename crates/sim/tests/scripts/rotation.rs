@@ -100,7 +100,13 @@ fn replacement_changes_only_the_dead_and_the_proved_liars() -> Verdict {
     world.corrupt(before[1]);
     world.set_tactics(Tactics { mutation: 0.5, ..Tactics::default() });
     (1..=10).try_for_each(|bug| outbreak(&mut world, bug))?;
-    world.run_for(ms(20_000))?;
+    // Changed votes prove a lie only when two for one step meet, so the liar gets its chances.
+    let (mut bug, until) = (10, world.now() + ms(20_000));
+    while world.members().contains(&before[1]) && world.now() < until {
+        bug += 1;
+        outbreak(&mut world, bug)?;
+    }
+    world.run_for(until.saturating_sub(world.now()))?;
     let after = world.members();
     assert!(!after.contains(&before[0]) && !after.contains(&before[1]));
     assert_eq!((&after[2..], world.chain().draws()), (&before[2..], 0));
