@@ -21,6 +21,9 @@ use crate::{Config, Overrides};
 /// A detection that the disk has not taken by then is answered as busy.
 const DETECTION_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The guard can check more, but a case must fit one message, with room for its reports.
+const CAPTURE_BYTES_MAX: usize = cordon_link::MESSAGE_BYTES_MAX - (64 << 10);
+
 pub(crate) const SAMPLES_MAX: usize = 256;
 
 const DETECTIONS_WAITING_MAX: usize = 64;
@@ -161,7 +164,7 @@ impl Agent {
         let unknown = if self.is_ready() { Detection::UnknownService } else { busy };
         let target = self.guard.target(service).ok_or(unknown)?;
         let program = self.programs.get(target.module).ok_or(busy)?;
-        let bytes_max = program.max_request_bytes();
+        let bytes_max = program.max_request_bytes().min(CAPTURE_BYTES_MAX);
         let input = input
             .filter(|input| input.len() <= bytes_max)
             .ok_or(Detection::TooLarge { bytes_max })?;

@@ -138,8 +138,9 @@ fn detected(service: &str, detection: Detection) -> Response {
             refuse(StatusCode::UNPROCESSABLE_ENTITY, "not_an_exploit", advice)
         }
         Detection::TooLarge { bytes_max } => {
-            let advice =
-                format!("send at most {bytes_max} bytes, or raise the service's max_request_bytes");
+            let advice = format!(
+                "send at most {bytes_max} bytes: the service's max_request_bytes, up to 4 MiB"
+            );
             refuse(StatusCode::PAYLOAD_TOO_LARGE, "too_large", &advice)
         }
         Detection::UnknownService => unknown_service(service),
