@@ -1,0 +1,52 @@
+# A review from the attacker's side
+
+**The problem.** The simulator, the fuzzers and Spin ask whether a false message does harm. They do not ask what
+*true* messages cost when a peer repeats them, what a seal is worth long after it was made, or whether two
+crates agree on a limit. So the code was read, by someone who wrote none of it, with those three questions.
+Malachite's driver was read too, for panics that a vote could reach.
+
+No way was found to a false signature, a fork, a lost entry, a remote panic or an escape from the sandbox.
+That is a reading, not a proof. The sandbox's instrumenter and C library were not read.
+
+## Found, shown and fixed
+
+The first seven have tests that failed before the fix (`crates/host/tests/host/hostile.rs`, and `partitions.rs`
+in the simulator). The last was shown by hand on 100 hosts, and has a test in `captures.rs`.
+
+| Attack | Before | Change | After |
+|---|---|---|---|
+| Pause the committee for 40 s. On waking, each member seals a motion against all the others | 6 of 7 seats changed hands | Silence counts only from when a member last found more than f seats quiet | None |
+| One host pulls pages as fast as it can | It got 1,063 pages in 4 s, and a straggler 0 | Rations, once the shared allowance is spent | The straggler gets 250 or more |
+| Pull the newest block, which skips the allowance but was charged to it | The debt had no limit, so pages stayed refused after the flood | No charge beyond the limit | Served a second later |
+| Have a witness replay one true bug 64 times | A detector waited behind them | The fourth goes behind trusted work | It waits for 4 at most |
+| Answer a pull with 200 forged blocks | 600 seals checked in one step, at 4 seats | The first certificate is checked alone | 3 |
+| A traitor sends a forged proof of a motion 100 times | 301 seals checked | One try for each entry and seat | 4 |
+| A nominee accepts with a retiring member's public key | That member never erased it | Only its own seat keeps a key alive | Erased |
+| Pad an exploit to 5 MiB, for a service that takes 8 | 202, and not confirmed in 12 s: no message holds it | 413 above 4 MiB | Refused |
+
+The first is worse than the test shows. A motion's seal has no date, so f traitors could keep those of f+1
+correct members who were each cut off at a different time, and then unseat every correct member and none
+of their own. Dating the seals needs a shared clock, and tying them to a height does nothing on an idle log.
+
+## Options that were not taken
+
+These were weighed on paper, and not built.
+
+- **Witnesses adopt what they replay**, which would spend the liar's bug. It makes 17 pursuers of each detector,
+  and in a backlog they would fill the room that honest catches need.
+- **Only equal shares of the allowance.** Every newcomer then gets a page at once, which is no bound when a
+  datacenter returns. Rations at the whole rate were dropped too: the shared debt would never be paid down.
+  So they get half, and the test's floor, first written as 500, is the 250 that this promises.
+- **Refusing services that take over 4 MiB.** Their guards work, and so do smaller captures.
+
+## Left open
+
+`docs/threat-model.md` lists each. The one with figures is padding. On 100 hosts on one machine, in a debug
+build at a load of 85 on 32 cores, one run each, from the detection to the entry on that host:
+
+| Input | 100 B | 64 KiB | 256 KiB | 1 MiB | 2 MiB | 4 MiB |
+|---|---|---|---|---|---|---|
+| Seconds | 0.06 | 0.33 | 0.21 | 2.09 | 3.21 | 5.07 |
+
+A detector that trimmed its input before sending it would close this. Each fix above also only raises a price:
+a liar gets three replays for each true bug that it has, and some dozens of greedy hosts can still take every ration.
