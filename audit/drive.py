@@ -7,7 +7,7 @@ import time
 import faults
 from codec import number
 from fleet import Fleet
-from history import read_record
+from history import CATCH_UP, read_record
 from liars import Liars
 from link import OPERATOR, Link
 from load import Load
@@ -68,6 +68,8 @@ class Run:
         for task in tasks:
             task.cancel()
         fleet.note("calm")
+        # Reading the record back stops the polls, so let the last deadlines pass first.
+        await asyncio.sleep(CATCH_UP)
 
     async def pull(self, host, first):
         """Notes each block that no host has shown in just these bytes. Returns the next height."""

@@ -148,7 +148,9 @@ class History:
 
     def no_quorum(self, start, end):
         """Whether more than f members of a committee that sat in that time were harmed at once."""
-        following = (self.entries.get(self.longest(at) + 1) for at in (start, end))
+        # A committee still sits while only harmed hosts know of its handover.
+        known = max((self.floor(host, start) for host in self.hosts if not self.harmed(host, start, start)), default=0)
+        following = (self.entries.get(height + 1) for height in (known, self.longest(end)))
         first, final = (entry.epoch if entry else self.chain.epoch for entry in following)
         moments = [start] + [harm["at"] for harm in self.of["harm"] if start < harm["at"] <= end]
         committees = self.chain.committees[first : final + 1]
