@@ -32,7 +32,7 @@ A seed replays on the code that it ran on. Any change to the protocol deals the 
 | New members asked only the signers for evidence, so copies were never passed on | By script | Ask the outgoing committee too |
 | A restarted member waited for half of a small fleet's ordinary hosts | Most of 26 stalled runs in 20,000, with 7 seats | f+1 will do after 2 s |
 | A half-connected committee raced through rounds, and searched them all at each step | One seed ran for minutes; now 4 s | Late rounds run their full time |
-| A host nominated twice in one catch-up spun until its key was made | 3 in 170,000 | Clear the timer |
+| A host nominated twice in one catch-up spun until its key was made | 8 in 623,100 | Clear the timer |
 | A record torn one byte short was completed by the next one's first byte | The store's test at every byte | An end mark |
 
 Two of its alarms were its own fault: its operator restarted a host with new keys before the other members
@@ -43,6 +43,20 @@ round 0 can have two polkas, correct members can lock on both, and the height ne
 installed. The seeds that showed it had two of four members forget at one height, which is beyond f, but by
 argument one traitor and one forgetful member can do the same (`docs/safety.md`). A restarted member could
 prevote nil in its first round 0, which closes the hole and costs a round after restarts. It is not built.
+
+## The long run
+
+`scripts/million-seeds`, on the commit "Keep a half-connected committee from racing through rounds", was
+stopped after 32 minutes on up to 12 shared cores (15,500 s of CPU, so about 6.5 core-hours for the million).
+It had run **669,800 seeds**: 623,100 with 4 seats, 33,500 with 7 and 13,200 with 31. That was 3.0 billion
+steps, 6.7 million faults, 793,147 handovers and 5.5 million blocks, of which 1.2 million needed a later round.
+
+No safety promise was broken. Twelve seeds failed, all with 4 seats:
+
+- 8 spun on the second nomination. All eight pass with the fix.
+- 3 (86504, 163463, 553146) stalled on two polkas, as above.
+- 1 (435752) confirmed in 1,061 ms. A host restarted, was seated 68 ms after it was ready, and took 800 ms
+  to take up its seat, while another seat was a traitor's. That is two faults of four.
 
 ## Planted bugs
 
