@@ -53,6 +53,16 @@ impl World {
         Message::Committee(committee::Message::Ballot(ballot))
     }
 
+    /// Shows `member` alone two different votes of `traitor`'s for one step of the next height.
+    pub fn vote_twice(&mut self, traitor: HostId, member: HostId) {
+        let height = self.chain().height().next();
+        let fake = Entry::Signature(sandbox::signature(sandbox::FIRST_FAKE));
+        for batch in [None, Batch::select([&fake])] {
+            let message = self.ballot(traitor, height, &[(Round(0), Phase::Prevote, batch)]);
+            self.say(traitor, &[member], &message);
+        }
+    }
+
     pub(super) fn flatter(&mut self, member: HostId, ballot: &Ballot) {
         let Some(vote) = ballot.votes.last() else { return };
         let batch = vote.batch.map(|at| ballot.batches[usize::from(at)].clone());

@@ -100,13 +100,9 @@ fn replacement_changes_only_the_dead_and_the_proved_liars() -> Verdict {
     world.corrupt(before[1]);
     world.set_tactics(Tactics { mutation: 0.5, ..Tactics::default() });
     (1..=10).try_for_each(|bug| outbreak(&mut world, bug))?;
-    // Changed votes prove a lie only when two for one step meet, so the liar gets its chances.
-    let (mut bug, until) = (10, world.now() + ms(20_000));
-    while world.members().contains(&before[1]) && world.now() < until {
-        bug += 1;
-        outbreak(&mut world, bug)?;
-    }
-    world.run_for(until.saturating_sub(world.now()))?;
+    // Changed votes prove a lie only if two for one step meet. One pair, at one member, must do.
+    world.vote_twice(before[1], before[2]);
+    world.run_for(ms(20_000))?;
     let after = world.members();
     assert!(!after.contains(&before[0]) && !after.contains(&before[1]));
     assert_eq!((&after[2..], world.chain().draws()), (&before[2..], 0));
