@@ -69,7 +69,7 @@ impl<'a> Outbreak<'a> {
         let worst = times.last().copied().unwrap_or(Some(0));
         let confirm_end = self.start + confirm.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
         let faulty_members = case.faults.most_faulty_members(self.start, confirm_end);
-        let excuse = self.excuse(case, faulty_members, confirm_end).filter(|_| !covered);
+        let excuse = self.excuse(case, faulty_members, confirm_end, confirm).filter(|_| !covered);
         let installed = times.iter().flatten().count();
         let complaint = match (confirm, worst) {
             (None, _) => Some("was never confirmed".into()),
@@ -145,7 +145,7 @@ impl<'a> Outbreak<'a> {
         let mut times = Vec::new();
         for host in 0..case.run.hosts {
             let took = self.immune_at(case, host).map(|at| (at - self.start).max(0));
-            let took = if covered { Some(0) } else { took };
+            let took = took.map(|took| if covered { 0 } else { took });
             let end = self.start + took.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
             if case.faults.untouched(host, self.start, end) {
                 times.push(took);
@@ -155,13 +155,23 @@ impl<'a> Outbreak<'a> {
         times
     }
 
-    fn excuse(&self, case: &Case, faulty_members: usize, end: Micros) -> Option<String> {
+    fn excuse(
+        &self,
+        case: &Case,
+        faulty_members: usize,
+        end: Micros,
+        confirm: Option<Micros>,
+    ) -> Option<String> {
         if faulty_members > case.faults.tolerated {
             return Some(format!("{faulty_members} members were faulty, down or unreachable"));
         }
-        // One reporter that could reach the committee is enough, whatever it replied.
+        // One reporter that could reach the committee is enough, whatever it replied. If it got
+        // the catch confirmed in time, what became of it meanwhile excuses nothing.
+        let in_time = confirm.is_some_and(|us| us <= CONFIRM_WITHIN);
         let mut early = self.catches.iter().filter(|catch| catch.at <= end);
-        let heard = early.any(|catch| case.faults.untouched(catch.call.host, catch.at, end));
+        let heard = early.any(|catch| {
+            case.faults.untouched(catch.call.host, catch.at, if in_time { catch.at } else { end })
+        });
         (!heard).then(|| "the reporters were cut off from the committee".into())
     }
 

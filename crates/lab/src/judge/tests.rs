@@ -228,6 +228,9 @@ fn the_only_excuses_are_more_than_f_members_or_reporters_cut_off() {
     let mut cut = late();
     assert!(!cut.fault(500, None, FaultKind::Cut, &[4]).breaks(&[]).outbreaks[0].deadline_applies);
     cut.catch(1000, 5, Reply::Busy { retry_after_s: Some(1) }).breaks(&[Deadline]);
+
+    let mut heard = Story::new();
+    heard.fault(1050, None, FaultKind::Cut, &[4]).enforces(&[7], Some(3500)).breaks(&[Deadline]);
 }
 
 #[test]
@@ -242,6 +245,7 @@ fn only_an_outbreak_that_was_covered_before_it_began_has_times_of_zero() {
     let outcome = story.enforces(&[4], Some(900)).breaks(&[]);
     let outbreak = &outcome.outbreaks[0];
     assert_eq!((outbreak.confirm_ms, outbreak.immunity_ms.max), (Some(0.0), Some(0.0)));
+    assert_eq!(story.enforces(&[7], None).breaks(&[Deadline]).outbreaks[0].installed, 7);
 }
 
 #[test]
