@@ -50,14 +50,29 @@ def prepare(service):
     else:
         (folder / "service.toml").write_text(
             f'name = "{service}"\nsources = ["harness.c"]\nmax_request_bytes = 65536\n')
-    config = tomllib.loads((folder / "service.toml").read_text())
-    run("clang-19", "-fsanitize=address", "-g", "-w", "-o", "oracle", HERE / "oracle.c", *config["sources"],
-        *(f"-I{path}" for path in config.get("include", [])), *(f"-D{name}" for name in config.get("defines", [])),
-        *getattr(module, "NATIVE_FLAGS", []), cwd=folder)
+    build_oracle(module, folder)
+    if (folder / "exact.patch").exists():
+        exact = shutil.copytree(folder, folder / "exact")
+        run("patch", "-p1", "-i", "../exact.patch", cwd=exact / "lib")
+        build_oracle(module, exact)
     (folder / "benign").mkdir()
     for index, (request, _) in enumerate(draw(service, getattr(module, "benign", module.legit), True, "benign", 100)):
         (folder / f"benign/{index}").write_bytes(request)
     run(args.cordon, "service", "build", folder)
+
+
+def build_oracle(module, folder):
+    config = tomllib.loads((folder / "service.toml").read_text())
+    run("clang-19", "-fsanitize=address", "-g", "-w", "-o", "oracle", HERE / "oracle.c", *config["sources"],
+        *(f"-I{path}" for path in config.get("include", [])), *(f"-D{name}" for name in config.get("defines", [])),
+        *getattr(module, "NATIVE_FLAGS", []), cwd=folder)
+
+
+def natively(folder, requests):
+    with tempfile.NamedTemporaryFile(dir=args.work) as batch:
+        batch.write(b"".join(len(request).to_bytes(4, "little") + request for request in requests))
+        batch.flush()
+        return run(folder / "oracle", batch.name).split()
 
 
 def fetch_packages():
@@ -79,10 +94,7 @@ def draw(service, make, clean, seed, count):
     rng, kept = random.Random(seed), []
     for _ in range(50):
         requests = [make(rng) for _ in range(max(10, count - len(kept)))]
-        with tempfile.NamedTemporaryFile(dir=args.work) as batch:
-            batch.write(b"".join(len(request).to_bytes(4, "little") + request for request in requests))
-            batch.flush()
-            verdicts = run(args.work / service / "oracle", batch.name).split()
+        verdicts = natively(args.work / service, requests)
         kept += [(request, verdict) for request, verdict in zip(requests, verdicts, strict=True)
                  if (verdict == "clean") == clean and verdict != "died"]
         if len(kept) >= count:
@@ -189,8 +201,9 @@ def on_fleet(pool, service):
 def show(service, results, notes):
     """Prints every case that is not one signature and no mistake. Returns how many failed."""
     failed, (sent, stopped) = 0, results[LEGIT]
-    unseen = getattr(inputs(service), "unseen_natively", lambda request: False)
-    results[LEGIT] = sent, [pair for pair in stopped if not unseen(pair[0])]
+    if (exact := args.work / service / "exact").exists():
+        verdicts = natively(exact, [request for request, _ in stopped])
+        results[LEGIT] = sent, [pair for pair, verdict in zip(stopped, verdicts, strict=True) if verdict != "null-deref"]
     if apart := len(stopped) - len(results[LEGIT][1]):
         print(f"  {service}: counted apart, {apart} stopped for a true overrun that the native run misses")
     for case, (sent, wrong) in results.items():

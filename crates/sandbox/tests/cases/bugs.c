@@ -107,7 +107,7 @@ static void prune(const uint8_t *p, size_t n) { int *node = n % 2 ? new_leaf() :
 
 /* o: a 64-bit index. p: no bug, though the index goes from one block to another. */
 static void huge_index(const uint8_t *p, size_t n) { long *table = calloc(2, 8); if (n == 1) sink = table[1ull << *p % 61]; }
-static void rebase(const uint8_t *p, size_t n) { char *old = malloc(8), *new = realloc(old, 99); old += new - old; old[50] = 1; }
+static void rebase(const uint8_t *p, size_t n) { char *old = malloc(8), *new = realloc(old, 99); old[new - old + 50] = 1; old += new - old; old[50] = 1; }
 
 /* q: a distance back into a window that may not exist yet. */
 static void look_back(const uint8_t *p, size_t n) {

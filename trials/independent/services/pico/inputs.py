@@ -1,5 +1,3 @@
-import re
-
 from mutate import mostly, mutated
 from records import LIMIT, over, under, word
 
@@ -38,11 +36,6 @@ def harmless(r):
         case 2: return line(r) + r.choice([b"", b"1\r"])
         case 3: return head(r, r.randrange(8)) + b"name: caf\xc3\xa9\r\n\r\n"
     return head(r, under(r, 16)) + b"\r\n"
-
-
-def unseen_natively(request):
-    """A high byte in a header's name always reads before the table, but may jump its red zone."""
-    return re.search(rb"\n[-!#-'*+.0-9A-Z^-z|~]*[\x80-\xff]", request)
 
 
 benign = pipelined(harmless, 0)
