@@ -1,0 +1,32 @@
+# Tests that were changed, read by someone who did not change them
+
+A fault test may be replaced only by one as strict. So the history of the scenarios, both judges, the
+crates' `tests/` and the audit was read for looser limits, timings, workloads, seeds and assertions.
+No scenario had been edited.
+
+| Change | Verdict |
+|---|---|
+| *Keep the outbreaks coming until a liar has been proved one* | The test was wrong: random changes to votes need not yield a proof. But its replacement was **looser**, since a committee that overlooked most proofs would pass. It has its ten outbreaks and 20 idle seconds again, and then one pair of votes shown to one member must unseat the liar. Seeds 0 to 59 all pass |
+| *Keep the origin of a stepped pointer* swapped `old[new - old + 50]` for a stepped pointer | **A case was lost**, though the sandbox still passed it. The test has both now |
+| 1,617 blocked requests counted apart in `trials/independent` | The claim is true, but the check was **too wide**: its pattern matched 6,276 of the 334,000 requests, so it could have hidden 4,659 false blocks. A native build that faults on the negative index flags exactly the 1,617 that replay does, and has replaced the pattern. They are still requests that AddressSanitizer lets pass |
+| The audit's relay went from 8 MB buffers to 512 KB after 72 hosts collapsed into it | **Not as strict**: it drops where it used to queue. The retries have been bounded since, but this reading found no later run with deep buffers |
+| The straggler's floor of pages, 500 to 250 | Accepted. The 500 was a draft, never committed, for a design that was dropped. 250 is exactly what rations promise, and the old code gave 0. It is a quarter of the pages, not an equal share |
+| `rolled_back` in the audit | Accepted: a host that is not ready blocks what it knows. It covers only a lost disk, and ends when the host shows `ready` or the revocation |
+| The audit counts a committee as sitting while only harmed hosts know of its handover | Accepted: the rest cannot know of any other |
+| The trial's three cases | Accepted. A read of the same kind and extent on a tolerated line is tolerated; 300 faults are harder than one; and clang 19's sanitizer does pass an over-read by `%.*s` (tried). The first two drafts were never committed, so they were judged from their description |
+| The simulator's kernel always writes back in the end | Accepted: so does a real one, and power cuts still tear what is unsynced |
+
+## The lab's judge, against its definitions
+
+Two things flattered the system. Both are fixed, and tested.
+
+- In an outbreak that was covered already, a healthy host that *never* enforced was given a time of 0.
+- Harm to the reporter excused slow gossip, even when its catch had been confirmed in time.
+
+Left as they are, and worth knowing:
+
+- The clock for catching up waits for a quorum, even for a host that was only cut off. A host that is late
+  is left out if it is harmed again, or the run ends, before it has had five seconds with one.
+- More than f faulty members at any instant before confirmation excuse the gossip too.
+- The audit's deadlines are gentler than the lab's. They excuse floods, and a host's first five seconds
+  back, and drop a catch-up during which any other fault began. Quote deadlines from the lab.
