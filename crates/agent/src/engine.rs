@@ -84,8 +84,7 @@ impl Engine {
         // Members' own sockets come after the first, and are read before it.
         for inlet in (0..self.net.inlets()).rev() {
             for _ in 0..DATAGRAMS_PER_TURN {
-                let Some(received) = self.net.receive(inlet, protocol.host().chain().fleet())
-                else {
+                let Some(received) = self.net.receive(self.now(), inlet, protocol.host()) else {
                     break;
                 };
                 if let Some((from, message)) = received {

@@ -19,6 +19,7 @@ mod predecessor;
 mod programs;
 pub mod setup;
 mod start;
+mod strangers;
 mod timeline;
 mod verifier;
 mod views;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cordon_host::Reply;
-use cordon_link::Dropped;
+
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -35,7 +35,7 @@ impl Traffic {
         self.bytes_received.inc_by(bytes as u64);
     }
 
-    pub fn on_dropped(&self, why: Dropped) {
+    pub fn on_dropped(&self, why: impl ToString) {
         self.dropped.get_or_create(&[("reason", why.to_string())]).inc();
     }
 }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cordon_host::Message;
+use cordon_host::{Host, Message};
 use cordon_ledger::{Chain, Fleet, HostId, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
 use mio::net::UdpSocket;
@@ -19,6 +19,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::metrics::Traffic;
 use crate::predecessor::outwait;
+use crate::strangers::Strangers;
 use crate::visitors::Visitors;
 use crate::{Datagram, Wire};
 
@@ -55,6 +56,7 @@ pub(crate) struct Net {
     warm: VecDeque<HostId>,
     warm_at: Time,
     operators: Visitors,
+    strangers: Strangers,
     traffic: Arc<Traffic>,
 }
 
@@ -83,6 +85,7 @@ impl Net {
             warm: VecDeque::new(),
             warm_at: Time::ZERO,
             operators: Visitors::new(),
+            strangers: Strangers::default(),
             traffic,
         })
     }
@@ -121,7 +124,12 @@ impl Net {
     }
 
     /// Reads one datagram. `None` if there is none; `Some(None)` if it completed no message.
-    pub fn receive(&mut self, inlet: usize, fleet: &Fleet) -> Option<Option<(HostId, Message)>> {
+    pub fn receive(
+        &mut self,
+        now: Time,
+        inlet: usize,
+        host: &Host,
+    ) -> Option<Option<(HostId, Message)>> {
         let inlet = self.inlets.get_mut(inlet).filter(|inlet| inlet.readable)?;
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
         let (length, source) = match inlet.socket.recv_from(&mut buffer) {
@@ -139,6 +147,21 @@ impl Net {
             return Some(None);
         }
         self.traffic.on_received(length);
+        let (fleet, committee) = (host.chain().fleet(), host.chain().committee());
+        // A member must hear everyone, and has room for all their keys.
+        let is_stranger = |&from: &HostId| {
+            !self.link.is_warm(from)
+                && !committee.has(host.id())
+                && !committee.has(from)
+                && host.overlay().peers().all(|peer| peer != from)
+                && fleet.get(from).is_some()
+        };
+        if Link::claimed_sender(datagram).filter(is_stranger).is_some()
+            && !self.strangers.admit(now)
+        {
+            self.traffic.on_dropped("overload");
+            return Some(None);
+        }
         let opened =
             self.link.open(datagram, |peer| fleet.link_key(peer)).and_then(|(from, message)| {
                 if from.as_operator().is_some() {

@@ -128,6 +128,11 @@ impl Link {
         }
     }
 
+    /// Whether a packet from `peer` can be opened without deriving a key.
+    pub fn is_warm(&self, peer: HostId) -> bool {
+        self.peers.contains(&peer)
+    }
+
     fn knows(&mut self, peer: HostId, key: LinkKey) -> bool {
         self.peers.get(&peer).is_some_and(|known| known.key == key)
     }

@@ -175,8 +175,8 @@ impl<'a> Outbreak<'a> {
         (!heard).then(|| "the reporters were cut off from the committee".into())
     }
 
-    /// When each stage was reached, by the hosts' own account: by a quorum where it takes one to
-    /// go on, and otherwise by the first host.
+    /// When each stage was reached, by the hosts' own account: by f+1 correct members, which
+    /// is the least that a quorum needs, and otherwise by the first host.
     fn stages(&self, case: &Case, indexes: &[u64]) -> BTreeMap<String, f64> {
         let mut reached = BTreeMap::<_, Vec<_>>::new();
         for (host, stage, at) in indexes.first().into_iter().flat_map(|i| case.milestones(*i)) {
@@ -186,7 +186,7 @@ impl<'a> Outbreak<'a> {
         }
         let deciding = |(stage, times): (&str, Vec<f64>)| {
             let by_quorum = ["admitted", "prevoted", "precommitted"].contains(&stage);
-            let rank = if by_quorum { 2 * case.faults.tolerated } else { 0 };
+            let rank = if by_quorum { case.faults.tolerated } else { 0 };
             (stage.to_string(), times[rank.min(times.len() - 1)])
         };
         reached.into_iter().map(deciding).collect()

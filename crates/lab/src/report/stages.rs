@@ -58,7 +58,7 @@ pub fn bars(outcome: &Outcome) -> Option<Markup> {
         section {
             h2 { "Where the milliseconds went" }
             p {
-                "By the hosts' own clocks. A stretch at the committee ends when 2f+1 members are through it."
+                "By the hosts' own clocks. A stretch at the committee ends when f+1 correct members are through it."
                 @if count > BARS_MAX { " These are the " (BARS_MAX) " slowest of " (count) " outbreaks." }
                 @if count > 1 { " The key gives medians." }
             }
