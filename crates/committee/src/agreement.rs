@@ -35,6 +35,9 @@ pub(crate) struct Agreement {
     resend: Option<(Time, usize)>,
     wake: Option<Time>,
     decided: bool,
+    /// It may have forgotten a prevote of round 0, so it prevotes for nothing there. A second
+    /// one could give the round two polkas, and lock correct members apart for good.
+    pub abstains: bool,
     equivocations: Vec<Equivocation>,
     /// Seats that have sent a false polka. Each costs 400 µs to check, so one is all they get.
     forgers: Vec<Seat>,
@@ -57,6 +60,7 @@ impl Agreement {
             resend: None,
             wake: None,
             decided: false,
+            abstains: false,
             equivocations: Vec::new(),
             forgers: Vec::new(),
         }
@@ -321,6 +325,9 @@ impl Agreement {
     fn propose(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
         let deadline = self.pace.proposal_deadline(cx);
         match self.choose(cx, pool, peers, deadline) {
+            Choice::Propose(_) if self.abstains && self.round() == Round(0) => {
+                self.rules.give_up_step()
+            }
             Choice::Propose(batch) => self.hand_to_driver(cx, &batch),
             Choice::Wait(until) => self.wake_at(until),
             // Round 0 is where an idle committee rests: no timers, and no messages.

@@ -30,6 +30,8 @@ pub struct Member {
     /// Orders to enrol a module that this member does not have yet.
     parked: VecDeque<(Digest, Entry)>,
     modules: BTreeSet<Digest>,
+    /// The last height at which it may have cast a first prevote that its disk does not show.
+    forgetful_through: Height,
     beat_at: Time,
     now: Time,
 }
@@ -41,6 +43,7 @@ impl Member {
         seat: Seat,
         key: SecretKey,
         drawn: Time,
+        forgetful_through: Height,
         notes: Vec<Note>,
         out: &mut Vec<Output>,
     ) -> Self {
@@ -56,6 +59,7 @@ impl Member {
             syncs: VecDeque::new(),
             parked: VecDeque::new(),
             modules: BTreeSet::new(),
+            forgetful_through,
             beat_at: cx.now,
             now: cx.now,
         };
@@ -64,6 +68,7 @@ impl Member {
     }
 
     fn recall(&mut self, cx: Context, notes: Vec<Note>, out: &mut Vec<Output>) {
+        self.agreement.abstains = cx.chain.height() < self.forgetful_through;
         let (mut votes, mut lock) = (Vec::new(), None);
         for note in notes {
             // That a note was read does not show that it is durable: after a failed sync the kernel

@@ -403,10 +403,11 @@ impl Host {
         if (self.roll.is_sure() || !seated) && self.seated_for.replace(epoch) != Some(epoch) {
             let notes = self.notes.remove(&self.chain.height().next()).unwrap_or_default();
             let out = &mut self.out.committee;
-            self.member = self
-                .keys
-                .seat(cx)
-                .map(|(seat, key)| Member::new(cx, seat, key, self.drawn, notes, out));
+            self.member = self.keys.seat(cx).map(|(seat, key)| {
+                let forgetful =
+                    if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
+                Member::new(cx, seat, key, self.drawn, forgetful, notes, out)
+            });
             self.archive.on_seated(cx, self.member.is_some());
             if seated {
                 self.out.actions.push(Action::Warm(self.chain.committee().hosts().collect()));

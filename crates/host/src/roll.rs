@@ -67,6 +67,7 @@ pub(crate) struct RollCall {
     sure: bool,
     /// Once known: the last height that may have been under way when it started.
     doubt_ends: Option<Height>,
+    forgetful_through: Height,
     /// It has evidence that its disk lost something, and has not yet recovered.
     pub lost: bool,
 }
@@ -88,12 +89,18 @@ impl RollCall {
             ready: false,
             sure: false,
             doubt_ends: None,
+            forgetful_through: Height(0),
             lost: lost || cx.chain.height() < high_water,
         }
     }
 
     pub fn is_sure(&self) -> bool {
         self.sure
+    }
+
+    /// The last height at which this host may have cast a prevote that it has forgotten.
+    pub fn forgetful_through(&self) -> Height {
+        self.forgetful_through
     }
 
     pub fn waiting(&self, cx: Context) -> Option<Waiting> {
@@ -180,12 +187,18 @@ impl RollCall {
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
         let vouched = vouching >= committee.quorum() && height >= self.high_water;
+        let was_sure = self.sure;
         self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouched };
         self.ready |= self.sure;
         // What a member forgot can matter only up to the next height, and only if that had begun.
         let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
         if !seated || self.quorum_says(cx, idle) {
             self.end_doubt(cx);
+        }
+        // A fleet's first start looks just like this, and must not cost its first outbreak a round.
+        if self.sure && !was_sure && (height > Height(0) || self.lost) {
+            self.forgetful_through =
+                if self.doubt_ends.is_some() { height.next() } else { height.next().next() };
         }
         // Until a quorum holds that block, another member could still be led to vote on it again.
         let closed = |end| !seated || self.quorum_says(cx, |answer| answer.height >= end);

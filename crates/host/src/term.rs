@@ -45,6 +45,10 @@ impl TermKeys {
         self.keys.iter().find(|(_, key)| key.public() == public).map(|(_, key)| (seat, key.clone()))
     }
 
+    pub fn is_old(&self, key: &SecretKey) -> bool {
+        self.old.contains(&key.public())
+    }
+
     pub fn succession(&self, cx: Context, before: &Committee) -> Succession {
         let key = |of: &Committee| Some(of.members()[of.seat_of(cx.me)?.index()].key);
         match key(cx.chain.committee()).filter(|key| self.old.contains(key)) {

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use cordon_host::{LoggedBlock, Message, Query, Record, gossip};
-use cordon_ledger::{Case, Height, LogIndex, Signature};
+use cordon_ledger::{Case, Epoch, Height, LogIndex, Signature};
 
 use frame::{Frame, Key};
 
@@ -42,6 +42,8 @@ pub struct Store<D> {
     /// By height from 1, each with the index of the entry before it.
     blocks: Vec<(LogIndex, Place)>,
     evidence: BTreeMap<Signature, Place>,
+    /// The last block's epoch, and where in the file the handover to it is.
+    epoch: (Epoch, u64),
 }
 
 /// A write that needs no access to the store, so that nobody waits while the disk does.
@@ -79,6 +81,7 @@ impl<D: Disk> Store<D> {
             unflushed: Vec::new(),
             blocks: Vec::new(),
             evidence: BTreeMap::new(),
+            epoch: (Epoch(0), 0),
         };
         let (mut window, mut start, mut at) = (Vec::new(), 0, 0);
         let mut damaged = false;
@@ -115,6 +118,17 @@ impl<D: Disk> Store<D> {
                 (logged.height.0 as usize).checked_sub(1).filter(|&n| n <= self.blocks.len())
         {
             self.blocks.truncate(before);
+            if std::mem::replace(&mut self.epoch.0, logged.epoch) != logged.epoch {
+                self.epoch.1 = self.blocks.last().map_or(0, |(_, handover)| handover.offset);
+            }
+            // A case made for an earlier committee is not what this one certified.
+            for signature in
+                logged.block.batch.entries().iter().filter_map(|entry| entry.signature())
+            {
+                if self.evidence.get(&signature).is_some_and(|case| case.offset < self.epoch.1) {
+                    self.evidence.remove(&signature);
+                }
+            }
             self.blocks.push((logged.previous.0, place));
         }
         if let Some(case) = record.evidence() {
