@@ -13,39 +13,45 @@ use hyper::header::{ALLOW, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
-use tokio::net::UnixListener;
-use tokio::sync::Semaphore;
+use tokio::net::{UnixListener, UnixStream};
 
+use crate::connections::{Connection, Connections};
 use crate::{Agent, Detection, Verdict, views};
 
-const CONNECTIONS_MAX: usize = 512;
+/// How long an evicted connection has to finish a request that it has begun.
+const LAST_REQUEST_WITHIN: Duration = Duration::from_secs(6);
 
 type Response = hyper::Response<Full<Bytes>>;
 
 pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+    let mut connections = Connections::new();
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                drop(tokio::spawn(converse(agent.clone(), stream, connections.admit().await)))
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;
-                continue;
             }
-        };
-        let agent = agent.clone();
-        tokio::spawn(async move {
-            let service = hyper::service::service_fn(|request| async {
-                Ok::<_, Infallible>(route(&agent, request).await)
-            });
-            let mut http = hyper::server::conn::http1::Builder::new();
-            http.auto_date_header(false)
-                .half_close(true)
-                .serve_connection(TokioIo::new(stream), service)
-                .await
-                .ok();
-            drop(place);
-        });
+        }
+    }
+}
+
+async fn converse(agent: Arc<Agent>, stream: UnixStream, connection: Arc<Connection>) {
+    let service = hyper::service::service_fn(|request| async {
+        connection.on_request();
+        Ok::<_, Infallible>(route(&agent, request).await)
+    });
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.auto_date_header(false).half_close(true);
+    let mut serving = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        _ = &mut serving => {}
+        () = connection.evicted.notified() => {
+            serving.as_mut().graceful_shutdown();
+            tokio::time::timeout(LAST_REQUEST_WITHIN, serving).await.ok();
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 mod agent;
 mod api;
 mod config;
+mod connections;
 mod disk;
 mod engine;
 mod guard;

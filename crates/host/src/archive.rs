@@ -2,7 +2,8 @@
 //! new member copies what it lacks, slowly, checking it as a signer would. So do a few ordinary
 //! hosts for each signature, its custodians, in case every member loses its disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use cordon_ledger::{BugId, Case, Context, HostId, Installed, Signature, Standing, Time};
 use rand::rngs::StdRng;
@@ -10,12 +11,19 @@ use rand::seq::IndexedRandom;
 
 use crate::{Action, Job, Message, Record};
 
+/// Copying must outrun the loss of disks, and yet not trouble an outbreak: so many cases at a
+/// time, and a pause that grows with the bytes that come back.
+const WINDOW: usize = 16;
 const PACE: Time = Time::from_millis(40);
+const BYTES_PER_US: u64 = 2;
+const PAUSE_MAX: Time = Time::from_secs(2);
+/// A case is welcome until this many others have been asked for.
+const ASKED_MAX: usize = 8 * WINDOW;
 /// A member that has just sat down has better things to do.
 const START_AFTER: Time = Time::from_secs(1);
 /// Gossip goes first.
 const INSTALL_PAUSE: Time = Time::from_millis(300);
-const PASS_AGAIN: Time = Time::from_secs(5);
+const PASS_AGAIN: Time = Time::from_secs(2);
 
 pub(crate) struct Archive {
     held: BTreeSet<Signature>,
@@ -23,7 +31,10 @@ pub(crate) struct Archive {
     missing: BTreeSet<Signature>,
     /// Where this pass through `missing` has got to.
     last_asked: Option<Signature>,
-    replaying: Option<Case>,
+    /// Newest first.
+    asked: VecDeque<Signature>,
+    /// The first is in the sandbox.
+    replaying: VecDeque<Case>,
     due: Time,
 }
 
@@ -33,7 +44,14 @@ impl Archive {
         let lacks =
             |&signature: &Signature| is_custodian(cx, signature) && !held.contains(&signature);
         let (missing, due) = (enforced(cx).filter(lacks).collect(), cx.now + START_AFTER);
-        Self { held, missing, last_asked: None, replaying: None, due }
+        Self {
+            held,
+            missing,
+            last_asked: None,
+            asked: VecDeque::new(),
+            replaying: VecDeque::new(),
+            due,
+        }
     }
 
     pub fn on_saved(&mut self, signature: Signature) {
@@ -63,10 +81,13 @@ impl Archive {
         if self.next_tick().is_none_or(|due| cx.now < due) {
             return;
         }
-        let after = self.last_asked.map_or(std::ops::Bound::Unbounded, std::ops::Bound::Excluded);
-        self.last_asked = self.missing.range((after, std::ops::Bound::Unbounded)).next().copied();
+        let after = self.last_asked.map_or(Unbounded, Excluded);
+        let window: Vec<_> = self.missing.range((after, Unbounded)).take(WINDOW).copied().collect();
+        self.last_asked = window.last().copied();
         self.due = cx.now + if self.last_asked.is_some() { PACE } else { PASS_AGAIN };
-        if let Some(signature) = self.last_asked {
+        for signature in window {
+            self.asked.truncate(ASKED_MAX - 1);
+            self.asked.push_front(signature);
             match cx.chain.standing(signature) {
                 Standing::Enforced(index) => out.push(Action::FindSigners { signature, index }),
                 _ => drop(self.missing.remove(&signature)),
@@ -97,29 +118,46 @@ impl Archive {
     }
 
     pub fn on_evidence(&mut self, cx: Context, case: Case, out: &mut Vec<Action>) {
-        let Some(build) = cx.chain.services().build(case.signature.build) else { return };
+        if !self.asked.contains(&case.signature) {
+            return;
+        }
+        let pause = Time::from_micros(case.input.len() as u64 / BYTES_PER_US);
+        self.due = (self.due + pause).min(self.due.max(cx.now + PAUSE_MAX));
         let whole = case.reports.len() == cx.chain.committee().plurality()
             && case.reports.is_sorted_by(|a, b| a.host < b.host);
         if self.missing.contains(&case.signature)
-            && self.replaying.is_none()
+            && self.replaying.len() < 2 * WINDOW
+            && self.replaying.iter().all(|other| other.signature != case.signature)
             && whole
             && case.is_sealed(cx.chain)
+        {
+            self.replaying.push_back(case);
+            if self.replaying.len() == 1 {
+                self.replay_next(cx, out);
+            }
+        }
+    }
+
+    fn replay_next(&self, cx: Context, out: &mut Vec<Action>) {
+        if let Some(case) = self.replaying.front()
+            && let Some(build) = cx.chain.services().build(case.signature.build)
         {
             out.push(Action::Replay {
                 job: Job::Archive,
                 module: build.module.digest,
                 input: case.input.clone(),
             });
-            self.replaying = Some(case);
         }
     }
 
-    pub fn on_replayed(&mut self, bugs: &[BugId], out: &mut Vec<Action>) {
-        if let Some(case) = self.replaying.take().filter(|case| bugs.contains(&case.signature.bug))
+    pub fn on_replayed(&mut self, cx: Context, bugs: &[BugId], out: &mut Vec<Action>) {
+        if let Some(case) =
+            self.replaying.pop_front().filter(|case| bugs.contains(&case.signature.bug))
         {
             self.on_saved(case.signature);
             out.push(Action::Save(Record::Evidence(case)));
         }
+        self.replay_next(cx, out);
     }
 
     pub fn next_tick(&self) -> Option<Time> {

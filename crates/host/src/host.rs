@@ -223,7 +223,7 @@ impl Host {
                 self.intake.on_replayed(cx, job, bugs.as_deref(), &mut self.out.intake);
             }
             Input::Replayed { job: Job::Archive, bugs } => {
-                self.archive.on_replayed(&bugs.unwrap_or_default(), &mut self.out.actions);
+                self.archive.on_replayed(cx, &bugs.unwrap_or_default(), &mut self.out.actions);
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.overridden = overridden,
