@@ -51,7 +51,7 @@ impl Secret {
     }
 
     pub fn operator(&self) -> Operator {
-        Operator { key: self.signing().public(), link: self.link().public() }
+        Operator { key: PublicKey::ed25519(self.signing().public().0), link: self.link().public() }
     }
 }
 
@@ -65,19 +65,25 @@ pub struct Card {
     pub link: LinkKey,
     #[serde(with = "hex")]
     pub first_term: [u8; 32],
+    pub first_term_bls: cordon_ledger::bls::BlsKey,
 }
 
 impl Card {
     pub fn new(identity: &Secret, first_term: [u8; 32]) -> Self {
-        let first_term = SecretKey::from_seed(first_term).public().0;
-        Self { identity: identity.signing().public().0, link: identity.link().public(), first_term }
+        let PublicKey(first_term, first_term_bls) = SecretKey::from_seed(first_term).public();
+        Self {
+            identity: identity.signing().public().0,
+            link: identity.link().public(),
+            first_term,
+            first_term_bls,
+        }
     }
 
     pub fn record(&self, address: SocketAddr, datacenter: u8, eligible: bool) -> HostRecord {
         HostRecord::new(
-            PublicKey(self.identity),
+            PublicKey::ed25519(self.identity),
             self.link,
-            PublicKey(self.first_term),
+            PublicKey(self.first_term, self.first_term_bls),
             address,
             datacenter,
             eligible,
