@@ -51,7 +51,7 @@ impl Secret {
     }
 
     pub fn operator(&self) -> Operator {
-        Operator { key: PublicKey::ed25519(self.signing().public().0), link: self.link().public() }
+        Operator { key: self.signing().public(), link: self.link().public() }
     }
 }
 
@@ -65,25 +65,19 @@ pub struct Card {
     pub link: LinkKey,
     #[serde(with = "hex")]
     pub first_term: [u8; 32],
-    pub first_term_bls: cordon_ledger::bls::BlsKey,
 }
 
 impl Card {
     pub fn new(identity: &Secret, first_term: [u8; 32]) -> Self {
-        let PublicKey(first_term, first_term_bls) = SecretKey::from_seed(first_term).public();
-        Self {
-            identity: identity.signing().public().0,
-            link: identity.link().public(),
-            first_term,
-            first_term_bls,
-        }
+        let first_term = SecretKey::from_seed(first_term).public().0;
+        Self { identity: identity.signing().public().0, link: identity.link().public(), first_term }
     }
 
     pub fn record(&self, address: SocketAddr, datacenter: u8, eligible: bool) -> HostRecord {
         HostRecord::new(
-            PublicKey::ed25519(self.identity),
+            PublicKey(self.identity),
             self.link,
-            PublicKey(self.first_term, self.first_term_bls),
+            PublicKey(self.first_term),
             address,
             datacenter,
             eligible,

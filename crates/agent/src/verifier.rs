@@ -14,7 +14,6 @@ pub(crate) fn rehearse(chain: &Chain) {
         seal: Seal::default(),
     };
     let claims: Vec<_> = committee.members().iter().take(committee.quorum()).map(claim).collect();
-    cordon_ledger::bls::rehearse();
     std::hint::black_box(chain.verify(&claims));
 }
 

@@ -307,9 +307,8 @@ impl Agreement {
             let head = self.front_runner(round, Phase::Precommit)?.1;
             let votes =
                 self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
-            let mut certificate =
+            let certificate =
                 cx.chain.committee().gather(votes.map(|(seat, _, seal)| (seat, seal)))?;
-            certificate.seals = vec![cordon_ledger::bls::aggregate(&certificate.seals)?];
             Some(Block { batch: self.batches.get(&head)?.clone(), round, certificate })
         })
     }

@@ -43,7 +43,7 @@ impl Installed {
     }
 
     pub fn signers(&self) -> impl Iterator<Item = HostId> {
-        self.block.certificate.seats().map(|seat| self.committee.members()[seat.index()].host)
+        self.block.certificate.iter().map(|(seat, _)| self.committee.members()[seat.index()].host)
     }
 }
 
@@ -129,9 +129,6 @@ impl Chain {
     }
 
     pub fn verify_seal(&self, key: PublicKey, statement: &Statement, seal: Seal) -> bool {
-        if let Statement::Vote { phase: Phase::Precommit, .. } = statement {
-            return crate::bls::verify([key.1].iter(), statement.digest(self.fleet.id()), seal);
-        }
         self.verify(&[Claim { key, digest: statement.digest(self.fleet.id()), seal }])
     }
 
@@ -147,13 +144,13 @@ impl Chain {
         Statement::Vote { epoch, height, round, phase, head }
     }
 
-    /// Checks the certificates of the blocks that come next.
+    /// Checks the certificates of the blocks that come next, all in one batch.
     ///
     /// Stops after a block that may change the committee: install what is returned, then call
     /// again with the rest.
     pub fn certify(&self, blocks: &[Block]) -> Result<Vec<Certified>, Rejection> {
         let (mut height, mut last) = (self.height, self.last);
-        let mut certified = Vec::new();
+        let (mut claims, mut certified) = (Vec::new(), Vec::new());
         for block in blocks {
             if !block.batch.is_well_formed() {
                 return Err(Rejection::MalformedBatch);
@@ -162,12 +159,13 @@ impl Chain {
             (height, last) = (height.next(), block.batch.after(last));
             let (epoch, round, head) = (self.committee().epoch(), block.round, Some(last.1));
             let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
-            self.committee().check(&block.certificate, vote.digest(self.fleet.id()))?;
+            claims
+                .extend(self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))?);
             if block.batch.entries().iter().any(|entry| entry.signature().is_none()) {
                 break;
             }
         }
-        Ok(certified)
+        if self.verify(&claims) { Ok(certified) } else { Err(Rejection::BadSeal) }
     }
 
     pub fn install(&mut self, certified: Certified) -> Installed {

@@ -77,19 +77,6 @@ impl Committee {
         Ok(quorum.iter().map(claim).collect())
     }
 
-    /// Checks that `certificate` is the aggregate of 2f+1 members' seals over `digest`.
-    pub fn check(&self, certificate: &Quorum, digest: Digest) -> Result<(), Rejection> {
-        let strangers = certificate.signers >> self.size() != 0;
-        if strangers || certificate.seats().count() != self.quorum() || certificate.seals.len() != 1
-        {
-            return Err(Rejection::NoQuorum);
-        }
-        let keys = certificate.seats().map(|seat| &self.members[seat.index()].key.1);
-        crate::bls::verify(keys, digest, certificate.seals[0])
-            .then_some(())
-            .ok_or(Rejection::BadSeal)
-    }
-
     /// The first 2f+1 of these seals, by seat, if there are that many.
     pub fn gather(&self, seals: impl IntoIterator<Item = (Seat, Seal)>) -> Option<Quorum> {
         let by_seat: std::collections::BTreeMap<_, _> = seals.into_iter().collect();
@@ -111,10 +98,7 @@ pub struct Quorum {
 
 impl Quorum {
     pub fn iter(&self) -> impl Iterator<Item = (Seat, Seal)> {
-        self.seats().zip(self.seals.iter().copied())
-    }
-
-    pub fn seats(&self) -> impl Iterator<Item = Seat> {
-        (0..128).filter(|seat| self.signers >> seat & 1 == 1).map(Seat)
+        let seats = (0..128).filter(|seat| self.signers >> seat & 1 == 1).map(Seat);
+        seats.zip(self.seals.iter().copied())
     }
 }

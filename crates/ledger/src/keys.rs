@@ -7,39 +7,28 @@ use std::fmt;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 
-use crate::bls::{self, BlsKey};
-use crate::{Digest, Phase, Statement};
+use crate::{Digest, Statement};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PublicKey(pub [u8; 32], pub BlsKey);
-
-impl PublicKey {
-    /// A key that never seals a precommit.
-    pub fn ed25519(key: [u8; 32]) -> Self {
-        Self(key, BlsKey::default())
-    }
-}
+pub struct PublicKey(pub [u8; 32]);
 
 /// The two halves of an Ed25519 signature, R and s.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seal(pub [[u8; 32]; 2]);
 
 #[derive(Clone)]
-pub struct SecretKey(Box<SigningKey>, Box<(blst::min_sig::SecretKey, BlsKey)>);
+pub struct SecretKey(Box<SigningKey>);
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(Box::new(SigningKey::from(seed)), Box::new(bls::keys(&seed)))
+        Self(Box::new(SigningKey::from(seed)))
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&*self.0).into(), self.1.1)
+        PublicKey(VerificationKeyBytes::from(&*self.0).into())
     }
 
     pub fn seal(&self, fleet: Digest, statement: &Statement) -> Seal {
-        if let Statement::Vote { phase: Phase::Precommit, .. } = statement {
-            return bls::seal(&self.1.0, statement.digest(fleet));
-        }
         let signature = self.0.sign(&statement.digest(fleet).0);
         Seal([*signature.r_bytes(), *signature.s_bytes()])
     }

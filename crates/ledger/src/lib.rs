@@ -4,7 +4,6 @@
 //! same on every correct host at the same height.
 
 mod block;
-pub mod bls;
 mod case;
 mod chain;
 mod committee;

@@ -40,7 +40,6 @@ pub struct HostRecord {
     identity: [u8; 32],
     link: LinkKey,
     first_term: [u8; 32],
-    first_term_bls: crate::bls::BlsKey,
     ip: [u8; 16],
     port: [u8; 2],
     datacenter: u8,
@@ -65,7 +64,6 @@ impl HostRecord {
             identity: identity.0,
             link,
             first_term: first_term.0,
-            first_term_bls: first_term.1,
             ip: ip.octets(),
             port: address.port().to_be_bytes(),
             datacenter,
@@ -74,7 +72,7 @@ impl HostRecord {
     }
 
     pub fn identity(&self) -> PublicKey {
-        PublicKey::ed25519(self.identity)
+        PublicKey(self.identity)
     }
 
     pub fn link(&self) -> LinkKey {
@@ -82,7 +80,7 @@ impl HostRecord {
     }
 
     pub fn first_term(&self) -> PublicKey {
-        PublicKey(self.first_term, self.first_term_bls)
+        PublicKey(self.first_term)
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -155,7 +155,7 @@ impl Inventory {
             ensure!(!twice, "{} is listed twice; give each operator a key", path.display());
             // A viewer may ask but not order: the secret of its signing key is thrown away here.
             let signs = number < self.operators.len();
-            let key = if signs { PublicKey::ed25519(key) } else { Secret::random().operator().key };
+            let key = if signs { PublicKey(key) } else { Secret::random().operator().key };
             operators.push(Operator { key, link });
         }
         let names: BTreeSet<&String> = self.hosts.iter().map(|host| &host.datacenter).collect();

@@ -1,0 +1,51 @@
+# Certificates: 21 Ed25519 seals, or one BLS seal
+
+**The problem.** Every host checks a certificate before it enforces or forwards, and that check is the
+largest cost of delivery. 21 Ed25519 seals are 1,344 bytes, nearly a whole datagram. An aggregate BLS
+seal is 48, but needs two pairings.
+
+We built both. "Try certificates of one aggregate BLS seal" seals precommits with `blst` (signatures in
+G1, keys stored uncompressed), and "Go back to Ed25519 certificates" removes it.
+
+## What we measured
+
+An idle machine of 32 EPYC cores without AVX-512 IFMA, 80 ms between the farthest datacenters, the two
+builds in turn, three runs each: the range of the runs' medians, and the worst outbreak, in ms. Both
+were timed before the commit was rebased onto later work.
+
+| | Ed25519 | BLS |
+|---|---|---|
+| One check, by itself (`floor crypto`) | 0.34-0.39 | 1.15-1.21 |
+| 2,000 hosts (`scenarios/bench.toml`): confirmed | 80, 110 | 102-105, 112 |
+| ... from there to the last host | 91-94, 122 | 172-178, 193 |
+| ... time to immunity | **170-176, 203** | 274-284, 298 |
+| ... cores busy | 4.1-4.2 | 6.3-6.4 |
+| ... MB sent by ordinary hosts in the whole run | 126 | **33** |
+| 8,000 hosts (`scenarios/scale.toml`): confirmed | 79-80, 83 | 101-103, 109 |
+| ... from there to the last host | 272-293, 360 | 579-626, 680 |
+| ... time to immunity | **352-377, 440** | 677-726, 788 |
+
+## Why Ed25519
+
+BLS sends a quarter of the bytes and doubles the time of delivery. Bytes are not what we are short of.
+
+The trial is unfair to BLS in two ways. Members check each precommit by itself, which is about the 22 ms
+added to confirmation; checking only the sum would win most of that back, and nothing of the delivery.
+And hosts share cores here: with a core each, the slower check would add under 1 ms a hop (reasoned), and
+the two would be close. It is kind to BLS in one: keys carry no proof of possession.
+
+BLS would be worth another look for a much larger committee, or for catch-up over a thin link, which we
+did not time.
+
+## A faster Ed25519
+
+`curve25519-dalek` has an AVX-512 backend, chosen at run time, which `.cargo/config.toml` turns on. On
+EPYC machines of 4 cores:
+
+| | AVX2 | AVX-512 |
+|---|---|---|
+| One certificate of 21 seals | 384-435 µs | 282-322 µs |
+| 46 certificates in one batch | 7.0-7.2 ms | 5.6-6.4 ms |
+
+Not done: `ed25519-zebra` decompresses the members' 21 keys again in every batch, beside the 21 points
+in the seals. The powers that decompression takes were 14% of all samples in a profile of a fleet.
