@@ -9,13 +9,13 @@ G1, keys stored uncompressed), and "Go back to Ed25519 certificates" removes it.
 
 ## What we measured
 
-An idle machine of 32 EPYC cores without AVX-512 IFMA, 80 ms between the farthest datacenters, the two
+An idle machine of 32 EPYC cores, 80 ms between the farthest datacenters, the two
 builds in turn, three runs each: the range of the runs' medians, and the worst outbreak, in ms. Both
 were timed before the commit was rebased onto later work.
 
 | | Ed25519 | BLS |
 |---|---|---|
-| One check, by itself (`floor crypto`) | 0.34-0.39 | 1.15-1.21 |
+| One check (`floor crypto`, on another such machine, AVX2) | 0.34-0.39 | 1.15-1.21 |
 | 2,000 hosts (`scenarios/bench.toml`): confirmed | 80, 110 | 102-105, 112 |
 | ... from there to the last host | 91-94, 122 | 172-178, 193 |
 | ... time to immunity | **170-176, 203** | 274-284, 298 |
