@@ -41,8 +41,9 @@ had the order. That is a real way to stop a committee, so the operating guide no
 **Found and not fixed.** Members who lose their disks can forget a first prevote and cast another. Then
 round 0 can have two polkas, correct members can lock on both, and the height never ends. Nothing false is
 installed. The seeds that showed it had two of four members forget at one height, which is beyond f, but by
-argument one traitor and one forgetful member can do the same (`docs/safety.md`). A restarted member could
-prevote nil in its first round 0, which closes the hole and costs a round after restarts. It is not built.
+argument one traitor and one forgetful member can do the same (`docs/safety.md`). A restarted member now
+prevotes nil in its first round 0, which closes the hole and may cost a round after restarts. It is left open
+at the log's first block, where a restart cannot be told from the fleet's first start.
 
 ## The long run
 

@@ -1,0 +1,28 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, and what we guessed wrong.
+
+**The protocol**
+- [View changes](view-changes.md): why the first rounds have no leader
+- [Admission](admission.md): marshals for the storm, rank for the junk
+- [The overlay](gossip-overlay.md), and [tuning it](crowded-gossip.md) with 208 hosts to a core
+- [The link](link.md): boxes and parity instead of connections
+- [Certificates](certificates.md): 21 Ed25519 seals, or one BLS seal
+- [Rotation](rotation.md): a draw that nobody can grind
+- [Lost disks](lost-disks.md): what "recovered" means
+
+**The sandbox**
+- [Finding faults](finding-faults.md): pointers that know their object
+- [Naming a bug](naming-bugs.md)
+- [The engine](engine.md): wasmi against wasmtime
+- [Upgrades](upgrades.md): each known bug is proved again
+
+**Operating it**
+- [The operator is a peer](operator-as-peer.md), and believes no host
+- [In front of a server](front.md)
+
+**Finding out that we were wrong**
+- The lab: [measuring](lab-measuring.md), [many machines](lab-many-machines.md), [the first fleets](lab-first-runs.md)
+- [Liars](liars.md), [the simulator](simulator.md) and [fuzzing](fuzzing.md)
+- [The audit](independent-audit.md) and [the attacker's review](review.md)
+- [Tests that were changed](changed-tests.md), read by someone who did not change them
