@@ -7,7 +7,7 @@ mean nothing.
 ## 1. Announcements slowed the push
 
 At 10,000 hosts on 12 machines, the certificate existed at 100 ms and the last host had it at 577-948.
-The floor on the same machines was 130-199. We had guessed that the certificate check was the cost.
+The floor on the same machines was 136-199. We had guessed that the certificate check was the cost.
 A profile said otherwise: about 2.6 ms of CPU a host, of which the check was under a fifth. The rest was
 ten wake-ups with cold caches, and ten packets through the tunnel. Announcements began 15 ms after
 an install, so they competed with the push that would have made them needless.

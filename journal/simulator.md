@@ -42,8 +42,9 @@ had the order. That is a real way to stop a committee, so the operating guide no
 round 0 can have two polkas, correct members can lock on both, and the height never ends. Nothing false is
 installed. The seeds that showed it had two of four members forget at one height, which is beyond f, but by
 argument one traitor and one forgetful member can do the same (`docs/safety.md`). A restarted member now
-prevotes nil in its first round 0, which closes the hole and may cost a round after restarts. It is left open
-at the log's first block, where a restart cannot be told from the fleet's first start.
+prevotes nil in its first round 0, which closes the hole and may cost a round after restarts. Our first fix left
+the log's first block out, as too unlikely. Two of the next 520,000 seeds stalled just there, so a mark beside the
+keys now tells a restart from the fleet's first start.
 
 ## The long run
 

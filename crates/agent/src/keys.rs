@@ -14,6 +14,7 @@ use crate::setup::{Card, Secret};
 const IDENTITY: &str = "identity.key";
 /// Apart from the identity, so that the data stays readable when the identity is changed.
 const DISK: &str = "disk.key";
+const STARTED: &str = "started";
 const HIGH_WATER: &str = "high-water";
 
 pub struct KeyFolder {
@@ -113,6 +114,12 @@ impl KeyFolder {
             fs::remove_file(path)?;
         }
         Ok(())
+    }
+
+    /// Whether the host has started before. Only a first member needs that to be `durable`.
+    pub(crate) fn note_start(&self, durable: bool) -> bool {
+        let Ok(mark) = File::create_new(self.path.join(STARTED)) else { return true };
+        durable && mark.sync_all().and_then(|()| File::open(&self.path)?.sync_all()).is_err()
     }
 
     pub(crate) fn high_water(&self) -> Height {

@@ -52,6 +52,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         identity: secret.signing(),
         term_keys: keys.term_keys()?,
         high_water: keys.high_water(),
+        restarted: keys.note_start(recovery.chain().committee().has(me)),
         push_time: config.push_time_ms.map_or(PUSH_TIME, |ms| Time::from_millis(ms.into())),
         seed: rand::random(),
     };

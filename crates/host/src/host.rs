@@ -31,6 +31,8 @@ pub struct Setup {
     pub term_keys: Vec<(Epoch, SecretKey)>,
     /// The last [`Action::HighWater`].
     pub high_water: Height,
+    /// Whether the host has run before, as far as it knows.
+    pub restarted: bool,
     /// About how long a push takes to cross this host's datacenter.
     pub push_time: Time,
     /// Fresh at each start, and secret.
@@ -128,7 +130,7 @@ impl Host {
             gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
             intake: Intake::new(setup.identity.clone(), StdRng::from_rng(&mut rng)),
             member: None,
-            roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost),
+            roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost, setup.restarted),
             keys: TermKeys::new(setup.term_keys),
             catches: Catches::default(),
             modules,

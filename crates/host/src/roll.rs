@@ -67,13 +67,20 @@ pub(crate) struct RollCall {
     sure: bool,
     /// Once known: the last height that may have been under way when it started.
     doubt_ends: Option<Height>,
+    restarted: bool,
     forgetful_through: Height,
     /// It has evidence that its disk lost something, and has not yet recovered.
     pub lost: bool,
 }
 
 impl RollCall {
-    pub fn new(cx: Context, rng: &mut StdRng, high_water: Height, lost: bool) -> Self {
+    pub fn new(
+        cx: Context,
+        rng: &mut StdRng,
+        high_water: Height,
+        lost: bool,
+        restarted: bool,
+    ) -> Self {
         Self {
             run: rng.random(),
             started: cx.now,
@@ -89,6 +96,7 @@ impl RollCall {
             ready: false,
             sure: false,
             doubt_ends: None,
+            restarted,
             forgetful_through: Height(0),
             lost: lost || cx.chain.height() < high_water,
         }
@@ -195,8 +203,8 @@ impl RollCall {
         if !seated || self.quorum_says(cx, idle) {
             self.end_doubt(cx);
         }
-        // A fleet's first start looks just like this, and must not cost its first outbreak a round.
-        if self.sure && !was_sure && (height > Height(0) || self.lost) {
+        // A fleet's first start must not cost its first outbreak a round.
+        if self.sure && !was_sure && (height > Height(0) || self.restarted) {
             self.forgetful_through =
                 if self.doubt_ends.is_some() { height.next() } else { height.next().next() };
         }

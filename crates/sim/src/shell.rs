@@ -132,6 +132,7 @@ impl World {
             identity: key(KeyName::Identity(me, machine.key_changes)),
             term_keys: machine.term_keys.clone(),
             high_water: machine.high_water,
+            restarted: machine.life > 0,
             push_time: cordon_host::gossip::PUSH_TIME,
             seed: self.dice.random(),
         };

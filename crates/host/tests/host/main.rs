@@ -83,6 +83,7 @@ fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
         identity: identity(me),
         term_keys: vec![(epoch, term_key(epoch, me))],
         high_water: Height(0),
+        restarted: false,
         push_time: gossip::PUSH_TIME,
         seed: [0; 32],
     };
