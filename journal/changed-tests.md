@@ -9,12 +9,20 @@ No scenario had been edited.
 | *Keep the outbreaks coming until a liar has been proved one* | The test was wrong: random changes to votes need not yield a proof. But its replacement was **looser**, since a committee that overlooked most proofs would pass. It has its ten outbreaks and 20 idle seconds again, and then one pair of votes shown to one member must unseat the liar. Seeds 0 to 59 all pass |
 | *Keep the origin of a stepped pointer* swapped `old[new - old + 50]` for a stepped pointer | **A case was lost**, though the sandbox still passed it. The test has both now |
 | 1,617 blocked requests counted apart in `trials/independent` | The claim is true, but the check was **too wide**: its pattern matched 6,276 of the 334,000 requests, so it could have hidden 4,659 false blocks. A native build that faults on the negative index flags exactly the 1,617 that replay does, and has replaced the pattern. They are still requests that AddressSanitizer lets pass |
-| The audit's relay went from 8 MB buffers to 512 KB after 72 hosts collapsed into it | **Not as strict**: it drops where it used to queue. The retries have been bounded since, but this reading found no later run with deep buffers |
+| The audit's relay went from 8 MB buffers to 512 KB after 72 hosts collapsed into it | **Not as strict**: it drops where it used to queue. The retries have been bounded since, but this reading found no later run with deep buffers. Two have since passed, on a less busy machine: see [`docs/promises.md`](../docs/promises.md) |
 | The straggler's floor of pages, 500 to 250 | Accepted. The 500 was a draft, never committed, for a design that was dropped. 250 is exactly what rations promise, and the old code gave 0. It is a quarter of the pages, not an equal share |
 | `rolled_back` in the audit | Accepted: a host that is not ready blocks what it knows. It covers only a lost disk, and ends when the host shows `ready` or the revocation |
 | The audit counts a committee as sitting while only harmed hosts know of its handover | Accepted: the rest cannot know of any other |
 | The trial's three cases | Accepted. A read of the same kind and extent on a tolerated line is tolerated; 300 faults are harder than one; and clang 19's sanitizer does pass an over-read by `%.*s` (tried). The first two drafts were never committed, so they were judged from their description |
 | The simulator's kernel always writes back in the end | Accepted: so does a real one, and power cuts still tear what is unsynced |
+
+## A later reading
+
+| Change | Verdict |
+|---|---|
+| *Test a missing case by spoiling it, since any host may now be its custodian* | Accepted. The old test was wrong: with the four members stopped, hosts 0 and 2 still had the case, and `cordon audit` rightly passed. The assertion is the same. As a control, host 0 alone with a sound store passes the audit, and with a spoiled one fails it with `found no evidence`, so the spoiling is the cause. The store drops a spoiled record, so this tests a missing case, as before, and not a forged one |
+| `no_quorum` keeps a committee sitting while only harmed hosts know of its handover | Accepted, though it **excuses more** than before. Thirteen records were judged both ways: it takes 19 of 8,969 outbreaks out of the deadlines, 17 of which had missed one. All 19 began in two episodes in which the whole committee could hear but not be heard, and each was confirmed within 0.6 s of the heal. The brief lets confirmation pause there. No check of safety uses it, and in the last full run it excused nothing more |
+| The audit polls for 5 s after the load ends | Accepted. It used to stop looking while the last deadlines were running, and so charged its own pause to the hosts. Each deadline is measured from the same start against the same limit. The final wait for catches and evidence, which is no promised time, begins 5 s later |
 
 ## The lab's judge, against its definitions
 
