@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use cordon_ledger::{BugId, Case, Context, HostId, Installed, Signature, Standing, Time};
+use cordon_ledger::{BugId, Case, Context, HostId, Installed, LogIndex, Signature, Standing, Time};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
@@ -43,7 +43,7 @@ impl Archive {
     pub fn new(cx: Context, held: BTreeSet<Signature>) -> Self {
         let lacks =
             |&signature: &Signature| is_custodian(cx, signature) && !held.contains(&signature);
-        let (missing, due) = (enforced(cx).filter(lacks).collect(), cx.now + START_AFTER);
+        let (missing, due) = (certified(cx).filter(lacks).collect(), cx.now + START_AFTER);
         Self {
             held,
             missing,
@@ -62,7 +62,7 @@ impl Archive {
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
         self.missing.retain(|&signature| is_custodian(cx, signature));
         if seated {
-            self.missing.extend(enforced(cx).filter(|signature| !self.held.contains(signature)));
+            self.missing.extend(certified(cx).filter(|signature| !self.held.contains(signature)));
         }
         self.due = cx.now + START_AFTER;
     }
@@ -88,9 +88,9 @@ impl Archive {
         for signature in window {
             self.asked.truncate(ASKED_MAX - 1);
             self.asked.push_front(signature);
-            match cx.chain.standing(signature) {
-                Standing::Enforced(index) => out.push(Action::FindSigners { signature, index }),
-                _ => drop(self.missing.remove(&signature)),
+            match index_of(cx, signature) {
+                Some(index) => out.push(Action::FindSigners { signature, index }),
+                None => drop(self.missing.remove(&signature)),
             }
         }
     }
@@ -169,8 +169,19 @@ fn is_custodian(cx: Context, signature: Signature) -> bool {
     cx.chain.fleet().custodians(signature).contains(&cx.me)
 }
 
-fn enforced(cx: Context) -> impl Iterator<Item = Signature> {
-    let builds = cx.chain.services().live();
-    builds
-        .flat_map(|(build, state)| state.enforced.keys().map(move |&bug| Signature { build, bug }))
+/// Revoked ones too: theirs is the evidence that somebody is most likely to ask for.
+fn certified(cx: Context) -> impl Iterator<Item = Signature> {
+    cx.chain.services().live().flat_map(|(build, state)| {
+        state.enforced.keys().chain(state.revoked.keys()).map(move |&bug| Signature { build, bug })
+    })
+}
+
+fn index_of(cx: Context, signature: Signature) -> Option<LogIndex> {
+    match cx.chain.standing(signature) {
+        Standing::Enforced(index) => Some(index),
+        Standing::Revoked => {
+            cx.chain.services().build(signature.build)?.revoked.get(&signature.bug).copied()
+        }
+        Standing::Open | Standing::NoSuchBuild => None,
+    }
 }
