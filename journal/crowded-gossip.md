@@ -65,3 +65,9 @@ relieve, and plain delivery at 2,000 hosts was no better: 87-103 against 77-85, 
   packets a second from 72 hosts. Retries now share one budget for each host.
 - **The first outbreak** paid for page faults in the check: half the hosts had it at 414 ms, and later ones at
   290. An agent now checks a dummy certificate when it starts; with the delays above, 253 against 240.
+
+## Still open
+
+With 6,000 hosts on an idle machine, `split-committee` still confirmed 2 of 120 outbreaks late, in 1,156 and 1,507. Both
+were large inputs among twenty bugs at once. A guess, not yet tested: the first block's gossip takes the cores that those
+detectors need to send their 1,700 packets, so their cases miss one height after another.
