@@ -79,7 +79,10 @@ class Fleet:
         except BaseException:
             writer.close()
             raise
-        idle.append((reader, writer, time.time()))
+        if headers.get("connection") == "close":
+            writer.close()
+        else:
+            idle.append((reader, writer, time.time()))
         return {"code": int(first.split()[1]), "reply": reply, "retry": headers.get("retry-after")}
 
     async def request(self, host, path, body=None):

@@ -14,21 +14,29 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Semaphore;
 
-use crate::connections::{Connection, Connections};
 use crate::{Agent, Detection, Verdict, views};
 
-/// How long an evicted connection has to finish a request that it has begun.
-const LAST_REQUEST_WITHIN: Duration = Duration::from_secs(6);
+const CONNECTIONS_MAX: usize = 768;
+/// The others serve one request each, and say so. Idle clients then cannot lock a new one out, and
+/// no connection is ever closed under a client that was about to use it.
+const KEPT_ALIVE_MAX: usize = 512;
+const ONE_REQUEST_WITHIN: Duration = Duration::from_secs(30);
 
 type Response = hyper::Response<Full<Bytes>>;
 
 pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
-    let mut connections = Connections::new();
-    loop {
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let lasting = Arc::new(Semaphore::new(KEPT_ALIVE_MAX));
+    while let Ok(place) = places.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, _)) => {
-                drop(tokio::spawn(converse(agent.clone(), stream, connections.admit().await)))
+                let (agent, lasting) = (agent.clone(), lasting.clone().try_acquire_owned().ok());
+                tokio::spawn(async move {
+                    converse(agent, stream, lasting.is_some()).await;
+                    drop((place, lasting));
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -38,20 +46,17 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     }
 }
 
-async fn converse(agent: Arc<Agent>, stream: UnixStream, connection: Arc<Connection>) {
+async fn converse(agent: Arc<Agent>, stream: UnixStream, keep_alive: bool) {
     let service = hyper::service::service_fn(|request| async {
-        connection.on_request();
         Ok::<_, Infallible>(route(&agent, request).await)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.auto_date_header(false).half_close(true);
-    let mut serving = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
-    tokio::select! {
-        _ = &mut serving => {}
-        () = connection.evicted.notified() => {
-            serving.as_mut().graceful_shutdown();
-            tokio::time::timeout(LAST_REQUEST_WITHIN, serving).await.ok();
-        }
+    http.auto_date_header(false).half_close(true).keep_alive(keep_alive);
+    let serving = http.serve_connection(TokioIo::new(stream), service);
+    if keep_alive {
+        serving.await.ok();
+    } else {
+        tokio::time::timeout(ONE_REQUEST_WITHIN, serving).await.ok();
     }
 }
 

@@ -7,7 +7,6 @@
 mod agent;
 mod api;
 mod config;
-mod connections;
 mod disk;
 mod engine;
 mod guard;
