@@ -38,3 +38,8 @@ Left as they are, and worth knowing:
 - More than f faulty members at any instant before confirmation excuse the gossip too.
 - The audit's deadlines are gentler than the lab's. They excuse floods, and a host's first five seconds
   back, and drop a catch-up during which any other fault began. Quote deadlines from the lab.
+
+## The audit's client honours `Connection: close`
+
+The agent now says that to connections beyond its limit, and the audit's client would have used them again.
+**Accepted.** It adds no retry, and a call that is dropped or unanswered is still recorded as such.

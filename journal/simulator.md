@@ -60,6 +60,12 @@ No safety promise was broken. Twelve seeds failed, all with 4 seats:
 - 1 (435752) confirmed in 1,061 ms. A host restarted, was seated 68 ms after it was ready, and took 800 ms
   to take up its seat, while another seat was a traitor's. That is two faults of four.
 
+**The whole million** ran on "Tell a restart from a fleet's first start...", in 19 minutes and 7 core-hours: 930,000
+seeds with 4 seats, 50,000 with 7 and 20,000 with 31. That was 4.7 billion steps, 10.0 million faults, 1.18 million
+handovers and 8.2 million blocks. No safety promise broke, and no height stalled. **One seed failed, and is not fixed:**
+663824 (4 seats) confirmed in 1,063 ms. The catch came just after a restart and just before a handover, and the new
+members, whose keys were from before they restarted, answered busy until they had called the roll again.
+
 ## Planted bugs
 
 All 17 are caught. Seeds that fail, of the first 250 with 4 seats:

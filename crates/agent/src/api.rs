@@ -19,8 +19,8 @@ use tokio::sync::Semaphore;
 use crate::{Agent, Detection, Verdict, views};
 
 const CONNECTIONS_MAX: usize = 768;
-/// The others serve one request each, and say so. Idle clients then cannot lock a new one out, and
-/// no connection is ever closed under a client that was about to use it.
+/// The others serve one request each, and say so, so that idle pools cannot lock a new client out.
+/// Closing idle connections instead would race with clients that were about to use them.
 const KEPT_ALIVE_MAX: usize = 512;
 const ONE_REQUEST_WITHIN: Duration = Duration::from_secs(30);
 
