@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
 use cordon_host::{Catch, Input, Protocol, Reply};
 use cordon_store::{Flushed, Store};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
+use crate::body::Body;
+use crate::detection::{self, Detection, Detections};
 use crate::disk::FileDisk;
 use crate::guard::{Guard, Verdict};
 use crate::metrics::Metrics;
@@ -21,14 +22,8 @@ use crate::{Config, Overrides};
 /// A detection that the disk has not taken by then is answered as busy.
 const DETECTION_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The guard can check more, but a case must fit one message, with room for its reports.
-const CAPTURE_BYTES_MAX: usize = cordon_link::MESSAGE_BYTES_MAX - (64 << 10);
-
-pub(crate) const SAMPLES_MAX: usize = 256;
-
-const DETECTIONS_WAITING_MAX: usize = 64;
-
-/// What other threads hand to the engine. Each has at most one for each job or connection.
+/// What other threads hand to the engine. The queue is bounded by the jobs and the connections
+/// that are open, since each posts one event and then waits or ends.
 pub(crate) enum Event {
     Input(Input),
     Caught(Catch, oneshot::Sender<Reply>),
@@ -36,44 +31,19 @@ pub(crate) enum Event {
     Stop,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Detection {
-    Taken(Reply),
-    NotAnExploit,
-    TooLarge { bytes_max: usize },
-    UnknownService,
-}
-
-/// The detections that wait for the sandbox.
-pub(crate) struct Detections {
-    places: tokio::sync::Semaphore,
-    turn: tokio::sync::Mutex<()>,
-}
-
-impl Default for Detections {
-    fn default() -> Self {
-        Self {
-            places: tokio::sync::Semaphore::new(DETECTIONS_WAITING_MAX),
-            turn: Default::default(),
-        }
-    }
-}
-
-pub struct Agent {
-    pub(crate) detections: Detections,
-    pub(crate) protocol: Mutex<Box<dyn Protocol>>,
-    pub(crate) store: Mutex<Store<FileDisk>>,
-    pub(crate) config: Config,
-    pub(crate) guard: Guard,
-    /// Places for sampled requests that are being tried as detections.
-    pub(crate) samples: Arc<Semaphore>,
-    pub(crate) programs: Programs,
-    pub(crate) timeline: Mutex<Timeline>,
-    pub(crate) metrics: Metrics,
+pub(crate) struct Agent {
+    pub config: Config,
+    pub protocol: Mutex<Box<dyn Protocol>>,
+    pub store: Mutex<Store<FileDisk>>,
+    pub guard: Guard,
+    pub detections: Detections,
+    pub programs: Programs,
+    pub timeline: Mutex<Timeline>,
+    pub metrics: Metrics,
     /// Zero until the host has caught up.
-    pub(crate) ready_at_us: AtomicU64,
-    pub(crate) events: Mutex<VecDeque<Event>>,
-    pub(crate) waker: mio::Waker,
+    pub ready_at_us: AtomicU64,
+    pub events: Mutex<VecDeque<Event>>,
+    pub waker: mio::Waker,
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -81,7 +51,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Agent {
-    pub(crate) fn post(&self, event: Event) {
+    pub fn post(&self, event: Event) {
         lock(&self.events).push_back(event);
         self.waker.wake().expect("an eventfd can always be written");
     }
@@ -95,8 +65,8 @@ impl Agent {
         Some(self.programs.get(self.guard.target(service)?.module)?.max_request_bytes())
     }
 
-    /// `request` is `None` if it was too large to be read.
-    pub fn check(&self, service: &str, request: Option<&[u8]>) -> Verdict {
+    /// A host that is catching up blocks what it knows to block, and allows nothing.
+    pub fn check(&self, service: &str, request: &Body) -> Verdict {
         // Read first: a host that becomes ready during the replay may have learned more.
         let ready = self.is_ready();
         let verdict = match self.guard.check(&self.programs, service, request) {
@@ -104,22 +74,22 @@ impl Agent {
             verdict if ready => verdict,
             _ => Verdict::CatchingUp,
         };
-        self.metrics.on_check(verdict);
+        self.metrics.on_check(verdict.name());
         verdict
     }
 
     /// On a detector, also tries some requests as detections, once the verdict has gone out.
-    pub(crate) fn sample(self: &Arc<Self>, service: &str, request: Option<Bytes>) {
+    pub fn sample(self: &Arc<Self>, service: &str, request: Body) {
         if self.config.detect > 0.0
             && rand::random_bool(self.config.detect)
-            && let Ok(place) = self.samples.clone().try_acquire_owned()
+            && let Some(place) = self.detections.place_for_sample()
         {
             let (agent, service) = (self.clone(), service.to_owned());
-            tokio::spawn(async move { (agent.detect(&service, request).await, place) });
+            tokio::spawn(async move { (agent.detect(&service, &request).await, place) });
         }
     }
 
-    pub(crate) fn read_overrides(&self) -> anyhow::Result<Overrides> {
+    pub fn read_overrides(&self) -> anyhow::Result<Overrides> {
         let mut overrides = Overrides::load(&self.config)?;
         overrides.everything |= self.config.observe_only;
         if overrides != self.guard.overrides() {
@@ -131,8 +101,8 @@ impl Agent {
     }
 
     /// Replays a captured input, and reports each bug in it that the log does not have.
-    pub async fn detect(&self, service: &str, input: Option<Bytes>) -> Detection {
-        let detection = match self.replay_in_turn(service, input).await {
+    pub async fn detect(&self, service: &str, input: &Body) -> Detection {
+        let detection = match self.detections.in_turn(|| self.replay(service, input)).await {
             Ok(catch) => {
                 let (sender, reply) = oneshot::channel();
                 self.post(Event::Caught(catch, sender));
@@ -141,38 +111,13 @@ impl Agent {
             }
             Err(detection) => detection,
         };
-        self.metrics.on_detection(detection);
+        self.metrics.on_detection(detection.name());
         detection
     }
 
-    /// Yields first, so that the guard's requests go in between, and so that a flood of detections
-    /// is counted and refused rather than left to wait unseen.
-    async fn replay_in_turn(
-        &self,
-        service: &str,
-        input: Option<Bytes>,
-    ) -> Result<Catch, Detection> {
-        let _place =
-            self.detections.places.try_acquire().map_err(|_| Detection::Taken(Reply::Busy))?;
-        let _turn = self.detections.turn.lock().await;
-        tokio::task::yield_now().await;
-        self.replay(service, input)
-    }
-
-    fn replay(&self, service: &str, input: Option<Bytes>) -> Result<Catch, Detection> {
-        let busy = Detection::Taken(Reply::Busy);
-        let unknown = if self.is_ready() { Detection::UnknownService } else { busy };
-        let target = self.guard.target(service).ok_or(unknown)?;
-        let program = self.programs.get(target.module).ok_or(busy)?;
-        let bytes_max = program.max_request_bytes().min(CAPTURE_BYTES_MAX);
-        let input = input
-            .filter(|input| input.len() <= bytes_max)
-            .ok_or(Detection::TooLarge { bytes_max })?;
-        let bugs = program.run(&input).map_err(|_| busy)?.bugs;
-        if bugs.is_empty() {
-            Err(Detection::NotAnExploit)
-        } else {
-            Ok(Catch { build: target.build, bugs, input })
-        }
+    fn replay(&self, service: &str, input: &Body) -> Result<Catch, Detection> {
+        // A host that is catching up may not have heard of the service yet.
+        let unknown = if self.is_ready() { Detection::UnknownService } else { Detection::BUSY };
+        detection::replay(&self.programs, self.guard.target(service).ok_or(unknown)?, input)
     }
 }

@@ -16,11 +16,15 @@ use serde_json::json;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Semaphore;
 
-use crate::{Agent, Detection, Verdict, views};
+use crate::agent::Agent;
+use crate::body::Body;
+use crate::detection::Detection;
+use crate::guard::Verdict;
+use crate::views;
 
 const CONNECTIONS_MAX: usize = 768;
-/// The others serve one request each, and say so, so that idle pools cannot lock a new client out.
-/// Closing idle connections instead would race with clients that were about to use them.
+/// Connections beyond these serve one request each, and say so, so that idle pools cannot lock a
+/// new client out. Closing idle ones instead would race with clients that were about to use them.
 const KEPT_ALIVE_MAX: usize = 512;
 const ONE_REQUEST_WITHIN: Duration = Duration::from_secs(30);
 
@@ -67,11 +71,11 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
         (&Method::POST, ["v1", "services", service, call @ ("check" | "detections")]) => {
             match read(body, agent.request_bytes_max(service).unwrap_or(0)).await {
                 Ok(body) if *call == "check" => {
-                    let verdict = agent.check(service, body.as_deref());
+                    let verdict = agent.check(service, &body);
                     agent.sample(service, body);
                     checked(service, verdict)
                 }
-                Ok(body) => detected(service, agent.detect(service, body).await),
+                Ok(body) => detected(service, agent.detect(service, &body).await),
                 Err(_) => refuse(
                     StatusCode::BAD_REQUEST,
                     "bad_request",
@@ -86,7 +90,7 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
             Err(why) => refuse(StatusCode::CONFLICT, "bad_override", &format!("{why:#}")),
         },
         (&Method::GET, ["metrics"]) => {
-            let mut response = Response::new(agent.metrics.render(agent).into());
+            let mut response = Response::new(views::metrics(agent).into());
             response
                 .headers_mut()
                 .insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
@@ -99,22 +103,25 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
         _ => refuse(
             StatusCode::NOT_FOUND,
             "not_found",
-            "use POST /v1/services/NAME/check or /detections, or GET /v1/log, /v1/status or /metrics",
+            "use POST /v1/services/NAME/check or /detections, or GET /v1/log, /v1/status or \
+             /metrics",
         ),
     }
 }
 
-/// `None` if the body is over `bytes_max`. It is read to its end all the same, and thrown away,
-/// so that the client gets its answer and not a broken pipe.
-async fn read(mut body: Incoming, bytes_max: usize) -> Result<Option<Bytes>, hyper::Error> {
-    let mut kept = Some(Vec::new());
+/// A body over `bytes_max` is read to its end all the same, so that the client gets its answer and
+/// not a broken pipe.
+async fn read(mut body: Incoming, bytes_max: usize) -> Result<Body, hyper::Error> {
+    let (mut kept, mut bytes) = (Vec::new(), 0);
     while let Some(frame) = body.frame().await {
         if let Some(data) = frame?.data_ref() {
-            kept = kept.filter(|kept| kept.len() + data.len() <= bytes_max);
-            kept.iter_mut().for_each(|kept| kept.extend_from_slice(data));
+            bytes += data.len();
+            if bytes <= bytes_max {
+                kept.extend_from_slice(data);
+            }
         }
     }
-    Ok(kept.map(Bytes::from))
+    Ok(if bytes <= bytes_max { Body::Whole(kept.into()) } else { Body::Dropped { bytes } })
 }
 
 fn checked(service: &str, verdict: Verdict) -> Response {
@@ -132,53 +139,48 @@ fn checked(service: &str, verdict: Verdict) -> Response {
 }
 
 fn detected(service: &str, detection: Detection) -> Response {
+    let name = detection.name();
     match detection {
-        Detection::Taken(Reply::Reported) => {
-            reply(StatusCode::ACCEPTED, &json!({"status": "reported"}))
-        }
+        Detection::Taken(Reply::Reported) => reply(StatusCode::ACCEPTED, &json!({"status": name})),
         Detection::Taken(Reply::Covered(entry)) => {
-            reply(StatusCode::OK, &json!({"status": "covered", "entry": entry}))
+            reply(StatusCode::OK, &json!({"status": name, "entry": entry}))
         }
-        Detection::Taken(Reply::Busy) => retry_later(StatusCode::TOO_MANY_REQUESTS, "busy"),
+        Detection::Taken(Reply::Busy) => retry_later(StatusCode::TOO_MANY_REQUESTS, name),
         Detection::Taken(Reply::Revoked) => {
-            let advice = "an operator revoked this signature; `cordon allow INDEX` lets it be certified again";
-            refuse(StatusCode::UNPROCESSABLE_ENTITY, "revoked", advice)
+            let advice = "an operator revoked this signature; `cordon allow INDEX` lets it be \
+                          certified again";
+            refuse(StatusCode::UNPROCESSABLE_ENTITY, name, advice)
         }
         Detection::NotAnExploit => {
-            let advice = "the input trips no fault, or only tolerated ones; `cordon service replay` shows what it does";
-            refuse(StatusCode::UNPROCESSABLE_ENTITY, "not_an_exploit", advice)
+            let advice = "the input trips no fault, or only tolerated ones; \
+                          `cordon service replay` shows what it does";
+            refuse(StatusCode::UNPROCESSABLE_ENTITY, name, advice)
         }
         Detection::TooLarge { bytes_max } => {
             let advice = format!(
                 "send at most {bytes_max} bytes: the service's max_request_bytes, up to 4 MiB"
             );
-            refuse(StatusCode::PAYLOAD_TOO_LARGE, "too_large", &advice)
+            refuse(StatusCode::PAYLOAD_TOO_LARGE, name, &advice)
         }
         Detection::UnknownService => unknown_service(service),
     }
 }
 
 fn log(agent: &Agent, query: &str) -> Response {
-    let from = if query.is_empty() {
-        Some(1)
-    } else {
-        query.strip_prefix("from=").and_then(|n| n.parse().ok())
+    let from = query.split('&').find_map(|pair| pair.strip_prefix("from=")).unwrap_or("1");
+    let Ok(from) = from.parse() else {
+        let advice = "use /v1/log?from=INDEX; the first entry is 1";
+        return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
     };
-    match from {
-        None => refuse(
-            StatusCode::BAD_REQUEST,
-            "bad_request",
-            "use /v1/log?from=INDEX; the first entry is 1",
-        ),
-        Some(_) if !agent.is_ready() => catching_up(),
-        Some(from) => match views::log(agent, LogIndex(from)) {
-            Some(page) => reply(StatusCode::OK, &page),
-            None => refuse(
-                StatusCode::INTERNAL_SERVER_ERROR,
-                "damaged",
-                "the store is damaged; restart the agent to repair it",
-            ),
-        },
+    if !agent.is_ready() {
+        return catching_up();
+    }
+    match views::log(agent, LogIndex(from)) {
+        Some(page) => reply(StatusCode::OK, &page),
+        None => {
+            let advice = "the store is damaged; restart the agent to repair it";
+            refuse(StatusCode::INTERNAL_SERVER_ERROR, "damaged", advice)
+        }
     }
 }
 

@@ -8,10 +8,11 @@ use std::sync::RwLock;
 use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Standing};
 
 use crate::Overrides;
+use crate::body::{Body, Unusable};
 use crate::programs::Programs;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub(crate) enum Verdict {
     Allow,
     Block(LogIndex),
     /// It trips this entry's bug, but observe-only mode or a local override lets it pass.
@@ -26,6 +27,22 @@ pub enum Verdict {
     UnknownService,
 }
 
+impl Verdict {
+    /// Its label in the metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Allow => "allow",
+            Self::Block(_) => "block",
+            Self::Observed(_) => "observed",
+            Self::Unchecked { block: false } => "unchecked_allow",
+            Self::Unchecked { block: true } => "unchecked_block",
+            Self::CatchingUp => "catching_up",
+            Self::UnknownService => "unknown_service",
+        }
+    }
+}
+
+/// A service's active build.
 #[derive(Clone, Copy)]
 pub(crate) struct Target {
     pub build: BuildId,
@@ -47,7 +64,7 @@ pub(crate) struct Guard {
 }
 
 impl Guard {
-    /// Returns the modules that are no longer needed.
+    /// Reads the services and their signatures afresh. Returns the modules no longer needed.
     pub fn rebuild(&self, chain: &Chain) -> Vec<Digest> {
         let mut table = Table::default();
         for (id, build) in chain.services().live() {
@@ -93,27 +110,30 @@ impl Guard {
         self.table.read().expect("a panic aborts").services.get(service).copied()
     }
 
-    fn signatures<T>(
-        &self,
-        build: BuildId,
-        look: impl FnOnce(&BTreeMap<BugId, LogIndex>) -> Option<T>,
-    ) -> Option<T> {
-        self.table.read().expect("a panic aborts").signatures.get(&build).and_then(look)
+    fn has_signatures(&self, build: BuildId) -> bool {
+        let table = self.table.read().expect("a panic aborts");
+        table.signatures.get(&build).is_some_and(|all| !all.is_empty())
     }
 
-    /// `request` is `None` if it was too large to be read.
-    pub fn check(&self, programs: &Programs, service: &str, request: Option<&[u8]>) -> Verdict {
+    /// The entries that certify any of `bugs`.
+    fn entries(&self, build: BuildId, bugs: &[BugId]) -> Vec<LogIndex> {
+        let table = self.table.read().expect("a panic aborts");
+        bugs.iter().filter_map(|bug| table.signatures.get(&build)?.get(bug).copied()).collect()
+    }
+
+    pub fn check(&self, programs: &Programs, service: &str, request: &Body) -> Verdict {
         let Some(target) = self.target(service) else { return Verdict::UnknownService };
-        if self.signatures(target.build, |all| all.keys().next().copied()).is_none() {
+        if !self.has_signatures(target.build) {
             return Verdict::Allow;
         }
         let Some(program) = programs.get(target.module) else { return Verdict::CatchingUp };
         let overrides = self.overrides.read().expect("a panic aborts");
         let observes = target.observe_only || overrides.covers(service);
         let unchecked = Verdict::Unchecked { block: program.blocks_unchecked() && !observes };
-        let Some(request) = request.filter(|request| request.len() <= program.max_request_bytes())
-        else {
-            return unchecked;
+        let request = match request.within(program.max_request_bytes()) {
+            Ok(request) => request,
+            Err(Unusable::TooLarge) => return unchecked,
+            Err(Unusable::SendAgain) => return Verdict::CatchingUp,
         };
         let outcome = match program.run(request) {
             Ok(outcome) => outcome,
@@ -122,13 +142,11 @@ impl Guard {
                 return Verdict::CatchingUp;
             }
         };
-        // An entry that still blocks comes before one that is overridden.
-        match self.signatures(target.build, |all| {
-            let entries = outcome.bugs.iter().filter_map(|bug| all.get(bug));
-            entries.map(|&entry| (observes || overrides.entries.contains(&entry), entry)).min()
-        }) {
-            Some((false, entry)) => Verdict::Block(entry),
-            Some((true, entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
+        let entries = self.entries(target.build, &outcome.bugs);
+        let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
+        match (entries.iter().filter(blocks).min(), entries.iter().min()) {
+            (Some(&entry), _) => Verdict::Block(entry),
+            (None, Some(&entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
             _ if outcome.over_budget => unchecked,
             _ => Verdict::Allow,
         }

@@ -1,4 +1,4 @@
-//! The two places where the lab wraps an agent: around its sockets, and around its protocol.
+//! Where the lab wraps an agent: around its sockets, its protocol and its syncs.
 
 use std::net::SocketAddr;
 

@@ -3,10 +3,21 @@
 //! An idle agent has two threads. The *engine* runs the protocol and never waits for a disk or a
 //! sandbox. The *API* thread runs the guard, at a lower priority. Replays and syncs borrow
 //! further threads, which end when they have had nothing to do for a moment.
+//!
+//! | Modules | Their part |
+//! |---|---|
+//! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
+//! | `engine`, `net`, `disk`, `verifier`, `visitors` | doing what the protocol asks |
+//! | `api`, `body`, `views`, `metrics`, `timeline` | HTTP, and what it shows |
+//! | `guard`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
+//! | `agent` | what the threads share |
+//! | `hooks` | where the lab wraps an agent |
 
 mod agent;
 mod api;
+mod body;
 mod config;
+mod detection;
 mod disk;
 mod engine;
 mod guard;
@@ -25,9 +36,7 @@ mod verifier;
 mod views;
 mod visitors;
 
-pub use agent::{Agent, Detection};
 pub use config::Config;
-pub use guard::Verdict;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use keys::KeyFolder;
 pub use overrides::Overrides;

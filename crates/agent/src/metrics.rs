@@ -2,15 +2,11 @@
 
 use std::sync::Arc;
 
-use cordon_host::Reply;
-
+use cordon_host::Status;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-
-use crate::agent::lock;
-use crate::{Agent, Detection, Verdict};
 
 type Labelled<T> = Family<[(&'static str, T); 1], Counter>;
 
@@ -49,33 +45,16 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn on_check(&self, verdict: Verdict) {
-        let name = match verdict {
-            Verdict::Allow => "allow",
-            Verdict::Block(_) => "block",
-            Verdict::Observed(_) => "observed",
-            Verdict::Unchecked { block: false } => "unchecked_allow",
-            Verdict::Unchecked { block: true } => "unchecked_block",
-            Verdict::CatchingUp => "catching_up",
-            Verdict::UnknownService => "unknown_service",
-        };
-        self.checks.get_or_create(&[("verdict", name)]).inc();
+    pub fn on_check(&self, verdict: &'static str) {
+        self.checks.get_or_create(&[("verdict", verdict)]).inc();
     }
 
-    pub fn on_detection(&self, detection: Detection) {
-        let name = match detection {
-            Detection::Taken(Reply::Reported) => "reported",
-            Detection::Taken(Reply::Covered(_)) => "covered",
-            Detection::Taken(Reply::Revoked) => "revoked",
-            Detection::Taken(Reply::Busy) => "busy",
-            Detection::NotAnExploit => "not_an_exploit",
-            Detection::TooLarge { .. } => "too_large",
-            Detection::UnknownService => "unknown_service",
-        };
-        self.detections.get_or_create(&[("status", name)]).inc();
+    pub fn on_detection(&self, status: &'static str) {
+        self.detections.get_or_create(&[("status", status)]).inc();
     }
 
-    pub fn render(&self, agent: &Agent) -> String {
+    /// `member`: whether the host has a seat.
+    pub fn render(&self, status: &Status, member: bool) -> String {
         let mut registry = Registry::with_prefix("cordon");
         let traffic = &self.traffic;
         for (name, help, counter) in [
@@ -91,7 +70,7 @@ impl Metrics {
         registry.register("packets_dropped", "Datagrams dropped unread", traffic.dropped.clone());
         registry.register("checks", "Requests put to the guard", self.checks.clone());
         registry.register("detections", "Inputs handed in by detectors", self.detections.clone());
-        register_protocol(&mut registry, agent);
+        register_protocol(&mut registry, status, member);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("a string takes any text");
@@ -109,10 +88,7 @@ fn as_prometheus_text(open_metrics: &str) -> String {
     counters.fold(open_metrics.replace("# EOF\n", ""), rename)
 }
 
-fn register_protocol(registry: &mut Registry, agent: &Agent) {
-    let protocol = lock(&agent.protocol);
-    let host = protocol.host();
-    let (status, member) = (host.status(), host.chain().committee().has(host.id()));
+fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
     let (presence, counts) = (status.presence, status.counts);
     for (name, help, value) in [
         ("reports_received", "Reports that reached this member", counts.reports_received),

@@ -14,10 +14,10 @@ use cordon_store::Store;
 use mio::{Poll, Token, Waker};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Semaphore;
 use tracing_subscriber::prelude::*;
 
-use crate::agent::{Agent, Event, SAMPLES_MAX};
+use crate::agent::{Agent, Event};
+use crate::detection::Detections;
 use crate::disk::FileDisk;
 use crate::engine::{Engine, State};
 use crate::guard::Guard;
@@ -37,7 +37,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     let secret = keys.identity()?;
     let roster = setup::load_roster(&config.roster, &config.fleet)?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public())).context(
-        "this host's key is not in the roster; if it joined later, set `host` to the id that it was given",
+        "this host's key is not in the roster; if it joined later, set `host` to its id",
     )?;
     let disk = Arc::new(FileDisk::open(&config.data, hooks.synced)?);
     let mut recovery = Recovery::new(Chain::new(Arc::new(roster), Arc::new(Parallel)));
@@ -76,9 +76,8 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         store: Mutex::new(store),
         config: config.clone(),
         guard,
-        samples: Arc::new(Semaphore::new(SAMPLES_MAX)),
         programs: Programs::new(config),
-        detections: Default::default(),
+        detections: Detections::new(),
         timeline: Mutex::default(),
         metrics,
         ready_at_us: 0.into(),
@@ -123,6 +122,8 @@ pub fn start_logging() {
 fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Handle> {
     // The lock on the store says that no other agent owns this socket.
     std::fs::remove_file(&config.api).ok();
+    // If this fails, so does the next line, which says what to do.
+    config.api.parent().map(std::fs::create_dir_all);
     let listener = UnixListener::bind(&config.api).with_context(|| {
         format!(
             "cannot listen on {}; `api` must be a path of under 108 bytes in a writable folder",

@@ -1,4 +1,4 @@
-//! What `/v1/status` and `/v1/log` show. A captured input is never part of it.
+//! What `/v1/status`, `/v1/log` and `/metrics` show. A captured input is never part of it.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -77,6 +77,15 @@ pub(crate) fn status(agent: &Agent) -> Status {
         ready_at_us: Some(agent.ready_at_us.load(SeqCst)).filter(|&at| at != 0),
         member,
     }
+}
+
+pub(crate) fn metrics(agent: &Agent) -> String {
+    let (status, member) = {
+        let protocol = lock(&agent.protocol);
+        let host = protocol.host();
+        (host.status(), host.chain().committee().has(host.id()))
+    };
+    agent.metrics.render(&status, member)
 }
 
 #[derive(Serialize)]

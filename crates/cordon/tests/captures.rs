@@ -1,4 +1,4 @@
-//! A detector is never told that an input is reported if no message could carry it.
+//! Bodies that the API cannot keep: it never takes one for reported, or for checked.
 #![cfg(feature = "lab")]
 
 mod common;
@@ -6,6 +6,7 @@ mod common;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use common::{cordon, json};
 
@@ -15,27 +16,61 @@ int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {
     return size ? table[data[0]] : 0;
 }";
 
-fn detect(api: &str, input: &[u8]) -> io::Result<String> {
-    let (mut api, mut reply) = (UnixStream::connect(api)?, String::new());
-    write!(api, "POST /v1/services/roomy/detections HTTP/1.1\r\nHost: x\r\n")?;
-    write!(api, "Connection: close\r\nContent-Length: {}\r\n\r\n", input.len())?;
-    api.write_all(input)?;
+const TRIPS_THE_BUG: u8 = 8;
+
+/// Sends a request's head, and leaves its body to [`finish`].
+fn begin(api: &str, call: &str, bytes: usize) -> io::Result<UnixStream> {
+    let mut api = UnixStream::connect(api)?;
+    write!(api, "POST /v1/services/roomy/{call} HTTP/1.1\r\nHost: x\r\n")?;
+    write!(api, "Connection: close\r\nContent-Length: {bytes}\r\n\r\n").map(|()| api)
+}
+
+fn finish(mut api: UnixStream, body: &[u8]) -> io::Result<String> {
+    let mut reply = String::new();
+    api.write_all(body)?;
     api.read_to_string(&mut reply).map(|_| reply)
 }
 
-#[test]
-fn an_exploit_padded_beyond_one_message_is_refused() {
+fn post(api: &str, call: &str, body: &[u8]) -> io::Result<String> {
+    finish(begin(api, call, body.len())?, body)
+}
+
+/// Runs `test` with the fleet's folder and one host's socket. `roomy` is in the folder.
+fn on_fleet<T>(options: &str, test: impl FnOnce(&Path, &str) -> io::Result<T>) -> T {
     let dir = tempfile::tempdir().unwrap();
     fs::create_dir_all(dir.path().join("roomy/benign")).unwrap();
     for (name, text) in [("service.toml", SERVICE), ("harness.c", HARNESS), ("benign/a", "\0")] {
         fs::write(dir.path().join("roomy").join(name), text).unwrap();
     }
-    let up = "lab up --dir fleet --hosts 8 --committee 4 --service roomy";
-    let up = cordon(dir.path(), up).output().unwrap();
+    let up = format!("lab up --dir fleet --hosts 8 --committee 4 {options}");
+    let up = cordon(dir.path(), &up).output().unwrap();
     assert!(up.status.success(), "{up:?}");
     let fleet = json(&dir.path().join("fleet/fleet.json"));
-    let reply = detect(fleet["hosts"][0]["api"].as_str().unwrap(), &vec![8; 5 << 20]);
+    let outcome = test(dir.path(), fleet["hosts"][0]["api"].as_str().unwrap());
     cordon(dir.path(), "lab down --dir fleet").output().unwrap();
-    let reply = reply.unwrap();
+    outcome.unwrap()
+}
+
+#[test]
+fn an_exploit_padded_beyond_one_message_is_refused() {
+    let padded = vec![TRIPS_THE_BUG; 5 << 20];
+    let reply = on_fleet("--service roomy", |_, api| post(api, "detections", &padded));
     assert!(reply.starts_with("HTTP/1.1 413") && reply.contains("4194304"), "{reply}");
+}
+
+#[test]
+fn an_exploit_that_began_to_arrive_before_its_service_did_is_not_allowed() {
+    let [slow, prompt] = on_fleet("", |dir, api| {
+        let operate = |command: &str| {
+            cordon(dir, &format!("{command} --config fleet/operator.toml")).output()
+        };
+        let slow = begin(api, "check", 1)?;
+        operate("enrol roomy")?;
+        operate("status --wait 1")?;
+        post(api, "detections", &[TRIPS_THE_BUG])?;
+        operate("status --wait 2")?;
+        Ok([finish(slow, &[TRIPS_THE_BUG])?, post(api, "check", &[TRIPS_THE_BUG])?])
+    });
+    assert!(prompt.contains("\"block\""), "{prompt}");
+    assert!(slow.contains("catching_up") || slow.contains("\"block\""), "{slow}");
 }
