@@ -99,7 +99,7 @@ impl Fixed {
 /// 2,000 hosts on 32 cores, and fewer where cores or memory are short.
 fn hosts_that_suit() -> u32 {
     const MEGABYTES_PER_HOST: u64 = 8;
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    let cores = crate::cores() as u64;
     let memory = nix::sys::sysinfo::sysinfo().map_or(u64::MAX, |info| info.ram_total() >> 20);
     (cores * 2000 / 32).min(memory / MEGABYTES_PER_HOST).clamp(100, 2000) as u32
 }

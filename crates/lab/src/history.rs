@@ -306,6 +306,14 @@ pub struct Entry {
     pub round: Option<u32>,
 }
 
+impl Entry {
+    /// The service and the bug, if it is a signature.
+    pub fn signature(&self) -> Option<(&str, &str)> {
+        let [service, bug] = [&self.service, &self.bug].map(|name| name.as_deref().unwrap_or(""));
+        (self.kind == "signature").then_some((service, bug))
+    }
+}
+
 /// What a ready host answered to `GET status`, and to `GET log` just after.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {

@@ -1,11 +1,13 @@
 //! The lab: fleets of real hosts, scenarios that harm them, and a judge of the promises.
 //!
 //! A `scenario` is played (`run`) on a `fleet`, through the same `api` as any client has. What
-//! happens becomes a `history`, which the `judge` turns into an `outcome` and a `report`.
-//! Only `wire` and `plot` run inside a host. `docs/lab.md` is the guide.
+//! happens becomes a `history`. Indexed, that is the `facts`, which the `judge` turns into an
+//! `outcome` and a `report`. Only `wire` and `plot` run inside a host.
+//! `docs/lab.md` is the guide.
 
 mod api;
 mod cli;
+mod facts;
 mod fleet;
 mod history;
 mod inputs;
@@ -23,15 +25,18 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use cli::Command;
 pub use wire::hooks;
 
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// Few threads, so that the lab cannot crowd out the hosts that it measures.
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     // Among thousands of busy hosts the lab would be seconds late with its faults and catches,
     // which makes a scenario gentler than it says. Only root may do this; `lab_late_ms` tells.
     // Hosts do not inherit it: the threads that start them exist already.
     let _ = rustix::process::nice(-15);
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads((cores / 8).clamp(2, 4)).enable_all().build()?;
+    let runtime = builder.worker_threads((cores() / 8).clamp(2, 4)).enable_all().build()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result

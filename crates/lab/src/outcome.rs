@@ -6,7 +6,39 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::history::{Counters, Micros, Run};
-use crate::judge::{Breaches, Promise};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Certified,
+    OneLog,
+    Durable,
+    Deadline,
+    CatchUp,
+    NoFalseBlock,
+    VariantsBlocked,
+    ExplicitBusy,
+}
+
+impl Promise {
+    pub const ALL: [Self; 8] = [
+        Self::Certified,
+        Self::OneLog,
+        Self::Durable,
+        Self::Deadline,
+        Self::CatchUp,
+        Self::NoFalseBlock,
+        Self::VariantsBlocked,
+        Self::ExplicitBusy,
+    ];
+}
+
+/// How often a promise broke, with the first few cases in words.
+#[derive(Debug, Default, Serialize)]
+pub struct Breaches {
+    pub count: u64,
+    pub first: Vec<String>,
+}
 
 #[derive(Debug, Serialize)]
 pub struct Outcome {

@@ -66,8 +66,7 @@ pub fn found(
 
 /// A push costs each host about a millisecond of a core that it shares with the others.
 fn push_time_ms(layout: &Layout) -> u16 {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (layout.local().len() / cores).clamp(20, 250) as u16
+    (layout.local().len() / crate::cores()).clamp(20, 250) as u16
 }
 
 /// Also copies the modules to where the hosts will look for them.

@@ -2,37 +2,38 @@
 
 use std::collections::HashMap;
 
-use super::{Case, Promise, Verdict};
+use super::verdict::Verdict;
+use crate::facts::Facts;
 use crate::history::{HostId, Micros, Record, SECOND};
-use crate::outcome::{CatchUp, millis};
+use crate::outcome::{CatchUp, Promise, millis};
 
 pub const CATCH_UP_WITHIN: Micros = 5 * SECOND;
 
-pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
+pub fn judge(facts: &Facts, verdict: &mut Verdict) -> CatchUp {
     let mut caught_up = HashMap::<HostId, Vec<Micros>>::new();
-    for line in case.lines {
+    for line in facts.lines {
         if let Record::CaughtUp { host } = line.record {
             caught_up.entry(host).or_default().push(line.t);
         }
     }
     let mut outcome = CatchUp { hosts: 0, max: Some(0.0), never: 0 };
-    let needed = case.log.needed();
-    for (host, back, height) in returns(case) {
-        let next_fault = case.faults.during(host, back, Micros::MAX).map(|span| span.from).min();
+    let needed = facts.log.needed();
+    for (host, back, height) in returns(facts) {
+        let next_fault = facts.faults.during(host, back, Micros::MAX).map(|span| span.from).min();
         let watched_until = next_fault.unwrap_or(Micros::MAX);
         let mut times = caught_up.get(&host).into_iter().flatten().copied();
         let mut done = times.find(|at| (back..=watched_until).contains(at));
         // On a busy machine the lab may not yet have heard of the newest signature. It counts too.
         let unheard = needed.iter().filter(|(index, since)| *index > height && *since <= back);
         if let Some((index, _)) = unheard.max() {
-            done = done.zip(case.log.enforced(host, &[*index])).map(|(a, b)| a.max(b));
+            done = done.zip(facts.log.enforced(host, &[*index])).map(|(a, b)| a.max(b));
         }
         let start = match done {
             Some(done) if done - back <= CATCH_UP_WITHIN => Some(back),
             // A host learns that it is current from the committee, so its clock waits for a
             // quorum; and it is late only if it then had its five seconds in peace.
-            _ => (case.faults.quorum_from(back, CATCH_UP_WITHIN))
-                .filter(|from| from + CATCH_UP_WITHIN <= watched_until.min(case.end)),
+            _ => (facts.faults.quorum_from(back, CATCH_UP_WITHIN))
+                .filter(|from| from + CATCH_UP_WITHIN <= watched_until.min(facts.end)),
         };
         let Some(start) = start else { continue };
         outcome.hosts += 1;
@@ -43,7 +44,7 @@ pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
             let how = took.map_or("was still behind at the end".into(), |us| {
                 format!("took {} ms", us / 1000)
             });
-            let text = format!("host {host}, back at {:.1} s, {how}", case.seconds(back));
+            let text = format!("host {host}, back at {:.1} s, {how}", facts.seconds(back));
             verdict.breach(Promise::CatchUp, text);
         }
     }
@@ -51,12 +52,12 @@ pub fn judge(case: &Case, verdict: &mut Verdict) -> CatchUp {
 }
 
 /// Each time that a correct host's last fault ended, with the height that it was to reach.
-fn returns(case: &Case) -> Vec<(HostId, Micros, u64)> {
+fn returns(facts: &Facts) -> Vec<(HostId, Micros, u64)> {
     let mut returns = Vec::new();
-    for host in 0..case.run.hosts {
-        let absences = case.faults.spans(host).iter().filter(|span| span.kind.stays_correct());
+    for host in 0..facts.run.hosts {
+        let absences = facts.faults.spans(host).iter().filter(|span| span.kind.stays_correct());
         let last =
-            absences.filter(|s| s.to != Micros::MAX && case.faults.untouched(host, s.to, s.to));
+            absences.filter(|s| s.to != Micros::MAX && facts.faults.untouched(host, s.to, s.to));
         returns.extend(last.map(|span| (host, span.to, span.height)));
     }
     returns.dedup();

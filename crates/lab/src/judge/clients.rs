@@ -4,15 +4,16 @@ use std::collections::HashMap;
 
 use super::catch_up::CATCH_UP_WITHIN;
 use super::outbreaks::Outbreak;
-use super::{Case, Promise, Verdict};
+use super::verdict::Verdict;
+use crate::facts::Facts;
 use crate::history::{Call, Micros, Purpose, Record, Reply};
-use crate::outcome::{Attacks, Legit};
+use crate::outcome::{Attacks, Legit, Promise};
 
-pub fn no_false_block(case: &Case, verdict: &mut Verdict) -> Legit {
+pub fn no_false_block(facts: &Facts, verdict: &mut Verdict) -> Legit {
     let mut legit = Legit::default();
-    for (at, call) in case.checks().filter(|(_, call)| call.purpose == Purpose::Legit) {
+    for (at, call) in facts.checks().filter(|(_, call)| call.purpose == Purpose::Legit) {
         legit.sent += 1;
-        if let (Reply::Block { entry }, true) = (&call.reply, case.faults.correct(call.host, at)) {
+        if let (Reply::Block { entry }, true) = (&call.reply, facts.faults.correct(call.host, at)) {
             legit.blocked += 1;
             let text = format!("host {} blocked {} by entry {entry}", call.host, call.input);
             verdict.breach(Promise::NoFalseBlock, text);
@@ -23,13 +24,13 @@ pub fn no_false_block(case: &Case, verdict: &mut Verdict) -> Legit {
 
 /// Once a host says that it enforces a signature, it never again allows a variant: not a
 /// microsecond later, and not after a restart. This also keeps the hosts' own times honest.
-pub fn variants_blocked(case: &Case, outbreaks: &[Outbreak], verdict: &mut Verdict) -> Attacks {
+pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Verdict) -> Attacks {
     let outbreaks: HashMap<_, _> = outbreaks.iter().map(|o| (o.id, o)).collect();
     let mut attacks = Attacks::default();
-    for (at, call) in case.checks() {
+    for (at, call) in facts.checks() {
         let (Purpose::Unseen(id) | Purpose::Outbreak(id)) = call.purpose else { continue };
-        let immune_at = outbreaks.get(&id).and_then(|o| o.immune_at(case, call.host));
-        if immune_at.is_none_or(|immune| at < immune) || !case.faults.correct(call.host, at) {
+        let immune_at = outbreaks.get(&id).and_then(|o| o.immune_at(facts, call.host));
+        if immune_at.is_none_or(|immune| at < immune) || !facts.faults.correct(call.host, at) {
             continue;
         }
         let allowed = call.reply == Reply::Allow;
@@ -47,13 +48,13 @@ pub fn variants_blocked(case: &Case, outbreaks: &[Outbreak], verdict: &mut Verdi
 
 /// A correct host answers every call, says when to retry if it refuses, and never loses a report
 /// that it took. Returns the number of busy replies.
-pub fn explicit_busy(case: &Case, verdict: &mut Verdict) -> u64 {
+pub fn explicit_busy(facts: &Facts, verdict: &mut Verdict) -> u64 {
     let mut busy = 0;
-    for line in case.lines {
+    for line in facts.lines {
         let (call, needs) = match &line.record {
             Record::Detection { call, needs } => (call, needs.as_slice()),
             Record::Check { call } => (call, &[][..]),
-            Record::Died { host, how } if case.faults.correct(*host, line.t) => {
+            Record::Died { host, how } if facts.faults.correct(*host, line.t) => {
                 verdict.breach(Promise::ExplicitBusy, format!("host {host} died by itself: {how}"));
                 continue;
             }
@@ -61,14 +62,14 @@ pub fn explicit_busy(case: &Case, verdict: &mut Verdict) -> u64 {
         };
         busy += u64::from(matches!(call.reply, Reply::Busy { .. }));
         let problem = match &call.reply {
-            _ if !case.faults.correct(call.host, line.t) => continue,
+            _ if !facts.faults.correct(call.host, line.t) => continue,
             Reply::Busy { retry_after_s: None } => "was refused with no Retry-After".into(),
             Reply::Other { status, body } if *status != 413 => format!("got {status} {body}"),
-            Reply::Refused if owed_an_answer(case, line.t, call) => "found no listener".into(),
-            Reply::Silence { error } if owed_an_answer(case, line.t, call) => {
+            Reply::Refused if owed_an_answer(facts, line.t, call) => "found no listener".into(),
+            Reply::Silence { error } if owed_an_answer(facts, line.t, call) => {
                 format!("got no answer ({error})")
             }
-            Reply::Reported if was_lost(case, line.t, call, needs) => {
+            Reply::Reported if was_lost(facts, line.t, call, needs) => {
                 "was accepted and never confirmed".into()
             }
             _ => continue,
@@ -79,19 +80,19 @@ pub fn explicit_busy(case: &Case, verdict: &mut Verdict) -> u64 {
     busy
 }
 
-fn owed_an_answer(case: &Case, at: Micros, call: &Call) -> bool {
+fn owed_an_answer(facts: &Facts, at: Micros, call: &Call) -> bool {
     // A host that has just been started may not be listening yet.
     let since = if call.reply == Reply::Refused { at - CATCH_UP_WITHIN } else { at };
-    !case.faults.during(call.host, since, at + call.took_us).any(|span| span.kind.stops_answers())
+    !facts.faults.during(call.host, since, at + call.took_us).any(|span| span.kind.stops_answers())
 }
 
 /// Whether the report is missing from the log although its host kept running, and had five
 /// seconds in reach of a quorum at the end.
-fn was_lost(case: &Case, at: Micros, call: &Call, needs: &[String]) -> bool {
-    let calm = case.end - CATCH_UP_WITHIN;
-    needs.iter().any(|need| case.log.index_of(call.service(), need).is_none())
+fn was_lost(facts: &Facts, at: Micros, call: &Call, needs: &[String]) -> bool {
+    let calm = facts.end - CATCH_UP_WITHIN;
+    needs.iter().any(|need| facts.log.index_of(call.service(), need).is_none())
         && at <= calm
-        && case.faults.untouched(call.host, calm, case.end)
-        && case.faults.during(call.host, at, case.end).all(|span| span.kind.keeps_memory())
-        && case.faults.most_faulty_members(calm, case.end) <= case.faults.tolerated
+        && facts.faults.untouched(call.host, calm, facts.end)
+        && facts.faults.during(call.host, at, facts.end).all(|span| span.kind.keeps_memory())
+        && facts.faults.most_faulty_members(calm, facts.end) <= facts.faults.tolerated
 }

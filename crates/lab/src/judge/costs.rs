@@ -2,22 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use super::Case;
+use crate::facts::Facts;
 use crate::history::{Counters, Micros, Record, SECOND};
 use crate::outcome::{Cost, Junk, millis, round};
 
 /// One machine's CPU readings: when, the lab's, the hosts'.
 type Readings = Vec<(Micros, u64, u64)>;
 
-pub fn cost(case: &Case) -> Cost {
+pub fn cost(facts: &Facts) -> Cost {
     let mut cost = Cost::default();
     let mut cpu = BTreeMap::<u32, Readings>::new();
     let (mut idle_hosts, mut idle_kb) = (0, 0);
     let megabytes = |kb: u64| round(kb as f64 / 1024.0, 2);
-    for line in case.lines {
+    for line in facts.lines {
         match &line.record {
-            Record::Ready { cores } if line.t <= case.began => cost.cores += cores,
-            Record::Cpu { lab_us, hosts_us } if line.t >= case.began - SECOND / 2 => {
+            Record::Ready { cores } if line.t <= facts.began => cost.cores += cores,
+            Record::Cpu { lab_us, hosts_us } if line.t >= facts.began - SECOND / 2 => {
                 cpu.entry(line.place).or_default().push((line.t, *lab_us, *hosts_us));
             }
             Record::IdleMemory { hosts, total_kb, max_kb } => {
@@ -43,10 +43,10 @@ pub fn cost(case: &Case) -> Cost {
         }
     }
     cost.idle_memory_mb = megabytes(idle_kb / idle_hosts.max(1));
-    let hosts = f64::from(case.run.hosts);
+    let hosts = f64::from(facts.run.hosts);
     let (lab, fleet) = cores_used(&cpu, Micros::MAX).unwrap_or_default();
     (cost.lab_cores, cost.hosts_cores) = (round(lab, 3), round(fleet, 3));
-    let idle = cores_used(&cpu, first_disturbance(case));
+    let idle = cores_used(&cpu, first_disturbance(facts));
     cost.idle_cpu_percent = idle.map(|(_, fleet)| round(100.0 * fleet / hosts, 4));
     let sent = |counters: &Counters| total(counters, "packets_sent");
     cost.packets_per_host =
@@ -67,15 +67,15 @@ fn cores_used(cpu: &BTreeMap<u32, Readings>, until: Micros) -> Option<(f64, f64)
     Some(used)
 }
 
-fn first_disturbance(case: &Case) -> Micros {
+fn first_disturbance(facts: &Facts) -> Micros {
     let disturbs = |record: &Record| {
         use Record::{Check, Detection, Fault, Rotation};
         matches!(record, Fault { .. } | Detection { .. } | Check { .. } | Rotation { .. })
     };
-    case.lines.iter().find(|line| disturbs(&line.record)).map_or(Micros::MAX, |line| line.t)
+    facts.lines.iter().find(|line| disturbs(&line.record)).map_or(Micros::MAX, |line| line.t)
 }
 
-pub fn junk(case: &Case, cost: &Cost) -> Junk {
+pub fn junk(facts: &Facts, cost: &Cost) -> Junk {
     let at_members = |name| total(&cost.member_counters, name) as u64;
     let mut junk = Junk {
         received: at_members("reports_received"),
@@ -83,7 +83,7 @@ pub fn junk(case: &Case, cost: &Cost) -> Junk {
         refused: at_members("reports_refused"),
         ..Junk::default()
     };
-    for line in case.lines {
+    for line in facts.lines {
         if let Record::Lies { junk_offered, junk_answered, busy_replies, other } = line.record {
             junk.offered += junk_offered;
             junk.answered += junk_answered;

@@ -2,81 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use super::{Case, Promise, Verdict};
-use crate::history::{Entry, HostId, Line, Micros, Reading, Record};
-
-/// The log as correct hosts showed it.
-#[derive(Default)]
-pub struct Log<'a> {
-    /// The first version seen of each entry, and who showed it.
-    pub entries: BTreeMap<u64, (HostId, &'a Entry)>,
-    /// The index of the first signature for each service and bug.
-    signatures: HashMap<(&'a str, &'a str), u64>,
-    /// For each index that an outbreak needs, when each host first enforced it.
-    enforced: HashMap<u64, HashMap<HostId, Micros>>,
-}
-
-impl<'a> Log<'a> {
-    pub fn new(lines: &'a [Line]) -> Self {
-        let mut log = Self::default();
-        for line in lines {
-            match &line.record {
-                Record::Entry { host, entry } => {
-                    log.entries.entry(entry.index).or_insert((*host, entry));
-                    if let Some(signature) = signature(entry) {
-                        let first = log.signatures.entry(signature).or_insert(entry.index);
-                        *first = entry.index.min(*first);
-                    }
-                }
-                Record::Reading(reading) => {
-                    for &(index, at) in &reading.enforced {
-                        log.enforced.entry(index).or_default().entry(reading.host).or_insert(at);
-                    }
-                }
-                _ => {}
-            }
-        }
-        log
-    }
-
-    pub fn index_of(&self, service: &str, bug: &str) -> Option<u64> {
-        self.signatures.get(&(service, bug)).copied()
-    }
-
-    /// When `host` enforced the last of `indexes`, if it enforced them all.
-    pub fn enforced(&self, host: HostId, indexes: &[u64]) -> Option<Micros> {
-        let times = indexes.iter().map(|index| self.enforced.get(index)?.get(&host).copied());
-        times.collect::<Option<Vec<_>>>()?.into_iter().max()
-    }
-
-    /// The indexes that outbreaks need, each with when any host first enforced it.
-    pub fn needed(&self) -> Vec<(u64, Micros)> {
-        let first = |index: &u64| Some((*index, self.enforcers(*index).map(|(_, at)| at).min()?));
-        self.enforced.keys().filter_map(first).collect()
-    }
-
-    pub fn enforcers(&self, index: u64) -> impl Iterator<Item = (HostId, Micros)> {
-        self.enforced.get(&index).into_iter().flatten().map(|(host, at)| (*host, *at))
-    }
-
-    pub fn signature_count(&self) -> usize {
-        self.entries.values().filter(|(_, entry)| entry.kind == "signature").count()
-    }
-}
-
-fn signature(entry: &Entry) -> Option<(&str, &str)> {
-    (entry.kind == "signature").then(|| {
-        (entry.service.as_deref().unwrap_or_default(), entry.bug.as_deref().unwrap_or_default())
-    })
-}
+use super::verdict::Verdict;
+use crate::facts::Facts;
+use crate::history::{HostId, Reading, Record};
+use crate::outcome::Promise;
 
 /// Every entry has 2f+1 signers from one committee; every signature has f+1 reporters and names
 /// a bug that exists; and the audit, which checks the cryptography, agrees.
-pub fn certified(case: &Case, verdict: &mut Verdict) {
+pub fn certified(facts: &Facts, verdict: &mut Verdict) {
     let mut breach = |text| verdict.breach(Promise::Certified, text);
-    let (tolerated, committees) = (case.faults.tolerated, &case.faults.committees);
+    let (tolerated, committees) = (facts.faults.tolerated, &facts.faults.committees);
     let (mut truth, mut unbacked) = (HashSet::new(), BTreeMap::new());
-    for line in case.lines {
+    for line in facts.lines {
         match &line.record {
             Record::Truth { service, bugs } => {
                 truth.extend(bugs.iter().map(|bug| (service.as_str(), bug.as_str())));
@@ -87,7 +24,7 @@ pub fn certified(case: &Case, verdict: &mut Verdict) {
             _ => {}
         }
     }
-    for line in case.lines {
+    for line in facts.lines {
         let Record::Entry { host, entry } = &line.record else { continue };
         let at = format!("entry {} at host {host}", entry.index);
         let signers: BTreeSet<_> = entry.signers.iter().collect();
@@ -99,7 +36,7 @@ pub fn certified(case: &Case, verdict: &mut Verdict) {
         {
             breach(format!("{at} has signers who were not on the committee"));
         }
-        let Some(signature) = signature(entry) else { continue };
+        let Some(signature) = entry.signature() else { continue };
         if !truth.contains(&signature) {
             breach(format!("{at} is a signature for a bug that was never let loose"));
         }
@@ -109,7 +46,7 @@ pub fn certified(case: &Case, verdict: &mut Verdict) {
                 breach(format!("{at} has only {distinct} distinct reporters"));
             }
             unbacked.insert(entry.index, None);
-        } else if signers.contains(host) && case.faults.spans(*host).is_empty() {
+        } else if signers.contains(host) && facts.faults.spans(*host).is_empty() {
             unbacked.entry(entry.index).or_insert(Some(at));
         }
     }
@@ -120,16 +57,16 @@ pub fn certified(case: &Case, verdict: &mut Verdict) {
 
 /// No gaps, and one hash for each index. Two hashes at different hosts break `one_log`; at the
 /// same host, before and after, they break `durable` too.
-pub fn one_log(case: &Case, verdict: &mut Verdict) {
+pub fn one_log(facts: &Facts, verdict: &mut Verdict) {
     let mut strays = HashMap::new();
     let mut stray = |id, index, hash: &str| {
-        let agreed = case.log.entries.get(&index);
+        let agreed = facts.log.entries.get(&index);
         if let Some((first, _)) = agreed.filter(|(_, entry)| entry.hash != hash) {
             strays.entry(id).or_insert((index, *first));
         }
     };
     let mut pages = HashMap::new();
-    for line in case.lines {
+    for line in facts.lines {
         let Record::Page { id, from, entries } = &line.record else { continue };
         pages.insert(id.as_str(), *from..*from + entries.len() as u64);
         if !entries.iter().map(|(index, _)| *index).eq(*from..*from + entries.len() as u64) {
@@ -139,8 +76,8 @@ pub fn one_log(case: &Case, verdict: &mut Verdict) {
     }
     // For each host, the indexes at which it has shown the agreed entries.
     let mut agreed_up_to = HashMap::<HostId, u64>::new();
-    for (_, Reading { host, height, head, pages: ids, .. }) in case.readings() {
-        let agreed = case.log.entries.get(height);
+    for (_, Reading { host, height, head, pages: ids, .. }) in facts.readings() {
+        let agreed = facts.log.entries.get(height);
         let stray_head = agreed.filter(|(_, entry)| entry.hash != *head).map(|a| (*height, a.0));
         let found = ids.iter().find_map(|id| strays.get(id.as_str()).copied()).or(stray_head);
         let up_to = agreed_up_to.entry(*host).or_default();
@@ -163,27 +100,27 @@ pub fn one_log(case: &Case, verdict: &mut Verdict) {
 }
 
 /// A ready host never shows less than it has shown before, and the fleet ends with all of it.
-pub fn durable(case: &Case, verdict: &mut Verdict) {
+pub fn durable(facts: &Facts, verdict: &mut Verdict) {
     let mut heights = HashMap::<HostId, u64>::new();
     let mut final_height = None;
-    for (t, Reading { host, height, last, .. }) in case.readings() {
+    for (t, Reading { host, height, last, .. }) in facts.readings() {
         let before = heights.entry(*host).or_default();
         if height < before {
             let text = format!("host {host} was ready at height {height}, after showing {before}");
             verdict.breach(Promise::Durable, text);
         }
         *before = (*height).max(*before);
-        if *last && case.faults.untouched(*host, t, t) {
+        if *last && facts.faults.untouched(*host, t, t) {
             final_height = final_height.max(Some(*height));
         }
     }
-    let saved = case.log.entries.last_key_value().map_or(0, |(index, _)| *index);
+    let saved = facts.log.entries.last_key_value().map_or(0, |(index, _)| *index);
     match final_height {
-        Some(height) if height < saved && !grew_during_sweep(case, height) => {
+        Some(height) if height < saved && !grew_during_sweep(facts, height) => {
             let text = format!("{saved} entries were saved, and the fleet ended with {height}");
             verdict.breach(Promise::Durable, text);
         }
-        None if saved > 0 && case.faults.faulty_members(case.end) <= case.faults.tolerated => {
+        None if saved > 0 && facts.faults.faulty_members(facts.end) <= facts.faults.tolerated => {
             let text = format!("{saved} entries were saved, and in the end no host showed any");
             verdict.breach(Promise::Durable, text);
         }
@@ -192,8 +129,8 @@ pub fn durable(case: &Case, verdict: &mut Verdict) {
 }
 
 /// Whether everything above `height` was first seen once the last sweep had begun.
-fn grew_during_sweep(case: &Case, height: u64) -> bool {
-    let sweep = case.readings().find(|(_, reading)| reading.last).map_or(case.end, |(t, _)| t);
-    let mut earlier = case.lines.iter().take_while(|line| line.t < sweep);
+fn grew_during_sweep(facts: &Facts, height: u64) -> bool {
+    let sweep = facts.readings().find(|(_, reading)| reading.last).map_or(facts.end, |(t, _)| t);
+    let mut earlier = facts.lines.iter().take_while(|line| line.t < sweep);
     !earlier.any(|line| matches!(&line.record, Record::Entry { entry, .. } if entry.index > height))
 }

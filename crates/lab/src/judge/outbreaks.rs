@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Case, Promise, Verdict};
+use super::verdict::Verdict;
+use crate::facts::Facts;
 use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, SECOND};
-use crate::outcome::{self, Spread, millis};
+use crate::outcome::{self, Promise, Spread, millis};
 
 const CONFIRM_WITHIN: Micros = SECOND;
 const IMMUNE_WITHIN: Micros = 2 * SECOND;
@@ -28,15 +29,15 @@ struct Catch<'a> {
 }
 
 impl<'a> Outbreak<'a> {
-    pub fn all(case: &Case<'a>) -> Vec<Self> {
+    pub fn all(facts: &Facts<'a>) -> Vec<Self> {
         let mut catches = BTreeMap::<u32, Vec<Catch>>::new();
         let mut names = BTreeMap::new();
-        for line in case.lines {
+        for line in facts.lines {
             match &line.record {
                 Record::Outbreak { outbreak, service, bug, .. } => {
                     names.insert(*outbreak, (service.as_str(), bug.as_str()));
                 }
-                Record::Detection { call, needs } if case.faults.correct(call.host, line.t) => {
+                Record::Detection { call, needs } if facts.faults.correct(call.host, line.t) => {
                     if let Purpose::Outbreak(id) = call.purpose {
                         catches.entry(id).or_default().push(Catch { at: line.t, call, needs });
                     }
@@ -48,7 +49,7 @@ impl<'a> Outbreak<'a> {
         for (id, catches) in catches {
             let (service, bug) = names.get(&id).copied().unwrap_or_default();
             let needs: BTreeSet<_> = catches.iter().flat_map(|catch| catch.needs).collect();
-            let indexes = needs.iter().map(|need| case.log.index_of(service, need));
+            let indexes = needs.iter().map(|need| facts.log.index_of(service, need));
             // An attack that the sandbox cannot see needs nothing, and is never stopped.
             let indexes = indexes.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty());
             outbreaks.push(Self { id, service, bug, start: catches[0].at, catches, indexes });
@@ -58,18 +59,18 @@ impl<'a> Outbreak<'a> {
     }
 
     /// When `host` enforced everything that the reporters' inputs need.
-    pub fn immune_at(&self, case: &Case, host: HostId) -> Option<Micros> {
-        case.log.enforced(host, self.indexes.as_ref()?)
+    pub fn immune_at(&self, facts: &Facts, host: HostId) -> Option<Micros> {
+        facts.log.enforced(host, self.indexes.as_ref()?)
     }
 
-    pub fn judge(&self, case: &Case, verdict: &mut Verdict) -> outcome::Outbreak {
-        let covered = self.covered(case);
-        let confirm = if covered { Some(0) } else { self.confirmed(case) };
-        let times = self.immunities(case, covered);
+    pub fn judge(&self, facts: &Facts, verdict: &mut Verdict) -> outcome::Outbreak {
+        let covered = self.covered(facts);
+        let confirm = if covered { Some(0) } else { self.confirmed(facts) };
+        let times = self.immunities(facts, covered);
         let worst = times.last().copied().unwrap_or(Some(0));
         let confirm_end = self.start + confirm.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
-        let faulty_members = case.faults.most_faulty_members(self.start, confirm_end);
-        let excuse = self.excuse(case, faulty_members, confirm_end, confirm).filter(|_| !covered);
+        let faulty_members = facts.faults.most_faulty_members(self.start, confirm_end);
+        let excuse = self.excuse(facts, faulty_members, confirm_end, confirm).filter(|_| !covered);
         let installed = times.iter().flatten().count();
         let complaint = match (confirm, worst) {
             (None, _) => Some("was never confirmed".into()),
@@ -83,11 +84,11 @@ impl<'a> Outbreak<'a> {
             _ => None,
         };
         if let (Some(complaint), None) = (&complaint, &excuse) {
-            let (name, at) = (format!("{}/{}", self.service, self.bug), case.seconds(self.start));
+            let (name, at) = (format!("{}/{}", self.service, self.bug), facts.seconds(self.start));
             verdict.breach(Promise::Deadline, format!("{name}, caught at {at:.1} s, {complaint}"));
         }
         let entries = self.indexes.clone().unwrap_or_default();
-        let rounds = entries.iter().filter_map(|index| case.log.entries.get(index)?.1.round).max();
+        let rounds = entries.iter().filter_map(|index| facts.log.entries.get(index)?.1.round).max();
         let end = self.start + worst.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
         // In reverse, so that a reporter which had to try again keeps its first time.
         let reporters: BTreeMap<_, _> =
@@ -103,35 +104,35 @@ impl<'a> Outbreak<'a> {
             excuse,
             in_time: complaint.is_none(),
             covered,
-            at_s: case.seconds(self.start),
+            at_s: facts.seconds(self.start),
             reporters: reporters.len(),
             caught_over_ms: millis(reporters.values().max().map_or(0, |at| at - self.start)),
             input_bytes_max: self.catches.iter().map(|c| c.call.bytes).max().unwrap_or(0),
             rounds: rounds.filter(|_| !covered).map(|round| round + 1),
             faulty_members,
-            faults: case.faults.census(self.start, end),
-            stages_ms: self.stages(case, &entries),
-            probed_ms: self.probed(case).map(millis),
+            faults: facts.faults.census(self.start, end),
+            stages_ms: self.stages(facts, &entries),
+            probed_ms: self.probed(facts).map(millis),
             entries,
             curve_ms: Spread::curve(&times),
         }
     }
 
     /// Whether the first reporter knew the bug, and the log had all that the others would need.
-    fn covered(&self, case: &Case) -> bool {
-        let known = |index: &u64| case.log.enforcers(*index).any(|(_, at)| at <= self.start);
+    fn covered(&self, facts: &Facts) -> bool {
+        let known = |index: &u64| facts.log.enforcers(*index).any(|(_, at)| at <= self.start);
         matches!(self.catches[0].call.reply, Reply::Covered { .. })
             && self.indexes.as_ref().is_some_and(|indexes| indexes.iter().all(known))
     }
 
     /// How long until a correct host had certificates for all that the first input needs.
-    fn confirmed(&self, case: &Case) -> Option<Micros> {
+    fn confirmed(&self, facts: &Facts) -> Option<Micros> {
         let first_certificate = |need: &String| {
-            let index = case.log.index_of(self.service, need)?;
-            let certified = case.milestones(index).filter(|(_, stage, _)| *stage == "certified");
+            let index = facts.log.index_of(self.service, need)?;
+            let certified = facts.milestones(index).filter(|(_, stage, _)| *stage == "certified");
             let holders =
-                certified.map(|(host, _, at)| (host, at)).chain(case.log.enforcers(index));
-            holders.filter(|(host, at)| case.faults.correct(*host, *at)).map(|(_, at)| at).min()
+                certified.map(|(host, _, at)| (host, at)).chain(facts.log.enforcers(index));
+            holders.filter(|(host, at)| facts.faults.correct(*host, *at)).map(|(_, at)| at).min()
         };
         let times: Option<Vec<_>> = self.catches[0].needs.iter().map(first_certificate).collect();
         Some((times?.into_iter().max()? - self.start).max(0))
@@ -141,13 +142,13 @@ impl<'a> Outbreak<'a> {
     ///
     /// For a host the outbreak lasts until it is immune or the deadline passes. Harm that comes
     /// later excuses nothing, and nor does harm that was over before the start.
-    fn immunities(&self, case: &Case, covered: bool) -> Vec<Option<Micros>> {
+    fn immunities(&self, facts: &Facts, covered: bool) -> Vec<Option<Micros>> {
         let mut times = Vec::new();
-        for host in 0..case.run.hosts {
-            let took = self.immune_at(case, host).map(|at| (at - self.start).max(0));
+        for host in 0..facts.run.hosts {
+            let took = self.immune_at(facts, host).map(|at| (at - self.start).max(0));
             let took = took.map(|took| if covered { 0 } else { took });
             let end = self.start + took.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
-            if case.faults.untouched(host, self.start, end) {
+            if facts.faults.untouched(host, self.start, end) {
                 times.push(took);
             }
         }
@@ -157,12 +158,12 @@ impl<'a> Outbreak<'a> {
 
     fn excuse(
         &self,
-        case: &Case,
+        facts: &Facts,
         faulty_members: usize,
         end: Micros,
         confirm: Option<Micros>,
     ) -> Option<String> {
-        if faulty_members > case.faults.tolerated {
+        if faulty_members > facts.faults.tolerated {
             return Some(format!("{faulty_members} members were faulty, down or unreachable"));
         }
         // One reporter that could reach the committee is enough, whatever it replied. If it got
@@ -170,23 +171,23 @@ impl<'a> Outbreak<'a> {
         let in_time = confirm.is_some_and(|us| us <= CONFIRM_WITHIN);
         let mut early = self.catches.iter().filter(|catch| catch.at <= end);
         let heard = early.any(|catch| {
-            case.faults.untouched(catch.call.host, catch.at, if in_time { catch.at } else { end })
+            facts.faults.untouched(catch.call.host, catch.at, if in_time { catch.at } else { end })
         });
         (!heard).then(|| "the reporters were cut off from the committee".into())
     }
 
     /// When each stage was reached, by the hosts' own account: by f+1 correct members, which
     /// is the least that a quorum needs, and otherwise by the first host.
-    fn stages(&self, case: &Case, indexes: &[u64]) -> BTreeMap<String, f64> {
+    fn stages(&self, facts: &Facts, indexes: &[u64]) -> BTreeMap<String, f64> {
         let mut reached = BTreeMap::<_, Vec<_>>::new();
-        for (host, stage, at) in indexes.first().into_iter().flat_map(|i| case.milestones(*i)) {
-            if case.faults.correct(host, at) {
+        for (host, stage, at) in indexes.first().into_iter().flat_map(|i| facts.milestones(*i)) {
+            if facts.faults.correct(host, at) {
                 reached.entry(stage).or_default().push(millis((at - self.start).max(0)));
             }
         }
         let deciding = |(stage, times): (&str, Vec<f64>)| {
             let by_quorum = ["admitted", "prevoted", "precommitted"].contains(&stage);
-            let rank = if by_quorum { case.faults.tolerated } else { 0 };
+            let rank = if by_quorum { facts.faults.tolerated } else { 0 };
             (stage.to_string(), times[rank.min(times.len() - 1)])
         };
         reached.into_iter().map(deciding).collect()
@@ -194,10 +195,10 @@ impl<'a> Outbreak<'a> {
 
     /// The lab's own view, which takes no host's word: the last time that a healthy host was
     /// seen to let a variant in.
-    fn probed(&self, case: &Case) -> Option<Micros> {
-        let allowed = case.checks().filter(|(at, call)| {
+    fn probed(&self, facts: &Facts) -> Option<Micros> {
+        let allowed = facts.checks().filter(|(at, call)| {
             (call.purpose, &call.reply) == (Purpose::Unseen(self.id), &Reply::Allow)
-                && case.faults.untouched(call.host, self.start, *at)
+                && facts.faults.untouched(call.host, self.start, *at)
         });
         allowed.map(|(at, _)| (at - self.start).max(0)).max()
     }

@@ -5,7 +5,7 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::{Cause, Entry, Purpose, Reply, View};
+use crate::history::{Call, Cause, Entry, Line, Micros, Purpose, Reading, Reply, Run, View};
 
 const MS: Micros = 1000;
 
@@ -87,7 +87,7 @@ impl Story {
 
     #[track_caller]
     fn breaks(&mut self, promises: &[Promise]) -> Outcome {
-        let outcome = Case::new(&mut self.0).unwrap().judge();
+        let outcome = judge(&Facts::new(&mut self.0).unwrap());
         let broken = outcome.promises.iter().filter(|(_, held)| !**held).map(|(p, _)| *p);
         assert_eq!(broken.collect::<Vec<_>>(), promises, "{:#?}", outcome.breaches);
         outcome
@@ -136,7 +136,7 @@ fn a_clean_history_holds_and_is_timed_from_the_first_catch() {
 fn a_history_with_a_machine_missing_is_not_judged() {
     let mut story = Story::new();
     story.0.pop();
-    assert!(Case::new(&mut story.0).is_err());
+    assert!(Facts::new(&mut story.0).is_err());
 }
 
 #[test]

@@ -1,29 +1,29 @@
 //! `report.html`: one page with no scripts and nothing to fetch.
 
-mod plot;
+mod chart;
 mod spread;
 mod stages;
 mod tables;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use crate::facts::Facts;
 use crate::history::Run;
-use crate::judge::Case;
 use crate::outcome::{Outbreak, Outcome};
 
-pub fn page(case: &Case, outcome: &Outcome) -> String {
+pub fn page(facts: &Facts, outcome: &Outcome) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "Cordon: " (case.run.scenario) }
+                title { "Cordon: " (facts.run.scenario) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
                 (header(outcome))
-                @for figure in [spread::worm(case), spread::immunity(outcome), stages::bars(outcome)] {
+                @for figure in [spread::worm(facts), spread::immunity(outcome), stages::bars(outcome)] {
                     (figure.unwrap_or_default())
                 }
                 (tables::promises(outcome))

@@ -4,42 +4,43 @@ use std::collections::BTreeSet;
 
 use maud::{Markup, html};
 
+use super::chart::{Chart, Series};
 use super::number;
-use super::plot::{Plot, Series};
+use crate::facts::Facts;
 use crate::history::{FaultKind, Line, Micros, Record};
-use crate::judge::{Case, Outbreak};
+use crate::judge::Outbreak;
 use crate::outcome::Outcome;
 
 /// The first worm of the run, if there was one.
-pub fn worm(case: &Case) -> Option<Markup> {
-    let (id, doubling_ms) = case.lines.iter().find_map(|line| match line.record {
+pub fn worm(facts: &Facts) -> Option<Markup> {
+    let (id, doubling_ms) = facts.lines.iter().find_map(|line| match line.record {
         Record::Outbreak { outbreak, doubling_ms: Some(ms), .. } => Some((outbreak, ms)),
         _ => None,
     })?;
-    let (start, infections) = infections(case)?;
+    let (start, infections) = infections(facts)?;
     let seconds = |at: Micros| (at - start) as f64 / 1e6;
-    let (hosts, doubling) = (f64::from(case.run.hosts), doubling_ms as f64 / 1e3);
+    let (hosts, doubling) = (f64::from(facts.run.hosts), doubling_ms as f64 / 1e3);
     let first = infections.iter().filter(|&&at| at - start < 100_000).count() as f64;
     // The logistic curve: the same scanning, with every try on a clean host succeeding.
     let undefended = |t: f64| hosts / (1.0 + (hosts / first - 1.0) * (-t / doubling).exp2());
     let nearly_all = doubling * (99.0 * (hosts / first - 1.0)).max(2.0).log2();
-    let x_max = nearly_all.max(seconds(case.end));
+    let x_max = nearly_all.max(seconds(facts.end));
     let curve = (0..=200).map(|n| f64::from(n) * x_max / 200.0).map(|t| (t, undefended(t)));
 
-    let outbreak = Outbreak::all(case).into_iter().find(|outbreak| outbreak.id == id);
-    let spared = |host: &u32| case.faults.correct(*host, case.end);
-    let immune = |host| outbreak.as_ref()?.immune_at(case, host);
-    let protected: Vec<_> = (0..case.run.hosts).filter(spared).filter_map(immune).collect();
+    let outbreak = Outbreak::all(facts).into_iter().find(|outbreak| outbreak.id == id);
+    let spared = |host: &u32| facts.faults.correct(*host, facts.end);
+    let immune = |host| outbreak.as_ref()?.immune_at(facts, host);
+    let protected: Vec<_> = (0..facts.run.hosts).filter(spared).filter_map(immune).collect();
     // Once every host is infected or protected, nothing more can change.
-    let settled = protected.len() + infections.len() >= case.run.hosts as usize;
-    let until = if settled { x_max } else { seconds(case.end) };
+    let settled = protected.len() + infections.len() >= facts.run.hosts as usize;
+    let until = if settled { x_max } else { seconds(facts.end) };
     let counted = |class, word: &str, times: &[Micros]| Series {
         class,
         points: staircase(times.iter().map(|at| seconds(*at)).collect(), until),
         label: format!("{} {word}", number(times.len() as f64)),
     };
     let caught = outbreak.as_ref().map(|outbreak| seconds(outbreak.start));
-    let plot = Plot {
+    let chart = Chart {
         x_max,
         x_unit: " s",
         y_max: hosts,
@@ -62,17 +63,17 @@ pub fn worm(case: &Case) -> Option<Markup> {
                 "It starts on " (number(first)) " hosts and doubles every " (number(doubling)) " s. "
                 "With no defense it has 99% of the fleet after " (format!("{nearly_all:.0}")) " s "
                 "(the dashed line, which is computed). The solid lines are measured"
-                @if until > seconds(case.end) { ", and drawn on past the run's end because no host is left to take" } "."
+                @if until > seconds(facts.end) { ", and drawn on past the run's end because no host is left to take" } "."
             }
-            (plot.svg("Infected and protected hosts over time"))
+            (chart.svg("Infected and protected hosts over time"))
         }
     })
 }
 
 /// When the first worm began, and when each of its hosts fell.
-fn infections(case: &Case) -> Option<(Micros, Vec<Micros>)> {
+fn infections(facts: &Facts) -> Option<(Micros, Vec<Micros>)> {
     let (mut worm, mut seen, mut times) = (None, BTreeSet::new(), Vec::new());
-    for Line { t, record, .. } in case.lines {
+    for Line { t, record, .. } in facts.lines {
         if let Record::Fault { cause, kind: FaultKind::Infected, hosts } = record
             && worm.get_or_insert(cause) == &cause
         {
@@ -107,7 +108,7 @@ pub fn immunity(outcome: &Outcome) -> Option<Markup> {
             },
         }
     });
-    let plot = Plot {
+    let chart = Chart {
         x_max: (worst * 1.02).max(1.0),
         x_unit: " ms",
         y_max: 100.0,
@@ -122,7 +123,7 @@ pub fn immunity(outcome: &Outcome) -> Option<Markup> {
                 "The share of healthy hosts that enforce the signature. The promise is all of them within 2,000 ms."
                 @if curves.len() > 1 { " Each line is an outbreak, and the slowest is bold." }
             }
-            (plot.svg("Healthy hosts protected, by milliseconds since the first catch"))
+            (chart.svg("Healthy hosts protected, by milliseconds since the first catch"))
         }
     })
 }

@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 
-use super::{milliseconds, number, plot::ticks};
+use super::{chart::ticks, milliseconds, number};
 use crate::outcome::{Outbreak, Outcome};
 
 /// Each stretch is named for the work in it, and ends at the milestone beside the name.

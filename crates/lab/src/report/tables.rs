@@ -3,8 +3,7 @@
 use maud::{Markup, html};
 
 use super::{milliseconds, number};
-use crate::judge::Promise;
-use crate::outcome::{Outbreak, Outcome};
+use crate::outcome::{Outbreak, Outcome, Promise};
 
 fn wording(promise: Promise) -> (&'static str, &'static str) {
     match promise {

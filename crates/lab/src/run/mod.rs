@@ -3,6 +3,16 @@
 //! Place 0's [`conductor`] turns the scenario into cues. On every machine, place 0 included, a
 //! [`player`] acts them out on the hosts there and records what happens. The records flow back to
 //! place 0 over the [`link`], and become the history that is judged.
+//!
+//! | Where | Modules | Their part |
+//! |---|---|---|
+//! | Place 0 | `conductor`, `casting` | when each step fires, and on which hosts |
+//! | | `sight`, `progress` | what the history shows so far, and telling the user |
+//! | Every machine | `stage`, `world`, `plan` | what its tasks share: the fleet, who is harmed, the bugs |
+//! | | `player`, `roles`, `takedown`, `endings` | starting faults and ending them |
+//! | | `attacks` | what clients send |
+//! | | `reader`, `seen`, `meter`, `recorder` | what goes into the history |
+//! | Between them | `link`, `feed`, `clock` | cues out, records back, and one time for all |
 
 mod attacks;
 mod casting;
@@ -18,9 +28,10 @@ mod progress;
 mod reader;
 mod recorder;
 mod roles;
+mod seen;
 mod sight;
 mod stage;
-mod taking;
+mod takedown;
 mod world;
 
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
@@ -32,10 +43,10 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::facts::Facts;
 use crate::fleet::{self, Fleet, layout::Layout};
 use crate::history::{self, Record};
 use crate::inputs::Inputs;
-use crate::judge::Case;
 use crate::scenario::Scenario;
 use conductor::Conductor;
 use link::Link;
@@ -135,7 +146,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     let stage = Stage {
         link: Arc::new(Link::new(recorder, fleet.layout.machines(), fingerprint)),
         world: Mutex::new(World::new(scenario.hosts)),
-        reader: Default::default(),
+        seen: Default::default(),
         tasks: Default::default(),
         wan_outside: options.wan_outside,
         outside_faults: options.outside_faults,
@@ -196,7 +207,7 @@ async fn conduct(stage: Arc<Stage>, out: &Path) -> Result<bool> {
     tokio::task::spawn_blocking(move || {
         stage.fleet.processes.close();
         stage.link.recorder.flush()?;
-        judge(&out.join(HISTORY), &out)
+        write_result(&out)
     })
     .await?
 }
@@ -206,16 +217,17 @@ pub fn merge(folders: &[PathBuf], out: &Path) -> Result<bool> {
     std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let histories: Vec<_> = folders.iter().map(|folder| folder.join(HISTORY)).collect();
     history::merge(&histories, &out.join(HISTORY))?;
-    judge(&out.join(HISTORY), out)
+    write_result(out)
 }
 
-fn judge(history: &Path, out: &Path) -> Result<bool> {
-    let mut lines = history::read(history)?;
-    let case = Case::new(&mut lines)?;
-    let outcome = case.judge();
+/// Judges the history in `out`. Returns whether every promise held.
+fn write_result(out: &Path) -> Result<bool> {
+    let mut lines = history::read(&out.join(HISTORY))?;
+    let facts = Facts::new(&mut lines)?;
+    let outcome = crate::judge::judge(&facts);
     let report = out.join("report.html");
     std::fs::write(out.join("result.json"), serde_json::to_string_pretty(&outcome)? + "\n")?;
-    std::fs::write(&report, crate::report::page(&case, &outcome))?;
+    std::fs::write(&report, crate::report::page(&facts, &outcome))?;
     print!("\nreport: {}\n{outcome}", report.display());
     Ok(outcome.held())
 }

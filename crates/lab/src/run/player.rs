@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 use tokio::task::{JoinHandle, block_in_place};
 
 use super::stage::Stage;
-use super::taking::Taking;
+use super::takedown::Takedown;
 use super::world::{Cue, Ended, World};
 use super::{meter::Meter, roles};
 use crate::fleet::disk;
@@ -26,14 +26,14 @@ pub struct Player {
     /// Each local host's synced lengths at earlier moments, for `disk = "old"`.
     marks: HashMap<HostId, Vec<u64>>,
     /// By step: what is left of killing or pausing its hosts.
-    takings: HashMap<usize, JoinHandle<()>>,
+    takedowns: HashMap<usize, JoinHandle<()>>,
 }
 
 impl Player {
     pub fn new(stage: Arc<Stage>) -> Self {
         let meter = Arc::new(Meter::new(stage.clone()));
-        let (marks, takings) = Default::default();
-        Self { stage, meter, cuts: [None; CUTS_MAX as usize], marks, takings }
+        let (marks, takedowns) = Default::default();
+        Self { stage, meter, cuts: [None; CUTS_MAX as usize], marks, takedowns }
     }
 
     /// Returns whether every promise held. The first `missed` cues were given before this
@@ -66,9 +66,9 @@ impl Player {
             self.before(*step, hosts).await;
         }
         if let Cue::End { step, .. } = &cue
-            && let Some(taking) = self.takings.remove(step)
+            && let Some(takedown) = self.takedowns.remove(step)
         {
-            taking.await?;
+            takedown.await?;
         }
         let ended = self.note(&cue)?;
         match cue {
@@ -94,8 +94,7 @@ impl Player {
         stage.fleet.boot().await?;
         self.mark_disks();
         self.meter.weigh_idle();
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        stage.record(Record::Ready { cores });
+        stage.record(Record::Ready { cores: crate::cores() as u32 });
         tokio::spawn(async move { stage.watch().await });
         Ok(())
     }
@@ -133,8 +132,8 @@ impl Player {
             Action::Traffic(_) => return,
         };
         if kind.stops_answers() {
-            let taking = Taking { stage: stage.clone(), meter: self.meter.clone(), step, kind };
-            self.takings.insert(step, taking.take(hosts).await);
+            let takedown = Takedown { stage: stage.clone(), meter: self.meter.clone(), step, kind };
+            self.takedowns.insert(step, takedown.begin(hosts).await);
         } else if !hosts.is_empty() {
             stage.record(Record::Fault { cause, kind, hosts });
         }

@@ -4,11 +4,9 @@
 //! when it began to enforce an entry, and the lab reads that afterwards, or just before it takes
 //! the host away.
 
-use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use parking_lot::Mutex;
 
 use super::stage::Stage;
 use super::world::World;
@@ -22,16 +20,6 @@ const WHOLE_ENTRIES_MAX: u64 = 1_000_000;
 
 /// Calls in flight in a sweep: enough to keep the cores busy, and no more.
 const SWEEP_WIDTH: usize = 32;
-
-/// What has been written already, so that the same thing from 10,000 hosts is one line.
-#[derive(Default)]
-pub struct Reader {
-    entries: Mutex<HashSet<Entry>>,
-    pages: Mutex<HashSet<String>>,
-    earliest: Mutex<HashMap<(u64, String), Micros>>,
-    /// How far each host has been read. Locked during a reading, so that readings are in order.
-    cursors: Mutex<HashMap<HostId, std::sync::Arc<tokio::sync::Mutex<u64>>>>,
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Depth {
@@ -50,7 +38,7 @@ impl Stage {
     /// Records what a host shows of its log, if it is ready to show any. A liar is read only for
     /// the times of outbreaks before it turned: its lies are to its peers, never in its API.
     pub async fn read(&self, host: HostId, depth: Depth) {
-        let cursor = self.reader.cursors.lock().entry(host).or_default().clone();
+        let cursor = self.seen.cursor(host);
         let mut read_to = cursor.lock().await;
         let t = self.now();
         let Some(status) = self.fleet.api.status(host).await.filter(|s| s.ready) else { return };
@@ -80,7 +68,7 @@ impl Stage {
             hasher.update(&entry.index.to_le_bytes()).update(entry.hash.as_bytes());
         }
         let id = hasher.finalize().to_hex()[..16].to_string();
-        if self.reader.pages.lock().insert(id.clone()) {
+        if self.seen.is_new_page(&id) {
             let entries = page.iter().map(|e| (e.entry.index, e.entry.hash.clone())).collect();
             self.record(Record::Page { id: id.clone(), from, entries });
         }
@@ -104,16 +92,16 @@ impl Stage {
 
     /// In a storm nearly every host catches or witnesses, so only the first of those is kept.
     fn milestone(&self, host: HostId, index: u64, stage: String, at: Micros) {
-        let mut earliest = self.reader.earliest.lock();
-        let earliest = earliest.entry((index, stage.clone())).or_insert(Micros::MAX);
-        if at < *earliest || !["caught", "witnessed"].contains(&stage.as_str()) {
-            *earliest = at.min(*earliest);
+        if !["caught", "witnessed"].contains(&stage.as_str())
+            || self.seen.is_earliest(index, &stage, at)
+        {
             self.record_at(at, Record::Milestone { host, index, stage });
         }
     }
 
     fn take_entry(&self, host: HostId, entry: Entry) {
-        let mut seen = self.reader.entries.lock();
+        // Held while it is recorded, so that no view gets into the history ahead of its entries.
+        let mut seen = self.seen.entries.lock();
         if !seen.contains(&entry) {
             seen.insert(entry.clone());
             self.record(Record::Entry { host, entry });

@@ -6,7 +6,7 @@ use cordon_board::Board;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use super::{link::Link, plan::Plan, reader::Reader, world::World};
+use super::{link::Link, plan::Plan, seen::Seen, world::World};
 use crate::api::Endpoint;
 use crate::fleet::Fleet;
 use crate::history::{Call, HostId, Micros, Purpose, Record, Reply};
@@ -21,7 +21,7 @@ pub struct Stage {
     pub board: Board,
     pub link: Arc<Link>,
     pub world: Mutex<World>,
-    pub reader: Reader,
+    pub seen: Seen,
     /// Everything that must end before the last sweep.
     pub tasks: TaskTracker,
     /// The network delays packets by itself, so the lab does not.

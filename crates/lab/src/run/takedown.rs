@@ -18,17 +18,17 @@ use crate::history::{Cause, FaultKind, HostId, Record};
 const PROMPT: Duration = Duration::from_millis(200);
 const READS_AT_ONCE: usize = 256;
 
-pub struct Taking {
+pub struct Takedown {
     pub stage: Arc<Stage>,
     pub meter: Arc<Meter>,
     pub step: usize,
     pub kind: FaultKind,
 }
 
-impl Taking {
+impl Takedown {
     /// Call it while the world still shows the hosts as they were. Returns the task that takes
     /// the slow ones.
-    pub async fn take(self, hosts: Vec<HostId>) -> JoinHandle<()> {
+    pub async fn begin(self, hosts: Vec<HostId>) -> JoinHandle<()> {
         let (this, (done, mut read)) = (Arc::new(self), mpsc::channel(hosts.len().max(1)));
         let answers = |host| (host, this.stage.world.lock().answers(host));
         let hosts: Vec<_> = hosts.into_iter().map(answers).collect();

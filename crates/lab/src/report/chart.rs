@@ -1,4 +1,4 @@
-//! Line plots, as inline SVG.
+//! Line charts, as inline SVG.
 
 use std::fmt::Write;
 
@@ -6,7 +6,7 @@ use maud::{Markup, html};
 
 use super::number;
 
-pub struct Plot {
+pub struct Chart {
     pub x_max: f64,
     pub x_unit: &'static str,
     pub y_max: f64,
@@ -30,7 +30,7 @@ const RIGHT: f64 = 790.0;
 const TOP: f64 = 28.0;
 const BOTTOM: f64 = 272.0;
 
-impl Plot {
+impl Chart {
     pub fn svg(&self, description: &str) -> Markup {
         let x = |value: f64| (LEFT + (RIGHT - LEFT) * (value / self.x_max).clamp(0.0, 1.0)).round();
         let y = |value: f64| (BOTTOM - (BOTTOM - TOP) * value / self.y_max).round();

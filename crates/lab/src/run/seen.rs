@@ -1,0 +1,36 @@
+//! What has been recorded already, so that the same thing from 10,000 hosts is one line.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::history::{Entry, HostId, Micros};
+
+/// How far a host's log has been read. Locked during a reading, so that readings are in order.
+type Cursor = Arc<tokio::sync::Mutex<u64>>;
+
+#[derive(Default)]
+pub struct Seen {
+    pub entries: Mutex<HashSet<Entry>>,
+    pages: Mutex<HashSet<String>>,
+    earliest: Mutex<HashMap<(u64, String), Micros>>,
+    cursors: Mutex<HashMap<HostId, Cursor>>,
+}
+
+impl Seen {
+    pub fn cursor(&self, host: HostId) -> Cursor {
+        self.cursors.lock().entry(host).or_default().clone()
+    }
+
+    pub fn is_new_page(&self, id: &str) -> bool {
+        self.pages.lock().insert(id.to_owned())
+    }
+
+    /// Whether no host so far had the entry at `index` reach `stage` by `at`.
+    pub fn is_earliest(&self, index: u64, stage: &str, at: Micros) -> bool {
+        let mut all = self.earliest.lock();
+        let earliest = all.entry((index, stage.to_owned())).or_insert(Micros::MAX);
+        at < std::mem::replace(earliest, at.min(*earliest))
+    }
+}
