@@ -2,7 +2,11 @@
 
 mod local;
 
-use anyhow::Context;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
 
 /// One caught exploit protects a whole fleet.
@@ -30,7 +34,7 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// Write the manual's pages into a folder
     #[command(hide = true)]
-    Manual { dir: std::path::PathBuf },
+    Manual { dir: PathBuf },
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(cordon_lab::Command),
@@ -40,15 +44,15 @@ enum Command {
 struct Agent {
     /// The host's TOML file
     #[arg(long, value_name = "FILE")]
-    config: std::path::PathBuf,
+    config: PathBuf,
     /// Take delays, faults and lies from the lab in this folder
     #[cfg(feature = "lab")]
     #[arg(long, value_name = "DIR")]
-    lab: Option<std::path::PathBuf>,
+    lab: Option<PathBuf>,
 }
 
 impl Agent {
-    fn run(self) -> anyhow::Result<()> {
+    fn run(self) -> Result<()> {
         let config = cordon_agent::Config::load(&self.config)?;
         #[cfg(feature = "lab")]
         if let Some(dir) = &self.lab {
@@ -58,8 +62,19 @@ impl Agent {
     }
 }
 
-fn main() -> anyhow::Result<()> {
-    match Cli::parse().command {
+fn main() -> ExitCode {
+    // Advice for a person. An error that is returned from `main` would come with a backtrace.
+    run(Cli::parse().command).map_or_else(
+        |error| {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
         Command::Agent(agent) => agent.run(),
         Command::Operator(command) => cordon_operator::cli::run(command),
         Command::Override(command) => command.run(),
@@ -70,7 +85,7 @@ fn main() -> anyhow::Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cordon", &mut script);
-            Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+            Ok(std::io::stdout().write_all(&script)?)
         }
         Command::Manual { dir } => clap_mangen::generate_to(Cli::command(), &dir)
             .with_context(|| format!("cannot write in {}; make that folder", dir.display())),

@@ -166,6 +166,9 @@ impl Inputs {
         seen.shuffle(rng);
         let unseen = seen.split_off(seen.len().div_ceil(2));
         seen.par_iter_mut().for_each(|input| input.needs = it.trips(&input.bytes));
+        if let Some(missed) = seen.iter().find(|input| input.needs.is_empty()) {
+            eprintln!("warning: {} trips no bug in the sandbox, so none can stop it", missed.name);
+        }
         let bugs: BTreeSet<_> = seen.iter().flat_map(|input| input.needs.clone()).collect();
         let first = seen[0].needs.first().cloned();
         Ok(it.strain(

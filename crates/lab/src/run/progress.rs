@@ -29,6 +29,9 @@ impl Progress {
 
     pub fn step(&self, action: &Action, hosts: usize) {
         match hosts {
+            0 if matches!(action, Action::Outbreak(_)) => {
+                self.say("outbreak: no correct host is left to catch it, so it is not listed");
+            }
             0 => self.say(action.name()),
             1 => self.say(&format!("{}: 1 host", action.name())),
             _ => self.say(&format!("{}: {hosts} hosts", action.name())),
@@ -52,7 +55,8 @@ impl Progress {
         let infected: u32 = world.infected.values().sum();
         let Sight { legit_blocked, legit_sent, signatures, .. } = sight;
         let line = self.line(&format!(
-            "infected {infected} | signatures {} | legitimate blocked {legit_blocked} of {legit_sent}",
+            "infected {infected} | signatures {} | \
+             legitimate blocked {legit_blocked} of {legit_sent}",
             signatures.len()
         ));
         eprint!("{line}{}", if self.live { '\r' } else { '\n' });

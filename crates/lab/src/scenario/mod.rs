@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cordon_ledger::Committee;
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Deserialize;
 
@@ -121,8 +122,13 @@ impl Scenario {
     }
 
     pub fn check_fleet(&self) -> Result<()> {
-        let (committee, least) = (self.committee, self.committee + self.tolerated() + 1);
-        ensure!(committee % 3 == 1, "a committee has 3f+1 members: 4, 7, 31..., not {committee}");
+        let (committee, most) = (self.committee, Committee::SEATS_MAX as u32);
+        ensure!(
+            committee % 3 == 1 && committee <= most,
+            "a committee has 3f+1 members: 4, 7, 31 and so on up to {most}, not {committee}"
+        );
+        ensure!(self.hosts > 0, "give the number of `hosts`");
+        let least = committee + self.tolerated() + 1;
         ensure!(
             self.hosts >= least,
             "a committee of {committee} needs at least {least} hosts, so that f+1 others can \
@@ -132,7 +138,7 @@ impl Scenario {
         ensure!((1..=255).contains(&self.datacenters), "`datacenters` must be 1 to 255");
         ensure!((0.0..1.0).contains(&self.loss), "`loss` is a share of packets: 0.01 is 1%");
         ensure!(self.wan_rtt.as_secs() < 10, "`wan_rtt` must be under 10 s");
-        ensure!(!self.rotate_every.is_zero(), "`rotate_every` must be above zero");
+        ensure!(self.rotate_every.as_secs() >= 1, "`rotate_every` must be 1 s or more");
         ensure!(
             self.count(self.eligible) >= committee as usize,
             "`eligible` must cover at least the committee's {committee} seats"
@@ -222,6 +228,7 @@ mod tests {
         for (events, complaint) in [
             ("host = 3", "unknown field `host`"),
             ("committee = 30", "3f+1"),
+            ("committee = 301", "up to 127"),
             (r#"event = [{ at = "1s", do = "rotate", who = "all" }]"#, "unknown field `who`"),
             (r#"event = [{ at = "1s", do = "explode" }]"#, "unknown variant `explode`"),
             (r#"event = [{ at = "1s", do = "outbreak", reporters = "ten" }]"#, "\"10%\""),
