@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+
+use crate::setup::{read_toml, write_toml};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,14 +45,9 @@ pub struct Config {
 impl Config {
     /// Paths in the file are relative to it.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| {
-            format!("cannot read {}; give the host's TOML file with --config", path.display())
-        })?;
-        let mut config: Self =
-            toml::from_str(&text).with_context(|| format!("fix {}", path.display()))?;
-        let share = config.detect;
+        let mut config: Self = read_toml(path, "give the host's TOML file with --config")?;
         ensure!(
-            (0.0..=1.0).contains(&share),
+            (0.0..=1.0).contains(&config.detect),
             "fix {}: `detect` is from 0.0 to 1.0",
             path.display()
         );
@@ -63,7 +60,6 @@ impl Config {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, toml::to_string(self)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+        write_toml(path, self)
     }
 }

@@ -13,6 +13,7 @@ use cordon_ledger::{Digest, Module};
 use cordon_sandbox::Program;
 
 use crate::Config;
+use crate::setup::module_path;
 
 pub(crate) struct Programs {
     /// The first is this host's own, where fetched modules go.
@@ -39,27 +40,29 @@ impl Programs {
 
     /// Whether the module is now loaded. It may have to be compiled first, which takes a while.
     pub fn load(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
-        let name = format!("{}.module", module.digest);
         if let Some(bytes) = fetched {
-            let partial = self.folders[0].join(format!("{name}.part"));
+            let path = module_path(&self.folders[0], module.digest);
+            let partial = path.with_added_extension("part");
             fs::create_dir_all(&self.folders[0])?;
             fs::write(&partial, bytes)?;
             if vet {
                 // A member's vote to enrol it is a promise that it can be had.
                 File::open(&partial)?.sync_all()?;
             }
-            fs::rename(partial, self.folders[0].join(&name))?;
+            fs::rename(partial, path)?;
         }
         let mut outcome = Ok(false);
-        for path in
-            self.folders.iter().map(|folder| folder.join(&name)).filter(|path| path.exists())
-        {
+        for path in self.places(module.digest).filter(|path| path.exists()) {
             outcome = self.load_file(module, path, vet).map(|()| true);
             if outcome.is_ok() {
                 break;
             }
         }
         outcome
+    }
+
+    fn places(&self, digest: Digest) -> impl Iterator<Item = PathBuf> {
+        self.folders.iter().map(move |folder| module_path(folder, digest))
     }
 
     fn load_file(&self, module: &Module, path: PathBuf, vet: bool) -> Result<()> {
@@ -88,8 +91,8 @@ impl Programs {
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
         let loaded = self.loaded.read().expect("a panic aborts").get(&digest).map(|m| m.1.clone());
         // An audit asks for retired builds too.
-        let kept = self.folders.iter().map(|folder| folder.join(format!("{digest}.module")));
-        let file = loaded.into_iter().chain(kept).find_map(|path| File::open(path).ok())?;
+        let file =
+            loaded.into_iter().chain(self.places(digest)).find_map(|p| File::open(p).ok())?;
         let mut bytes = vec![0; CHUNK_BYTES];
         let length = file.read_at(&mut bytes, offset.into()).ok()?;
         bytes.truncate(length);

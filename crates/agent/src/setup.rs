@@ -1,17 +1,19 @@
-//! What it takes to found a fleet: secrets, the hosts' cards and the roster file.
+//! What it takes to found a fleet: secrets, the hosts' cards, the roster file and the modules.
 
 use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_ledger::{
-    Charter, HostRecord, LinkKey, Operator, PublicKey, Roster, SecretKey, Statement,
+    Charter, Digest, HostRecord, LinkKey, Module, Operator, PublicKey, Roster, SecretKey, Statement,
 };
 use cordon_link::LinkSecret;
+use cordon_sandbox::Built;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// A host's or an operator's one secret, from which its signing key and its link key derive.
@@ -125,4 +127,27 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
         advice()
     );
     Ok(roster)
+}
+
+/// How the log names a service's build.
+pub fn module_of(built: &Built) -> Result<Module> {
+    let bytes = std::fs::metadata(&built.path)?.len().try_into()?;
+    Ok(Module { name: built.name.clone(), digest: Digest(built.digest), bytes })
+}
+
+/// Where a folder of modules keeps this one.
+pub fn module_path(folder: &Path, digest: Digest) -> PathBuf {
+    folder.join(format!("{digest}.module"))
+}
+
+/// `advice` says where to get the file, if it cannot be read.
+pub fn read_toml<T: DeserializeOwned>(path: &Path, advice: &str) -> Result<T> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read {}; {advice}", path.display()))?;
+    toml::from_str(&text).with_context(|| format!("fix {}", path.display()))
+}
+
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    std::fs::write(path, toml::to_string(value)?)
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use cordon_agent::setup::Secret;
+use cordon_agent::setup::{Secret, module_path};
 use cordon_agent::{Config, KeyFolder};
 use cordon_board::{Board, Counter, Outbreak, Role};
 use cordon_ledger::{Build, BuildId, Chain, HostId, SecretKey, Signature};
@@ -36,7 +36,7 @@ impl BoardPlot {
     }
 
     fn find_tolerated(&self, (build, state): (BuildId, &Build)) -> Option<(Signature, Bytes)> {
-        let path = self.modules.first()?.join(format!("{}.module", state.module.digest));
+        let path = module_path(self.modules.first()?, state.module.digest);
         let program = Program::load(&path, self.code_cache.as_ref()?).ok()?;
         let (bug, request) = program.tolerated_request().ok()??;
         Some((Signature { build, bug }, Bytes::copy_from_slice(request)))

@@ -1,12 +1,13 @@
 //! `cordon audit`: every certificate, every report and every replay, checked again from nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use cordon_agent::setup::module_path;
 use cordon_ledger::{
     Backed, Block, BuildId, Case, Chain, Entry, LogIndex, Roster, Signature, Standing,
 };
@@ -98,7 +99,7 @@ impl Auditor {
         Self { history, unproved, signatures, programs: BTreeMap::new(), problems }
     }
 
-    fn builds(&self) -> std::collections::BTreeSet<BuildId> {
+    fn builds(&self) -> BTreeSet<BuildId> {
         self.unproved.keys().map(|signature| signature.build).collect()
     }
 
@@ -173,7 +174,7 @@ pub(crate) fn audit_export(export: Export) -> Result<Audit> {
         let enrolled = auditor.history.chain.services().build(build);
         if let (Some(enrolled), Some(bytes)) = (enrolled, export.modules.get(&build)) {
             // Loading checks a module against its name.
-            let path = folder.path().join(format!("{}.module", enrolled.module.digest));
+            let path = module_path(folder.path(), enrolled.module.digest);
             file::replace(&path, bytes)?;
             auditor.programs.insert(build, Program::load(&path, folder.path())?);
         }

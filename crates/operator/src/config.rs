@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use cordon_agent::setup::{read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,13 +34,6 @@ impl Config {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, toml::to_string(self)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+        write_toml(path, self)
     }
-}
-
-pub(crate) fn read_toml<T: serde::de::DeserializeOwned>(path: &Path, advice: &str) -> Result<T> {
-    let text = std::fs::read_to_string(path)
-        .with_context(|| format!("cannot read {}; {advice}", path.display()))?;
-    toml::from_str(&text).with_context(|| format!("fix {}", path.display()))
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use cordon_agent::setup::module_path;
 use cordon_host::Message;
 use cordon_ledger::{BuildId, Case, Digest, HostId, LogIndex, Module, Signature};
 use cordon_sandbox::Program;
@@ -83,12 +84,11 @@ impl Session {
 
     pub(crate) fn module_file(&mut self, build: BuildId) -> Result<PathBuf> {
         let module = self.chain().services().build(build).context("no such build")?.module.clone();
-        let name = format!("{}.module", module.digest);
         let is_whole = |path: &PathBuf| {
             std::fs::read(path).is_ok_and(|bytes| Digest::of_bytes(&bytes) == module.digest)
         };
-        let cached = self.config.cache.join(&name);
-        let paths = self.config.modules.iter().map(|folder| folder.join(&name));
+        let cached = module_path(&self.config.cache, module.digest);
+        let paths = self.config.modules.iter().map(|folder| module_path(folder, module.digest));
         if let Some(path) = paths.chain([cached.clone()]).find(is_whole) {
             return Ok(path);
         }
@@ -100,8 +100,9 @@ impl Session {
             }
         }
         bail!(
-            "no host that answers has {name} of {}; put it in a folder, and add that to `modules`",
-            module.name
+            "no host that answers has the module of {}; put it at {}",
+            module.name,
+            cached.display()
         )
     }
 

@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cordon_agent::KeyFolder;
-use cordon_agent::setup::{Card, Secret, add_seal, sign_roster};
+use cordon_agent::setup::{Card, Secret, add_seal, module_path, read_toml, sign_roster};
 use cordon_ledger::{
     Charter, Digest, HostRecord, LinkKey, Operator, PublicKey, Roster, chance_of_capture,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::config::read_toml;
 use crate::{Config, file, services};
 
 const AGENT_TOML: &str = include_str!("../../../packaging/agent.toml");
@@ -115,7 +114,7 @@ pub(crate) fn create(inventory: &Path, key: &Path, out: &Path) -> Result<String>
     fs::create_dir_all(&modules).with_context(|| format!("cannot make {}", modules.display()))?;
     for folder in &inventory.services {
         let (module, bytes) = services::build(&base.join(folder))?;
-        fs::write(modules.join(format!("{}.module", module.digest)), bytes)?;
+        fs::write(module_path(&modules, module.digest), bytes)?;
         charter.services.push(module);
     }
     let roster = sign_roster(charter, &records, &Secret::load(key)?)?;

@@ -2,6 +2,13 @@
 //!
 //! An operator is one more peer on the hosts' link. It believes no host: it checks the log's
 //! certificates itself, and takes an order as done only when it has seen the certificate for it.
+//!
+//! | Modules | Their part |
+//! |---|---|
+//! | `cli`, `config`, `file`, `founding` | the commands, and the files that they read and write |
+//! | `peer`, `session`, `history`, `evidence` | talking to hosts, and checking what they send |
+//! | `status`, `log`, `audit`, `dashboard` | seeing the fleet |
+//! | `orders`, `services`, `exploits`, `drill` | changing it |
 
 mod audit;
 pub mod cli;
@@ -9,6 +16,7 @@ mod config;
 mod dashboard;
 mod drill;
 mod evidence;
+mod exploits;
 mod file;
 mod founding;
 mod history;

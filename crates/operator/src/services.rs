@@ -7,28 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cordon_host::{Message, intake};
-use cordon_ledger::{
-    Build, BuildId, Case, Digest, HostId, LogIndex, Module, Order, Signature, Standing,
-};
+use cordon_agent::setup::{module_of, module_path};
+use cordon_ledger::{Build, BuildId, Case, LogIndex, Module, Order, Signature, Standing};
 use cordon_sandbox::Program;
-use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::Serialize;
 
-use crate::audit::Export;
+use crate::exploits::{Exploits, STALL};
 use crate::{Session, file};
-
-const HANDOFFS_AT_ONCE: usize = 32;
-const DETECTORS: usize = 64;
-/// How long the fleet may make no headway before it is given up on.
-const STALL: Duration = Duration::from_secs(30);
-
-/// Signatures to be certified, each with an input that trips it.
-pub(crate) type Exploits = BTreeMap<Signature, Bytes>;
 
 /// Each list is of the old build's entries.
 #[derive(Default, Serialize)]
@@ -46,10 +35,7 @@ pub(crate) struct Enrolled {
 pub(crate) fn build(folder: &Path) -> Result<(Module, Bytes)> {
     let built = cordon_sandbox::build(folder)?;
     built.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    let bytes = file::read(&built.path)?;
-    let module =
-        Module { name: built.name, digest: Digest(built.digest), bytes: bytes.len() as u32 };
-    Ok((module, bytes.into()))
+    Ok((module_of(&built)?, file::read(&built.path)?.into()))
 }
 
 impl Session {
@@ -58,7 +44,7 @@ impl Session {
         let (module, bytes) = build(folder)?;
         let (service, digest) = (module.name.clone(), module.digest);
         if !self.chain().services().live().any(|(_, build)| build.module == module) {
-            file::replace(&self.config.cache.join(format!("{digest}.module")), &bytes)?;
+            file::replace(&module_path(&self.config.cache, digest), &bytes)?;
             self.order_with(Order::Enrol(module.clone()), bytes)?;
         }
         self.await_modules();
@@ -144,70 +130,6 @@ impl Session {
             }
         }
         self.order(Order::Activate { build: new, carried_through }).map(drop)
-    }
-
-    /// Gets another fleet's signatures certified here, on the builds that are active now.
-    pub(crate) fn import(&mut self, export: Export) -> Result<usize> {
-        let (mut exploits, mut programs) = (Exploits::new(), BTreeMap::new());
-        for (name, input) in export.in_force()? {
-            let service = self.chain().services().get(&name);
-            let build = service.with_context(|| format!("first enrol the service {name}"))?.active;
-            if let std::collections::btree_map::Entry::Vacant(place) = programs.entry(build) {
-                place.insert(self.program(build)?);
-            }
-            let bugs = programs[&build].run(&input)?.bugs.into_iter();
-            exploits.extend(bugs.map(|bug| (Signature { build, bug }, input.clone())));
-        }
-        let count = exploits.len();
-        self.certify(exploits).map(|()| count)
-    }
-
-    /// Some ordinary hosts that are up, and can replay.
-    pub(crate) fn detectors(&mut self) -> Result<Vec<HostId>> {
-        let ordinary =
-            self.chain().fleet().hosts().filter(|&host| !self.chain().committee().has(host));
-        let mut answers = self.roll(&ordinary.sample(&mut rand::rng(), DETECTORS), 2);
-        answers.retain(|_, answer| answer.ready && !answer.fetching);
-        ensure!(!answers.is_empty(), "no ordinary host is ready; see `cordon status`");
-        Ok(answers.into_keys().collect())
-    }
-
-    fn certify(&mut self, exploits: Exploits) -> Result<()> {
-        let detectors = self.detectors()?;
-        self.certify_through(&detectors, exploits)
-    }
-
-    /// Hands each input to a host, which takes it as a catch of its own. There is no short cut:
-    /// an operator's signature needs the same reports and replays as any other.
-    pub(crate) fn certify_through(
-        &mut self,
-        detectors: &[HostId],
-        mut exploits: Exploits,
-    ) -> Result<()> {
-        let (mut handed, mut headway) = (BTreeMap::<Signature, Instant>::new(), Instant::now());
-        loop {
-            let before = exploits.len();
-            exploits.retain(|&signature, _| self.chain().is_open(signature));
-            match exploits.len() {
-                0 => return Ok(()),
-                left if left < before => headway = Instant::now(),
-                _ => ensure!(
-                    headway.elapsed() < STALL,
-                    "nothing is being certified; see `cordon status`"
-                ),
-            }
-            for (&signature, input) in exploits.iter().take(HANDOFFS_AT_ONCE) {
-                if handed.get(&signature).is_none_or(|at| at.elapsed() > 2 * self.patience()) {
-                    let handoff = intake::Message::Handoff { signature, input: input.clone() };
-                    self.send(
-                        detectors.choose(&mut rand::rng()).copied(),
-                        Message::Intake(handoff),
-                    );
-                    handed.insert(signature, Instant::now());
-                }
-            }
-            self.follow(|_, _, _| ());
-        }
     }
 }
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use cordon_agent::setup::{Card, Secret, sign_roster};
+use cordon_agent::setup::{Card, Secret, module_of, module_path, sign_roster};
 use cordon_agent::{Config, KeyFolder};
-use cordon_ledger::{Chain, Charter, Digest, Ed25519, Module};
+use cordon_ledger::{Chain, Charter, Digest, Ed25519};
 use rand::RngExt;
 use rayon::prelude::*;
 
@@ -79,13 +79,8 @@ fn charter(
     let modules = layout.shared().join("modules");
     fs::create_dir_all(&modules)?;
     let enrol = |built: &Built| {
-        let bytes =
-            fs::copy(&built.path, modules.join(built.path.file_name().unwrap_or_default()))?;
-        Ok(Module {
-            name: built.name.clone(),
-            digest: Digest(built.digest),
-            bytes: bytes.try_into()?,
-        })
+        fs::copy(&built.path, module_path(&modules, Digest(built.digest)))?;
+        module_of(built)
     };
     Ok(Charter {
         operators: vec![operator.operator()],
