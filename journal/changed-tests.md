@@ -43,3 +43,9 @@ Left as they are, and worth knowing:
 
 The agent now says that to connections beyond its limit, and the audit's client would have used them again.
 **Accepted.** It adds no retry, and a call that is dropped or unanswered is still recorded as such.
+
+## The lab's judge was moved, not changed
+
+*Untangle the lab: the facts of a history, the judge and the outcome depend one way* moves and renames code.
+The histories of 77 small runs, 6 of them with broken promises, were judged before and after: `result.json` and
+`report.html` are the same to the byte.

@@ -25,4 +25,25 @@ audit in `audit/` was written from the brief and `docs/` alone, in another langu
 - Floods of 150 and 400 bugs never drew a busy reply, so that check held for want of trying. A host
   holds 1,024 catches.
 
-What the audit found is in [`docs/promises.md`](../docs/promises.md).
+## What its runs found
+
+| Fault | Change | Since then |
+|---|---|---|
+| One signature of 12,439 had only f reports from outside: a reporter took a seat 150 ms later, and its new committee certified the case | A case made for an earlier committee is no longer kept as evidence | None in 10,746. At that rate a run of this length could well miss it, so this does not show that it is gone |
+| After a flood left hundreds of idle connections at one host, about 300 newer ones got no answer for 26 s | Idle connections are closed at the limit | Not seen in 8 floods. It had been seen only once |
+| Retries of unconfirmed catches swamped the network for good, at 72 hosts behind a relay with 8 MB buffers | Retries are bounded. The relay's buffers were also cut to 512 KB | No collapse with 8 MB again (below) |
+
+Two more have been fixed: detections that queued without limit, and a committee that unseated all its members after it was paused.
+
+The command that had collapsed, `fleet --hosts 72 --committee 31 --seconds 100 --seed 13`, was run twice, side by side, with 8 MB
+buffers: with a relay process for 12 hosts, as now, and for 24, as then. Both kept every promise but the deadlines, which that
+command does not judge. Judged for those too, they confirmed 1 of 164 and 5 of 166 outbreaks late (worst 1.38 s), and kept the rest.
+The load was 1.4 a core, against 6 at the collapse, and neither run had a flood.
+
+**The evidence of revoked signatures wore away**, because hosts copied only the cases of signatures in force. Disks that
+were lost one after another, never more than f members' at once, took every copy: 17 of 54 revoked signatures at 4 seats,
+12 of 50 at 7, and none of 56 at 31. Nine more went in the fleet that loses more than f disks, where the check excuses them.
+An earlier run had lost 11 cases. That was put down to slow copying, and cases are now copied 16 at a time, which did not
+cure it: those 11 were all revoked too.
+
+The latest results are in [`docs/promises.md`](../docs/promises.md).

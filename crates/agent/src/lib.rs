@@ -1,7 +1,7 @@
 //! The daemon: sockets, disk, sandbox and API around one [`cordon_host::Host`].
 //!
-//! An idle agent has two threads. The *engine* runs the protocol and never waits for a disk or a
-//! sandbox. The *API* thread runs the guard, at a lower priority. Replays and syncs borrow
+//! An idle agent has two threads. The *engine* runs the protocol and never waits for a sync or a
+//! replay. The *API* thread runs the guard, at a lower priority. Replays and syncs borrow
 //! further threads, which end when they have had nothing to do for a moment.
 //!
 //! | Modules | Their part |
