@@ -18,7 +18,7 @@ pub(crate) enum Verdict {
     /// It trips this entry's bug, but observe-only mode or a local override lets it pass.
     Observed(LogIndex),
     /// It is too large or over budget, so it could not be checked to its end. `block` is the
-    /// service's policy for that.
+    /// service's policy for that, unless the request had tripped a real fault by then.
     Unchecked {
         block: bool,
     },
@@ -147,6 +147,7 @@ impl Guard {
         match (entries.iter().filter(blocks).min(), entries.iter().min()) {
             (Some(&entry), _) => Verdict::Block(entry),
             (None, Some(&entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
+            _ if outcome.may_hide_a_bug() => Verdict::Unchecked { block: !observes },
             _ if outcome.over_budget => unchecked,
             _ => Verdict::Allow,
         }

@@ -138,8 +138,10 @@ impl Session {
             let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
             entries.push(Explained { faults, ..self.explained(index)? });
         }
+        let unchecked =
+            outcome.may_hide_a_bug() || (outcome.over_budget && program.blocks_unchecked());
         let blocks = entries.iter().any(|entry| entry.line.standing == Some("in_force"))
-            || (outcome.over_budget && program.blocks_unchecked() && !service.observe_only);
+            || (unchecked && !build.enforced.is_empty() && !service.observe_only);
         let verdict = Some(if blocks { "block" } else { "allow" });
         Ok(Explanation { verdict, entries, uncertified: faults })
     }

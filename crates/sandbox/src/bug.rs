@@ -106,6 +106,9 @@ impl Judge<'_> {
             Kind::Overlap => ("overlap", function),
             Kind::BadFree => ("bad free", function),
             Kind::StaleVariable => ("stale", function),
+            Kind::Division => ("division", function),
+            // A pointer that was spoiled inside this struct: the same bug as overrunning it.
+            Kind::WildPointer if object != 0 => ("bounds", self.sites.family(object)),
             Kind::WildPointer => {
                 let family = self.sites.expected_family(trip.place.site, trip.place.write);
                 family.map_or(("wild", function), |family| ("bounds", family))
@@ -151,6 +154,7 @@ impl Judge<'_> {
                 Kind::StaleVariable => "stack-use-after-scope",
                 Kind::StackExhausted => "stack-overflow",
                 Kind::WildPointer => "SEGV",
+                Kind::Division => "FPE",
             };
             Fault {
                 bug,

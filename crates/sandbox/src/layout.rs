@@ -7,7 +7,7 @@
 //! ```text
 //! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
 //! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
-//! memory    | scratch, stack <- | objects <- | constants | variables | heap ->
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | cells | shadow
 //! ```
 
 pub const SLOT_SHIFT: u64 = 42;
@@ -29,7 +29,10 @@ pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
 pub const STACK_TOP: u64 = 32 << 20;
 /// The objects of globals are the first constants, and the table grows down from them.
 pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
-pub const MEMORY_BYTES: u64 = 384 << 20;
+pub const HEAP_END: u64 = 384 << 20;
+/// From the end of the heap to here, the host lends cells to huge blocks.
+pub const SHADOW_START: u64 = HEAP_END + (16 << 20);
+pub const MEMORY_BYTES: u64 = SHADOW_START + HEAP_END / 8;
 /// The stack that Linux gives a program by default.
 pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
 
@@ -61,7 +64,9 @@ pub mod access {
     pub const RANGE: u32 = 8;
     /// Made by a function that the source exempts from AddressSanitizer.
     pub const EXEMPT: u32 = 16;
-    pub const SITE_SHIFT: u32 = 5;
+    /// A load that the compiler takes to be aligned, so AddressSanitizer checks only where it starts.
+    pub const ALIGNED_LOAD: u32 = 32;
+    pub const SITE_SHIFT: u32 = 6;
 }
 
 /// Faults that are not accesses.
@@ -69,6 +74,7 @@ pub mod misuse {
     pub const BAD_FREE: u32 = 0;
     pub const OVERLAP: u32 = 1;
     pub const STACK_OVERFLOW: u32 = 2;
+    pub const DIVISION: u32 = 3;
 }
 
 /// The compiler flags that give `runtime.c` these constants.
@@ -77,11 +83,13 @@ pub fn defines() -> Vec<String> {
         ("SLOT_SHIFT", SLOT_SHIFT),
         ("GENERATION_SHIFT", GENERATION_SHIFT),
         ("BIAS", BIAS),
+        ("POISON_SLOT", POISON_SLOT),
         ("VARARGS_SLOT", VARARGS_SLOT),
         ("FIRST_STACK_SLOT", FIRST_STACK_SLOT),
         ("STACK_TOP", STACK_TOP),
         ("DATA_START", DATA_START),
-        ("MEMORY_BYTES", MEMORY_BYTES),
+        ("HEAP_END", HEAP_END),
+        ("SHADOW_START", SHADOW_START),
         ("NATIVE_STACK_BYTES", NATIVE_STACK_BYTES),
     ];
     let narrow = [
@@ -92,10 +100,13 @@ pub fn defines() -> Vec<String> {
         ("FIXED", label::FIXED),
         ("SITE_MASK", label::SITE_MASK),
         ("WRITE", access::WRITE),
+        ("OBEDIENT", access::OBEDIENT),
         ("RANGE", access::RANGE),
+        ("SITE_SHIFT", access::SITE_SHIFT),
         ("BAD_FREE", misuse::BAD_FREE),
         ("OVERLAP", misuse::OVERLAP),
         ("STACK_OVERFLOW", misuse::STACK_OVERFLOW),
+        ("DIVISION", misuse::DIVISION),
     ];
     let wide = wide.iter().map(|(name, value)| format!("-D{name}={value}ull"));
     wide.chain(narrow.iter().map(|(name, value)| format!("-D{name}={value}u"))).collect()

@@ -7,16 +7,25 @@ use crate::sites::Sites;
 
 /// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
 /// change there that could alter a verdict needs a new number.
-pub const FORMAT: &[u8] = b"cordon module 4\n";
+pub const FORMAT: &[u8] = b"cordon module 5\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
     pub sites: Sites<'a>,
     pub manifest: Manifest,
-    pub wasm: &'a [u8],
+    /// Gives up at the first check that fails, so most requests need nothing else.
+    pub quick: Executable<'a>,
+    /// Notes each fault, and goes on.
+    pub thorough: Executable<'a>,
     /// The owner's legitimate requests, from which anyone can work out `manifest.tolerated` again.
     #[serde(borrow)]
     pub benign: Vec<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Executable<'a> {
+    pub wasm: &'a [u8],
+    pub memory: MemoryMap,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,7 +34,6 @@ pub struct Manifest {
     pub max_request_bytes: usize,
     pub blocks_unchecked: bool,
     pub budget: Budget,
-    pub memory: MemoryMap,
     pub tolerated: Vec<Tolerated>,
 }
 

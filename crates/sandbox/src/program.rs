@@ -7,7 +7,7 @@ use memmap2::Mmap;
 use crate::Error;
 use crate::bug::{BugId, Fault, Judge};
 use crate::module::{Manifest, Module};
-use crate::replay::{self, Code, Run, Runner};
+use crate::replay::{self, Run, Runner};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
@@ -16,6 +16,14 @@ pub struct Outcome {
     pub bugs: Vec<BugId>,
     /// The replay could not be finished. That is never an exploit, but `bugs` found before are.
     pub over_budget: bool,
+}
+
+impl Outcome {
+    /// The request tripped a real fault and then could not be finished. It is no legitimate request,
+    /// and what it would have tripped next is unknown, so a service that is under attack blocks it.
+    pub fn may_hide_a_bug(&self) -> bool {
+        self.over_budget && !self.bugs.is_empty()
+    }
 }
 
 /// Until its first request a program is little more than a mapped file. Threads may share it.
@@ -39,8 +47,8 @@ impl Program {
         if matches!(claimed, Some(Ok(claimed)) if claimed != digest) {
             return Err(bad("its contents do not match its name"));
         }
-        let Module { manifest, wasm, .. } = Module::decode(&bytes).map_err(bad)?;
-        let runner = Runner::new(Code::cached(wasm, code_cache)?, manifest.memory);
+        let Module { manifest, quick, thorough, .. } = Module::decode(&bytes).map_err(bad)?;
+        let runner = Runner::new(quick, thorough, code_cache)?;
         Ok(Program { path: module.to_path_buf(), bytes, digest: digest.into(), manifest, runner })
     }
 

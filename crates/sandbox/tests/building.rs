@@ -117,12 +117,14 @@ fn damaged_native_code_is_rebuilt_and_a_damaged_module_is_refused() {
     let attack = cordon_stock::service("mailgate").unwrap().attack("long-header", 0);
     let outcome = || Program::load(&module, dir.path()).unwrap().run(&attack).unwrap();
     let expected = outcome();
-    let [code] = &files(dir.path(), "code")[..] else { panic!("one file of code") };
-    let mut flipped = fs::read(code).unwrap();
-    flipped[5000] ^= 1;
-    for damaged in [flipped, Vec::new()] {
-        fs::write(code, damaged).unwrap();
-        assert_eq!(outcome(), expected);
+    let copies: [_; 2] = files(dir.path(), "code").try_into().unwrap();
+    for code in &copies {
+        let mut flipped = fs::read(code).unwrap();
+        flipped[5000] ^= 1;
+        for damaged in [flipped, Vec::new()] {
+            fs::write(code, damaged).unwrap();
+            assert_eq!(outcome(), expected);
+        }
     }
 
     let bytes = fs::read(&module).unwrap();

@@ -41,6 +41,11 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
         each('n', &["", "z"]),
         each('o', &[[1], [30], [39], [40], [45], [60]]),
         each('q', &["", "z", "zz", "zzz"]),
+        each('r', &[&[1][..], &[255, 0], &[127, 0, 0]]),
+        each('s', &[long("", 18), long("", 21), long("", 24), long("", 40), long("n", 8)]),
+        each('A', &[[30], [255]]),
+        each('B', &[[30], [255]]),
+        each('C', &[long("u", 8), long("", 12)]),
         each('t', &[[8, 1], [9, 0], [200, 0]]),
         each('u', &[[8, 0]]),
     ]
@@ -81,6 +86,15 @@ fn no_fault_hides_a_later_one() {
                 &later[..4]
             );
         }
+    }
+}
+
+#[test]
+fn no_appetite_for_memory_hides_a_bug() {
+    let exploit = record('a', [0; 9]);
+    for (letter, times) in [('y', 20_000), ('z', 20_000), ('Z', 20_000)] {
+        let request = [record(letter, "").repeat(times), exploit.clone()].concat();
+        assert_eq!(PROGRAM.run(&request).unwrap(), PROGRAM.run(&exploit).unwrap(), "{letter}");
     }
 }
 
@@ -130,9 +144,10 @@ fn what_the_sanitizer_lets_pass_is_not_reported() {
 
 #[test]
 fn running_out_of_budget_is_not_an_exploit_and_does_not_undo_one() {
-    assert_eq!(PROGRAM.run(&record('w', "")).unwrap(), Outcome { bugs: vec![], over_budget: true });
+    let endless = PROGRAM.run(&record('w', "")).unwrap();
+    assert!(endless.over_budget && endless.bugs.is_empty() && !endless.may_hide_a_bug());
     let both = PROGRAM.run(&[record('a', [0; 9]), record('w', "")].concat()).unwrap();
-    assert!(both.over_budget && both.bugs.len() == 1);
+    assert!(both.over_budget && both.bugs.len() == 1 && both.may_hide_a_bug());
     assert!(matches!(PROGRAM.run(&[0; 65_537]), Err(Error::TooLarge { .. })));
 }
 

@@ -11,11 +11,15 @@ void cordon_copy(void *to, const void *from, size_t size, int may_overlap);
 void cordon_fill(void *to, int byte, size_t size);
 /* Reports a fault unless all `size` bytes may be read. */
 void cordon_read(const void *from, size_t size);
+void cordon_read_inside(const void *from, size_t size);
+void cordon_poison(const volatile void *start, size_t size, int poison);
 /* The bytes left in the object. For calls whose over-reads AddressSanitizer does not see. */
 size_t cordon_room(const void *pointer);
 size_t cordon_find(const void *from, int byte, size_t size);
 void cordon_longjmp(long frame, int place, int value);
 
 _Noreturn void cordon_exit(void);
+/* Ends the replay as over budget. */
+_Noreturn void cordon_exhausted(void);
 size_t cordon_print_double(char *to, size_t room, double value, int style, int precision, int alternate);
 double cordon_parse_double(const char *text, size_t length);

@@ -33,6 +33,8 @@ void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t o
 }
 int munmap(void *start, size_t size) { return 0; }
 size_t malloc_usable_size(void *block) { return cordon_room(block); }
+void __asan_poison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 1); }
+void __asan_unpoison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 0); }
 
 /* A merge sort, as in glibc: stable, and with no input that makes it quadratic. */
 static void sort(char *items, char *spare, size_t count, size_t size, __compar_d_fn_t compare, void *context) {

@@ -23,6 +23,7 @@ int memcmp(const void *a, const void *b, size_t n) {
         cordon_read(a, n), cordon_read(b, n);
         n = cordon_room(a) < cordon_room(b) ? cordon_room(a) : cordon_room(b);
     }
+    cordon_read_inside(a, n), cordon_read_inside(b, n);
     for (bytes x = a, y = b; n--; x++, y++)
         if (*x != *y) return *x - *y;
     return 0;
@@ -31,6 +32,7 @@ int bcmp(const void *a, const void *b, size_t n) { return memcmp(a, b, n); }
 
 void *memchr(const void *s, int c, size_t n) {
     size_t room = cordon_room(s), inside = n < room ? n : room, found = cordon_find(s, c, inside);
+    cordon_read_inside(s, found + (found < inside));
     if (found < inside) return (char *)s + found;
     if (n > room) cordon_read(s, n);
     return 0;
@@ -63,6 +65,7 @@ void *memmem(const void *text, size_t n, const void *part, size_t length) {
 size_t strnlen(const char *s, size_t limit) {
     size_t room = cordon_room(s), n = cordon_find(s, 0, limit < room ? limit : room);
     if (n == room && n < limit) cordon_read(s, n + 1);
+    else cordon_read_inside(s, n + (n < limit));
     return n;
 }
 size_t strlen(const char *s) { return strnlen(s, SIZE_MAX); }

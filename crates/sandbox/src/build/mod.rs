@@ -14,8 +14,8 @@ pub use config::Config;
 use crate::Error;
 use crate::bug::Judge;
 use crate::instrument::{Instrumented, instrument};
-use crate::module::{Budget, FORMAT, Manifest, Module};
-use crate::replay::{Code, Run, Runner};
+use crate::module::{Budget, Executable, FORMAT, Manifest, Module};
+use crate::replay::{Run, Runner};
 use toolchain::Toolchain;
 
 /// Parsers take 1 to 30 steps a byte, so padding cannot exhaust this.
@@ -93,10 +93,14 @@ fn assemble(
     program: Instrumented,
     benign: &[Benign],
 ) -> Result<(Vec<u8>, Vec<String>), Error> {
-    let (wasm, memory) = finish::finish(&toolchain.back_end(&program.ir)?, program.static_slots)?;
-    let runner = Runner::new(Code::cached(&wasm, toolchain.folder())?, memory);
+    let copies = toolchain::in_parallel(&[false, true], |thorough| {
+        finish::finish(&toolchain.back_end(&program.ir(*thorough))?, program.static_slots)
+    })?;
+    let [quick, thorough] =
+        [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
+    let runner = Runner::new(quick, thorough, toolchain.folder())?;
     // Even with no benign request, find out now if the module cannot run.
-    runner.run(&[], 1)?;
+    runner.run_thoroughly(&[], 1)?;
     let mut runs = Vec::new();
     for Benign { path, bytes } in benign {
         let steps =
@@ -115,11 +119,13 @@ fn assemble(
         max_request_bytes: config.max_request_bytes,
         blocks_unchecked: config.block_unchecked,
         budget: config.budget.unwrap_or_else(|| budget_for(benign, &runs)),
-        memory,
         tolerated,
     };
     let benign = benign.iter().map(|request| request.bytes.as_slice()).collect();
-    Ok((Module { sites: program.sites.sites(), manifest, wasm: &wasm, benign }.encode(), warnings))
+    Ok((
+        Module { sites: program.sites.sites(), manifest, quick, thorough, benign }.encode(),
+        warnings,
+    ))
 }
 
 fn budget_for(benign: &[Benign], runs: &[Run]) -> Budget {

@@ -1,5 +1,6 @@
 //! Drives clang and its linker. Version 19 is pinned, because the instrumenter reads its output.
 
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -19,8 +20,10 @@ macro_rules! embed {
 pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "runtime.c"
+    "checks/access.h" "checks/aftermath.h" "checks/heap.h" "checks/poison.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
-    "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c"
+    "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
+    "libc/regex.c"
 );
 
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";
@@ -67,25 +70,11 @@ impl Toolchain {
         });
         let theirs = config.sources.iter().map(|name| (name.as_str(), Origin::Service));
         let jobs: Vec<_> = ours.chain(theirs).enumerate().collect();
-        let (mut units, mut inputs) = (Vec::new(), Vec::new());
-        for batch in jobs.chunks(std::thread::available_parallelism().map_or(1, usize::from)) {
-            let compiled: Vec<_> = std::thread::scope(|scope| {
-                let compile = |&(index, (file, origin))| {
-                    scope.spawn(move || self.compile(service, config, index, file, origin))
-                };
-                let threads: Vec<_> = batch.iter().map(compile).collect();
-                let joined = threads.into_iter().map(|thread| thread.join());
-                joined
-                    .map(|joined| joined.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-                    .collect()
-            });
-            for result in compiled {
-                let (unit, read) = result?;
-                units.push(unit);
-                inputs.extend(read);
-            }
-        }
-        Ok((units, inputs))
+        let compiled = in_parallel(&jobs, |&(index, (file, origin))| {
+            self.compile(service, config, index, file, origin)
+        })?;
+        let (units, inputs): (_, Vec<_>) = compiled.into_iter().unzip();
+        Ok((units, inputs.concat()))
     }
 
     fn compile(
@@ -120,10 +109,11 @@ impl Toolchain {
 
     /// Optimizes and links the instrumented program.
     pub fn back_end(&self, ir: &str) -> Result<Vec<u8>, Error> {
-        let [source, wasm] = ["program.ll", "program.wasm"].map(|name| self.folder().join(name));
+        let folder = tempfile::tempdir_in(self.folder()).map_err(Error::file(self.folder()))?;
+        let [source, wasm] = ["program.ll", "program.wasm"].map(|name| folder.path().join(name));
         std::fs::write(&source, ir).map_err(Error::file(&source))?;
         let mut clang = Command::new(CLANG);
-        clang.current_dir(self.folder()).args(TARGET.split(' '));
+        clang.current_dir(&folder).args(TARGET.split(' '));
         run(clang.args(["-O2", "-w", "-c", "program.ll"]), CLANG, "the instrumented service")?;
         let flags = format!(
             "program.o -o program.wasm -mwasm64 --no-entry --import-undefined --strip-all \
@@ -132,13 +122,25 @@ impl Toolchain {
              --export=cordon_run --export=cordon_state --export=cordon_objects --export=__heap_base"
         );
         let mut linker = Command::new(LINKER);
-        run(
-            linker.current_dir(self.folder()).args(flags.split_whitespace()),
-            LINKER,
-            "the service",
-        )?;
+        run(linker.current_dir(&folder).args(flags.split_whitespace()), LINKER, "the service")?;
         std::fs::read(&wasm).map_err(Error::file(&wasm))
     }
+}
+
+/// Does the jobs as many at a time as there are cores, and keeps their order.
+pub fn in_parallel<Job: Sync, Done: Send>(
+    jobs: &[Job],
+    work: impl Fn(&Job) -> Result<Done, Error> + Sync,
+) -> Result<Vec<Done>, Error> {
+    let batches = jobs.chunks(std::thread::available_parallelism().map_or(1, usize::from));
+    let done = batches.flat_map(|batch| {
+        std::thread::scope(|scope| -> Vec<_> {
+            let threads: Vec<_> = batch.iter().map(|job| scope.spawn(|| work(job))).collect();
+            let joined = threads.into_iter().map(|thread| thread.join());
+            joined.map(|done| done.unwrap_or_else(|panic| resume_unwind(panic))).collect()
+        })
+    });
+    done.collect()
 }
 
 fn run(command: &mut Command, tool: &'static str, file: &str) -> Result<String, Error> {

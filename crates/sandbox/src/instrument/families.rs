@@ -11,7 +11,7 @@ use petgraph::unionfind::UnionFind;
 
 use super::Context;
 use super::frame::Frame;
-use super::syntax::{Function, Instruction, Op, Origin};
+use super::syntax::{Call, Function, Instruction, Op, Origin};
 use super::text::{bare, names, rename};
 use crate::sites::SiteTable;
 
@@ -106,6 +106,9 @@ impl<'a> Walk<'a> {
     fn run(&mut self) {
         for Instruction { result, op, text, line } in &self.function.body {
             self.note_buffers(op, *line);
+            if let Op::Call(call) = op {
+                self.note_capacity(call);
+            }
             let (holder, assigned) = match (op, result) {
                 (Op::Access { ty, address, stored: Some(value), .. }, _) if ty == "ptr" => {
                     (self.cell(address), value)
@@ -146,6 +149,41 @@ impl<'a> Walk<'a> {
                 self.graph.buffers.entry((site, write)).or_insert(source);
             }
         }
+    }
+
+    /// Notes a call such as `read_word(word, sizeof word)`. If the callee overruns the buffer though
+    /// it was told the size, the bug is its own, whichever buffer it was given.
+    fn note_capacity(&mut self, call: &'a Call) {
+        let sizes: Vec<_> = constants(call).collect();
+        for argument in call.arguments.iter().filter(|_| !sizes.is_empty()) {
+            if let Some((label, n)) = self.fixed_buffer(self.frame.root(&argument.value))
+                && n >= 4
+                && (sizes.contains(&n) || sizes.contains(&(n - 1)))
+            {
+                self.sites.entrust(&call.callee, label);
+            }
+        }
+    }
+
+    /// The label and length of an array, or of the one block that a variable is ever given.
+    fn fixed_buffer(&mut self, root: &'a str) -> Option<(u32, u64)> {
+        let length = |ty: &str| ty.strip_prefix('[')?.split(' ').next()?.parse().ok();
+        let function = self.function;
+        if let Some(object) = self.context.objects.get(root) {
+            return Some((object.label, length(&object.global.ty)?));
+        }
+        if let Some(length) = self.frame.variables.get(root).and_then(|ty| length(ty)) {
+            return Some((self.sites.variable(&function.name, function.line, bare(root)), length));
+        }
+        let Op::Access { address: variable, .. } = &self.values.get(root)?.op else { return None };
+        let mut assigned = function.body.iter().filter_map(|instruction| match &instruction.op {
+            Op::Access { address, stored, .. } if address == variable => stored.as_deref(),
+            _ => None,
+        });
+        let block = self.values.get(assigned.next()?).filter(|_| assigned.next().is_none())?;
+        let call = block.call().filter(|call| self.context.roles.allocates(call))?;
+        let size = constants(call).try_fold(1, u64::checked_mul)?;
+        Some((self.sites.code(&function.name, block.line), size))
     }
 
     fn local(&self, name: &str) -> String {
@@ -197,6 +235,10 @@ impl<'a> Walk<'a> {
         };
         Some(self.graph.node(node))
     }
+}
+
+fn constants(call: &Call) -> impl Iterator<Item = u64> {
+    call.arguments.iter().filter_map(|argument| argument.value.parse().ok())
 }
 
 fn is_merge(text: &str) -> bool {

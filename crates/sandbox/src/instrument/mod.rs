@@ -3,6 +3,7 @@
 //! The checks go in before any optimization, so no fault is optimized away and a bug's name does
 //! not depend on what was inlined.
 
+mod exposed;
 mod families;
 mod frame;
 mod jumps;
@@ -54,6 +55,8 @@ struct Context<'a> {
     roles: Roles<'a>,
     objects: HashMap<&'a str, Object<'a>>,
     setjmp: &'a str,
+    /// The service poisons memory by hand.
+    poisons: bool,
 }
 
 impl Context<'_> {
@@ -67,9 +70,16 @@ impl Context<'_> {
 }
 
 pub struct Instrumented {
-    pub ir: String,
+    ir: String,
     pub sites: SiteTable,
     pub static_slots: u64,
+}
+
+impl Instrumented {
+    /// The two copies of a program differ in one constant, which the optimizer takes from there.
+    pub fn ir(&self, thorough: bool) -> String {
+        format!("{}\n{}", self.ir, constant("thorough", thorough.into()))
+    }
 }
 
 pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
@@ -89,14 +99,18 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     });
     let setjmp = linked.functions.values().find(|f| f.source_name == "cordon_setjmp");
     let setjmp = &setjmp.expect("the C library defines it").name;
-    let context =
-        Context { linked: &linked, roles: Roles::new(&linked), objects: objects.collect(), setjmp };
+    let poisons = linked.functions.values().any(|f| f.source_name == "__asan_poison_memory_region");
+    let (roles, objects) = (Roles::new(&linked), objects.collect());
+    let context = Context { linked: &linked, roles, objects, setjmp, poisons };
 
     families::record(&context, &mut sites);
 
     let mut ir = vec![PREAMBLE.to_string()];
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
     ir.push(object_table(&globals, &context));
+    ir.push(constant("poisons", poisons.into()));
+    // The engine numbers the functions whose address is taken, and the host's may be among them.
+    ir.push(constant("callees", context.roles.indirect_callees + linked.declarations.len()));
     ir.extend(linked.globals.values().map(|global| define_global(global, &context)));
     // Each recursion counts its own depth, so the one that is too deep is the one that is named.
     let recursions = context.roles.cycles.iter().filter(|(function, first)| function == first);
@@ -169,11 +183,13 @@ fn object_table(globals: &[&Global], context: &Context) -> String {
     entries.reverse();
     let (slots, entries) = (entries.len(), entries.join(",\n"));
     let read_only = FIRST_GLOBAL_SLOT as usize + globals.iter().filter(|g| g.constant).count();
-    format!(
-        "@cordon_objects = constant [{slots} x {OBJECT}] [{entries}], align 16\n\
-         @cordon_static_slots = internal constant i32 {slots}\n\
-         @cordon_read_only_slots = internal constant i32 {read_only}"
-    )
+    let table = format!("@cordon_objects = constant [{slots} x {OBJECT}] [{entries}], align 16");
+    [table, constant("static_slots", slots), constant("read_only_slots", read_only)].join("\n")
+}
+
+/// Something that the runtime needs to know about this program.
+fn constant(name: &str, value: usize) -> String {
+    format!("@cordon_{name} = internal constant i32 {value}")
 }
 
 fn define_global(global: &Global, context: &Context) -> String {
@@ -186,7 +202,8 @@ fn define_global(global: &Global, context: &Context) -> String {
 fn declare(function: &Function) -> Option<String> {
     let attributes = match function.source_name.as_str() {
         "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
-        "cordon_fault" | "cordon_overrun" | "cordon_misuse" => "#1",
+        "cordon_fault" | "cordon_overrun" | "cordon_misuse" | "cordon_spoiled" => "#1",
+        "cordon_give_up" => "nounwind cold noreturn",
         _ => "",
     };
     Some(format!("declare {} {attributes}", function.signature()))

@@ -1,12 +1,12 @@
 //! Rewrites one function so that every access goes through a check in `runtime.c`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::frame::{Frame, is_fixed_transfer};
 use super::jumps::{self, Jumps};
 use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
 use super::text::{self, derived, size_of};
-use super::{Context, PROGRAM_MEMORY};
+use super::{Context, PROGRAM_MEMORY, exposed};
 use crate::layout::{access, label};
 use crate::sites::SiteTable;
 
@@ -16,6 +16,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         context,
         sites,
         frame: Frame::new(function),
+        exposed: exposed::addresses(function, &context.linked.types),
         jumps: Jumps::default(),
         bases: HashMap::new(),
         lines: Vec::new(),
@@ -32,11 +33,20 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
     rewriter.lines.join("\n")
 }
 
+/// For a branch that decides whether a loop goes on: its condition, and the loop's body.
+fn loop_condition(branch: &str) -> Option<(&str, &str)> {
+    let (again, targets) = branch.strip_prefix("br i1 ")?.split_once(", label ")?;
+    let body = targets.split(',').next()?;
+    let loops = ["%for.body", "%while.body", "%do.body"].iter().any(|name| body.starts_with(name));
+    (loops && again.starts_with('%')).then_some((again, body))
+}
+
 struct Rewriter<'a> {
     function: &'a Function,
     context: &'a Context<'a>,
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
+    exposed: HashSet<&'a str>,
     jumps: Jumps,
     /// For each value that was loaded from a cursor, what was loaded from its twin.
     bases: HashMap<&'a str, String>,
@@ -90,6 +100,10 @@ impl<'a> Rewriter<'a> {
         for twin in self.frame.cursors.iter().map(|cursor| derived(cursor, "base")) {
             self.lines.push(format!("{twin} = alloca ptr\nstore ptr null, ptr {twin}"));
         }
+        let loops = self.function.body.iter().filter_map(|branch| loop_condition(&branch.text));
+        for streak in loops.map(|(_, body)| derived(body, "streak")).collect::<BTreeSet<_>>() {
+            self.lines.push(format!("{streak} = alloca i64\nstore i64 0, ptr {streak}"));
+        }
         if self.function.calls().any(jumps::is_setjmp) {
             self.lines.push(format!("{} = alloca i8", jumps::FRAME));
         }
@@ -127,21 +141,12 @@ impl<'a> Rewriter<'a> {
             (Some(name), Op::Alloca { ty, count: Some(count), align }) => {
                 self.dynamic_variable(name, ty, count, align);
             }
-            (_, Op::Access { ty, address, stored, before, after }) => {
-                if self.frame.cursors.contains(address.as_str()) {
-                    self.follow_cursor(address, result, stored);
-                }
-                let flags = match stored {
-                    Some(_) => access::WRITE,
-                    None if ty == "ptr" => access::LOADS_POINTER,
-                    None => 0,
-                };
-                let address = match self.frame.variables.get(address.as_str()) {
-                    Some(whole) if whole == ty => derived(address, "place"),
-                    _ => self.check(address, &size_of(ty), flags),
-                };
-                let (before, after) = (self.context.tagged(before), self.context.tagged(after));
-                self.define(result, format!("{before}{address}{after}, {PROGRAM_MEMORY}"));
+            (_, Op::Access { .. }) => self.load_or_store(result, op),
+            (_, Op::Branch) => self.branch(text),
+            (_, Op::Other)
+                if matches!(text.get(..5), Some("sdiv " | "udiv " | "srem " | "urem ")) =>
+            {
+                self.divide(result, &self.context.tagged(text));
             }
             (Some(name), Op::Offset { ty, base, indices }) => {
                 self.define(result, self.context.tagged(text));
@@ -166,6 +171,72 @@ impl<'a> Rewriter<'a> {
             }
             _ => self.define(result, self.context.tagged(text)),
         }
+    }
+
+    fn load_or_store(&mut self, result: &'a Option<String>, op: &'a Op) {
+        let Op::Access { ty, address, stored, before, after } = op else { return };
+        if self.frame.cursors.contains(address.as_str()) {
+            self.follow_cursor(address, result, stored);
+        }
+        let flags = match (stored, ty.as_str(), after.trim_start_matches(", align ")) {
+            (Some(_), ..) => access::WRITE,
+            (_, "ptr", _) => access::LOADS_POINTER,
+            (_, "i16", "2") | (_, "i32" | "float", "4") | (_, "i64" | "double", "8") => {
+                access::ALIGNED_LOAD
+            }
+            _ => 0,
+        };
+        let checked = match self.frame.variables.get(address.as_str()) {
+            Some(whole) if whole == ty => derived(address, "place"),
+            _ => self.check(address, &size_of(ty), flags),
+        };
+        let (before, after) = (self.context.tagged(before), self.context.tagged(after));
+        self.define(result, format!("{before}{checked}{after}, {PROGRAM_MEMORY}"));
+        if ty == "ptr" && self.exposed.contains(address.as_str()) {
+            let label = self.known(self.frame.root(address)).map_or(0, |(.., label)| label);
+            let call = match (stored, result) {
+                (Some(pointer), _) => format!("store_exposed(ptr {address}, ptr {pointer})"),
+                (_, Some(pointer)) => {
+                    format!("load_exposed(ptr {address}, ptr {pointer}, i32 {label})")
+                }
+                _ => return,
+            };
+            self.lines.push(format!("call void @cordon_{}", self.context.tagged(&call)));
+        }
+    }
+
+    /// A loop's condition goes through the runtime, which can end a runaway.
+    fn branch(&mut self, text: &str) {
+        let mut text = self.context.tagged(text);
+        if let Some((again, body)) = loop_condition(&text) {
+            let streak = derived(body, "streak");
+            let checked = self.value(format!("call i1 @cordon_turn(i1 {again}, ptr {streak})"));
+            text = text.replacen(again, &checked, 1);
+        }
+        self.lines.push(text);
+    }
+
+    /// Where a server's processor would trap, this is a fault, and the divisor becomes 1.
+    fn divide(&mut self, result: &Option<String>, text: &str) {
+        let parts = text.split_once(", %").and_then(|(left, divisor)| {
+            let (head, dividend) = left.rsplit_once(' ')?;
+            let bits: u32 = head.rsplit_once(" i")?.1.parse().ok().filter(|bits| *bits <= 64)?;
+            Some((left, bits, dividend, format!("%{divisor}")))
+        });
+        let Some((left, bits, dividend, divisor)) = parts else {
+            return self.define(result, text.to_string());
+        };
+        let mut traps = self.value(format!("icmp eq i{bits} {divisor}, 0"));
+        if text.starts_with('s') {
+            let least =
+                self.value(format!("icmp eq i{bits} {dividend}, {}", i64::MIN >> (64 - bits)));
+            let negates = self.value(format!("icmp eq i{bits} {divisor}, -1"));
+            traps = self.value(format!("select i1 {negates}, i1 {least}, i1 {traps}"));
+        }
+        let access = self.access(0);
+        self.lines.push(format!("call void @cordon_divide(i1 {traps}, i32 {access})"));
+        let divisor = self.value(format!("select i1 {traps}, i{bits} 1, i{bits} {divisor}"));
+        self.define(result, format!("{left}, {divisor}"));
     }
 
     /// The variable's own name becomes the tagged pointer; its memory is `name:place`.
@@ -230,8 +301,12 @@ impl<'a> Rewriter<'a> {
     fn check(&mut self, address: &'a str, size: &str, flags: u32) -> String {
         let (access, root) = (self.access(flags), self.frame.root(address));
         let constant = self.context.objects.get(root).is_some_and(|object| object.global.constant);
+        let has_object = root.starts_with('@') || self.frame.escaping.contains(root);
+        // Only the general check knows what is read-only, or poisoned.
+        let general =
+            (constant && flags & access::WRITE != 0) || (self.context.poisons && has_object);
         let call = match self.known(root) {
-            Some((place, ty, label)) if !constant || flags & access::WRITE == 0 => {
+            Some((place, ty, label)) if !general => {
                 let (room, offset) = (size_of(ty), self.frame.offset(address));
                 format!("@cordon_within(ptr {place}, i64 {room}, i32 {label}, ptr {offset}")
             }
@@ -267,22 +342,6 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    /// Notes a call such as `read_word(word, sizeof word)`. If the callee overruns the array though
-    /// it was told the size, the bug is its own, whichever array it was given.
-    fn note_capacity(&mut self, call: &'a Call) {
-        let sizes: Vec<u64> =
-            call.arguments.iter().filter_map(|size| size.value.parse().ok()).collect();
-        for argument in &call.arguments {
-            let root = self.frame.root(&argument.value);
-            let Some((_, ty, label)) = self.known(root) else { continue };
-            let length =
-                ty.strip_prefix('[').and_then(|ty| ty.split(' ').next()?.parse::<u64>().ok());
-            if length.is_some_and(|n| n >= 4 && (sizes.contains(&n) || sizes.contains(&(n - 1)))) {
-                self.sites.entrust(&call.callee, label);
-            }
-        }
-    }
-
     fn call(&mut self, result: &Option<String>, call: &'a Call) {
         let (roles, callee) = (&self.context.roles, call.callee.as_str());
         if jumps::is_setjmp(call) {
@@ -296,7 +355,6 @@ impl<'a> Rewriter<'a> {
             self.lines.push(format!("call void @cordon_callee(ptr {function}, i32 {access})"));
         }
         let origin = self.context.linked.functions.get(callee).map(|callee| callee.origin);
-        self.note_capacity(call);
         self.announce(
             call,
             indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),

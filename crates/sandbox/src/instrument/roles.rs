@@ -23,6 +23,8 @@ pub struct Roles<'a> {
     pub allocators: BTreeSet<&'a str>,
     /// For a recursive function, the first of those that recurse with it.
     pub cycles: BTreeMap<&'a str, &'a str>,
+    /// How many functions have their address taken.
+    pub indirect_callees: usize,
     jumping: BTreeSet<&'a str>,
 }
 
@@ -58,6 +60,7 @@ impl<'a> Roles<'a> {
                 }
             }
         }
+        roles.indirect_callees = graph.neighbors(INDIRECT).count();
         roles.jumping = Dfs::new(&graph, "@cordon_longjmp").iter(Reversed(&graph)).collect();
         roles
     }

@@ -27,10 +27,12 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_fault" => Func::wrap(store, fault),
         "cordon_overrun" => Func::wrap(store, overrun),
         "cordon_misuse" => Func::wrap(store, misuse),
+        "cordon_spoiled" => Func::wrap(store, |mut guest: Guest, pointer: u64, label: u32| {
+            guest.data_mut().recorder.spoiled(pointer, label);
+        }),
         "cordon_exit" => Func::wrap(store, || -> Result<()> { Err(Stop::Exit.into()) }),
-        "cordon_out_of_memory" => {
-            Func::wrap(store, || -> Result<()> { Err(Stop::Exhausted.into()) })
-        }
+        "cordon_give_up" => Func::wrap(store, || -> Result<()> { Err(Stop::GaveUp.into()) }),
+        "cordon_exhausted" => Func::wrap(store, || -> Result<()> { Err(Stop::Exhausted.into()) }),
         "cordon_print_double" => Func::wrap(store, print_double),
         "cordon_parse_double" => Func::wrap(store, parse_double),
         _ => match (numbers::math(name), numbers::wide(name)) {

@@ -2,16 +2,29 @@
 
 use wasmtime::{Global, Module, Store, Trap, TypedFunc, format_err};
 
-use super::Run;
 use super::imports::{self, Host};
 use super::memory::Memory;
-use super::recorder::{Recorder, Stop};
+use super::recorder::{Recorder, Stop, Trip};
 use crate::Error;
 use crate::layout::STACK_TOP;
 use crate::module::MemoryMap;
 
 /// From the start of the heap to its first block.
 const REQUEST_OFFSET: u64 = 16;
+
+pub struct Run {
+    pub trips: Vec<Trip>,
+    pub steps: u64,
+    pub finished: bool,
+}
+
+/// Why a request must be run again.
+pub enum Undecided {
+    /// A check failed in the quick copy.
+    GaveUp,
+    /// The machine's stack was too small.
+    TooDeep,
+}
 
 pub struct Instance {
     store: Store<Host>,
@@ -49,8 +62,7 @@ impl Instance {
         })
     }
 
-    /// Returns `None` if the machine's stack was too small to tell.
-    pub fn run(&mut self, request: &[u8], steps: i64) -> Result<Option<Run>, Error> {
+    pub fn run(&mut self, request: &[u8], steps: i64) -> Result<Result<Run, Undecided>, Error> {
         let top = STACK_TOP as i64;
         for (global, value) in [(self.stack, top), (self.lowest_stack, top), (self.steps, steps)] {
             global.set(&mut self.store, value.into()).map_err(Error::engine)?;
@@ -69,7 +81,8 @@ impl Instance {
         let finished = match result {
             Ok(()) => true,
             Err(error) => match (error.downcast_ref(), error.downcast_ref()) {
-                (Some(Trap::StackOverflow), _) => return Ok(None),
+                (Some(Trap::StackOverflow), _) => return Ok(Err(Undecided::TooDeep)),
+                (_, Some(Stop::GaveUp)) => return Ok(Err(Undecided::GaveUp)),
                 // Natively these kill the program too, but they are not memory faults.
                 (
                     Some(
@@ -85,6 +98,6 @@ impl Instance {
             },
         };
         let trips = std::mem::take(&mut host.recorder).trips;
-        Ok(Some(Run { trips, steps: steps.abs_diff(left), finished }))
+        Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished }))
     }
 }

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use crate::layout::{DATA_START, FIRST_STACK_SLOT, OBJECT_BYTES, SLOTS, STACK_TOP, label};
+use crate::layout::{
+    DATA_START, FIRST_STACK_SLOT, HEAP_END, OBJECT_BYTES, SHADOW_START, SLOTS, STACK_TOP, label,
+};
 use crate::module::MemoryMap;
 
 /// Of each area, this much stays resident between requests. Clearing it is cheaper than faulting it in.
@@ -27,7 +29,19 @@ pub struct State {
     pub at: u32,
     pub caller: u32,
     pub heap_top: u32,
+    has_shadow: bool,
+    cells: u32,
 }
+
+/// The words of `cordon_state` that the host counts in.
+#[derive(Clone, Copy)]
+pub enum Counter {
+    Strays = 4,
+    Cells = 5,
+}
+
+/// What the host lends at a time to the part of a huge block that has no memory.
+pub const CELL_BYTES: u64 = 256;
 
 impl Memory<'_> {
     /// The bytes that a pointer leads to, whatever its tag.
@@ -41,8 +55,22 @@ impl Memory<'_> {
     }
 
     pub fn state(&self) -> State {
-        let [at, caller, heap_top] = self.words(self.map.state as usize);
-        State { at: at & label::SITE_MASK, caller, heap_top }
+        let [at, caller, heap_top, has_shadow, _, cells] = self.words(self.map.state as usize);
+        State { at: at & label::SITE_MASK, caller, heap_top, has_shadow: has_shadow != 0, cells }
+    }
+
+    pub fn count(&mut self, counter: Counter) {
+        let address = u64::from(self.map.state) + 4 * counter as u64;
+        let [count] = self.words(address as usize);
+        if let Some(word) = self.at(address, 4) {
+            word.copy_from_slice(&count.wrapping_add(1).to_le_bytes());
+        }
+    }
+
+    /// The size that was asked for, which follows the backed part of a huge block.
+    pub fn true_size(&self, partial: &Object) -> u64 {
+        let [low, high] = self.words((u64::from(partial.start as u32) + partial.size) as usize);
+        u64::from(high) << 32 | u64::from(low)
     }
 
     fn address_of(&self, slot: u64) -> usize {
@@ -57,13 +85,22 @@ impl Memory<'_> {
 
     /// Undoes all that a request can have written, so that the next one sees nothing of it.
     pub fn reset(&mut self, variables: &[u8], lowest_stack: u64) {
-        let heap_top = self.state().heap_top.max(self.map.heap) as usize;
+        let State { heap_top, has_shadow, cells, .. } = self.state();
+        let heap_top = heap_top.max(self.map.heap) as usize;
+        let lowest_stack = lowest_stack.min(STACK_TOP) as usize;
+        self.clear(HEAP_END as usize..(HEAP_END + CELL_BYTES * u64::from(cells)) as usize);
+        if has_shadow {
+            for used in [lowest_stack..STACK_TOP as usize, DATA_START as usize..heap_top] {
+                let shadow = SHADOW_START as usize;
+                self.clear(shadow + used.start / 8..shadow + used.end.div_ceil(8));
+            }
+        }
         for slots in [self.map.static_slots.into()..FIRST_STACK_SLOT, FIRST_STACK_SLOT..SLOTS] {
             let unused =
                 slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end);
             self.clear(self.address_of(unused - 1)..self.address_of(slots.start - 1));
         }
-        self.clear(lowest_stack.min(STACK_TOP) as usize..STACK_TOP as usize);
+        self.clear(lowest_stack..STACK_TOP as usize);
         self.clear(self.map.zeroed as usize..self.map.heap as usize);
         self.clear(self.map.heap as usize..heap_top);
         if let Some(bytes) = self.at(self.map.variables.into(), variables.len() as u64) {

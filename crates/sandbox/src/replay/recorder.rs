@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::memory::{Memory, Object};
+use super::memory::{CELL_BYTES, Counter, Memory, Object};
 use crate::layout::{self, FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
-use crate::layout::{access, label, misuse};
+use crate::layout::{HEAP_END, SHADOW_START, access, label, misuse};
 
 /// Distinct trips kept for one request. A request with more counts as over budget.
 pub const TRIPS_MAX: usize = 1024;
@@ -15,6 +15,8 @@ pub const TRIPS_MAX: usize = 1024;
 const FAULTS_MIN: u64 = 1 << 18;
 /// No 32-bit index takes a pointer this far. One that is farther only has its slot by chance.
 const STRAY_BYTES: u64 = 1 << 38;
+/// An access this far outside its object is no harmless slip, and may be part of a runaway loop.
+const FAR_BYTES: u64 = 1024;
 /// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
 const ZERO_READS: u64 = 32;
 
@@ -29,6 +31,7 @@ pub enum Kind {
     StaleVariable,
     StackExhausted,
     WildPointer,
+    Division,
 }
 
 /// What went wrong, and on which line of the service.
@@ -59,6 +62,8 @@ pub enum Stop {
     Exit,
     #[error("the request needs more than the sandbox allows")]
     Exhausted,
+    #[error("a check failed in the quick copy")]
+    GaveUp,
 }
 
 /// An access, counted from the start of its object.
@@ -84,11 +89,15 @@ pub struct Recorder {
     index: BTreeMap<(Place, u32, u32), usize>,
     /// By a heap block's slot, or else a variable's label.
     wounds: BTreeMap<Result<u64, u32>, Wound>,
+    /// Pointers that an overflow inside a struct has spoiled, each with that struct's label.
+    spoiled: BTreeMap<u64, u32>,
+    /// The address of each cell that was lent to a huge block, by slot and place in the block.
+    cells: BTreeMap<(u64, u64), u64>,
 }
 
 impl Recorder {
     pub fn new(request_bytes: usize) -> Recorder {
-        Recorder { faults_left: FAULTS_MIN + 4 * request_bytes as u64, ..Recorder::default() }
+        Recorder { faults_left: FAULTS_MIN + 16 * request_bytes as u64, ..Recorder::default() }
     }
 
     /// An access through a pointer failed. Returns the address to use instead.
@@ -114,7 +123,11 @@ impl Recorder {
         let dead = object.label & label::DEAD != 0;
         let stale = base >> GENERATION_SHIFT != object.start >> GENERATION_SHIFT;
         let (kind, label) = match slot {
-            POISON_SLOT => return self.ignore(memory, &access),
+            POISON_SLOT => {
+                memory.count(Counter::Strays);
+                return self.ignore(memory, &access);
+            }
+            _ if let Some(label) = self.spoiler(base) => (Kind::WildPointer, label),
             _ if object.start == 0 => (Kind::WildPointer, 0),
             FIRST_STACK_SLOT.. if dead || stale => (Kind::StaleVariable, 0),
             _ if dead => (Kind::UseAfterFree, object.label & !label::DEAD),
@@ -130,6 +143,9 @@ impl Recorder {
             return self.ignore(memory, &access);
         }
         let trip = self.note(memory, kind, label, flags, None)?;
+        if access.reach(object.size).1 > FAR_BYTES {
+            memory.count(Counter::Strays);
+        }
         // The old contents of a freed block let the program go on sensibly, as it would natively.
         let (heap, address) =
             (memory.map.heap.into()..u64::from(memory.state().heap_top), u64::from(pointer as u32));
@@ -145,16 +161,23 @@ impl Recorder {
         &mut self,
         memory: &mut Memory,
         block: Option<u64>,
-        object: Object,
+        mut object: Object,
         access: Access,
     ) -> Result<u64, Stop> {
-        let (kind, extent) = access.reach(object.size);
-        if object.label & label::PARTIAL != 0 && kind == Kind::Overrun {
-            return Err(Stop::Exhausted);
+        if object.label & label::PARTIAL != 0 {
+            let size = memory.true_size(&object);
+            if access.reach(size).1 == 0 {
+                return self.lend_cell(memory, &object, &access);
+            }
+            object = Object { size, label: object.label & !label::PARTIAL, ..object };
         }
-        let scratch = if access.flags & access::EXEMPT != 0 {
+        let (kind, extent) = access.reach(object.size);
+        let scratch = if access.escapes_sanitizer(object.size) {
             self.ignore(memory, &access)?
         } else {
+            if extent > FAR_BYTES {
+                memory.count(Counter::Strays);
+            }
             let key = block.ok_or(object.label);
             let wound = self.wounds.get(&key);
             let label = wound.map_or(object.label, |wound| wound.label);
@@ -180,6 +203,40 @@ impl Recorder {
         Ok(scratch)
     }
 
+    /// Finds memory for an access that is inside a huge block, but beyond the part that has any.
+    fn lend_cell(
+        &mut self,
+        memory: &mut Memory,
+        block: &Object,
+        access: &Access,
+    ) -> Result<u64, Stop> {
+        self.spend()?;
+        let offset = (access.offset as u64).checked_sub(block.size).ok_or(Stop::Exhausted)?;
+        let unused = HEAP_END + CELL_BYTES * self.cells.len() as u64;
+        let straddles = offset % CELL_BYTES + access.size > CELL_BYTES;
+        if straddles || access.flags & access::RANGE != 0 || unused == SHADOW_START {
+            return Err(Stop::Exhausted);
+        }
+        let cell = self.cells.entry((block.start, offset / CELL_BYTES)).or_insert_with(|| {
+            memory.count(Counter::Cells);
+            unused
+        });
+        Ok(*cell + offset % CELL_BYTES)
+    }
+
+    pub fn spoiled(&mut self, pointer: u64, label: u32) {
+        if self.spoiled.len() == TRIPS_MAX {
+            self.spoiled.pop_last();
+        }
+        self.spoiled.insert(pointer, label & label::SITE_MASK);
+    }
+
+    /// The struct in which this pointer was spoiled, if it was. It may have been stepped since.
+    fn spoiler(&self, pointer: u64) -> Option<u32> {
+        let near = self.spoiled.range(pointer.saturating_sub(FAR_BYTES)..=pointer);
+        near.map(|(_, label)| *label).next_back()
+    }
+
     fn ignore(&mut self, memory: &mut Memory, access: &Access) -> Result<u64, Stop> {
         self.spend()?;
         self.ignored += 1;
@@ -194,7 +251,13 @@ impl Recorder {
         let (kind, label, site) = match misuse {
             misuse::STACK_OVERFLOW => (Kind::StackExhausted, subject as u32, subject as u32),
             misuse::OVERLAP => (Kind::Overlap, object.label, 0),
+            misuse::DIVISION => {
+                return self
+                    .note(memory, Kind::Division, 0, (subject as u32) << access::SITE_SHIFT, None)
+                    .map(drop);
+            }
             _ if slot == POISON_SLOT => return self.spend(),
+            _ if let Some(label) = self.spoiler(subject) => (Kind::WildPointer, label, 0),
             _ if freed => (Kind::DoubleFree, object.label & !label::DEAD, 0),
             _ => (Kind::BadFree, 0, 0),
         };
@@ -249,6 +312,14 @@ impl Access {
             Ok(offset) => (Kind::Overrun, offset.saturating_add(self.size).saturating_sub(room)),
             Err(_) => (Kind::Underrun, self.offset.unsigned_abs()),
         }
+    }
+
+    /// AddressSanitizer skips exempt functions, and looks only at the first 8-byte granule of a
+    /// load that ought to be aligned.
+    fn escapes_sanitizer(&self, room: u64) -> bool {
+        let starts_in_whole_granule = (self.offset as u64) < room / 8 * 8;
+        self.flags & access::EXEMPT != 0
+            || (self.flags & access::ALIGNED_LOAD != 0 && starts_in_whole_granule)
     }
 
     /// Prepares the scratch area to take this access, which has now failed `times` times.

@@ -115,6 +115,47 @@ static void look_back(const uint8_t *p, size_t n) {
     if (n > 1) memcpy(copied, window - n, n % 2 + 1); else sink = window[-1];
 }
 
+/* r: a 32-bit length that loops obey, one of them around a shorter one. */
+static void runaway(const uint8_t *p, size_t n) {
+    uint8_t *items = malloc(8);
+    uint32_t count = n ? *p << 24 : 0;
+    if (n == 1) for (uint32_t i = 0; i < count; i++) items[i] = i;
+    else if (n == 2) for (uint32_t i = 0; i < count; i++) copy(items + 2 * i, p, 2);
+    else if (n == 3) do sink += *items++; while (--count);
+}
+
+/* s: an overflow that spoils a pointer in its struct, and may or may not leave the struct. */
+struct account { uint8_t name[16]; char *role, *note; };
+static void describe(struct account *account) { sink = strlen(account->role); free(account->note); }
+static void spoil(const uint8_t *p, size_t n) {
+    struct account *account = malloc(sizeof *account);
+    account->role = "guest", account->note = 0;
+    copy(account->name + (n && *p == 'n' ? 24 : 0), p, n);
+    describe(account);
+}
+
+/* A, B: two over-reads of the request, through a shared wrapper around memcpy. */
+static void take(uint8_t *to, const uint8_t *from, size_t n) { memcpy(to, from, n); }
+static void echo(const uint8_t *p, size_t n) { uint8_t out[256]; if (n) take(out, p, *p); }
+static void relay(const uint8_t *p, size_t n) { uint8_t out[256]; if (n) take(out, p, *p); }
+
+/* C: like h, for blocks on the heap. */
+static void fill_word(char *to, size_t size, const uint8_t *p, size_t n) {
+    size_t i = 0;
+    for (; i < n && i < size && p[i] != ' '; i++) to[i] = p[i];
+    to[i] = 0;
+}
+static void two_blocks(const uint8_t *p, size_t n) {
+    char *user = malloc(8);
+    char *host = calloc(1, 12);
+    if (n && *p == 'u') fill_word(user, 8, p, n); else fill_word(host, 12, p, n);
+}
+
+/* y, z, Z: no bug, but more memory than the sandbox has: kept, zeroed again, or grown. */
+static void hoard(void) { char *s = malloc(1 << 30); s[0] = 1, s[(1 << 30) - 1] = 2; if (s[(1 << 30) - 1] != 2) reply[sink | 32] = 0; }
+static void churn(void) { char *s = calloc(20, 1 << 20); if (s[70000]++) reply[sink | 32] = 0; free(s); }
+static void swell(void) { static char *s; static size_t size; s = realloc(s, size += 1 << 20); }
+
 /* t: reads a byte too many, as benign requests show. Other kinds and extents are bugs. */
 static long touch(uint8_t *p, size_t at, int write) { if (write) p[at] = 0; return p[at]; }
 static void sloppy(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
@@ -153,11 +194,19 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'o': huge_index(p, n); break;
         case 'p': rebase(p, n); break;
         case 'q': look_back(p, n); break;
+        case 'r': runaway(p, n); break;
+        case 's': spoil(p, n); break;
         case 't': sloppy(p, n); break;
         case 'u': elsewhere(p, n); break;
         case 'v': exempt(p, n); break;
         case 'w': forever(p, n); break;
         case 'x': linger(p, n); break;
+        case 'y': hoard(); break;
+        case 'z': churn(); break;
+        case 'Z': swell(); break;
+        case 'A': echo(p, n); break;
+        case 'B': relay(p, n); break;
+        case 'C': two_blocks(p, n); break;
         }
     }
     return 0;

@@ -2,6 +2,9 @@
  * clean for some values of `n` from 0 to 24 and faulty for others, and the edge is what counts. */
 #include <alloca.h>
 #include <arpa/inet.h>
+#include <iconv.h>
+#include <regex.h>
+#include <sanitizer/asan_interface.h>
 #include <setjmp.h>
 #include <stdarg.h>
 #include <strings.h>
@@ -15,6 +18,7 @@ struct tail { int size; char data[12]; };
 static volatile long sink;
 static void *volatile escaped;
 static char before[13], global[13], after[13];
+static _Alignas(16) char pool[64];
 static const int constants[13] = {1, 2, 3};
 static _Thread_local char *cursor;
 static jmp_buf jump;
@@ -29,6 +33,14 @@ static OPAQUE char *returned(void) { char frame[13] = ""; return hide(frame); }
 static OPAQUE long by_value(struct tail tail, int n) { return ((char *)hide(tail.data))[n]; }
 static OPAQUE void thrower(int n) { char frame[8]; hide(frame); longjmp(jump, n + 1); }
 static OPAQUE long recurse(long depth) { char frame[200]; hide(frame); return depth ? recurse(depth - 1) + frame[0] : 0; }
+/* A piece of `size` bytes, at byte 16 of an arena that is otherwise poisoned. */
+static OPAQUE char *piece(char *arena, size_t size) {
+    ASAN_UNPOISON_MEMORY_REGION(arena, 64);
+    memset(arena, 'a', 63), arena[63] = 0;
+    ASAN_POISON_MEMORY_REGION(arena, 64);
+    ASAN_UNPOISON_MEMORY_REGION(arena + 16, size);
+    return arena + 16;
+}
 static int compare(const void *a, const void *b) { return *(char *)a - *(char *)b; }
 static OPAQUE int format(char *to, size_t size, const char *format, ...) {
     va_list list, copy;
@@ -162,6 +174,22 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(inet_pton(AF_INET6, "::1", block(n)))
     CASE(sink = wcslen(wmemset(calloc(5, sizeof(wchar_t)), 'a', n / 4 > 5 ? 5 : n / 4)))
     CASE(time_t now = 0; hide(gmtime_r(&now, (struct tm *)block(40 + n))))
+    CASE(sink = *(uint32_t *)(block(16) + n))
+    CASE(sink = *(uint64_t *)(heap + n))
+    CASE(piece(block(64), 13)[n] = 1)
+    CASE(sink = piece(block(64), 13)[12 - n])
+    CASE(piece(pool, 13); pool[16 + n] = 1)
+    CASE(memset(piece(block(64), 13), 0, n))
+    CASE(memcpy(block(40), piece(pool, n), 11))
+    CASE(sink = strnlen(piece(block(64), 13), n))
+    CASE(char *arena = block(64); ASAN_POISON_MEMORY_REGION(arena + 5, n); sink = arena[6] + arena[17])
+    CASE(char *arena = block(64); piece(arena, 13); free(arena); memset(block(64), 0, 50 + n))
+    CASE(sink = 100 / (n - 9))
+    CASE(sink = (long)hide((void *)INT64_MIN) % (n - 9 | 1))
+    CASE(((char *)hide(malloc(40 << 20)))[(40 << 20) - 9 + n] = 1)
+    CASE(char *huge = hide(calloc(50, 1 << 20)); memcpy(huge + (40 << 20), "abcdefghijklmnopqrstuvwxyz", n); heap[huge[(40 << 20) + 9]] = 1)
+    CASE(regex_t regex; regcomp(&regex, "a*b", 0); sink = regexec(&regex, field(n, 'a'), 0, 0, 0))
+    CASE(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
     default: abort();
     }
     return 0;

@@ -2,11 +2,14 @@
  * out is hashed, and one bit of the hash decides whether to fault: so verdicts agree only if the
  * two libraries do. */
 #include <arpa/inet.h>
+#include <complex.h>
 #include <ctype.h>
 #include <errno.h>
 #include <fnmatch.h>
+#include <iconv.h>
 #include <libgen.h>
 #include <math.h>
+#include <regex.h>
 #include <stdarg.h>
 #include <time.h>
 
@@ -59,10 +62,41 @@ static void others(int which, char *s) {
     }
 }
 
+static void match(const char *pattern, int flags, const char *s) {
+    regex_t regex;
+    regmatch_t found[4];
+    if (regcomp(&regex, pattern, flags)) return mix("refused");
+    if (!regexec(&regex, s, 4, found, 0))
+        for (int i = 0; i < 4; i++) mix("%zu %d %d", regex.re_nsub, found[i].rm_so, found[i].rm_eo);
+    regfree(&regex);
+}
+
+static void convert(const char *to, const char *from, char *s, size_t room) {
+    char bytes[200], *out = bytes;
+    size_t left = strlen(s);
+    iconv_t conversion = iconv_open(to, from);
+    int error = iconv(conversion, &s, &left, &out, &room) == -1 ? errno : 0;
+    mix("%d %zu %zu", error, left, room);
+    while (out > bytes) mix("%d", *--out);
+    iconv_close(conversion);
+}
+
+static void rarer(int which, char *s) {
+    double complex z = strtol(s, 0, 10) % 1000 + 0.37 + (strlen(s) - 2.3) * I;
+    switch (which) {
+    case 0: return match("^([0-9]{1,3})(\\.[0-9]+)*([^0-9]|$)", REG_EXTENDED, s), match("(e|E-|0x)[[:xdigit:]]{2,}|(:+)\\w?", REG_EXTENDED | REG_ICASE, s);
+    case 1: return match("\\([1-7]\\{2\\}\\)*[]:,-]\\(.\\)\\|\\<word$", 0, s), match("(2|25|255)(5*)\\b", REG_EXTENDED, s);
+    case 2: return match(s, REG_EXTENDED, "1.2.255:0x fF,word"), match(s, 0, "7+1 e::");
+    case 3: return convert("UTF-16", "UTF-8", s, 200), convert("utf-8", "ISO-8859-1", s, 9), convert("ASCII", "UTF-8", s, 200);
+    case 4: return convert("UTF-8", "UTF-16BE", s, 200), convert("UTF-32LE", "UTF-16", s, 30), convert("LATIN1", "UTF-8", s + !!*s, 200);
+    case 5: z = csqrt(z * z / (z + I)) + clog(conj(z)); return mix("%.4g %.4g %.4g", creal(z), cimag(z), cabs(cexp(z / 99)));
+    }
+}
+
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char *s = strndup((const char *)data + 1, size - 1);
     hash = 0;
-    data[0] < 8 ? numbers(data[0], s) : others(data[0] - 8, s);
+    data[0] < 8 ? numbers(data[0], s) : data[0] < 19 ? others(data[0] - 8, s) : rarer(data[0] - 19, s);
     free(s);
     if (hash * 0x9e3779b97f4a7c15 >> 63) *(volatile char *)s;
     return 0;

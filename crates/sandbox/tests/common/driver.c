@@ -17,7 +17,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 __attribute__((weak)) int LLVMFuzzerInitialize(int *count, char ***arguments) { return 0; }
 
 const char *__asan_default_options(void) {
-    return "detect_leaks=0:symbolize=0:allocator_may_return_null=1:handle_sigfpe=0:exitcode=77";
+    return "detect_leaks=0:symbolize=0:allocator_may_return_null=1:exitcode=77";
 }
 /* Writing the report is most of the cost of a fault. */
 void __asan_on_error(void) { _exit(FAULT); }

@@ -1,0 +1,121 @@
+/* The heap. Slots are never reused, so memory can be, and a stale pointer still fails. */
+
+enum { LINK_BYTES = 4, QUARANTINE_BYTES = 256 << 10, FILLED_BYTES = 4096, BACKED_BYTES = 32 << 20 };
+static u32 free_lists[96];
+static u64 zeroed_again;
+extern char __heap_base[];
+
+/* Blocks come in four sizes for each power of two, with a link for the free list before them. */
+static INLINE u32 step_shift(u64 size) { return 61 - __builtin_clzll((size + LINK_BYTES - 1) | 64); }
+static INLINE u32 steps(u64 size) { return (size + LINK_BYTES - 1) >> step_shift(size); }
+static INLINE u32 class_of(u64 size) { return (step_shift(size) - 4) * 4 + steps(size); }
+static INLINE u64 capacity(u64 size) { return (u64)(steps(size) + 1) << step_shift(size); }
+
+static u32 carve(u64 size, u64 alignment) {
+    u32 *list = &free_lists[class_of(size)], address = *list;
+    if (address && alignment <= 16 && cordon_state.heap_top > (u64)__heap_base + QUARANTINE_BYTES) {
+        *list = ((u32 *)address_of(address))[-1];
+        return address;
+    }
+    u64 start = (cordon_state.heap_top + alignment - 1) & -alignment;
+    u64 top = start + capacity(size);
+    if (top >= HEAP_END) cordon_exhausted();
+    cordon_state.heap_top = top;
+    return start;
+}
+
+static INLINE void *enrol(u32 address, u64 size, u32 label) {
+    if (heap_slot == FIRST_STACK_SLOT - 1) cordon_exhausted();
+    *in_slot(heap_slot) = (struct object){tag(heap_slot, address), size, label};
+    return (void *)tag(heap_slot++, address);
+}
+
+/* The most memory that a new block may have. It halves with each 12 MB that the heap fills, down to
+ * 1 KB, so that no run of huge requests can end the replay; nor can zeroing the same one for ever. */
+static u64 allowance(u64 size, int zeroed) {
+    int reusable = free_lists[class_of(size)];
+    if (reusable && zeroed && size > 64 << 10 && (zeroed_again += size) > 64 << 20) return 64 << 10;
+    u64 bytes = 1024ull << (HEAP_END - cordon_state.heap_top) / (12 << 20);
+    return reusable || bytes > BACKED_BYTES ? BACKED_BYTES : bytes;
+}
+
+static INLINE u64 *true_size(struct object *partial) { return address_of(partial->start + partial->size); }
+
+/* As under AddressSanitizer, an empty block has one byte and a new one starts as 0xbe. A block that
+ * is larger than its allowance is PARTIAL: only the start is backed, and its true size follows.
+ * `kept` bytes must be backed whatever the allowance. */
+static INLINE void *allocate(u64 size, u64 alignment, int zeroed, u64 kept) {
+    if (size > 1ull << 40 || alignment > BACKED_BYTES) return 0;
+    u32 label = cordon_thorough ? cordon_state.at : 0;
+    u64 backed = size ? size : 1;
+    if (!LIKELY(size <= 1024)) {
+        u64 most = allowance(size > BACKED_BYTES ? BACKED_BYTES - 16 : size, zeroed);
+        u64 part = (most < kept + 16 ? capacity(kept + 16) : most) - 16;
+        if (size > most && size > part) backed = part, label |= PARTIAL;
+    }
+    u32 untouched = cordon_state.heap_top, address = carve(backed, alignment < 16 ? 16 : alignment);
+    if (!zeroed) fill(address_of(address), 0xbe, backed < FILLED_BYTES ? backed : FILLED_BYTES);
+    else if (address < untouched) fill(address_of(address), 0, backed);
+    void *block = enrol(address, backed, label);
+    if (label & PARTIAL) *true_size(object_of((u64)block)) = size;
+    return block;
+}
+
+void *cordon_allocate(size_t size, size_t alignment) { return allocate(size, alignment, 0, 0); }
+void *cordon_allocate_zeroed(size_t size) { return allocate(size, 0, 1, 0); }
+
+static struct object *live_block(u64 pointer) {
+    struct object *object = object_of(pointer);
+    u64 slot = pointer >> SLOT_SHIFT;
+    if (slot >= cordon_static_slots && slot < heap_slot && object->start == pointer && object->size)
+        return object;
+    cordon_misuse(BAD_FREE, pointer);
+    return 0;
+}
+
+void cordon_release(void *block) {
+    struct object *object = live_block((u64)block);
+    if (!object) return;
+    u32 *list = &free_lists[class_of(object->size)];
+    ((u32 *)address_of(object->start))[-1] = *list;
+    *list = object->start;
+    end(object);
+}
+
+/* The block always gets a new slot, as it always moves under AddressSanitizer. It keeps its label,
+ * so that how often a buffer has grown does not change the name of its bug. */
+void *cordon_resize(void *block, size_t size) {
+    struct object *old = live_block((u64)block);
+    if (!old) return cordon_allocate(size, 0);
+    u32 label = (old->label & ~PARTIAL) | SETTLED, kept = old->size < size ? old->size : size;
+    if (old->label & PARTIAL) {
+        /* The host's cells go by slot, and would be lost. */
+        if (cordon_state.cells) cordon_exhausted();
+        if (size > old->size && size <= 1ull << 40) {
+            *true_size(old) = size;
+            end(old);
+            return enrol(old->start, kept, label | PARTIAL);
+        }
+    }
+    if (size <= BACKED_BYTES && class_of(size) == class_of(old->size)) {
+        u64 filled = size < FILLED_BYTES ? size : FILLED_BYTES;
+        if (kept < filled) __builtin_memset(address_of(old->start + kept), 0xbe, filled - kept);
+        end(old);
+        return enrol(old->start, size, label);
+    }
+    void *moved = allocate(size, 0, 0, kept);
+    if (!moved) return 0;
+    object_of((u64)moved)->label = label | (object_of((u64)moved)->label & PARTIAL);
+    __builtin_memcpy(address_of((u64)moved), address_of((u64)block), kept);
+    cordon_release(block);
+    return moved;
+}
+
+/* A wrapper around malloc hands its new block over: the block is named after the wrapper's caller. */
+INLINE u64 cordon_origin(void) { return (u64)heap_slot << 32 | cordon_state.at; }
+
+INLINE void cordon_hand_over(void *block, u64 origin) {
+    u64 slot = (u64)block >> SLOT_SHIFT;
+    if (!cordon_thorough || slot < origin >> 32 || slot >= heap_slot || in_slot(slot)->label & SETTLED) return;
+    in_slot(slot)->label = (in_slot(slot)->label & ~(SITE_MASK | FIXED)) | (u32)origin;
+}

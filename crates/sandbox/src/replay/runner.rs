@@ -1,0 +1,82 @@
+//! Takes a request through the quick copy of a program, and if need be through the thorough one.
+
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use super::code::{Code, Stack};
+use super::instance::{Instance, Run, Undecided};
+use crate::Error;
+use crate::module::{Executable, MemoryMap};
+
+const IDLE_INSTANCES_MAX: usize = 8;
+
+pub struct Runner {
+    quick: Pool,
+    thorough: Pool,
+}
+
+impl Runner {
+    pub fn new(quick: Executable, thorough: Executable, cache: &Path) -> Result<Runner, Error> {
+        Ok(Runner { quick: Pool::new(quick, cache)?, thorough: Pool::new(thorough, cache)? })
+    }
+
+    pub fn run(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
+        match self.quick.run(request, steps)? {
+            Some(run) => Ok(run),
+            None => self.run_thoroughly(request, steps),
+        }
+    }
+
+    pub fn run_thoroughly(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
+        let run = self.thorough.run(request, steps)?;
+        run.ok_or_else(|| Error::engine("the request recurses too deeply"))
+    }
+}
+
+/// One copy's code, and its instances that are waiting for a request.
+struct Pool {
+    code: Code,
+    memory: MemoryMap,
+    idle: Mutex<Vec<Instance>>,
+}
+
+impl Pool {
+    fn new(Executable { wasm, memory }: Executable, cache: &Path) -> Result<Pool, Error> {
+        Ok(Pool { code: Code::cached(wasm, cache)?, memory, idle: Mutex::default() })
+    }
+
+    /// Returns `None` if this copy cannot tell.
+    fn run(&self, request: &[u8], steps: i64) -> Result<Option<Run>, Error> {
+        let idle = self.idle().pop();
+        let mut instance = idle.map_or_else(|| self.instantiate(Stack::Callers), Ok)?;
+        let run = instance.run(request, steps)?;
+        let mut idle = self.idle();
+        if idle.len() < IDLE_INSTANCES_MAX {
+            idle.push(instance);
+        }
+        drop(idle);
+        match run {
+            Err(Undecided::TooDeep) => self.run_deep(request, steps),
+            run => Ok(run.ok()),
+        }
+    }
+
+    /// How soon the machine's stack runs out depends on the machine, so it must never decide a
+    /// verdict. The rare deep request gets a stack on which the module's own count ends it first.
+    fn run_deep(&self, request: &[u8], steps: i64) -> Result<Option<Run>, Error> {
+        let thread = std::thread::Builder::new().stack_size(Stack::Deep.bytes() + (1 << 20));
+        std::thread::scope(|scope| {
+            let deep = || Ok(self.instantiate(Stack::Deep)?.run(request, steps)?.ok());
+            let thread = thread.spawn_scoped(scope, deep).map_err(Error::engine)?;
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    fn instantiate(&self, stack: Stack) -> Result<Instance, Error> {
+        Instance::new(&self.code.module(stack)?, self.memory).map_err(Error::engine)
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Vec<Instance>> {
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
