@@ -9,7 +9,7 @@ use std::sync::{Arc, RwLock};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message};
-use cordon_ledger::{Digest, Module};
+use cordon_ledger::{Chain, Digest, Module};
 use cordon_sandbox::Program;
 
 use crate::Config;
@@ -23,15 +23,21 @@ pub(crate) struct Programs {
 }
 
 impl Programs {
-    pub fn new(config: &Config) -> Self {
-        Self {
+    /// Loads the builds that have signatures, so that a restarted host blocks at once.
+    pub fn open(config: &Config, chain: &Chain) -> Self {
+        let programs = Self {
             folders: [config.data.join("modules")]
                 .into_iter()
                 .chain(config.modules.iter().cloned())
                 .collect(),
             code_cache: config.code_cache.clone().unwrap_or_else(|| config.data.join("code")),
             loaded: RwLock::default(),
+        };
+        for (_, build) in chain.services().live().filter(|(_, build)| !build.enforced.is_empty()) {
+            // The host asks for every module again, and fetches those that fail.
+            programs.load(&build.module, None, false).ok();
         }
+        programs
     }
 
     pub fn get(&self, digest: Digest) -> Option<Arc<Program>> {

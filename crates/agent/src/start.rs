@@ -60,6 +60,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     crate::verifier::rehearse(host.chain());
     let guard = Guard::default();
     guard.rebuild(host.chain());
+    let programs = Programs::open(config, host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {
         Some(wrap) => wrap(host, &setup),
         None => Box::new(host),
@@ -76,7 +77,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         store: Mutex::new(store),
         config: config.clone(),
         guard,
-        programs: Programs::new(config),
+        programs,
         detections: Detections::new(),
         timeline: Mutex::default(),
         metrics,

@@ -1,4 +1,4 @@
-//! Bodies that the API cannot keep: it never takes one for reported, or for checked.
+//! The API's edges: bodies that it cannot keep, and the first moment of a restart.
 #![cfg(feature = "lab")]
 
 mod common;
@@ -7,8 +7,10 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use common::{cordon, json};
+use serde_json::Value;
 
 const SERVICE: &str = "name = 'roomy'\nsources = ['harness.c']\nmax_request_bytes = 8388608";
 const HARNESS: &str = "static volatile char table[8];
@@ -33,6 +35,10 @@ fn finish(mut api: UnixStream, body: &[u8]) -> io::Result<String> {
 
 fn post(api: &str, call: &str, body: &[u8]) -> io::Result<String> {
     finish(begin(api, call, body.len())?, body)
+}
+
+fn operate(dir: &Path, command: &str) -> io::Result<()> {
+    cordon(dir, &format!("{command} --config fleet/operator.toml")).output().map(drop)
 }
 
 /// Runs `test` with the fleet's folder and one host's socket. `roomy` is in the folder.
@@ -61,16 +67,40 @@ fn an_exploit_padded_beyond_one_message_is_refused() {
 #[test]
 fn an_exploit_that_began_to_arrive_before_its_service_did_is_not_allowed() {
     let [slow, prompt] = on_fleet("", |dir, api| {
-        let operate = |command: &str| {
-            cordon(dir, &format!("{command} --config fleet/operator.toml")).output()
-        };
         let slow = begin(api, "check", 1)?;
-        operate("enrol roomy")?;
-        operate("status --wait 1")?;
+        operate(dir, "enrol roomy")?;
+        operate(dir, "status --wait 1")?;
         post(api, "detections", &[TRIPS_THE_BUG])?;
-        operate("status --wait 2")?;
+        operate(dir, "status --wait 2")?;
         Ok([finish(slow, &[TRIPS_THE_BUG])?, post(api, "check", &[TRIPS_THE_BUG])?])
     });
     assert!(prompt.contains("\"block\""), "{prompt}");
     assert!(slow.contains("catching_up") || slow.contains("\"block\""), "{slow}");
+}
+
+#[test]
+fn a_restarted_host_blocks_what_it_knew_from_its_first_answer() {
+    let first = on_fleet("--service roomy", |dir, api| {
+        post(api, "detections", &[TRIPS_THE_BUG])?;
+        operate(dir, "status --wait 1")?;
+        let host = &json(&dir.join("fleet/fleet.json"))["hosts"][0];
+        // It saves its log before it lets go of its socket.
+        Command::new("sh").args(["-c", &format!("kill {}", host["pid"])]).status()?;
+        while Path::new(api).exists() {
+            std::thread::yield_now();
+        }
+        let mut argv = host["command"].as_array().into_iter().flatten().flat_map(Value::as_str);
+        let mut again = Command::new(argv.next().unwrap_or_default())
+            .args(argv)
+            .stderr(Stdio::null())
+            .spawn()?;
+        let first = loop {
+            match post(api, "check", &[TRIPS_THE_BUG]) {
+                Err(_) if again.try_wait()?.is_none() => std::thread::yield_now(),
+                first => break first,
+            }
+        };
+        again.kill().and_then(|()| again.wait()).and(first)
+    });
+    assert!(first.contains("\"block\""), "{first}");
 }
