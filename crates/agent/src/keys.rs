@@ -116,7 +116,8 @@ impl KeyFolder {
         Ok(())
     }
 
-    /// Whether the host has started before. Only a first member needs that to be `durable`.
+    /// Leaves a mark, and returns whether the host may have started before. A member's mark must
+    /// be `durable`; if it cannot be made so, this start is taken for a restart, which is safe.
     pub(crate) fn note_start(&self, durable: bool) -> bool {
         let Ok(mark) = File::create_new(self.path.join(STARTED)) else { return true };
         durable && mark.sync_all().and_then(|()| File::open(&self.path)?.sync_all()).is_err()

@@ -171,7 +171,9 @@ impl Board {
         let inside = |host: u32| self.cuts().get(host as usize).map_or(0, |w| w.load(SeqCst));
         let (from, to) = (inside(from), inside(to));
         let (leaving, entering) = (from & !to, to & !from);
-        (leaving | entering & !self.words()[CUTS_ONE_WAY].load(SeqCst)) & in_force == 0
+        let both_ways = !self.words()[CUTS_ONE_WAY].load(SeqCst);
+        let crossed = leaving | (entering & both_ways);
+        crossed & in_force == 0
     }
 
     pub fn role(&self, host: u32) -> Role {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{HostId, LogIndex, Order};
+use cordon_ledger::{Fleet, HostId, LogIndex, Order};
 use serde::Serialize;
 
 use crate::audit::{Export, audit_export};
@@ -16,7 +16,7 @@ use crate::orders::Proposal;
 use crate::{Session, dashboard};
 
 #[derive(clap::Args)]
-pub struct Fleet {
+pub struct FleetOptions {
     /// The operator's TOML file
     #[arg(long, value_name = "FILE", default_value = "operator.toml")]
     config: PathBuf,
@@ -30,7 +30,7 @@ pub struct With<T: clap::Args> {
     #[command(flatten)]
     args: T,
     #[command(flatten)]
-    fleet: Fleet,
+    fleet: FleetOptions,
 }
 
 #[derive(clap::Subcommand)]
@@ -89,7 +89,7 @@ pub enum See {
         #[arg(long, value_name = "ENTRIES", num_args = 0..=1, default_missing_value = "0")]
         wait: Option<u64>,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// List the log's entries
     Log {
@@ -97,7 +97,7 @@ pub enum See {
         #[arg(long, value_name = "INDEX", default_value_t = 1)]
         from: u64,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Say why an entry is in the log, or why a request is blocked
     Explain {
@@ -106,7 +106,7 @@ pub enum See {
         /// A file that holds the request
         request: Option<PathBuf>,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Verify the whole log, and replay its evidence
     Audit {
@@ -117,10 +117,10 @@ pub enum See {
         #[arg(long, value_name = "FILE")]
         export: Option<PathBuf>,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Send a harmless bug down the whole path, and time it
-    Drill(Fleet),
+    Drill(FleetOptions),
     /// Serve a live, read-only page
     Dashboard {
         /// Anyone who can reach this address can see the page
@@ -144,7 +144,7 @@ pub enum Act {
         #[arg(value_parser = ["on", "off"])]
         switch: String,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Enrol a service, or upgrade it and carry its signatures over
     #[command(visible_alias = "upgrade", alias = "enroll")]
@@ -155,22 +155,22 @@ pub enum Act {
         #[arg(long)]
         force: bool,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Stop guarding a service
     Retire {
         service: String,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Get the signatures of another fleet's export certified on this one
     Import {
         export: PathBuf,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
     /// Draw a new committee now
-    Rotate(Fleet),
+    Rotate(FleetOptions),
     /// Add, change or remove a host
     #[command(subcommand)]
     Host(Host),
@@ -181,7 +181,7 @@ pub enum Act {
         #[arg(long)]
         show: bool,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
 }
 
@@ -205,7 +205,7 @@ pub enum Host {
     Leave {
         id: u32,
         #[command(flatten)]
-        fleet: Fleet,
+        fleet: FleetOptions,
     },
 }
 
@@ -295,22 +295,18 @@ fn act(command: Act) -> Result<()> {
     }
 }
 
-fn record(
-    fleet: &cordon_ledger::Fleet,
-    id: HostId,
-    host: &Listed,
-) -> Result<cordon_ledger::HostRecord> {
+fn record(fleet: &Fleet, id: HostId, host: &Listed) -> Result<cordon_ledger::HostRecord> {
     let record = host.record(Path::new(""), &fleet.charter().datacenters)?;
     let others = fleet.hosts().filter(|&other| other != id).filter_map(|other| fleet.get(other));
     founding::check_distinct(others.chain([&record])).map(|()| record)
 }
 
-impl Fleet {
+impl FleetOptions {
     fn connect(&self) -> Result<Session> {
         Session::connect(&self.config)
     }
 
-    fn order(&self, make: impl FnOnce(&cordon_ledger::Fleet) -> Result<Order>) -> Result<()> {
+    fn order(&self, make: impl FnOnce(&Fleet) -> Result<Order>) -> Result<()> {
         self.saved(|session| session.order(make(session.chain().fleet())?))
     }
 

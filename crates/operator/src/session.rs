@@ -131,6 +131,7 @@ impl Session {
             self.send(self.members().into_iter().chain(others), Message::Roll { nonce });
             let (height, until) = (self.chain().height(), Instant::now() + self.patience());
             let committee = self.chain().committee().clone();
+            // Listen until a quorum bears out our log, or a correct member is ahead of it.
             while !self.is_vouched_for(&answers)
                 && self.members_whose(&answers, |a| a.height > height) < committee.plurality()
                 && let Some(answer) = self.next_presence(nonce, until)
@@ -138,10 +139,12 @@ impl Session {
                 answers.extend([answer]);
             }
             if self.is_vouched_for(&answers) {
+                // Whoever claimed more before, and did not deliver, is not waited for again.
                 answers.retain(|host, answer| answer.height <= height || !failed.contains(host));
             }
             let ahead = answers.iter().filter(|(_, answer)| answer.height > height);
             failed.extend(self.download(ahead.map(|(&host, a)| (host, a.height)).collect()));
+            // A call that led to a newer committee is progress, and is not counted.
             calls += u32::from(self.chain().committee().epoch() == committee.epoch());
             if !answers.is_empty() {
                 reach = if self.is_vouched_for(&answers) { Reach::Quorum } else { Reach::Some };

@@ -194,12 +194,14 @@ impl Stage {
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_MAX));
         let (mut then, mut due) = (self.now(), -rng.sample::<f64, _>(Exp1));
         let playing = || self.world.lock().playing.contains(&step);
+        let rate_now = || {
+            let world = self.world.lock();
+            if world.backlog.is_some() { 0.0 } else { rate(&world) }
+        };
         while playing() {
             tokio::time::sleep(TICK).await;
             let elapsed = (self.now() - std::mem::replace(&mut then, self.now())) as f64 / 1e6;
-            due += Some(self.world.lock())
-                .filter(|w| w.backlog.is_none())
-                .map_or(0.0, |w| rate(&w) * elapsed);
+            due += rate_now() * elapsed;
             while due >= 0.0 && playing() {
                 due -= rng.sample::<f64, _>(Exp1);
                 let Some(request) = arrival(&mut rng) else { continue };
