@@ -25,4 +25,5 @@ One file for each key decision: the problem, the options with their numbers, and
 - The lab: [measuring](lab-measuring.md), [many machines](lab-many-machines.md), [the first fleets](lab-first-runs.md)
 - [Liars](liars.md), [the simulator](simulator.md) and [fuzzing](fuzzing.md)
 - [The audit](independent-audit.md) and [the attacker's review](review.md)
+- [Reading it as a newcomer](read-through.md)
 - [Tests that were changed](changed-tests.md), read by someone who did not change them

@@ -49,3 +49,4 @@ The agent now says that to connections beyond its limit, and the audit's client 
 *Untangle the lab: the facts of a history, the judge and the outcome depend one way* moves and renames code.
 The histories of 77 small runs, 6 of them with broken promises, were judged before and after: `result.json` and
 `report.html` are the same to the byte.
+*Spell out four dense passages* rewrites one expression each in the lab's arrivals and the board's cuts, to the same effect.

@@ -1,0 +1,42 @@
+# Reading it as a newcomer
+
+Someone who had written none of it read the tree beside the docs, then used the program from the
+outside with a service and scenarios of their own. The tests were all passing at the time.
+
+## What reading found that the tests had not
+
+| Fault | How it was found | Now |
+|---|---|---|
+| The API sizes a body's buffer from the service's module. A body that began to arrive before the module was known was dropped, then judged "too large to check", and so **allowed** | reading `body.rs`; a client that sends its headers and waits reproduced it every time | 503 or 429, with a test |
+| A restarted host answered `catching_up` to an exploit that it knew, because modules were loaded after the API started. That is safe, but the interface says "what it knows to block, it blocks" | reading the interface line by line; a client that spins on the socket saw it in 1 restart of 8 | builds with signatures are loaded first, with a test |
+| A host could not be restarted by its `command` after `lab down`, which removes the sockets' folder | trying it | the agent makes the folder |
+
+All three lie in the moment between two states, which no scenario stays in for long.
+
+## Scenarios that we had not thought of
+
+We wrote 73: 2 to 101 hosts, committees of 1, 4, 7, 10 and 31, and every event, attack and disk.
+66 held every promise. The other 7 ask for what the design cannot give (every disk lost at once;
+fewer than f+1 correct hosts outside the committee; a backlog with no quorum). We left the judge
+alone, and [the lab's page](../docs/lab.md) now says why they fail.
+
+## Import circles
+
+The lab's judge and its run, and the agent and its metrics, imported each other. Each circle was a
+type that lived beside its first user; moving it to a file of its own was enough. To show that the
+judge had not changed, 77 recorded runs (6 with broken promises) were judged before and after:
+`result.json` and `report.html` were the same, byte for byte.
+
+## Checking dependencies
+
+`cargo deny` and `cargo machete` were the obvious choice. Both must be installed before CI can use
+them, and the first fetches its advisories from the network. Neither knows our own two rules: which
+crate may use which, and no clock, file or hash order in protocol code. `scripts/dependencies` checks
+those, unused dependencies and licences, offline, in a second. It found one unused dependency.
+**It does not check advisories.**
+
+## CI on two cores
+
+`.ci/run` took 18 min 21 s on two cores of a busy machine, from empty caches, and about 14 minutes of
+that was compiling. Three of them were a second build of the same program: `cargo build -p cordon`
+unifies features differently from `cargo test --workspace`.
