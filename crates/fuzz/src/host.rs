@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use cordon_host::{
     Action, Catch, Host, Input, LoggedBlock, Message, Presence, Protocol, Record, Recovery, Setup,
-    Ticket, committee,
+    Ticket, committee, vouch,
 };
 use cordon_ledger::{BugId, BuildId, Epoch, Height, HostId, Round, SecretKey, Time, encode};
 use cordon_store::{Disk, Store};
@@ -101,6 +101,9 @@ impl Shell {
                 let presence = Presence { ready: true, ..Presence::default() };
                 let message = || Message::Present { nonce, presence };
                 answers.extend(to.iter().map(|&from| Input::Message { from, message: message() }));
+            }
+            Action::Send { to, message: Message::Vouch(vouch::Message::Ask { nonce }) } => {
+                answers.push_back(Input::Message { from: to[0], message: samples::voucher(nonce) });
             }
             Action::Install(installed) => self.save(Record::Block(LoggedBlock::new(&installed, 0))),
             Action::Save(record) => self.save(record),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
-use cordon_host::{Message, Presence, gossip, intake};
+use cordon_host::{Message, Presence, gossip, intake, vouch};
 use cordon_ledger::{
     Accept, Batch, Block, BuildId, Case, Digest, Entry, Epoch, Height, HostId, LogIndex, Module,
     Order, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Signature, SignedOrder,
@@ -109,6 +109,26 @@ fn reporting() -> Conversation {
     messages.iter().flat_map(from_two).collect()
 }
 
+pub fn voucher(nonce: u64) -> Message {
+    let (words, nonces) = (quorum(), vec![nonce]);
+    let heights = vec![Height(0); words.seals.len()];
+    Message::Vouch(vouch::Message::Voucher(vouch::Voucher {
+        epoch: Epoch(0),
+        nonces,
+        heights,
+        words,
+    }))
+}
+
+fn vouching(members: &[HostId]) -> Conversation {
+    use vouch::Message::{Ask, Call, Word};
+    let (callers, height, seal) = (vouch::callers(&[7]), Height(0), Seal::default());
+    let mut said = vec![(HostId(9), Ask { nonce: 7 }), (members[0], Call(callers))];
+    said.extend(members.iter().map(|&member| (member, Word { callers, height, seal })));
+    let said = said.into_iter().map(|(from, message)| (from, Message::Vouch(message)));
+    said.chain([(members[0], voucher(7))]).collect()
+}
+
 fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     use gossip::Message::{Blocks, Have, Poll, Pull};
     let block = |e| Block { batch: Batch([e].into()), round: Round(0), certificate: quorum() };
@@ -132,7 +152,7 @@ pub fn conversations() -> Vec<Conversation> {
     let submit = |entry| (HostId::of_operator(0), Message::Submit(entry));
     let mut all = agreement(&members);
     all.extend([reporting(), entries().into_iter().map(submit).collect()]);
-    all.push(gossiping(members[0], entries()));
+    all.extend([gossiping(members[0], entries()), vouching(&members)]);
     all.extend(entries().into_iter().map(|entry| gossiping(members[0], vec![entry])));
     all
 }

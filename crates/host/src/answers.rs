@@ -35,12 +35,16 @@ impl Answers {
         self.first_nonce.wrapping_add(self.calls - 1)
     }
 
+    pub fn has_called(&self, nonce: u64) -> bool {
+        nonce.wrapping_sub(self.first_nonce) < self.calls
+    }
+
     /// Whether this answers one of the calls.
     pub fn add(&mut self, from: HostId, nonce: u64, presence: Presence) -> bool {
-        let call = nonce.wrapping_sub(self.first_nonce);
-        if call >= self.calls {
+        if !self.has_called(nonce) {
             return false;
         }
+        let call = nonce.wrapping_sub(self.first_nonce);
         let since = match self.latest.get(&from) {
             Some(known) if call < *known.up.end() => return true,
             Some(known) if known.presence.run == presence.run => *known.up.start(),
@@ -68,6 +72,11 @@ impl Answers {
         let ups: Vec<_> = answers.filter(|a| test(&a.presence)).map(|a| &a.up).collect();
         let up_at = |call| ups.iter().filter(|up| up.contains(call)).count();
         ups.iter().map(|up| up_at(up.start())).max().unwrap_or(0)
+    }
+
+    /// Whether `host` was heard before the last call, so that its answer to that one will count.
+    pub fn was_up_for_last_call(&self, host: HostId) -> bool {
+        self.latest.get(&host).is_some_and(|answer| *answer.up.start() < self.calls)
     }
 
     pub fn clear(&mut self) {

@@ -18,6 +18,7 @@ use crate::catches::Catches;
 use crate::modules::Modules;
 use crate::roll::RollCall;
 use crate::term::TermKeys;
+use crate::vouch::Collector;
 use crate::{
     Action, Catch, Input, Job, Message, Presence, Protocol, Record, Recovery, Reply, Stage, Ticket,
     Waiting,
@@ -80,6 +81,7 @@ pub struct Host {
     /// Present while this host holds a seat, has its key and is sure of its log.
     pub(crate) member: Option<Member>,
     pub(crate) roll: RollCall,
+    pub(crate) collector: Collector,
     pub(crate) keys: TermKeys,
     pub(crate) catches: Catches,
     pub(crate) modules: Modules,
@@ -131,6 +133,7 @@ impl Host {
             intake: Intake::new(setup.identity.clone(), StdRng::from_rng(&mut rng)),
             member: None,
             roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost, setup.restarted),
+            collector: Collector::default(),
             keys: TermKeys::new(setup.term_keys),
             catches: Catches::default(),
             modules,
@@ -385,6 +388,7 @@ impl Host {
     pub(crate) fn take_stock(&mut self) {
         let cx = cx!(self);
         self.roll.advance(cx, &mut self.rng, &mut self.out.actions);
+        self.collector.advance(cx, &mut self.out.actions);
         if self.saved_lost.replace(self.roll.lost) != Some(self.roll.lost) {
             self.out.actions.push(Action::Save(Record::Lost(self.roll.lost)));
         }
@@ -438,6 +442,7 @@ impl Protocol for Host {
             self.intake.next_tick(),
             self.member.as_ref().map(Member::next_tick),
             self.roll.next_tick(cx!(self)),
+            self.collector.next_tick(),
             self.keys.next_tick(),
             self.catches.next_tick(),
             self.modules.next_tick(),

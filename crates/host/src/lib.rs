@@ -16,6 +16,7 @@ mod recovery;
 mod roll;
 mod route;
 mod term;
+pub mod vouch;
 
 pub use cordon_committee as committee;
 pub use cordon_gossip as gossip;

@@ -15,7 +15,7 @@ pub enum Message {
     Gossip(cordon_gossip::Message),
     Intake(cordon_intake::Message),
     Committee(cordon_committee::Message),
-    /// A host that has just started asks where the log stands. So does `cordon status`.
+    /// A member that has just started asks where the log stands. So does `cordon status`.
     Roll {
         nonce: u64,
     },
@@ -43,6 +43,7 @@ pub enum Message {
     /// Asks an operator to show that it is where its packets say. The shell deals with both.
     Challenge(u64),
     Echo(u64),
+    Vouch(crate::vouch::Message),
 }
 
 /// In microseconds since 1970, by the sender's own clock.

@@ -2,31 +2,38 @@
 //!
 //! A host cannot tell that its disk was rolled back, so it always asks. An answer counts only
 //! once this host's log is as long as the answer says, so no lie about a height can make it wait.
-//! A committee that restarts all at once answers its own roll call, and resumes.
+//! A committee that restarts all at once answers its own roll call, and resumes. A member hears
+//! the others itself; an ordinary host hears them through one of them (`vouch.rs`).
 //! `docs/safety.md` has the argument.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use cordon_ledger::{Context, Digest, Height, HostId, Shuffle, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use crate::answers::Answers;
 use crate::term::Succession;
+use crate::vouch::{self, Voucher};
 use crate::{Action, Message, Presence};
 
 /// A member also asks ordinary hosts, in case the whole committee was rolled back.
 const ORDINARY_NEEDED: usize = 8;
 /// Then f+1 are enough, since the fleet is meant to work with no more correct ones than that.
 const FEW_WILL_DO_AFTER: Time = Time::from_secs(2);
-const PROBES: usize = 3;
+/// How many members an ordinary host asks in each call. Four calls reach more than f of 31.
+const ASKED_PER_CALL: RangeInclusive<u32> = 2..=4;
 const ORDINARY_PER_CALL: usize = 24;
 const SURVEY_PER_CALL: usize = 2000;
 const SURVEY_AT_LEAST: Time = Time::from_secs(3);
 /// How long a claim of a longer log has to be made good, beyond two round trips.
 const CLAIM_GRACE: Time = Time::from_millis(300);
 const CALL_FIRST: Time = Time::from_millis(200);
-const CALL_MAX: Time = Time::from_millis(1600);
+const CALL_MAX: Time = Time::from_millis(600);
+/// A member must hear the others twice, so it may call again at once, this often between two waits.
+const HURRIED_MAX: u32 = 2;
 
 /// Why a member is not voting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -50,15 +57,20 @@ pub(crate) struct RollCall {
     started: Time,
     answers: Answers,
     calls: u32,
-    /// Until somebody answers that it is ready, an ordinary host asks only a few members.
-    heard_ready: bool,
+    hurried: u32,
+    /// The members who owe this host a voucher. Each is checked once.
+    asked: BTreeSet<HostId>,
+    /// The lowest height that a voucher has shown to be enough.
+    vouched: Option<Height>,
     due: Time,
-    /// Seeds this host's own order of the fleet.
+    /// Seeds this host's own order of the fleet, and of the seats.
     order: Digest,
-    /// Where in that order the next ordinary hosts are taken from.
+    /// Where in that order the next to be asked are taken from.
     cursor: u32,
     /// Until when somebody's longer log is being waited for.
     grace: Time,
+    /// It has been sure in a seat, and so has given every such claim its time.
+    has_sat: bool,
     high_water: Height,
     surveying: Option<Time>,
     /// It may answer clients: it has been sure once.
@@ -86,11 +98,14 @@ impl RollCall {
             started: cx.now,
             answers: Answers::new(rng.random()),
             calls: 0,
-            heard_ready: false,
+            hurried: 0,
+            asked: BTreeSet::new(),
+            vouched: None,
             due: cx.now,
             order: Digest(rng.random()),
             cursor: 0,
             grace: cx.now,
+            has_sat: false,
             high_water,
             surveying: None,
             ready: false,
@@ -139,10 +154,18 @@ impl RollCall {
         if first && presence.height > cx.chain.height() {
             self.extend_grace(cx);
         }
-        if presence.ready && !std::mem::replace(&mut self.heard_ready, true) {
-            (self.due, self.calls) = (self.due.min(cx.now), 0);
-        }
         true
+    }
+
+    /// Returns the height that this host must reach, if the voucher is for it and is sound.
+    pub fn on_voucher(&mut self, cx: Context, from: HostId, voucher: &Voucher) -> Option<Height> {
+        let expected = !self.ready
+            && voucher.epoch == cx.chain.committee().epoch()
+            && voucher.nonces.iter().any(|&nonce| self.answers.has_called(nonce))
+            && self.asked.remove(&from);
+        let height = expected.then(|| voucher.verify(cx.chain))??;
+        self.vouched = Some(self.vouched.map_or(height, |known| known.min(height)));
+        Some(height)
     }
 
     pub fn on_installed(&mut self, cx: Context, succession: Succession) {
@@ -175,10 +198,10 @@ impl RollCall {
         self.grace = (cx.now + grace).min(self.started + 8 * grace);
     }
 
-    /// The members whose answer this host's log bears out, and which pass `test`.
-    fn members(&self, cx: Context, test: impl Fn(&Presence) -> bool) -> usize {
-        let answers = cx.chain.committee().hosts().filter_map(|member| self.answers.get(member));
-        answers.filter(|answer| answer.height <= cx.chain.height() && test(answer)).count()
+    /// The members whose answer this host's log bears out.
+    fn members(&self, cx: Context) -> impl Iterator<Item = HostId> {
+        let borne_out = move |answer: &Presence| answer.height <= cx.chain.height();
+        cx.chain.committee().hosts().filter(move |&m| self.answers.get(m).is_some_and(borne_out))
     }
 
     /// Whether 2f+1 members, this one included, gave answers that pass `test` and hold together.
@@ -190,14 +213,16 @@ impl RollCall {
     pub fn advance(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
         if !self.is_open(cx) {
             self.answers.clear();
+            self.asked.clear();
             return;
         }
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
-        let (seated, vouching) = (committee.has(cx.me), self.members(cx, |answer| answer.ready));
-        let vouched = vouching >= committee.quorum() && height >= self.high_water;
+        let seated = committee.has(cx.me);
+        let vouched = self.vouched.is_some_and(|enough| height >= enough.max(self.high_water));
         let was_sure = self.sure;
         self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouched };
         self.ready |= self.sure;
+        self.has_sat |= self.sure && seated;
         // What a member forgot can matter only up to the next height, and only if that had begun.
         let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
         if !seated || self.quorum_says(cx, idle) {
@@ -211,8 +236,11 @@ impl RollCall {
         // Until a quorum holds that block, another member could still be led to vote on it again.
         let closed = |end| !seated || self.quorum_says(cx, |answer| answer.height >= end);
         self.lost &= !self.doubt_ends.is_some_and(closed);
-        if self.due <= cx.now && self.is_open(cx) {
-            self.call(cx, rng, out);
+        match (self.is_open(cx), seated) {
+            (true, true) if self.due <= cx.now => self.call(cx, rng, out),
+            (true, true) if self.should_hurry(cx) => self.hurry(cx, out),
+            (true, false) if self.due <= cx.now => self.ask(cx, rng, out),
+            _ => {}
         }
     }
 
@@ -226,7 +254,7 @@ impl RollCall {
         if height < self.high_water || !self.quorum_says(cx, |answer| answer.height <= height) {
             return false;
         }
-        let (members, answers) = (self.members(cx, |_| true), self.answers.iter().len());
+        let (members, answers) = (self.members(cx).count(), self.answers.iter().len());
         let others = cx.chain.fleet().count() - 1;
         let enough = match self.surveying {
             Some(since) if cx.now >= since + SURVEY_AT_LEAST => others * 2 / 3,
@@ -242,45 +270,67 @@ impl RollCall {
             return false;
         }
         let borne_out = self.answers.iter().filter(|answer| answer.height <= height).count();
-        borne_out >= enough && (borne_out == answers || cx.now >= self.grace)
+        borne_out >= enough && (borne_out == answers || self.has_sat || cx.now >= self.grace)
     }
 
+    /// A member needs to hear the others more than once, so it never stops asking them.
     fn call(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
         let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
-        let seated = committee.has(cx.me);
-        let mut to: Vec<HostId> = committee.hosts().collect();
-        // When a whole fleet starts, members must be left in peace to finish their own roll call.
-        if !seated && !self.heard_ready {
-            to = to.sample(rng, PROBES << (self.calls / 2).min(4)).copied().collect();
-        }
-        if seated && !self.sure {
-            let count = if self.surveying.is_some() {
-                SURVEY_PER_CALL
-            } else {
-                ORDINARY_PER_CALL << self.calls.min(4)
-            };
-            let order = Shuffle::new(self.order, fleet.ids());
-            let ranks = (0..count.min(fleet.ids() as usize) as u32)
-                .map(|k| (self.cursor + k) % fleet.ids());
-            to.extend(
-                ranks.map(|rank| HostId(order.at(rank))).filter(|&host| !committee.has(host)),
-            );
-            self.cursor = (self.cursor + count as u32) % fleet.ids();
-        }
-        // A member needs to hear the others more than once, so it never stops asking them.
-        let settled = |host: HostId, answer: &Presence| {
-            let useful = !committee.has(host) || (answer.ready && !seated);
-            useful && answer.height <= cx.chain.height()
+        let count = match self.surveying {
+            _ if self.sure => 0,
+            Some(_) => SURVEY_PER_CALL,
+            None => ORDINARY_PER_CALL << self.calls.min(4),
         };
-        to.retain(|&host| {
-            host != cx.me && !self.answers.get(host).is_some_and(|answer| settled(host, answer))
-        });
+        let mut ordinary = self.next_in_order(fleet.ids(), count).map(HostId).collect::<Vec<_>>();
+        let settled = |answer: &Presence| answer.height <= cx.chain.height();
+        ordinary
+            .retain(|&host| !committee.has(host) && !self.answers.get(host).is_some_and(settled));
+        let to = committee.others(cx.me).chain(ordinary).collect();
         out.push(Action::Send { to, message: Message::Roll { nonce: self.answers.call() } });
+        self.hurried = 0;
         // Members are few and everyone waits for them, so they do not back off.
-        let most = if self.heard_ready { CALL_MAX } else { CALL_MAX / 2 };
-        let wait =
-            if seated { CALL_FIRST } else { (CALL_FIRST * (2 << self.calls.min(4))).min(most) };
-        self.due = cx.now + fleet.charter().round_trip + wait.mul_f32(rng.random_range(0.5..1.0));
+        self.wait(cx, rng, CALL_FIRST);
+    }
+
+    /// Whether a quorum has answered, but too few of them before the last call for it to count.
+    fn should_hurry(&self, cx: Context) -> bool {
+        let needed = cx.chain.committee().quorum() - 1;
+        let in_time = self.members(cx).filter(|&member| self.answers.was_up_for_last_call(member));
+        self.hurried < HURRIED_MAX && self.members(cx).count() >= needed && in_time.count() < needed
+    }
+
+    fn hurry(&mut self, cx: Context, out: &mut Vec<Action>) {
+        let to = cx.chain.committee().others(cx.me).collect();
+        out.push(Action::Send { to, message: Message::Roll { nonce: self.answers.call() } });
+        self.hurried += 1;
+    }
+
+    /// An ordinary host's call.
+    fn ask(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
+        let members = cx.chain.committee().members();
+        let count = (ASKED_PER_CALL.start() + self.calls).min(*ASKED_PER_CALL.end());
+        let seats = self.next_in_order(members.len() as u32, count as usize);
+        let to: Vec<HostId> = seats.map(|seat| members[seat as usize].host).collect();
+        self.asked.extend(&to);
+        let ask = vouch::Message::Ask { nonce: self.answers.call() };
+        out.push(Action::Send { to, message: Message::Vouch(ask) });
+        let wait = (CALL_FIRST * (2 + self.calls.min(4))).min(CALL_MAX);
+        // The answer takes one round trip more than a member's.
+        self.wait(cx, rng, wait);
+        self.due += cx.chain.fleet().charter().round_trip;
+    }
+
+    /// The next `count` of the numbers below `len`, in this host's private order.
+    fn next_in_order(&mut self, len: u32, count: usize) -> impl Iterator<Item = u32> + use<> {
+        let (order, first) = (Shuffle::new(self.order, len), self.cursor % len);
+        let count = len.min(count as u32);
+        self.cursor = first + count;
+        (first..first + count).map(move |rank| order.at(rank % len))
+    }
+
+    fn wait(&mut self, cx: Context, rng: &mut StdRng, most: Time) {
+        let wait = most.mul_f32(rng.random_range(0.5..1.0));
+        self.due = cx.now + cx.chain.fleet().charter().round_trip + wait;
         self.calls += 1;
     }
 

@@ -6,7 +6,7 @@ use cordon_intake::{self as intake, Seated};
 use cordon_ledger::{HostId, Phase, Signature};
 
 use crate::host::{AfterSync, Host, cx};
-use crate::{Action, Job, Message, Query, Record, Stage};
+use crate::{Action, Job, Message, Query, Record, Stage, vouch};
 
 struct Seat<'a>(Option<&'a Member>);
 
@@ -41,10 +41,8 @@ impl Host {
                     member.on_message(cx, from, message, &mut self.out.committee);
                 }
             }
-            Message::Roll { nonce } => {
-                let presence = self.status().presence;
-                self.out.send(vec![from], Message::Present { nonce, presence });
-            }
+            Message::Roll { nonce } => self.answer_roll(from, nonce),
+            Message::Vouch(message) if !operator => self.on_vouch(from, message),
             Message::Present { nonce, presence }
                 if !operator && self.roll.on_present(cx, from, nonce, presence) =>
             {
@@ -71,9 +69,41 @@ impl Host {
             Message::Challenge(_)
             | Message::Echo(_)
             | Message::Present { .. }
+            | Message::Vouch(_)
             | Message::Submit(_)
             | Message::WantEvidence(_) => {}
             Message::WantTimeline(_) | Message::Timeline(..) => {}
+        }
+    }
+
+    fn answer_roll(&mut self, to: HostId, nonce: u64) {
+        let presence = self.status().presence;
+        self.out.send(vec![to], Message::Present { nonce, presence });
+    }
+
+    fn on_vouch(&mut self, from: HostId, message: vouch::Message) {
+        let cx = cx!(self);
+        match message {
+            vouch::Message::Ask { nonce } => {
+                self.collector.on_ask(from, nonce);
+                // The caller may be far behind, and this host long retired.
+                self.answer_roll(from, nonce);
+            }
+            vouch::Message::Call(callers) => {
+                let gives_word = self.is_ready() && self.chain.committee().has(from);
+                if let Some((_, key)) = gives_word.then(|| self.keys.seat(cx)).flatten() {
+                    let word = vouch::give_word(cx.chain, &key, callers);
+                    self.out.send(vec![from], Message::Vouch(word));
+                }
+            }
+            vouch::Message::Word { callers, height, seal } => {
+                self.collector.on_word(cx, from, callers, height, seal)
+            }
+            vouch::Message::Voucher(voucher) => {
+                if let Some(height) = self.roll.on_voucher(cx, from, &voucher) {
+                    self.gossip.on_answer(cx, from, height, &mut self.out.gossip);
+                }
+            }
         }
     }
 

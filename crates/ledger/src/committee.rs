@@ -36,6 +36,10 @@ impl Committee {
         self.members.iter().map(|member| member.host)
     }
 
+    pub fn others(&self, me: HostId) -> impl Iterator<Item = HostId> {
+        self.hosts().filter(move |&host| host != me)
+    }
+
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
         (0..self.members.len() as u8).map(Seat)
     }

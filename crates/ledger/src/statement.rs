@@ -26,6 +26,8 @@ pub enum Statement<'a> {
     Order { serial: u64, order: &'a Order },
     /// An operator's approval of the roster, whose hash is the fleet's identity.
     Roster,
+    /// A member's word that its log was this long after these callers had started.
+    Word { epoch: Epoch, height: Height, callers: Digest },
 }
 
 impl Statement<'_> {

@@ -65,6 +65,9 @@ pub(crate) fn message(message: &Message) -> String {
             let name = text.split('(').next().unwrap_or_default();
             format!("{name} bug {}", sandbox::number(other.signature()))
         }
+        Message::Vouch(cordon_host::vouch::Message::Voucher(voucher)) => {
+            format!("Voucher for epoch {} at {:?}", voucher.epoch, voucher.heights)
+        }
         Message::Roll { .. } => "Roll".to_owned(),
         Message::Present { presence, .. } => format!("{presence:?}"),
         Message::Submit(submitted) => format!("Submit {}", entry(submitted)),

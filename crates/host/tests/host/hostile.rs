@@ -18,27 +18,6 @@ impl Verifier for Meter {
     }
 }
 
-fn signature(bug: u8) -> Signature {
-    Signature { build: BuildId(0), bug: [bug; 16] }
-}
-
-fn members<const N: usize>() -> [HostId; N] {
-    std::array::from_fn(|seat| genesis().committee().members()[seat].host)
-}
-
-fn ordinary<const N: usize>() -> [HostId; N] {
-    let chain = genesis();
-    let mut hosts = chain.fleet().hosts().filter(|&host| !chain.committee().has(host));
-    std::array::from_fn(|_| hosts.next().unwrap())
-}
-
-fn seated(chain: Chain, me: HostId) -> (Host, Time) {
-    let (mut host, mut now) = (start(chain, me, Epoch(0)), Time::ZERO);
-    (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
-    assert!(host.status().round.is_some());
-    (host, now)
-}
-
 #[test]
 fn a_nominee_that_names_a_members_old_key_does_not_stop_its_erasure() {
     let mut later = genesis();

@@ -2,9 +2,11 @@
 
 mod hostile;
 mod roll;
+mod vouchers;
 
 use std::sync::Arc;
 
+use cordon_host::vouch::{self, Voucher};
 use cordon_host::{Action, Host, Input, Message, Presence, Protocol, Recovery, Setup, gossip};
 use cordon_ledger::*;
 
@@ -65,16 +67,56 @@ fn rotate(chain: &mut Chain, key_of: impl Fn(HostId) -> PublicKey) -> Vec<Block>
 /// Lets a call go out, which all those asked answer as `run` of their programs.
 fn answer_a_call(host: &mut Host, now: &mut Time, height: Height, run: u64) {
     *now += Time::from_secs(1);
-    let mut actions = Vec::new();
-    host.step(*now, Input::Tick, &mut actions);
+    let actions = step(host, *now, Input::Tick);
+    answer(host, *now, actions, |_| {
+        Some(Presence { height, ready: true, run, ..Presence::default() })
+    });
+}
+
+/// Answers the calls among `actions`, and returns what the host does next.
+fn answer(
+    host: &mut Host,
+    now: Time,
+    actions: Vec<Action>,
+    presence: impl Fn(HostId) -> Option<Presence>,
+) -> Vec<Action> {
+    let mut next = Vec::new();
     for action in actions {
         let Action::Send { to, message: Message::Roll { nonce } } = action else { continue };
-        for from in to {
-            let presence = Presence { height, ready: true, run, ..Presence::default() };
+        for (from, presence) in to.into_iter().filter_map(|from| Some((from, presence(from)?))) {
             let message = Message::Present { nonce, presence };
-            host.step(*now, Input::Message { from, message }, &mut Vec::new());
+            host.step(now, Input::Message { from, message }, &mut next);
         }
     }
+    next
+}
+
+/// Lets an ordinary host ask. Returns one member that it asked, and its nonce.
+fn let_it_ask(host: &mut Host, now: &mut Time) -> (HostId, u64) {
+    *now += Time::from_secs(1);
+    let ask = |action| match action {
+        Action::Send { to, message: Message::Vouch(vouch::Message::Ask { nonce }) } => {
+            Some((to[0], nonce))
+        }
+        _ => None,
+    };
+    step(host, *now, Input::Tick).into_iter().find_map(ask).unwrap()
+}
+
+/// The first seats of `chain`'s committee give their word for these heights.
+fn voucher(chain: &Chain, nonce: u64, heights: [u64; 3]) -> Voucher {
+    let (committee, heights) = (chain.committee(), heights.map(Height).to_vec());
+    let seal = |(host, &height)| {
+        let word = vouch::word(chain, height, vouch::callers(&[nonce]));
+        term_key(committee.epoch(), host).seal(chain.fleet().id(), &word)
+    };
+    let seals = committee.seats().zip(committee.hosts().zip(&heights).map(seal));
+    let words = committee.gather(seals).unwrap();
+    Voucher { epoch: committee.epoch(), nonces: vec![nonce], heights, words }
+}
+
+fn vouching(from: HostId, message: vouch::Message) -> Input {
+    Input::Message { from, message: Message::Vouch(message) }
 }
 
 fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
@@ -101,4 +143,25 @@ fn step(host: &mut Host, now: Time, input: Input) -> Vec<Action> {
 fn first_blocks(from: HostId, blocks: Vec<Block>) -> Input {
     let page = gossip::Message::Blocks { first: Height(1), blocks, more: false };
     Input::Message { from, message: Message::Gossip(page) }
+}
+
+fn signature(bug: u8) -> Signature {
+    Signature { build: BuildId(0), bug: [bug; 16] }
+}
+
+fn members<const N: usize>() -> [HostId; N] {
+    std::array::from_fn(|seat| genesis().committee().members()[seat].host)
+}
+
+fn ordinary<const N: usize>() -> [HostId; N] {
+    let chain = genesis();
+    let mut hosts = chain.fleet().hosts().filter(|&host| !chain.committee().has(host));
+    std::array::from_fn(|_| hosts.next().unwrap())
+}
+
+fn seated(chain: Chain, me: HostId) -> (Host, Time) {
+    let (mut host, mut now) = (start(chain, me, Epoch(0)), Time::ZERO);
+    (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
+    assert!(host.status().round.is_some());
+    (host, now)
 }

@@ -1,4 +1,4 @@
-//! A member with an empty disk reads its way through a handover, and back to its seat.
+//! A member's way back to its seat.
 
 use cordon_host::Waiting;
 
@@ -13,7 +13,9 @@ fn a_retired_committee_cannot_vouch_for_a_seat_in_a_later_one() {
     let (mut host, mut now) = (start(first, me, Epoch(1)), Time::ZERO);
 
     // The first committee lies that nothing has happened, and then shows the handover.
-    answer_a_call(&mut host, &mut now, Height(0), 1);
+    let (asked, nonce) = let_it_ask(&mut host, &mut now);
+    let lie = vouch::Message::Voucher(voucher(&genesis(), nonce, [0; 3]));
+    step(&mut host, now, vouching(asked, lie));
     assert!(host.is_ready());
     step(&mut host, now, first_blocks(from, blocks));
     assert_eq!(host.chain().height(), Height(2));
@@ -24,4 +26,59 @@ fn a_retired_committee_cannot_vouch_for_a_seat_in_a_later_one() {
         answer_a_call(&mut host, &mut now, Height(2), run);
         assert_eq!(host.status().waiting, waiting);
     }
+}
+
+fn present(height: u64) -> Option<Presence> {
+    Some(Presence { height: Height(height), ready: true, ..Presence::default() })
+}
+
+#[test]
+fn a_member_makes_its_second_call_as_soon_as_a_quorum_has_answered_the_first() {
+    let (mut host, now) = (start(genesis(), members::<1>()[0], Epoch(0)), Time::from_secs(1));
+    let first = step(&mut host, now, Input::Tick);
+    let second = answer(&mut host, now, first, |_| present(0));
+    assert_eq!(host.status().waiting, Some(Waiting::RollCall));
+    answer(&mut host, now, second, |_| present(0));
+    assert_eq!(host.status().waiting, None);
+}
+
+#[test]
+fn members_that_claim_a_restart_in_every_answer_cannot_keep_it_calling() {
+    let (mut host, now) = (start(genesis(), members::<1>()[0], Epoch(0)), Time::from_secs(1));
+    let mut actions = step(&mut host, now, Input::Tick);
+    for run in 0..3 {
+        actions = answer(&mut host, now, actions, |_| Some(Presence { run, ..present(0)? }));
+    }
+    assert!(actions.is_empty(), "{actions:?}");
+}
+
+#[test]
+fn a_false_height_does_not_hold_a_member_up_again_at_a_handover() {
+    let ([me, from], mut later) = (members(), genesis());
+    let replace = Entry::Replace { epoch: Epoch(0), draw: 0, host: members::<4>()[3] };
+    let mut blocks = vec![certify(&mut later, &[replace])];
+    let liar = later.nominees()[3].host;
+    let (epoch, key) = (Epoch(1), term_key(Epoch(1), liar).public());
+    let seal = identity(liar).seal(later.fleet().id(), &Statement::Accept { epoch, key });
+    let accept = Entry::Accept(Box::new(Accept { host: liar, epoch, key, seal }));
+    blocks.push(certify(&mut later, &[accept]));
+
+    // It takes its seat while a block is under way, so it cannot rule the handover out.
+    let (mut host, now) = (start(genesis(), me, Epoch(0)), Time::from_secs(1));
+    let mut actions = step(&mut host, now, Input::Tick);
+    for _ in 0..2 {
+        actions =
+            answer(&mut host, now, actions, |_| Some(Presence { voting: true, ..present(0)? }));
+    }
+    assert_eq!(host.status().waiting, None);
+    step(&mut host, now, first_blocks(from, blocks));
+    assert_eq!(host.status().waiting, Some(Waiting::RollCall));
+
+    let now = now + Time::from_millis(50);
+    let mut actions = step(&mut host, now, Input::Tick);
+    for _ in 0..2 {
+        actions =
+            answer(&mut host, now, actions, |from| present(if from == liar { 99 } else { 2 }));
+    }
+    assert_eq!(host.status().waiting, None);
 }

@@ -1,7 +1,7 @@
 //! Messages that are almost right: small changes find more bugs than noise does (ByzzFuzz).
 
 use cordon_host::committee::{self, Ballot, Proof};
-use cordon_host::{Message, gossip, intake};
+use cordon_host::{Message, gossip, intake, vouch};
 use cordon_ledger::{
     Accept, Batch, Case, Digest, Entry, Height, HostId, Order, Phase, Quorum, Report, Round,
     SignedOrder, Statement, encode,
@@ -37,6 +37,12 @@ impl World {
                 (presence.ready, presence.lost) = (true, self.dice.random_ratio(1, 4));
                 presence.voting = self.dice.random_ratio(1, 4);
             }
+            Message::Vouch(vouch::Message::Word { callers, height, seal }) => {
+                let word = vouch::word(self.chain(), other_height, *callers);
+                let key = self.term_key(liar, Height(top).next());
+                (*height, *seal) = (other_height, key.seal(self.chain().fleet().id(), &word));
+            }
+            Message::Vouch(vouch::Message::Voucher(voucher)) => voucher.heights.fill(other_height),
             Message::Intake(said @ intake::Message::Want(_)) => {
                 *said = intake::Message::Held(said.signature());
             }

@@ -1,0 +1,179 @@
+//! How an ordinary host learns that its log is whole, without troubling every member.
+//!
+//! It needs the word of 2f+1 members, given after it started. If each host asked each member, a
+//! fleet that restarts would cost every member 40,000 key derivations. So a host asks a few, and a
+//! member asks the rest for hundreds of callers at once. They seal their heights together with a
+//! hash of the callers' nonces, so the member in between can delay the answer but not falsify it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cordon_ledger::{
+    Chain, Context, Digest, Epoch, Height, HostId, Quorum, Seal, Seat, SecretKey, Statement, Time,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Action;
+
+/// One member serves 4,000 callers a second at most, and a committee of 31 a fleet in well under one.
+const CALLERS_PER_ROUND: usize = 256;
+const ROUND_EVERY: Time = Time::from_millis(60);
+/// Added to a round trip before those who have not answered are asked again.
+const ASK_AGAIN: Time = Time::from_millis(60);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// From a host that has started, to a member.
+    Ask {
+        nonce: u64,
+    },
+    /// From that member to the others, with the hash of its callers' nonces.
+    Call(Digest),
+    /// I am ready, and my log is this long.
+    Word {
+        callers: Digest,
+        height: Height,
+        seal: Seal,
+    },
+    Voucher(Voucher),
+}
+
+/// The words of 2f+1 members, each given after all of `nonces` were drawn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    pub epoch: Epoch,
+    pub nonces: Vec<u64>,
+    /// One for each seal.
+    pub heights: Vec<Height>,
+    pub words: Quorum,
+}
+
+impl Voucher {
+    /// A log this long has all that was saved before the nonces were drawn. `None` if it is false.
+    pub(crate) fn verify(&self, chain: &Chain) -> Option<Height> {
+        let mut claims = chain.committee().claims(&self.words, Digest::default()).ok()?;
+        let callers = callers(&self.nonces);
+        for (claim, &height) in claims.iter_mut().zip(&self.heights) {
+            claim.digest = word(chain, height, callers).digest(chain.fleet().id());
+        }
+        let sound = self.heights.len() == claims.len() && chain.verify(&claims);
+        self.heights.iter().copied().max().filter(|_| sound)
+    }
+}
+
+pub fn callers(nonces: &[u64]) -> Digest {
+    Digest::of("cordon callers", &nonces)
+}
+
+pub fn word(chain: &Chain, height: Height, callers: Digest) -> Statement<'static> {
+    Statement::Word { epoch: chain.committee().epoch(), height, callers }
+}
+
+/// A ready member's answer to a call.
+pub(crate) fn give_word(chain: &Chain, key: &SecretKey, callers: Digest) -> Message {
+    let height = chain.height();
+    let seal = key.seal(chain.fleet().id(), &word(chain, height, callers));
+    Message::Word { callers, height, seal }
+}
+
+struct Round {
+    epoch: Epoch,
+    hosts: Vec<HostId>,
+    nonces: Vec<u64>,
+    callers: Digest,
+    words: BTreeMap<Seat, (Height, Seal)>,
+}
+
+#[derive(Default)]
+struct Caller {
+    nonce: u64,
+    served: u32,
+}
+
+/// A member's callers, and the one round that it has under way for them.
+#[derive(Default)]
+pub(crate) struct Collector {
+    /// At most one for each enrolled host.
+    callers: BTreeMap<HostId, Caller>,
+    /// Those who were served least go first, so liars who ask without end delay nobody.
+    waiting: BTreeSet<(u32, HostId)>,
+    round: Option<Round>,
+    next_round: Time,
+    ask_again: Time,
+}
+
+impl Collector {
+    pub fn on_ask(&mut self, from: HostId, nonce: u64) {
+        let caller = self.callers.entry(from).or_default();
+        caller.nonce = nonce;
+        self.waiting.insert((caller.served, from));
+    }
+
+    pub fn on_word(&mut self, cx: Context, from: HostId, of: Digest, height: Height, seal: Seal) {
+        let committee = cx.chain.committee();
+        if let Some(round) = self.round.as_mut().filter(|round| round.callers == of)
+            && let Some(seat) = committee.seat_of(from)
+            && !round.words.contains_key(&seat)
+            && let key = committee.members()[seat.index()].key
+            && cx.chain.verify_seal(key, &word(cx.chain, height, of), seal)
+        {
+            round.words.insert(seat, (height, seal));
+        }
+    }
+
+    pub fn advance(&mut self, cx: Context, out: &mut Vec<Action>) {
+        let committee = cx.chain.committee();
+        if !committee.has(cx.me) {
+            return *self = Self::default();
+        }
+        // Its callers ask again when they see the handover.
+        self.round.take_if(|round| round.epoch != committee.epoch());
+        if let Some(voucher) = self.round.as_ref().and_then(|round| round.voucher(cx))
+            && let Some(round) = self.round.take()
+        {
+            out.push(send(round.hosts, Message::Voucher(voucher)));
+        }
+        if self.round.is_none() && !self.waiting.is_empty() && self.next_round <= cx.now {
+            self.round = Some(self.begin_round(committee.epoch()));
+            (self.next_round, self.ask_again) = (cx.now + ROUND_EVERY, cx.now);
+        }
+        if let Some(round) = self.round.as_ref().filter(|_| self.ask_again <= cx.now) {
+            let seats = committee.seats().zip(committee.hosts());
+            let silent = seats.filter(|(seat, _)| !round.words.contains_key(seat));
+            out.push(send(silent.map(|(_, host)| host).collect(), Message::Call(round.callers)));
+            self.ask_again = cx.now + cx.chain.fleet().charter().round_trip + ASK_AGAIN;
+        }
+    }
+
+    fn begin_round(&mut self, epoch: Epoch) -> Round {
+        let first = std::iter::from_fn(|| self.waiting.pop_first()).take(CALLERS_PER_ROUND);
+        let hosts: Vec<HostId> = first.map(|(_, host)| host).collect();
+        let serve = |&host: &HostId| {
+            let caller = self.callers.entry(host).or_default();
+            caller.served = caller.served.saturating_add(1);
+            caller.nonce
+        };
+        let nonces: Vec<u64> = hosts.iter().map(serve).collect();
+        Round { epoch, hosts, callers: callers(&nonces), nonces, words: BTreeMap::new() }
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        match self.round {
+            Some(_) => Some(self.ask_again),
+            None => (!self.waiting.is_empty()).then_some(self.next_round),
+        }
+    }
+}
+
+impl Round {
+    /// Only of heights that this member has reached, so that a traitor's sets nobody waiting.
+    fn voucher(&self, cx: Context) -> Option<Voucher> {
+        let borne_out = self.words.iter().filter(|(_, (height, _))| *height <= cx.chain.height());
+        let words = cx.chain.committee().gather(borne_out.map(|(&seat, word)| (seat, word.1)))?;
+        let heights = words.iter().map(|(seat, _)| self.words[&seat].0).collect();
+        Some(Voucher { epoch: self.epoch, nonces: self.nonces.clone(), heights, words })
+    }
+}
+
+fn send(to: Vec<HostId>, message: Message) -> Action {
+    Action::Send { to, message: crate::Message::Vouch(message) }
+}
