@@ -26,6 +26,8 @@ const FEW_WILL_DO_AFTER: Time = Time::from_secs(2);
 /// How many members an ordinary host asks in each call. Four calls reach more than f of 31.
 const ASKED_PER_CALL: RangeInclusive<u32> = 2..=4;
 const ORDINARY_PER_CALL: usize = 24;
+/// How often that number doubles.
+const WIDENINGS: u32 = 4;
 const SURVEY_PER_CALL: usize = 2000;
 const SURVEY_AT_LEAST: Time = Time::from_secs(3);
 /// How long a claim of a longer log has to be made good, beyond two round trips.
@@ -248,7 +250,7 @@ impl RollCall {
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let losses =
             committee.hosts().filter(|&m| self.answers.get(m).is_some_and(|a| a.lost)).count();
-        if losses + usize::from(self.lost) >= committee.plurality() || height < self.high_water {
+        if losses + usize::from(self.lost) >= committee.plurality() {
             self.surveying.get_or_insert(cx.now);
         }
         if height < self.high_water || !self.quorum_says(cx, |answer| answer.height <= height) {
@@ -276,10 +278,12 @@ impl RollCall {
     /// A member needs to hear the others more than once, so it never stops asking them.
     fn call(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
         let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
-        let count = match self.surveying {
+        // One lost disk is soon filled from the first to be asked, and needs no survey.
+        let searching = cx.chain.height() < self.high_water && self.calls > WIDENINGS;
+        let count = match self.surveying.is_some() || searching {
             _ if self.sure => 0,
-            Some(_) => SURVEY_PER_CALL,
-            None => ORDINARY_PER_CALL << self.calls.min(4),
+            true => SURVEY_PER_CALL,
+            false => ORDINARY_PER_CALL << self.calls.min(WIDENINGS),
         };
         let mut ordinary = self.next_in_order(fleet.ids(), count).map(HostId).collect::<Vec<_>>();
         let settled = |answer: &Presence| answer.height <= cx.chain.height();

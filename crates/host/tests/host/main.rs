@@ -119,8 +119,8 @@ fn vouching(from: HostId, message: vouch::Message) -> Input {
     Input::Message { from, message: Message::Vouch(message) }
 }
 
-fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
-    let setup = Setup {
+fn setup(me: HostId, epoch: Epoch) -> Setup {
+    Setup {
         me,
         identity: identity(me),
         term_keys: vec![(epoch, term_key(epoch, me))],
@@ -128,7 +128,14 @@ fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
         restarted: false,
         push_time: gossip::PUSH_TIME,
         seed: [0; 32],
-    };
+    }
+}
+
+fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
+    start_with(chain, setup(me, epoch))
+}
+
+fn start_with(chain: Chain, setup: Setup) -> Host {
     let mut host = Host::new(Time::ZERO, setup, Recovery::new(chain));
     step(&mut host, Time::ZERO, Input::Module { digest: Digest::default(), loaded: true });
     host

@@ -82,3 +82,17 @@ fn a_false_height_does_not_hold_a_member_up_again_at_a_handover() {
     }
     assert_eq!(host.status().waiting, None);
 }
+
+#[test]
+fn one_lost_disk_does_not_wait_for_the_whole_fleet() {
+    let ([me, from], [dead]) = (members(), ordinary());
+    let setup = Setup { high_water: Height(1), ..setup(me, Epoch(0)) };
+    let (mut host, now) = (start_with(genesis(), setup), Time::from_secs(1));
+    assert_eq!(host.status().waiting, Some(Waiting::LogLost));
+    let block = certify(&mut genesis(), &[Entry::Signature(signature(1))]);
+    let mut actions = step(&mut host, now, first_blocks(from, vec![block]));
+    for _ in 0..2 {
+        actions = answer(&mut host, now, actions, |from| present(1).filter(|_| from != dead));
+    }
+    assert_eq!(host.status().waiting, None);
+}
