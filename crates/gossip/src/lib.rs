@@ -4,6 +4,7 @@
 //! 2. **Announce.** A little later each host tells its neighbours its height; any behind pulls.
 //! 3. **Poll.** Once a second each host compares heights with a privately chosen peer.
 
+mod ahead;
 mod announce;
 mod overlay;
 mod poll;
@@ -123,10 +124,16 @@ impl Gossip {
                 if first <= height.next() && last > height.0 {
                     return blocks.split_off((height.next().0 - first.0) as usize);
                 }
+                self.puller.ahead.keep(from, first, blocks);
                 self.puller.pull(cx, out);
             }
         }
         Vec::new()
+    }
+
+    /// Blocks that came before their turn, and who sent them. As for [`Gossip::on_message`].
+    pub fn take_early(&mut self, cx: Context) -> Option<(HostId, Vec<Block>)> {
+        self.puller.ahead.take(cx)
     }
 
     fn is_source(&self, cx: Context, peer: HostId) -> bool {
@@ -180,6 +187,7 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) {
         let height = cx.chain.height();
+        let paging = self.puller.on_installed(cx, from, &blocks, out);
         if blocks.len() <= PUSH_BLOCKS_MAX {
             let to = self.push_targets(cx, from);
             let first = Height(height.next().0 - blocks.len() as u64);
@@ -196,7 +204,7 @@ impl Gossip {
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
         self.announcer.on_installed(cx.now, &mut self.rng);
-        if self.puller.on_installed(cx, from) {
+        if paging {
             self.poller.poll_near(cx, &self.overlay, out);
         }
         self.puller.pull(cx, out);

@@ -3,12 +3,14 @@
 //! A claim earns a place in a short queue and nothing else: no claim, however high, makes a host
 //! wait. A block or two is cheap, so two peers race for it. A long gap takes a large page, and a
 //! whole datacenter may want the same one, so it is asked of one peer, nearby if possible. Over
-//! many pages the last winner races a challenger, so that a slow liar cannot set the pace.
+//! many pages the last winner is asked ahead, and whenever it lags it races a challenger, so that
+//! a slow liar cannot set the pace.
 
 use std::collections::VecDeque;
 
-use cordon_ledger::{Context, Height, HostId, Time};
+use cordon_ledger::{Block, Context, Height, HostId, Time};
 
+use crate::ahead::Ahead;
 use crate::{Message, Output};
 
 const SHORT_GAP_MAX: u64 = 4;
@@ -45,6 +47,7 @@ pub(crate) fn is_long(cx: Context, theirs: Height) -> bool {
 
 #[derive(Default)]
 pub(crate) struct Puller {
+    pub ahead: Ahead,
     push_time: Time,
     claims: VecDeque<Claim>,
     /// The recent pulls for the next block, oldest first.
@@ -86,7 +89,13 @@ impl Puller {
     }
 
     /// The winner of the last race runs in the next. Returns whether it has more.
-    pub fn on_installed(&mut self, cx: Context, winner: Option<HostId>) -> bool {
+    pub fn on_installed(
+        &mut self,
+        cx: Context,
+        winner: Option<HostId>,
+        blocks: &[Block],
+        out: &mut Vec<Output>,
+    ) -> bool {
         self.racing.clear();
         self.claims.retain(|claim| claim.height > cx.chain.height());
         let at = self.claims.iter().position(|claim| Some(claim.peer) == winner);
@@ -94,7 +103,21 @@ impl Puller {
         if let Some(claim) = at.and_then(|at| self.claims.remove(at)) {
             self.claims.push_front(Claim { long_from: Time::ZERO, ..claim });
         }
+        match self.claims.front().filter(|claim| self.paging && is_long(cx, claim.height)) {
+            Some(&Claim { peer, .. }) if blocks.len() as u64 > SHORT_GAP_MAX => {
+                for first in self.ahead.on_page(cx, blocks) {
+                    self.ask(peer, first, out);
+                }
+            }
+            _ => self.ahead.on_other(cx),
+        }
         self.paging
+    }
+
+    fn ask(&mut self, peer: HostId, first: Height, out: &mut Vec<Output>) {
+        self.asked.truncate(ASKED_MAX - 1);
+        self.asked.push_front(peer);
+        out.push(Output::Send(vec![peer], Message::Pull { first }));
     }
 
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
@@ -109,12 +132,7 @@ impl Puller {
                     long,
                     until: cx.now + self.patience(cx, peer, long),
                 });
-                self.asked.truncate(ASKED_MAX - 1);
-                self.asked.push_front(peer);
-                out.push(Output::Send(
-                    vec![peer],
-                    Message::Pull { first: cx.chain.height().next() },
-                ));
+                self.ask(peer, cx.chain.height().next(), out);
             }
         }
         self.due = self.claims.iter().map(|claim| self.turn(cx, claim)).min();
@@ -126,7 +144,7 @@ impl Puller {
         let racers = if long && !self.paging { 1 } else { RACERS };
         let rival = self.racing.iter().filter(|racer| racer.long == long).nth_back(racers - 1);
         let free = rival.map_or(Time::ZERO, |racer| racer.until);
-        if long { free.max(claim.long_from) } else { free }
+        if long { free.max(claim.long_from).max(self.ahead.expected_until()) } else { free }
     }
 
     fn patience(&self, cx: Context, peer: HostId, long: bool) -> Time {
@@ -141,6 +159,7 @@ impl Puller {
     pub fn shun(&mut self, cx: Context, peer: HostId) {
         self.claims.retain(|claim| claim.peer != peer);
         self.racing.retain(|racer| racer.peer != peer);
+        self.ahead.forget(peer);
         self.shunned.truncate(SHUNNED_MAX - 1);
         self.shunned.push_front((peer, cx.now + SHUN_FOR));
     }

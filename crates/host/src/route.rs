@@ -28,6 +28,9 @@ impl Host {
             Message::Gossip(message) => {
                 let blocks = self.gossip.on_message(cx, from, message, &mut self.out.gossip);
                 self.extend(Some(from), &blocks);
+                while let Some((from, blocks)) = self.gossip.take_early(cx!(self)) {
+                    self.extend(Some(from), &blocks);
+                }
             }
             Message::Intake(message) => {
                 if operator && let intake::Message::Handoff { signature, .. } = message {
@@ -123,10 +126,7 @@ impl Host {
     pub(crate) fn answer(&mut self, to: HostId, message: Message) {
         let bytes = match &message {
             Message::Gossip(gossip::Message::Blocks { blocks, .. }) => {
-                let size = |b: &cordon_ledger::Block| {
-                    64 * b.certificate.seals.len() + 20 * b.batch.entries().len()
-                };
-                blocks.iter().map(size).sum()
+                blocks.iter().map(cordon_ledger::Block::bytes).sum()
             }
             Message::Evidence(case)
             | Message::Committee(committee::Message::Proof(_, Proof::Case(case))) => {

@@ -62,3 +62,11 @@ pub struct Block {
     /// 2f+1 precommits.
     pub certificate: Quorum,
 }
+
+impl Block {
+    /// About what it takes on the wire.
+    pub fn bytes(&self) -> usize {
+        let entry = |entry: &Entry| if entry.signature().is_some() { 20 } else { 100 };
+        64 * self.certificate.seals.len() + self.batch.entries().iter().map(entry).sum::<usize>()
+    }
+}

@@ -1,6 +1,7 @@
 //! One host, driven by hand.
 
 mod hostile;
+mod paging;
 mod roll;
 mod vouchers;
 

@@ -1,0 +1,81 @@
+//! Keeps several pages in flight during a long catch-up.
+//!
+//! 10,000 certificates are 240 pages, and one at a time from 80 ms away would take 19 s. So whoever
+//! sent the last page is asked for those after the next as well. Where a page will end is only a
+//! guess, so they overlap a little. Any gap that is left is the puller's, like any other.
+
+use cordon_ledger::{Block, Context, Height, HostId, Time};
+
+/// The window opens by a page for each that arrives, so a short gap wastes nothing.
+const WINDOW_MAX: u64 = 16;
+/// Well under what a page holds, in case the next blocks are larger than the last.
+const STRIDE_BYTES: usize = 52_000;
+/// Each block that arrives keeps challengers off for this long. A peer that is slower has rivals.
+const CREDIT_PER_BLOCK: Time = Time::from_micros(200);
+const CREDIT_MAX: Time = Time::from_millis(30);
+
+/// Unchecked, since the blocks before it are missing.
+struct Early {
+    from: HostId,
+    first: Height,
+    blocks: Vec<Block>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ahead {
+    window: u64,
+    /// The first height that nobody has been asked for.
+    frontier: Height,
+    early: Vec<Early>,
+    credit_until: Time,
+}
+
+impl Ahead {
+    /// `page` now ends the log, and its sender has more. Returns where the pages to ask for begin.
+    pub fn on_page(&mut self, cx: Context, page: &[Block]) -> Vec<Height> {
+        let credit = CREDIT_PER_BLOCK * page.len() as u32;
+        self.credit_until = (self.credit_until.max(cx.now) + credit).min(cx.now + CREDIT_MAX);
+        self.window = (self.window + 1).min(WINDOW_MAX);
+        let bytes: usize = page.iter().map(Block::bytes).sum();
+        let stride = (STRIDE_BYTES * page.len() / bytes.max(1)).max(1);
+        let next = cx.chain.height().next();
+        let end = next.0 + self.window * stride as u64;
+        let firsts = (self.frontier.max(next).0..end).step_by(stride).map(Height);
+        let firsts: Vec<_> = firsts.collect();
+        self.frontier = firsts.last().map_or(self.frontier, |last| Height(last.0 + stride as u64));
+        firsts
+    }
+
+    /// The log has grown by something other than such a page.
+    pub fn on_other(&mut self, cx: Context) {
+        if cx.chain.height().next() >= self.frontier {
+            *self = Self::default();
+        }
+    }
+
+    /// Until when the next page may be left to those who have been asked for it.
+    pub fn expected_until(&self) -> Time {
+        self.credit_until
+    }
+
+    pub fn keep(&mut self, from: HostId, first: Height, blocks: Vec<Block>) {
+        let bytes: usize = blocks.iter().map(|block| size_of::<Block>() + block.bytes()).sum();
+        let has_room = (self.early.len() as u64) < WINDOW_MAX && bytes <= 2 * STRIDE_BYTES;
+        if first < self.frontier && has_room {
+            self.early.push(Early { from, first, blocks });
+        }
+    }
+
+    pub fn forget(&mut self, forger: HostId) {
+        self.early.retain(|page| page.from != forger);
+    }
+
+    /// What came early, and now comes next.
+    pub fn take(&mut self, cx: Context) -> Option<(HostId, Vec<Block>)> {
+        let next = cx.chain.height().next();
+        self.early.retain(|page| page.first.0 + page.blocks.len() as u64 > next.0);
+        let at = self.early.iter().position(|page| page.first <= next)?;
+        let Early { from, first, mut blocks } = self.early.remove(at);
+        Some((from, blocks.split_off((next.0 - first.0) as usize)))
+    }
+}

@@ -1,0 +1,90 @@
+//! A long catch-up in virtual time, from peers that are all far away.
+
+use std::collections::BTreeMap;
+
+use super::*;
+
+const BLOCKS: usize = 10_000;
+const PAGE: usize = 43;
+const ROUND_TRIP: Time = Time::from_millis(80);
+
+struct Credulous;
+
+impl Verifier for Credulous {
+    fn verify(&self, _: &[Claim]) -> bool {
+        true
+    }
+}
+
+/// Each block weighs as much as one with 21 seals.
+fn log() -> Vec<Block> {
+    let block = |height: u128| {
+        let bug = |k: u128| (height << 8 | k).to_be_bytes();
+        let entry = |k| Entry::Signature(Signature { build: BuildId(0), bug: bug(k) });
+        let certificate = Quorum { signers: 0b111, seals: vec![Seal::default(); 3] };
+        Block { batch: Batch((0..62).map(entry).collect()), round: Round(0), certificate }
+    };
+    (0..BLOCKS as u128).map(block).collect()
+}
+
+/// `serve` gives the delay and the length of a peer's answer to the host's nth pull, if any.
+fn catch_up(serve: impl Fn(HostId, usize) -> Option<(Time, usize)>) -> Time {
+    let (log, chain) = (log(), genesis_with(Arc::new(Credulous)));
+    let mut host = start(chain, ordinary::<1>()[0], Epoch(0));
+    let (mut now, mut pulls, mut sent) = (Time::ZERO, 0.., 0..);
+    let mut arrivals = BTreeMap::<(Time, u32), Input>::new();
+    while host.chain().height().0 < BLOCKS as u64 && now < Time::from_secs(60) {
+        let tick = host.next_tick();
+        let arrival = arrivals.first_entry().filter(|first| first.key().0 <= tick);
+        let (at, input) = arrival.map_or((tick, Input::Tick), |a| (a.key().0, a.remove()));
+        now = now.max(at);
+        for action in step(&mut host, now, input) {
+            let Action::Send { to, message: Message::Gossip(message) } = action else { continue };
+            for from in to {
+                let answer = match message {
+                    gossip::Message::Poll(_) => {
+                        Some((ROUND_TRIP, gossip::Message::Have(Height(BLOCKS as u64))))
+                    }
+                    gossip::Message::Pull { first } if first.0 <= BLOCKS as u64 => {
+                        serve(from, pulls.next().unwrap()).map(|(delay, length)| {
+                            let rest = &log[first.0 as usize - 1..];
+                            let blocks = rest[..length.min(rest.len())].to_vec();
+                            let more = length < rest.len();
+                            (delay, gossip::Message::Blocks { first, blocks, more })
+                        })
+                    }
+                    _ => None,
+                };
+                if let Some((delay, answer)) = answer {
+                    let input = Input::Message { from, message: Message::Gossip(answer) };
+                    arrivals.insert((now + delay, sent.next().unwrap()), input);
+                }
+            }
+        }
+    }
+    now
+}
+
+#[test]
+fn ten_thousand_certificates_come_from_afar_in_time() {
+    let took = catch_up(|_, _| Some((ROUND_TRIP, PAGE)));
+    assert!(took < Time::from_secs(3), "{took:?}");
+}
+
+#[test]
+fn lost_and_short_pages_and_peers_that_never_send_any_cost_little() {
+    let took = catch_up(|peer, pull| {
+        let length = if pull % 50 == 7 { PAGE / 2 } else { PAGE };
+        (pull % 50 != 31 && peer.0 % 4 != 0).then_some((ROUND_TRIP, length))
+    });
+    assert!(took < Time::from_secs(5), "{took:?}");
+}
+
+#[test]
+fn a_near_liar_that_drips_blocks_does_not_set_the_pace() {
+    let took = catch_up(|peer, _| match peer.0 % 4 {
+        0 => Some((Time::from_millis(5), 1)),
+        _ => Some((ROUND_TRIP, PAGE)),
+    });
+    assert!(took < Time::from_secs(5), "{took:?}");
+}
