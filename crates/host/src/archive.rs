@@ -1,14 +1,17 @@
 //! Evidence outlives the committee that signed it: those who signed keep it for good, and each
 //! new member copies what it lacks, slowly, checking it as a signer would. So do a few ordinary
 //! hosts for each signature, its custodians, in case every member loses its disk.
+//!
+//! That goes for every signature that the log has ever held, since an audit asks for them all.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use cordon_ledger::{BugId, Case, Context, HostId, Installed, LogIndex, Signature, Standing, Time};
+use cordon_ledger::{BugId, Case, Context, HostId, Installed, Signature, Time};
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 
+use crate::modules::Modules;
 use crate::{Action, Job, Message, Record};
 
 /// Copying must outrun the loss of disks, and yet not trouble an outbreak: so many cases at a
@@ -23,12 +26,15 @@ const ASKED_MAX: usize = 8 * WINDOW;
 const START_AFTER: Time = Time::from_secs(1);
 /// Gossip goes first.
 const INSTALL_PAUSE: Time = Time::from_millis(300);
+/// After a pass that asked for something new, and after any other.
+const FIRST_PASS_AGAIN: Time = Time::from_millis(300);
 const PASS_AGAIN: Time = Time::from_secs(2);
 
 pub(crate) struct Archive {
     held: BTreeSet<Signature>,
-    /// What this host should keep, as a member or a custodian, and does not.
-    missing: BTreeSet<Signature>,
+    /// What this host should keep, as a member or a custodian, and does not. With how often it
+    /// has asked for each.
+    missing: BTreeMap<Signature, u8>,
     /// Where this pass through `missing` has got to.
     last_asked: Option<Signature>,
     /// Newest first.
@@ -43,14 +49,14 @@ impl Archive {
     pub fn new(cx: Context, held: BTreeSet<Signature>) -> Self {
         let lacks =
             |&signature: &Signature| is_custodian(cx, signature) && !held.contains(&signature);
-        let (missing, due) = (certified(cx).filter(lacks).collect(), cx.now + START_AFTER);
+        let missing = cx.chain.services().ever_certified().filter(lacks).map(|s| (s, 0)).collect();
         Self {
             held,
             missing,
             last_asked: None,
             asked: VecDeque::new(),
             replaying: VecDeque::new(),
-            due,
+            due: cx.now + START_AFTER,
         }
     }
 
@@ -60,9 +66,9 @@ impl Archive {
     }
 
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
-        self.missing.retain(|&signature| is_custodian(cx, signature));
+        self.missing.retain(|&signature, _| is_custodian(cx, signature));
         if seated {
-            self.missing.extend(certified(cx).filter(|signature| !self.held.contains(signature)));
+            self.keep(cx.chain.services().ever_certified());
         }
         self.due = cx.now + START_AFTER;
     }
@@ -73,47 +79,66 @@ impl Archive {
             (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
         }
         let all = installed.block.batch.entries().iter().filter_map(|entry| entry.signature());
-        let mine = all.filter(|&signature| seated || is_custodian(cx, signature));
-        self.missing.extend(mine.filter(|signature| !self.held.contains(signature)));
+        self.keep(all.filter(|&signature| seated || is_custodian(cx, signature)));
     }
 
-    pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Action>) {
+    fn keep(&mut self, signatures: impl Iterator<Item = Signature>) {
+        for signature in signatures.filter(|signature| !self.held.contains(signature)) {
+            self.missing.entry(signature).or_default();
+        }
+    }
+
+    pub fn on_tick(&mut self, cx: Context, modules: &mut Modules, out: &mut Vec<Action>) {
         if self.next_tick().is_none_or(|due| cx.now < due) {
             return;
         }
         let after = self.last_asked.map_or(Unbounded, Excluded);
-        let window: Vec<_> = self.missing.range((after, Unbounded)).take(WINDOW).copied().collect();
+        let window = self.missing.range((after, Unbounded)).take(WINDOW);
+        let window: Vec<_> = window.map(|(&signature, _)| signature).collect();
         self.last_asked = window.last().copied();
-        self.due = cx.now + if self.last_asked.is_some() { PACE } else { PASS_AGAIN };
+        let pause = match self.last_asked {
+            Some(_) => PACE,
+            None if self.missing.values().any(|&asks| asks == 1) => FIRST_PASS_AGAIN,
+            None => PASS_AGAIN,
+        };
+        self.due = cx.now + pause;
         for signature in window {
-            self.asked.truncate(ASKED_MAX - 1);
-            self.asked.push_front(signature);
-            match index_of(cx, signature) {
-                Some(index) => out.push(Action::FindSigners { signature, index }),
+            let services = cx.chain.services();
+            match services.certified_at(signature).zip(services.build(signature.build)) {
                 None => drop(self.missing.remove(&signature)),
+                // A retired build's module is fetched for this alone, and then kept for audits.
+                Some((_, build)) if !modules.has(build.module.digest) => {
+                    modules.want(&build.module, None, out)
+                }
+                Some((index, _)) => {
+                    self.missing.entry(signature).and_modify(|asks| *asks = asks.saturating_add(1));
+                    self.asked.truncate(ASKED_MAX - 1);
+                    self.asked.push_front(signature);
+                    out.push(Action::FindSigners { signature, index });
+                }
             }
         }
     }
 
-    /// Asks one signer, and in case the signers are long gone, a member of this term, one of the
-    /// last, and a custodian.
+    /// Asks one signer. Only if that has failed before, since every answer is a whole input: also a
+    /// member of this term, one of the last, and a custodian.
     pub fn on_signers(
+        &self,
         cx: Context,
         signature: Signature,
         signers: &[HostId],
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
-        let members = [cx.chain.committee(), cx.chain.outgoing()]
-            .map(|committee| committee.members().choose(rng).map(|member| member.host));
-        let to = signers
-            .choose(rng)
-            .copied()
-            .into_iter()
-            .chain(members.into_iter().flatten())
-            .chain(cx.chain.fleet().custodians(signature).choose(rng).copied())
-            .filter(|&host| host != cx.me)
-            .collect();
+        let mut pick = |hosts: &mut dyn Iterator<Item = HostId>| {
+            hosts.filter(|&host| host != cx.me).choose(rng)
+        };
+        let mut to = Vec::from_iter(pick(&mut signers.iter().copied()));
+        if self.missing.get(&signature).is_some_and(|&asks| asks > 1) {
+            to.extend(pick(&mut cx.chain.committee().hosts()));
+            to.extend(pick(&mut cx.chain.outgoing().hosts()));
+            to.extend(pick(&mut cx.chain.fleet().custodians(signature).into_iter()));
+        }
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
     }
 
@@ -125,11 +150,12 @@ impl Archive {
         self.due = (self.due + pause).min(self.due.max(cx.now + PAUSE_MAX));
         let whole = case.reports.len() == cx.chain.committee().plurality()
             && case.reports.is_sorted_by(|a, b| a.host < b.host);
-        if self.missing.contains(&case.signature)
+        if self.missing.contains_key(&case.signature)
             && self.replaying.len() < 2 * WINDOW
             && self.replaying.iter().all(|other| other.signature != case.signature)
             && whole
-            && case.is_sealed(cx.chain)
+            && let Some(index) = cx.chain.services().certified_at(case.signature)
+            && case.were_sealed_at(cx.chain, index, &case.reports)
         {
             self.replaying.push_back(case);
             if self.replaying.len() == 1 {
@@ -167,21 +193,4 @@ impl Archive {
 
 fn is_custodian(cx: Context, signature: Signature) -> bool {
     cx.chain.fleet().custodians(signature).contains(&cx.me)
-}
-
-/// Revoked ones too: theirs is the evidence that somebody is most likely to ask for.
-fn certified(cx: Context) -> impl Iterator<Item = Signature> {
-    cx.chain.services().live().flat_map(|(build, state)| {
-        state.enforced.keys().chain(state.revoked.keys()).map(move |&bug| Signature { build, bug })
-    })
-}
-
-fn index_of(cx: Context, signature: Signature) -> Option<LogIndex> {
-    match cx.chain.standing(signature) {
-        Standing::Enforced(index) => Some(index),
-        Standing::Revoked => {
-            cx.chain.services().build(signature.build)?.revoked.get(&signature.bug).copied()
-        }
-        Standing::Open | Standing::NoSuchBuild => None,
-    }
 }

@@ -217,7 +217,7 @@ impl Host {
                     &mut self.rng,
                     &mut self.out.actions,
                 );
-                self.archive.on_tick(cx, &mut self.out.actions);
+                self.archive.on_tick(cx, &mut self.modules, &mut self.out.actions);
                 if let Some(tickets) = self.catches.take_overdue(self.now) {
                     self.sync(AfterSync::Reply(tickets));
                 }
@@ -235,7 +235,13 @@ impl Host {
             Input::Synced => self.on_synced(),
             Input::Served { to, message } => self.answer(to, message),
             Input::Signers { signature, signers } => {
-                Archive::on_signers(cx, signature, &signers, &mut self.rng, &mut self.out.actions);
+                self.archive.on_signers(
+                    cx,
+                    signature,
+                    &signers,
+                    &mut self.rng,
+                    &mut self.out.actions,
+                );
             }
             Input::TermKey { epoch, key } => self.keys.add(epoch, key),
             Input::Module { digest, loaded } => {

@@ -110,9 +110,10 @@ impl Host {
         }
     }
 
-    /// A custodian is shown an exploit only once it is blocked.
+    /// A custodian is shown an exploit only once it has been certified.
     fn keeps(&self, host: HostId, signature: Signature) -> bool {
-        !self.chain.is_open(signature) && self.chain.fleet().custodians(signature).contains(&host)
+        self.chain.services().certified_at(signature).is_some()
+            && self.chain.fleet().custodians(signature).contains(&host)
     }
 
     fn serve(&mut self, to: HostId, query: Query) {

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BugId, Chain, Claim, Digest, HostId, Rejection, Seal, Signature, Statement};
+use crate::{BugId, Chain, Claim, Digest, HostId, LogIndex, Rejection, Seal, Signature, Statement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -43,11 +43,16 @@ impl Case {
 
     /// As [`Case::is_sealed`], for some of its reports.
     pub fn are_sealed(&self, chain: &Chain, reports: &[Report]) -> bool {
+        self.were_sealed_at(chain, chain.last().0.next(), reports)
+    }
+
+    /// As [`Case::are_sealed`], by the keys that the reporters had for the entry at `index`.
+    pub fn were_sealed_at(&self, chain: &Chain, index: LogIndex, reports: &[Report]) -> bool {
         let input = Digest::of_bytes(&self.input);
         let digest =
             Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());
         let claim = |report: &Report| {
-            let key = chain.fleet().get(report.host)?.identity();
+            let key = chain.fleet().identity_at(report.host, index)?;
             Some(Claim { key, digest, seal: report.seal })
         };
         reports.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|c| chain.verify(&c))

@@ -278,9 +278,9 @@ impl Chain {
         match order {
             Order::Rotate { entropy } => self.rotation.draw(&self.fleet, *entropy),
             Order::Join { hosts, .. } => hosts.iter().for_each(|host| self.fleet.join(*host)),
-            Order::Update { host, record } => self.fleet.change(*host, Some(*record)),
+            Order::Update { host, record } => self.fleet.change(self.last.0, *host, Some(*record)),
             Order::Leave(host) => {
-                self.fleet.change(*host, None);
+                self.fleet.change(self.last.0, *host, None);
                 self.rotation.replace(&self.fleet, *host);
             }
             order => self.services.obey(order),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Charter, Digest, HostId, HostRecord, LinkKey, Roster, Signature};
+use crate::{Charter, Digest, HostId, HostRecord, LinkKey, LogIndex, PublicKey, Roster, Signature};
 
 #[derive(Clone, Debug)]
 pub struct Fleet {
@@ -11,13 +11,21 @@ pub struct Fleet {
     /// `None` is a host that left. Its id is never used again for a position.
     changed: BTreeMap<HostId, Option<HostRecord>>,
     joined: BTreeMap<u8, Vec<HostId>>,
+    /// Identities that were given up, each by the entry at that index. Old reports bear them.
+    former: BTreeMap<(HostId, LogIndex), PublicKey>,
     ids: u32,
 }
 
 impl Fleet {
     pub(crate) fn new(roster: Arc<Roster>) -> Self {
         let ids = roster.hosts().len() as u32;
-        Self { roster, changed: BTreeMap::new(), joined: BTreeMap::new(), ids }
+        Self {
+            roster,
+            changed: BTreeMap::new(),
+            joined: BTreeMap::new(),
+            former: BTreeMap::new(),
+            ids,
+        }
     }
 
     pub fn id(&self) -> Digest {
@@ -42,6 +50,12 @@ impl Fleet {
             Some(change) => change.as_ref(),
             None => self.roster.hosts().get(host.0 as usize),
         }
+    }
+
+    /// The identity that `host` had when the entry at `index` was certified.
+    pub fn identity_at(&self, host: HostId, index: LogIndex) -> Option<PublicKey> {
+        let given_up = self.former.range((host, index)..=(host, LogIndex(u64::MAX))).next();
+        given_up.map(|(_, &key)| key).or_else(|| Some(self.get(host)?.identity()))
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
@@ -113,7 +127,9 @@ impl Fleet {
         self.changed.insert(host, Some(record));
     }
 
-    pub(crate) fn change(&mut self, host: HostId, record: Option<HostRecord>) {
+    pub(crate) fn change(&mut self, at: LogIndex, host: HostId, record: Option<HostRecord>) {
+        let identity = self.get(host).map(HostRecord::identity);
+        self.former.extend(identity.map(|identity| ((host, at), identity)));
         self.changed.insert(host, record);
     }
 }

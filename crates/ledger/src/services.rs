@@ -24,6 +24,15 @@ pub struct Build {
     /// The entry that certified each bug, while it is in force.
     pub enforced: BTreeMap<BugId, LogIndex>,
     pub revoked: BTreeMap<BugId, LogIndex>,
+    /// Revoked, and then allowed to be certified again.
+    allowed: BTreeMap<BugId, LogIndex>,
+}
+
+impl Build {
+    /// A bug is in one of them at most.
+    fn lists(&self) -> [&BTreeMap<BugId, LogIndex>; 3] {
+        [&self.enforced, &self.revoked, &self.allowed]
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +68,20 @@ impl Services {
         ids.map(|id| (id, &self.builds[id.0 as usize]))
     }
 
+    /// Every signature that the log has ever held, of retired builds too.
+    pub fn ever_certified(&self) -> impl Iterator<Item = Signature> {
+        self.builds.iter().zip((0..).map(BuildId)).flat_map(|(state, build)| {
+            let bugs = state.lists().into_iter().flat_map(BTreeMap::keys);
+            bugs.map(move |&bug| Signature { build, bug })
+        })
+    }
+
+    /// The last entry that certified `signature`, whatever has become of it since.
+    pub fn certified_at(&self, signature: Signature) -> Option<LogIndex> {
+        let lists = self.build(signature.build)?.lists();
+        lists.into_iter().find_map(|list| list.get(&signature.bug).copied())
+    }
+
     fn is_live(&self, id: BuildId) -> bool {
         let service = self.build(id).and_then(|build| self.get(&build.module.name));
         service.is_some_and(|service| service.active == id || service.staged == Some(id))
@@ -78,6 +101,7 @@ impl Services {
     }
 
     pub(crate) fn enforce(&mut self, signature: Signature, index: LogIndex) {
+        self.builds[signature.build.0 as usize].allowed.remove(&signature.bug);
         self.builds[signature.build.0 as usize].enforced.insert(signature.bug, index);
     }
 
@@ -87,7 +111,8 @@ impl Services {
             .entry(module.name.clone())
             .and_modify(|service| service.staged = Some(id))
             .or_insert(Service { active: id, staged: None, observe_only: false });
-        self.builds.push(Build { module, enforced: BTreeMap::new(), revoked: BTreeMap::new() });
+        let [enforced, revoked, allowed] = Default::default();
+        self.builds.push(Build { module, enforced, revoked, allowed });
     }
 
     /// The signature that the entry at `index` put among a build's `bugs`.
@@ -158,6 +183,7 @@ impl Services {
             Order::Allow(index) => {
                 if let Some(Signature { build, bug }) = self.find(*index, |build| &build.revoked) {
                     self.builds[build.0 as usize].revoked.remove(&bug);
+                    self.builds[build.0 as usize].allowed.insert(bug, *index);
                 }
             }
             _ => {}

@@ -1,4 +1,4 @@
-use cordon_ledger::{Entry, Epoch, Order};
+use cordon_ledger::{Entry, Epoch, LogIndex, Order};
 use cordon_sim::{Loss, Weather};
 
 use super::*;
@@ -189,4 +189,62 @@ fn evidence_outlives_the_committee_that_signed_it() -> Verdict {
         assert_eq!(cordon_sim::sandbox::replay(&case.input), [case.signature.bug]);
     }
     Ok(())
+}
+
+/// `then` follows one outbreak. After it, every host but the members loses its disk, three times.
+fn evidence_outlives(then: impl Fn(&mut World)) -> Verdict {
+    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 10) })?;
+    outbreak(&mut world, 1)?;
+    then(&mut world);
+    world.expect("the orders are in the log", PATIENCE, |world| !world.has_orders())?;
+    for _ in 0..3 {
+        rotate(&mut world)?;
+        world.run_for(PATIENCE)?;
+        for host in world.hosts() {
+            if !world.members().contains(&host) {
+                world.lose_disk(host, Loss::Empty, true);
+                world.start(host)?;
+            }
+        }
+    }
+    assert!(world.members().into_iter().all(|member| world.evidence(member, 1).is_some()));
+    Ok(())
+}
+
+#[test]
+fn evidence_outlives_its_build() -> Verdict {
+    evidence_outlives(|world| {
+        let service = world.chain().services().iter().next().unwrap().0.to_owned();
+        world.order(Order::Retire { service });
+    })
+}
+
+#[test]
+fn evidence_outlives_a_revocation_that_was_taken_back() -> Verdict {
+    evidence_outlives(|world| {
+        world.order(Order::Revoke(LogIndex(1)));
+        world.order(Order::Allow(LogIndex(1)));
+    })
+}
+
+#[test]
+fn evidence_outlives_its_reporters_keys() -> Verdict {
+    evidence_outlives(|world| {
+        let case = world.members().into_iter().find_map(|host| world.evidence(host, 1)).unwrap();
+        world.order_rekey(case.reports[0].host);
+    })
+}
+
+#[test]
+fn a_proved_liar_is_not_forgiven_at_another_seats_handover() -> Verdict {
+    let mut world = fleet(Plan { replace_after: ms(30_000), ..Plan::new(7, 11) })?;
+    let before = world.members();
+    world.corrupt(before[1]);
+    outbreak(&mut world, 1)?;
+    world.vote_twice(before[1], before[2]);
+    world.run_for(ms(500))?;
+    world.order(Order::Leave(before[0]));
+    world.expect("a handover", PATIENCE, |world| !world.members().contains(&before[0]))?;
+    assert!(world.members().contains(&before[1]), "it is too early in the term to unseat it");
+    world.expect("the liar goes", PATIENCE, |world| !world.members().contains(&before[1]))
 }
