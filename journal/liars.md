@@ -56,5 +56,5 @@ privately: 48 µs against 265 µs, at best of 500.
 - Five bugs at once against f traitors has little slack on a busy machine. In two passes over the eight
   `traitors/` files at a load of 100 to 190, 23 and then 7 of 312 outbreaks took over 1 s, the worst 1,709 ms.
   One binary gave `stall` medians of 365 and 135 ms a minute apart, so this needs a quiet machine.
-- A conviction does not outlast a handover: a liar who is proved at that moment must be proved again.
+- A conviction did not outlast a handover at first. Members who keep their seats now keep their convictions.
 - Fresh forgers cost a check each. 4,000 at once is a fifth of a second by the figure above; not run.

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use cordon_host::{Action, Input, LoggedBlock, Protocol, Query, Record, Reply, Ticket};
-use cordon_ledger::{Chain, Entry, Epoch, Installed, Time};
+use cordon_ledger::{Chain, Epoch, Installed, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
@@ -145,9 +145,12 @@ impl Engine {
         while let Some(input) = inputs.pop_front() {
             protocol.step(self.now(), input, &mut actions);
             let chain = protocol.host().chain();
-            let is_order = |entry: &Entry| matches!(entry, Entry::Order(_));
-            if actions.iter().any(|a| matches!(a, Action::Install(new) if new.block.batch.entries().iter().any(is_order))) {
-                self.agent.guard.rebuild(chain).into_iter().for_each(|module| self.agent.programs.unload(module));
+            let orders =
+                |a: &Action| matches!(a, Action::Install(new) if new.block.batch.order().is_some());
+            if actions.iter().any(orders) {
+                for module in self.agent.guard.rebuild(chain) {
+                    self.agent.programs.unload(module);
+                }
             }
             inputs.extend(actions.drain(..).filter_map(|action| self.act(chain, action)));
         }

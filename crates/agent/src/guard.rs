@@ -89,9 +89,7 @@ impl Guard {
     /// `chain` may be further on than `installed`, and has the last word.
     pub fn add_signatures(&self, chain: &Chain, installed: &Installed) {
         let mut table = self.table.write().expect("a panic aborts");
-        for signature in
-            installed.block.batch.entries().iter().filter_map(|entry| entry.signature())
-        {
+        for signature in installed.block.batch.signatures() {
             if let Standing::Enforced(index) = chain.standing(signature) {
                 table.signatures.entry(signature.build).or_default().insert(signature.bug, index);
             }

@@ -1,38 +1,31 @@
 //! Agreement on one block.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time};
 
+use crate::batches::Batches;
 use crate::choice::{self, Choice, Named};
 use crate::motions::Peers;
 use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::rules::{Cast, Rules, Step};
+use crate::voice::Voice;
 use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Polka, Vote};
-
-/// Two rounds' worth.
-pub(crate) const BALLOT_VOTES_MAX: usize = 4;
-/// With f members silent, a step needs every other member's vote at every other member: 420
-/// packets, of which 1% loss takes four. So a ballot is repeated at once, then ever more slowly.
-const RESEND_MS: [u64; 6] = [5, 25, 50, 100, 200, 400];
 
 pub(crate) struct Agreement {
     me: Seat,
     rules: Rules,
     pace: Pace,
     named: Named,
-    /// Every batch that a counted vote is for.
-    batches: BTreeMap<Digest, Batch>,
+    batches: Batches,
     /// The batches handed to the driver in this round.
     proposed: Vec<Digest>,
     /// Rounds with a new precommit, which may have completed a certificate.
     to_tally: BTreeSet<Round>,
-    unsynced: VecDeque<Intent>,
-    sealed: Vec<(Intent, Seal)>,
+    voice: Voice,
     /// Whether anyone has voted other than this member did, so that a polka is worth sending.
     contested: bool,
-    resend: Option<(Time, usize)>,
     wake: Option<Time>,
     decided: bool,
     /// It may have forgotten a prevote of round 0, so it prevotes for nothing there. A second
@@ -51,13 +44,11 @@ impl Agreement {
             rules: Rules::new(seats, me),
             pace: Pace::new(seats, cx.now),
             named: Named::default(),
-            batches: BTreeMap::new(),
+            batches: Batches::default(),
             proposed: Vec::new(),
             to_tally: BTreeSet::new(),
-            unsynced: VecDeque::new(),
-            sealed: Vec::new(),
+            voice: Voice::default(),
             contested: false,
-            resend: None,
             wake: None,
             decided: false,
             abstains: false,
@@ -76,7 +67,7 @@ impl Agreement {
         out: &mut Vec<Output>,
     ) {
         if let Some(polka) = &lock {
-            let head = self.remember(cx, &polka.batch);
+            let head = self.batches.remember(cx, polka.round, &polka.batch);
             self.rules.advance_to(polka.round);
             self.rules.add_polka(polka.round, head, &polka.prevotes);
             self.rules.propose(head);
@@ -93,7 +84,7 @@ impl Agreement {
         self.rules.take_casts();
 
         for vote in votes {
-            self.unsynced.push_back(vote);
+            self.voice.unsynced.push_back(vote);
             out.push(Output::Sync);
         }
     }
@@ -103,23 +94,11 @@ impl Agreement {
     }
 
     pub fn has_voted(&self) -> bool {
-        !self.sealed.is_empty() || !self.unsynced.is_empty()
+        self.voice.has_voted()
     }
 
     pub fn take_equivocations(&mut self) -> Vec<Equivocation> {
         std::mem::take(&mut self.equivocations)
-    }
-
-    fn remember(&mut self, cx: Context, batch: &Batch) -> Digest {
-        let head = self.head(cx, batch);
-        self.batches.entry(head).or_insert_with(|| batch.clone());
-        head
-    }
-
-    /// Nearly every ballot names a batch that is known, and comparing is cheaper than hashing.
-    fn head(&self, cx: Context, batch: &Batch) -> Digest {
-        let known = self.batches.iter().find(|(_, known)| *known == batch);
-        known.map_or_else(|| batch.after(cx.chain.last()).1, |(&head, _)| head)
     }
 
     pub fn on_ballot(
@@ -130,7 +109,8 @@ impl Agreement {
         pool: &mut Pool,
         peers: &Peers,
     ) {
-        let heads: Vec<Digest> = ballot.batches.iter().map(|batch| self.head(cx, batch)).collect();
+        let heads: Vec<Digest> =
+            ballot.batches.iter().map(|batch| self.batches.head(cx, batch)).collect();
         ballot.votes.iter().for_each(|vote| self.pace.on_vote(seat, (vote.round, vote.phase)));
         for &Vote { round, phase, batch, seal } in &ballot.votes {
             let cast = Cast { round, phase, head: batch.map(|at| heads[usize::from(at)]) };
@@ -141,7 +121,7 @@ impl Agreement {
             {
                 continue;
             }
-            let key = cx.chain.committee().members()[seat.index()].key;
+            let key = cx.chain.committee().key_of(seat);
             if !cx.chain.verify_seal(key, &cx.chain.vote(round, phase, cast.head), seal) {
                 return;
             }
@@ -151,7 +131,7 @@ impl Agreement {
             let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
-                self.named.add(round, batch);
+                self.named.add(round, batch, |entry| pool.has_or_wants(entry));
             }
             self.count(cx, seat, cast, batch, seal);
         }
@@ -159,7 +139,7 @@ impl Agreement {
 
     fn count(&mut self, cx: Context, seat: Seat, cast: Cast, batch: Option<&Batch>, seal: Seal) {
         if let Some(batch) = batch {
-            self.remember(cx, batch);
+            self.batches.remember(cx, cast.round, batch);
             self.to_tally.extend((cast.phase == Phase::Precommit).then_some(cast.round));
         }
         self.contested |= batch.is_none() || self.batches.len() > 1;
@@ -198,59 +178,35 @@ impl Agreement {
             self.pace.observe(signer, (round, phase));
             pool.want(cx, signer, &polka.batch);
         }
-        self.remember(cx, &polka.batch);
+        self.batches.remember(cx, round, &polka.batch);
         self.contested = true;
         self.rules.add_polka(round, head, &polka.prevotes);
     }
 
     /// The oldest unsealed vote is on the disk. This is the only place where a vote is sealed.
     pub fn on_synced(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
-        let Some(intent) = self.unsynced.pop_front() else { return };
+        let Some(intent) = self.voice.unsynced.pop_front() else { return };
         let (round, phase) = (intent.round, intent.phase);
-        let head = intent.batch.as_ref().map(|batch| self.remember(cx, batch));
+        let head = intent.batch.as_ref().map(|batch| self.batches.head(cx, batch));
         let seal = key.seal(cx.chain.fleet().id(), &cx.chain.vote(round, phase, head));
         self.pace.observe(self.me, (round, phase));
-        intent.batch.iter().for_each(|batch| self.named.add(round, batch));
+        intent.batch.iter().for_each(|batch| self.named.add(round, batch, |_| true));
         self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
         let locked = phase == Phase::Precommit && head.is_some();
-        self.sealed.push((intent, seal));
-        self.broadcast(cx, 0, locked && self.contested, out);
+        self.voice.on_sealed(intent, seal);
+        self.broadcast(cx, locked && self.contested, out);
     }
 
-    fn broadcast(
-        &mut self,
-        cx: Context,
-        sent_before: usize,
-        with_polka: bool,
-        out: &mut Vec<Output>,
-    ) {
-        let height = cx.chain.height().next();
-        let others: Vec<_> = cx.chain.committee().hosts().filter(|&host| host != cx.me).collect();
+    fn broadcast(&mut self, cx: Context, with_polka: bool, out: &mut Vec<Output>) {
         // A traitor can complete a polka at one member alone. Passing it on keeps that member's
         // lock from being a secret that splits the next round.
         let best = self.rules.polkas().max().filter(|_| with_polka);
         if let Some(polka) = best.and_then(|(round, head)| self.polka(cx, round, head)) {
-            out.push(Output::Send(others.clone(), Message::Polka { height, polka }));
+            let height = cx.chain.height().next();
+            out.push(Output::to_others(cx, Message::Polka { height, polka }));
         }
-        let mut ballot = Ballot { height, batches: Vec::new(), votes: Vec::new() };
-        for (intent, seal) in &self.sealed[self.sealed.len().saturating_sub(BALLOT_VOTES_MAX)..] {
-            let batch = intent.batch.as_ref().map(|batch| {
-                ballot.batches.iter().position(|other| other == batch).unwrap_or_else(|| {
-                    ballot.batches.push(batch.clone());
-                    ballot.batches.len() - 1
-                }) as u8
-            });
-            ballot.votes.push(Vote {
-                round: intent.round,
-                phase: intent.phase,
-                batch,
-                seal: *seal,
-            });
-        }
-        out.push(Output::Send(others, Message::Ballot(ballot)));
-        let wait = Time::from_millis(RESEND_MS[sent_before.min(RESEND_MS.len() - 1)]);
-        self.resend = Some((cx.now + wait, sent_before + 1));
+        out.push(Output::to_others(cx, Message::Ballot(self.voice.speak(cx))));
     }
 
     fn polka(&self, cx: Context, round: Round, head: Digest) -> Option<Polka> {
@@ -258,7 +214,7 @@ impl Agreement {
         let seals =
             counted.map(|(seat, _, seal)| (seat, seal)).chain(self.rules.polka_seals(round, head));
         let prevotes = cx.chain.committee().gather(seals)?;
-        Some(Polka { round, batch: self.batches.get(&head)?.clone(), prevotes })
+        Some(Polka { round, batch: self.batches.get(head)?.clone(), prevotes })
     }
 
     /// Does all that can be done now. Returns early, with `true`, on entering a new round.
@@ -276,13 +232,16 @@ impl Agreement {
         // Votes that the driver has called for are cast before the round can change under them.
         self.cast(cx, pool, out);
         if let Some(block) = self.certificate(cx) {
-            (self.decided, self.resend) = (true, None);
+            self.decided = true;
+            self.voice.fall_silent();
             out.push(Output::Decided(block));
             return false;
         }
         self.rules.advance_to(self.pace.round_of_plurality(cx));
         if self.pace.enter(self.round(), cx.now) {
             self.proposed.clear();
+            let has_polka = |head| self.rules.polkas().any(|polka| polka.1 == head);
+            self.batches.enter(self.rules.round(), has_polka);
             return true;
         }
         if self.rules.step() == Step::Propose {
@@ -296,8 +255,9 @@ impl Agreement {
             self.rules.advance_to(self.round().next());
             return true;
         }
-        if let Some((_, sent)) = self.resend.filter(|&(due, _)| due <= cx.now) {
-            self.broadcast(cx, sent, sent > if self.contested { 1 } else { 3 }, out);
+        if self.voice.next_tick().is_some_and(|due| due <= cx.now) {
+            let with_polka = self.voice.times_sent() > if self.contested { 1 } else { 3 };
+            self.broadcast(cx, with_polka, out);
         }
         false
     }
@@ -309,7 +269,7 @@ impl Agreement {
                 self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
             let certificate =
                 cx.chain.committee().gather(votes.map(|(seat, _, seal)| (seat, seal)))?;
-            Some(Block { batch: self.batches.get(&head)?.clone(), round, certificate })
+            Some(Block { batch: self.batches.get(head)?.clone(), round, certificate })
         })
     }
 
@@ -340,9 +300,8 @@ impl Agreement {
     fn choose(&self, cx: Context, pool: &Pool, peers: &Peers, deadline: Time) -> Choice {
         let (round, best) = (self.round(), self.rules.polkas().max());
         let leader = choice::leader(cx.chain.committee(), cx.chain.height().next(), round);
-        let follow = |head| {
-            self.batches.get(&head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b))
-        };
+        let follow =
+            |head| self.batches.get(head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
         let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
         if choice::is_led(round) && leader != self.me && !settled {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
@@ -363,7 +322,7 @@ impl Agreement {
     }
 
     fn hand_to_driver(&mut self, cx: Context, batch: &Batch) {
-        let head = self.remember(cx, batch);
+        let head = self.batches.remember(cx, self.round(), batch);
         if !self.proposed.contains(&head) {
             self.proposed.push(head);
             self.rules.propose(head);
@@ -375,7 +334,7 @@ impl Agreement {
         let round = self.round();
         let polka = self.rules.polkas().find(|polka| polka.0 == round);
         match polka
-            .and_then(|(_, head)| self.batches.get(&head))
+            .and_then(|(_, head)| self.batches.get(head))
             .map(|b| choice::checked(cx, pool, b))
         {
             Some(Choice::Propose(batch)) => self.hand_to_driver(cx, &batch),
@@ -439,7 +398,8 @@ impl Agreement {
     /// Writes down each vote that the driver calls for, with all that it vouches for.
     fn cast(&mut self, cx: Context, pool: &mut Pool, out: &mut Vec<Output>) {
         for Cast { round, phase, head } in self.rules.take_casts() {
-            let batch = head.map(|head| self.batches[&head].clone());
+            let batch = head
+                .map(|head| self.batches.get(head).expect("it was proposed in this round").clone());
             batch.iter().for_each(|batch| pool.save_proofs(cx, batch, out));
             let intent = Intent { round, phase, batch };
             let note = match (phase, head) {
@@ -449,11 +409,11 @@ impl Agreement {
                 _ => Note::Vote(intent.clone()),
             };
             out.extend([Output::Save(cx.chain.height().next(), note), Output::Sync]);
-            self.unsynced.push_back(intent);
+            self.voice.unsynced.push_back(intent);
         }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        self.wake.into_iter().chain(self.resend.map(|(due, _)| due)).min()
+        self.wake.into_iter().chain(self.voice.next_tick()).min()
     }
 }

@@ -40,8 +40,9 @@ pub(crate) enum Choice {
 pub(crate) struct Named(BTreeMap<Entry, Round>);
 
 impl Named {
-    pub fn add(&mut self, round: Round, batch: &Batch) {
-        for entry in batch.entries() {
+    /// Only what `matters` is kept, so the pool's limits are this one's too.
+    pub fn add(&mut self, round: Round, batch: &Batch, matters: impl Fn(&Entry) -> bool) {
+        for entry in batch.entries().iter().filter(|entry| matters(entry)) {
             self.0
                 .entry(entry.clone())
                 .and_modify(|first| *first = round.min(*first))

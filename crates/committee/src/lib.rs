@@ -5,12 +5,15 @@
 //! | `rules` | Malachite's driver: Tendermint's votes and locks, which are all that safety rests on |
 //! | `choice` | what to propose, so that members agree without a leader |
 //! | `pace` | when to give up on a round |
-//! | `agreement` | one height, from those three |
+//! | `batches` | what the hashes in votes stand for |
+//! | `voice` | this member's own votes, and repeating them |
+//! | `agreement` | one height, from those five |
 //! | `pool` | the entries that this member has checked for itself |
 //! | `motions` | who is dead or lying, and when the term is over |
 //! | `member` | one term in one seat |
 
 mod agreement;
+mod batches;
 mod choice;
 mod malachite;
 mod member;
@@ -18,9 +21,11 @@ mod motions;
 mod pace;
 mod pool;
 mod rules;
+mod voice;
 
 use cordon_ledger::{
-    Batch, Block, Case, Digest, Entry, Height, HostId, Module, Phase, Quorum, Round, Seal, Seat,
+    Batch, Block, Case, Context, Digest, Entry, Height, HostId, Module, Phase, Quorum, Round, Seal,
+    Seat,
 };
 use serde::{Deserialize, Serialize};
 
@@ -135,4 +140,10 @@ pub enum Output {
     /// This member has sealed and sent a vote for `batch`.
     Voted(Phase, Batch),
     Decided(Block),
+}
+
+impl Output {
+    fn to_others(cx: Context, message: Message) -> Self {
+        Self::Send(cx.chain.committee().others(cx.me).collect(), message)
+    }
 }

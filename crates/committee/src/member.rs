@@ -3,13 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use cordon_ledger::{
-    Batch, Case, Context, Digest, Entry, Height, HostId, Installed, Order, Phase, Replayed, Round,
-    Seat, SecretKey, Signature, Statement, Time,
+    Batch, Case, Committee, Context, Digest, Entry, Height, HostId, Installed, Order, Phase,
+    Replayed, Round, Seat, SecretKey, Signature, Statement, Time,
 };
 
-use crate::agreement::{Agreement, BALLOT_VOTES_MAX};
+use crate::agreement::Agreement;
 use crate::motions::{BEAT_EVERY, Motions, Peers};
 use crate::pool::{PROOFS_PER_ASK_MAX, Pool};
+use crate::voice::BALLOT_VOTES_MAX;
 use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Proof};
 
 /// A member whose disk has been stuck this long stops beating, so that it gets replaced.
@@ -137,6 +138,12 @@ impl Member {
         self.parked.retain(|parked| parked.0 != digest);
     }
 
+    /// The members that it knows to have lied.
+    pub fn convicts(&self, committee: &Committee) -> Vec<HostId> {
+        let seats = committee.seats().filter(|&seat| self.peers.lies(seat));
+        seats.map(|seat| committee.host_of(seat)).collect()
+    }
+
     pub fn convict(&mut self, cx: Context, host: HostId) {
         if let Some(seat) = cx.chain.committee().seat_of(host).filter(|&seat| seat != self.seat) {
             self.peers.convict(seat);
@@ -255,7 +262,7 @@ impl Member {
     fn accuse(&mut self, cx: Context, proof: Equivocation, out: &mut Vec<Output>) {
         if self.is_news(cx, &proof) {
             self.peers.convict(proof.seat);
-            out.push(Output::Send(others(cx), Message::Accuse(proof)));
+            out.push(Output::to_others(cx, Message::Accuse(proof)));
         }
     }
 
@@ -343,17 +350,13 @@ impl Member {
         let accepted = |host| has_accepted(&self.pool, host);
         let motions = self.motions.review(cx, &self.peers, &self.key, accepted).to_vec();
         self.on_beat(cx, self.seat, motions.clone());
-        out.push(Output::Send(others(cx), Message::Beat { height: cx.chain.height(), motions }));
+        out.push(Output::to_others(cx, Message::Beat { height: cx.chain.height(), motions }));
     }
 
     pub fn next_tick(&self) -> Time {
         let others = [self.agreement.next_tick(), self.pool.next_tick(self.now)];
         others.into_iter().flatten().fold(self.beat_at, Time::min)
     }
-}
-
-fn others(cx: Context) -> Vec<HostId> {
-    cx.chain.committee().hosts().filter(|&host| host != cx.me).collect()
 }
 
 fn has_accepted(pool: &Pool, host: HostId) -> bool {
@@ -384,7 +387,7 @@ fn is_proved(cx: Context, proof: &Equivocation) -> bool {
     let committee = cx.chain.committee();
     let sealed = |(head, seal)| {
         let vote = Statement::Vote { epoch: committee.epoch(), height, round, phase, head };
-        cx.chain.verify_seal(committee.members()[seat.index()].key, &vote, seal)
+        cx.chain.verify_seal(committee.key_of(seat), &vote, seal)
     };
     votes[0].0 != votes[1].0 && votes.into_iter().all(sealed)
 }

@@ -73,7 +73,7 @@ impl Peers {
         if cx.chain.verify_quorum(&quorum, &statement) {
             return Some(quorum);
         }
-        let key = |seat: Seat| committee.members()[seat.index()].key;
+        let key = |seat: Seat| committee.key_of(seat);
         let (sound, forged): (Vec<_>, Vec<_>) = seals
             .into_iter()
             .partition(|&(seat, seal)| cx.chain.verify_seal(key(seat), &statement, seal));
@@ -123,7 +123,7 @@ impl Motions {
             let quiet_since = |seat: Seat| peers.heard[seat.index()].max(self.cut_off);
             let dead = |seat: Seat| cx.now >= quiet_since(seat) + charter.replace_after;
             let seats = committee.seats().filter(|&seat| dead(seat) || peers.lies(seat));
-            failed.extend(seats.map(|seat| committee.members()[seat.index()].host));
+            failed.extend(seats.map(|seat| committee.host_of(seat)));
         }
         if cx.now >= self.nominated.max(self.cut_off) + ACCEPT_WITHIN + 2 * charter.round_trip {
             let waiting = cx.chain.nominees().iter().filter(|nominee| nominee.key.is_none());

@@ -12,6 +12,8 @@ use crate::{Message, Note, Output, Proof};
 /// Past either limit a member answers new cases with `Busy`.
 const ENTRIES_MAX: usize = 4096;
 const BYTES_MAX: usize = 48 << 20;
+/// How many unproved entries one seat may have been the first to name: several rounds' worth.
+const WANTED_PER_SEAT_MAX: usize = 4 * Batch::ENTRIES_MAX;
 /// Acceptances wait for each other, so that a handover costs the fleet one certificate.
 const ACCEPTS_WAIT: Time = Time::from_millis(600);
 /// A case usually comes from its detector at about the time that a fellow member names it.
@@ -27,6 +29,7 @@ struct Candidate {
 }
 
 struct Wanted {
+    first: Seat,
     /// The seats that named it, in the order in which to ask them.
     sources: Vec<Seat>,
     since: Time,
@@ -39,12 +42,17 @@ pub(crate) struct Pool {
     checked: BTreeMap<Entry, Candidate>,
     bytes: usize,
     wanted: BTreeMap<Entry, Wanted>,
+    wanted_by: BTreeMap<Seat, usize>,
     ask_at: Option<Time>,
 }
 
 impl Pool {
     pub fn has(&self, entry: &Entry) -> bool {
         self.checked.contains_key(entry)
+    }
+
+    pub fn has_or_wants(&self, entry: &Entry) -> bool {
+        self.has(entry) || self.wanted.contains_key(entry)
     }
 
     pub fn has_all(&self, batch: &Batch) -> bool {
@@ -97,8 +105,11 @@ impl Pool {
         if self.has(&entry) || cx.chain.admits(&entry).is_err() {
             return;
         }
-        let named = self.wanted.remove(&entry).is_some();
-        let waits = matches!(entry, Entry::Accept(_)) && !named;
+        let named_by = self.wanted.remove(&entry).map(|wanted| wanted.first);
+        if let Some(count) = named_by.and_then(|seat| self.wanted_by.get_mut(&seat)) {
+            *count -= 1;
+        }
+        let waits = matches!(entry, Entry::Accept(_)) && named_by.is_none();
         let due = if waits { cx.now + ACCEPTS_WAIT } else { cx.now };
         self.bytes += size(&proof);
         self.checked.insert(entry, Candidate { proof, due, saved: false });
@@ -120,12 +131,16 @@ impl Pool {
                 if !wanted.sources.contains(&seat) {
                     wanted.sources.push(seat);
                 }
-            } else if cx.chain.admits(entry).is_ok() {
+            } else if let count = self.wanted_by.entry(seat).or_default()
+                && *count < WANTED_PER_SEAT_MAX
+                && cx.chain.admits(entry).is_ok()
+            {
+                *count += 1;
                 let ask_at = cx.now + ASK_AFTER;
                 self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
                 self.wanted.insert(
                     entry.clone(),
-                    Wanted { sources: vec![seat], since: cx.now, ask_at, asks: 0 },
+                    Wanted { first: seat, sources: vec![seat], since: cx.now, ask_at, asks: 0 },
                 );
             }
         }
@@ -169,9 +184,7 @@ impl Pool {
         {
             // One source at first, then twice as many each time, in case traitors named it first.
             for _ in 0..wanted.sources.len().min(1 << wanted.asks.min(3)) {
-                let list = asks
-                    .entry(cx.chain.committee().members()[wanted.sources[0].index()].host)
-                    .or_default();
+                let list = asks.entry(cx.chain.committee().host_of(wanted.sources[0])).or_default();
                 list.extend((list.len() < PROOFS_PER_ASK_MAX).then(|| entry.clone()));
                 wanted.sources.rotate_left(1);
             }
@@ -201,7 +214,7 @@ impl Pool {
     pub fn on_installed(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
         self.save_proofs(cx, batch, out);
         // An order may have changed a nominee's identity, and nobody else could check its old seal.
-        let ordered = batch.entries().iter().any(|entry| matches!(entry, Entry::Order(_)));
+        let ordered = batch.order().is_some();
         self.checked.retain(|entry, _| match entry {
             Entry::Accept(accept) if ordered && !accept.is_sealed(cx.chain) => false,
             entry => cx.chain.admits(entry).is_ok(),
@@ -210,6 +223,7 @@ impl Pool {
         self.checked.values_mut().for_each(|candidate| candidate.saved = false);
         self.bytes = self.checked.values().map(|candidate| size(&candidate.proof)).sum();
         self.wanted.clear();
+        self.wanted_by.clear();
         self.ask_at = None;
     }
 

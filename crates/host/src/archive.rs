@@ -78,7 +78,7 @@ impl Archive {
         if self.missing.is_empty() {
             (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
         }
-        let all = installed.block.batch.entries().iter().filter_map(|entry| entry.signature());
+        let all = installed.block.batch.signatures();
         self.keep(all.filter(|&signature| seated || is_custodian(cx, signature)));
     }
 
@@ -148,14 +148,10 @@ impl Archive {
         }
         let pause = Time::from_micros(case.input.len() as u64 / BYTES_PER_US);
         self.due = (self.due + pause).min(self.due.max(cx.now + PAUSE_MAX));
-        let whole = case.reports.len() == cx.chain.committee().plurality()
-            && case.reports.is_sorted_by(|a, b| a.host < b.host);
         if self.missing.contains_key(&case.signature)
             && self.replaying.len() < 2 * WINDOW
             && self.replaying.iter().all(|other| other.signature != case.signature)
-            && whole
-            && let Some(index) = cx.chain.services().certified_at(case.signature)
-            && case.were_sealed_at(cx.chain, index, &case.reports)
+            && case.backs_the_log(cx.chain)
         {
             self.replaying.push_back(case);
             if self.replaying.len() == 1 {

@@ -1,4 +1,4 @@
-//! The host's state, and what happens to it at a start, at a step and at each new block.
+//! The host's state, and what happens to it at a start and at each step.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -6,8 +6,7 @@ use cordon_committee::{self as committee, Member, Note};
 use cordon_gossip::Gossip;
 use cordon_intake::{self as intake, Intake};
 use cordon_ledger::{
-    Block, Chain, Context, Entry, Epoch, Height, HostId, Installed, Order, PublicKey, Round,
-    SecretKey, Signature, Time,
+    Chain, Context, Epoch, Height, HostId, PublicKey, Round, SecretKey, Signature, Time,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -23,6 +22,9 @@ use crate::{
     Action, Catch, Input, Job, Message, Presence, Protocol, Record, Recovery, Reply, Stage, Ticket,
     Waiting,
 };
+
+/// Past this many unanswered syncs the disk is stuck, and detectors are told that the host is busy.
+pub(crate) const SYNCS_MAX: usize = 1024;
 
 /// What a host keeps outside its data folder.
 #[derive(Clone)]
@@ -90,20 +92,22 @@ pub struct Host {
     pub(crate) syncs: VecDeque<AfterSync>,
     pub(crate) out: Outbox,
     pub(crate) rng: StdRng,
-    identity: SecretKey,
+    pub(crate) identity: SecretKey,
     /// From the disk, and held back until the host is sure of its log.
-    notes: BTreeMap<Height, Vec<Note>>,
-    old_catches: Vec<Catch>,
-    voted_through: Height,
+    pub(crate) notes: BTreeMap<Height, Vec<Note>>,
+    pub(crate) old_catches: Vec<Catch>,
+    pub(crate) voted_through: Height,
     /// What the disk says of `roll.lost`.
-    saved_lost: Option<bool>,
+    pub(crate) saved_lost: Option<bool>,
     /// The epoch for which the host last looked for its seat.
-    seated_for: Option<Epoch>,
+    pub(crate) seated_for: Option<Epoch>,
+    /// Members who lied in this host's last term, until it takes its seat in the next.
+    pub(crate) convicts: Vec<HostId>,
     /// When the host saw the last whole draw.
-    drawn: Time,
-    ready: bool,
+    pub(crate) drawn: Time,
+    pub(crate) ready: bool,
+    pub(crate) forged_blocks: u64,
     overridden: bool,
-    forged_blocks: u64,
 }
 
 /// Borrows only the chain, so that a part can be changed while it is told the context.
@@ -148,6 +152,7 @@ impl Host {
             voted_through: disk.voted_through,
             saved_lost: None,
             seated_for: None,
+            convicts: Vec::new(),
             drawn: now,
             ready: false,
             overridden: false,
@@ -304,137 +309,7 @@ impl Host {
             _ => {}
         }
     }
-
-    /// Checks `blocks` and installs them. `from` is `None` for this member's own decision.
-    pub(crate) fn extend(&mut self, from: Option<HostId>, blocks: &[Block]) {
-        let before = self.chain.committee().clone();
-        let (mut done, mut reporters_changed) = (0, false);
-        while done < blocks.len() {
-            // The first goes alone, so that a forged page costs one certificate and not hundreds.
-            let end = if done == 0 { 1 } else { blocks.len() };
-            let Ok(run) = self.chain.certify(&blocks[done..end]) else {
-                let from = from.expect("a member checks each seal of its own certificate");
-                self.forged_blocks += 1;
-                self.gossip.on_forged(cx!(self), from, &mut self.out.gossip);
-                break;
-            };
-            for certified in run {
-                let draws = self.chain.draws();
-                let installed = self.chain.install(certified);
-                if draws != self.chain.draws() {
-                    self.drawn = self.now;
-                }
-                reporters_changed |= self.on_installed(installed);
-                done += 1;
-            }
-        }
-        if done == 0 {
-            return;
-        }
-        let cx = cx!(self);
-        self.gossip.on_installed(cx, from, blocks[..done].to_vec(), &mut self.out.gossip);
-        self.roll.on_installed(cx, self.keys.succession(cx, &before));
-        self.intake.on_installed(cx);
-        if reporters_changed {
-            self.intake.on_handover(cx, &mut self.out.intake);
-        }
-        if blocks
-            .iter()
-            .flat_map(|block| block.batch.entries())
-            .any(|entry| matches!(entry, Entry::Order(_)))
-        {
-            self.modules.follow_log(cx, &mut self.out.actions);
-        }
-        let replies = self.catches.on_installed(cx).into_iter();
-        self.out.actions.extend(replies.map(|ticket| Action::Reply(ticket, Reply::Reported)));
-        // The block goes out before the member's disk is troubled with it.
-        self.route_gossip();
-        if before.has(self.me) && self.syncs.len() < SYNCS_MAX {
-            self.route_committee();
-            self.sync(AfterSync::HighWater(self.chain.height()));
-        }
-    }
-
-    /// Returns whether the block changed who may report.
-    fn on_installed(&mut self, installed: Installed) -> bool {
-        let cx = cx!(self);
-        // This host's seal on a block that its disk has no vote for.
-        if !self.roll.is_sure()
-            && installed.height > self.voted_through
-            && installed.signers().any(|s| s == self.me)
-        {
-            self.roll.lost = true;
-        }
-        let handover = installed.committee.epoch() != self.chain.committee().epoch();
-        let changes_hosts = |entry: &Entry| matches!(entry, Entry::Order(signed) if matches!(signed.order, Order::Leave(_) | Order::Update { .. }));
-        let reporters_changed =
-            handover || installed.block.batch.entries().iter().any(changes_hosts);
-        self.out.actions.push(Action::Install(installed.clone()));
-        self.notes.remove(&installed.height);
-        if let Some(member) = &mut self.member {
-            if reporters_changed {
-                for case in
-                    member.give_up_cases(cx, &installed.block.batch, &mut self.out.committee)
-                {
-                    self.intake.inherit(cx, case, &mut self.out.intake);
-                }
-            }
-            if handover {
-                self.member = None;
-            } else {
-                let notes = self.notes.remove(&installed.height.next()).unwrap_or_default();
-                member.on_installed(cx, &installed, self.drawn, notes, &mut self.out.committee);
-            }
-        }
-        self.archive.on_installed(cx, &installed, self.member.is_some());
-        reporters_changed
-    }
-
-    /// What follows from the host's standing: readiness, its seat, its keys.
-    pub(crate) fn take_stock(&mut self) {
-        let cx = cx!(self);
-        self.roll.advance(cx, &mut self.rng, &mut self.out.actions);
-        self.collector.advance(cx, &mut self.out.actions);
-        if self.saved_lost.replace(self.roll.lost) != Some(self.roll.lost) {
-            self.out.actions.push(Action::Save(Record::Lost(self.roll.lost)));
-        }
-        if !self.ready && self.roll.ready && self.modules.has_all(cx) {
-            self.ready = true;
-            for catch in std::mem::take(&mut self.old_catches) {
-                for signature in Catches::needs(cx, &catch).unwrap_or_default() {
-                    self.intake.on_caught(cx, signature, catch.input.clone(), &mut self.out.intake);
-                }
-            }
-        }
-        if !self.ready {
-            return;
-        }
-        self.keys.accept(cx, &self.identity, &mut self.out.actions);
-        let epoch = self.chain.committee().epoch();
-        let seated = self.chain.committee().has(self.me);
-        if (self.roll.is_sure() || !seated) && self.seated_for.replace(epoch) != Some(epoch) {
-            let notes = self.notes.remove(&self.chain.height().next()).unwrap_or_default();
-            let out = &mut self.out.committee;
-            self.member = self.keys.seat(cx).map(|(seat, key)| {
-                let forgetful =
-                    if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
-                Member::new(cx, seat, key, self.drawn, forgetful, notes, out)
-            });
-            self.archive.on_seated(cx, self.member.is_some());
-            if seated {
-                self.out.actions.push(Action::Warm(self.chain.committee().hosts().collect()));
-            }
-            // Not before the handover is on this disk: until then the key may be needed again.
-            let expired = self.keys.take_expired(cx);
-            if !expired.is_empty() {
-                self.sync(AfterSync::Erase(expired));
-            }
-        }
-    }
 }
-
-/// Past this many unanswered syncs the disk is stuck, and detectors are told that the host is busy.
-const SYNCS_MAX: usize = 1024;
 
 impl Protocol for Host {
     fn step(&mut self, now: Time, input: Input, out: &mut Vec<Action>) {

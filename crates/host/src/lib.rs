@@ -8,6 +8,7 @@ mod answers;
 mod archive;
 mod catches;
 mod host;
+mod install;
 mod io;
 mod message;
 mod modules;
@@ -15,6 +16,7 @@ mod record;
 mod recovery;
 mod roll;
 mod route;
+mod standing;
 mod term;
 pub mod vouch;
 

@@ -8,9 +8,9 @@ use cordon_ledger::{HostId, Phase, Signature};
 use crate::host::{AfterSync, Host, cx};
 use crate::{Action, Job, Message, Query, Record, Stage, vouch};
 
-struct Seat<'a>(Option<&'a Member>);
+struct Sitting<'a>(Option<&'a Member>);
 
-impl Seated for Seat<'_> {
+impl Seated for Sitting<'_> {
     fn takes_cases(&self) -> bool {
         self.0.is_some_and(Member::takes_cases)
     }
@@ -36,7 +36,7 @@ impl Host {
                 if operator && let intake::Message::Handoff { signature, .. } = message {
                     self.out.actions.push(Action::Reached(signature, Stage::Caught));
                 }
-                let seat = Seat(self.member.as_ref());
+                let seat = Sitting(self.member.as_ref());
                 self.intake.on_message(cx, &seat, from, message, &mut self.out.intake);
             }
             Message::Committee(message) => {
@@ -149,7 +149,7 @@ impl Host {
             self.route_intake();
             self.route_committee();
             self.take_stock();
-            self.intake.dispatch(cx!(self), &Seat(self.member.as_ref()), &mut self.out.intake);
+            self.intake.dispatch(cx!(self), &Sitting(self.member.as_ref()), &mut self.out.intake);
             if let Some(member) = &mut self.member {
                 member.advance(cx!(self), &mut self.out.committee);
             }
@@ -277,7 +277,7 @@ impl Host {
     }
 
     fn reached(&mut self, batch: &cordon_ledger::Batch, stage: Stage) {
-        let signatures = batch.entries().iter().filter_map(|entry| entry.signature());
+        let signatures = batch.signatures();
         self.out.actions.extend(signatures.map(|signature| Action::Reached(signature, stage)));
     }
 }

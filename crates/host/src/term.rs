@@ -41,7 +41,7 @@ impl TermKeys {
 
     pub fn seat(&self, cx: Context) -> Option<(Seat, SecretKey)> {
         let seat = cx.chain.committee().seat_of(cx.me)?;
-        let public = cx.chain.committee().members()[seat.index()].key;
+        let public = cx.chain.committee().key_of(seat);
         self.keys.iter().find(|(_, key)| key.public() == public).map(|(_, key)| (seat, key.clone()))
     }
 
@@ -50,7 +50,7 @@ impl TermKeys {
     }
 
     pub fn succession(&self, cx: Context, before: &Committee) -> Succession {
-        let key = |of: &Committee| Some(of.members()[of.seat_of(cx.me)?.index()].key);
+        let key = |of: &Committee| Some(of.key_of(of.seat_of(cx.me)?));
         match key(cx.chain.committee()).filter(|key| self.old.contains(key)) {
             _ if before.epoch() == cx.chain.committee().epoch() => Succession::SameCommittee,
             None => Succession::Clean,
@@ -64,7 +64,7 @@ impl TermKeys {
     pub fn take_expired(&mut self, cx: Context) -> Vec<PublicKey> {
         let committee = cx.chain.committee();
         // Only in this host's own seat: a nominee may accept with any key, another's included.
-        let mine = committee.seat_of(cx.me).map(|seat| committee.members()[seat.index()].key);
+        let mine = committee.seat_of(cx.me).map(|seat| committee.key_of(seat));
         let in_use = |key: &SecretKey| mine == Some(key.public());
         let expired =
             self.keys.extract_if(.., |(epoch, key)| *epoch <= committee.epoch() && !in_use(key));

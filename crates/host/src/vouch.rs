@@ -113,7 +113,7 @@ impl Collector {
         if let Some(round) = self.round.as_mut().filter(|round| round.callers == of)
             && let Some(seat) = committee.seat_of(from)
             && !round.words.contains_key(&seat)
-            && let key = committee.members()[seat.index()].key
+            && let key = committee.key_of(seat)
             && cx.chain.verify_seal(key, &word(cx.chain, height, of), seal)
         {
             round.words.insert(seat, (height, seal));

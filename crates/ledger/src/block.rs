@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Entry, LogIndex, Quorum, Round};
+use crate::{Digest, Entry, LogIndex, Order, Quorum, Round, Signature};
 
 /// Entries in ascending order. A batch holds no reports and no inputs, so members who hold
 /// different variants of one worm still propose the same thing.
@@ -34,6 +34,15 @@ impl Batch {
 
     pub fn entries(&self) -> &[Entry] {
         &self.0
+    }
+
+    pub fn signatures(&self) -> impl Iterator<Item = Signature> {
+        self.0.iter().filter_map(Entry::signature)
+    }
+
+    /// A well-formed batch has one at most, at its end.
+    pub fn order(&self) -> Option<&Order> {
+        if let Some(Entry::Order(signed)) = self.0.last() { Some(&signed.order) } else { None }
     }
 
     /// The log's last index and hash once this batch follows `last`.

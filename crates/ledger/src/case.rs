@@ -30,10 +30,22 @@ impl Case {
     /// The checks that cost no cryptography.
     pub fn check_reporters(&self, chain: &Chain) -> Result<(), Rejection> {
         let ordinary = |host| chain.fleet().get(host).is_some() && !chain.committee().has(host);
-        let sound = self.reports.len() == chain.committee().plurality()
-            && self.reports.is_sorted_by(|a, b| a.host < b.host)
-            && self.reporters().all(ordinary);
+        let sound = self.has_reports(chain) && self.reporters().all(ordinary);
         if sound { Ok(()) } else { Err(Rejection::TooFewReports) }
+    }
+
+    fn has_reports(&self, chain: &Chain) -> bool {
+        self.reports.len() == chain.committee().plurality()
+            && self.reports.is_sorted_by(|a, b| a.host < b.host)
+    }
+
+    /// Whether its reports would have done when its signature was last certified, by the seats
+    /// and the keys of that day.
+    pub fn backs_the_log(&self, chain: &Chain) -> bool {
+        let Some(index) = chain.services().certified_at(self.signature) else { return false };
+        self.has_reports(chain)
+            && self.reporters().all(|host| !chain.certifiers(index).contains(&host))
+            && self.were_sealed_at(chain, index, &self.reports)
     }
 
     /// Whether each report was sealed by the enrolled host that it names.
@@ -46,8 +58,7 @@ impl Case {
         self.were_sealed_at(chain, chain.last().0.next(), reports)
     }
 
-    /// As [`Case::are_sealed`], by the keys that the reporters had for the entry at `index`.
-    pub fn were_sealed_at(&self, chain: &Chain, index: LogIndex, reports: &[Report]) -> bool {
+    fn were_sealed_at(&self, chain: &Chain, index: LogIndex, reports: &[Report]) -> bool {
         let input = Digest::of_bytes(&self.input);
         let digest =
             Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());

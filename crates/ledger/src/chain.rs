@@ -1,12 +1,13 @@
 //! The state that the log builds, and the one way to extend it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::rotation::Rotation;
 use crate::{
-    Block, Claim, Committee, Digest, Entry, Fleet, Height, HostId, LogIndex, Nominee, Order, Phase,
-    PublicKey, Quorum, Rejection, Roster, Round, Seal, Services, Signature, SignedOrder, Statement,
-    Verifier,
+    Block, Claim, Committee, Digest, Entry, Epoch, Fleet, Height, HostId, LogIndex, Nominee, Order,
+    Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Services, Signature, SignedOrder,
+    Statement, Verifier,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +44,7 @@ impl Installed {
     }
 
     pub fn signers(&self) -> impl Iterator<Item = HostId> {
-        self.block.certificate.iter().map(|(seat, _)| self.committee.members()[seat.index()].host)
+        self.block.certificate.iter().map(|(seat, _)| self.committee.host_of(seat))
     }
 }
 
@@ -53,7 +54,8 @@ pub struct Chain {
     fleet: Fleet,
     services: Services,
     rotation: Rotation,
-
+    /// The committees that have certified a signature, each by the index of its first.
+    certifiers: BTreeMap<LogIndex, (Epoch, Arc<[HostId]>)>,
     height: Height,
     last: (LogIndex, Digest),
     serial: u64,
@@ -67,7 +69,16 @@ impl Chain {
         let rotation = Rotation::first(&fleet);
 
         let last = (LogIndex(0), fleet.id());
-        Self { verifier, fleet, services, rotation, height: Height(0), last, serial: 0 }
+        Self {
+            verifier,
+            fleet,
+            services,
+            rotation,
+            certifiers: BTreeMap::new(),
+            height: Height(0),
+            last,
+            serial: 0,
+        }
     }
 
     pub fn fleet(&self) -> &Fleet {
@@ -85,6 +96,11 @@ impl Chain {
     /// The committee that handed over to this one, or this one if it is the first.
     pub fn outgoing(&self) -> &Committee {
         &self.rotation.outgoing
+    }
+
+    /// Who sat when the signature at `index` was certified.
+    pub fn certifiers(&self, index: LogIndex) -> &[HostId] {
+        self.certifiers.range(..=index).next_back().map_or(&[], |(_, (_, hosts))| hosts)
     }
 
     /// The next committee, while a handover is under way.
@@ -263,7 +279,18 @@ impl Chain {
 
     fn apply(&mut self, index: LogIndex, entry: &Entry) {
         match entry {
-            Entry::Signature(signature) => self.services.enforce(*signature, index),
+            Entry::Signature(signature) => {
+                self.services.enforce(*signature, index);
+                let Rotation { committee, .. } = &self.rotation;
+                if self
+                    .certifiers
+                    .values()
+                    .next_back()
+                    .is_none_or(|last| last.0 != committee.epoch())
+                {
+                    self.certifiers.insert(index, (committee.epoch(), committee.hosts().collect()));
+                }
+            }
             Entry::Accept(accept) => self.rotation.accept(accept),
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
             Entry::Draw { .. } => self.rotation.draw(&self.fleet, Digest::default()),

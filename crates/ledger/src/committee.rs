@@ -52,6 +52,14 @@ impl Committee {
         self.hosts().position(|member| member == host).map(|seat| Seat(seat as u8))
     }
 
+    pub fn host_of(&self, seat: Seat) -> HostId {
+        self.members[seat.index()].host
+    }
+
+    pub fn key_of(&self, seat: Seat) -> PublicKey {
+        self.members[seat.index()].key
+    }
+
     pub fn has(&self, host: HostId) -> bool {
         self.seat_of(host).is_some()
     }

@@ -94,7 +94,7 @@ impl Slot {
         let seal = |key: &SecretKey| (key.public(), key.seal(chain.fleet().id(), &vote));
         let sealed: Vec<_> = keys.iter().map(seal).collect();
         let own = |seat: Seat| {
-            let key = self.committee.members()[seat.index()].key;
+            let key = self.committee.key_of(seat);
             Some((seat, sealed.iter().find(|(public, _)| *public == key)?.1))
         };
         let mut seals: Vec<_> = self.committee.seats().filter_map(own).collect();

@@ -122,9 +122,7 @@ impl<D: Disk> Store<D> {
                 self.epoch.1 = self.blocks.last().map_or(0, |(_, handover)| handover.offset);
             }
             // A case made for an earlier committee is not what this one certified.
-            for signature in
-                logged.block.batch.entries().iter().filter_map(|entry| entry.signature())
-            {
+            for signature in logged.block.batch.signatures() {
                 if self.evidence.get(&signature).is_some_and(|case| case.offset < self.epoch.1) {
                     self.evidence.remove(&signature);
                 }

@@ -57,3 +57,20 @@ fn a_reporter_that_changes_its_key_during_the_replay_no_longer_backs_the_case() 
         assert_eq!(replayed.is_still_backed(&chain), still);
     }
 }
+
+#[test]
+fn old_evidence_is_judged_by_the_seats_and_keys_of_its_day() {
+    let mut chain = chain(4, 1, 20, 0);
+    let member = chain.committee().hosts().next().unwrap();
+    let mut with_member = [1, member.0];
+    with_member.sort();
+    let (good, bad) = (case(&chain, &[1, 3]), case(&chain, &with_member));
+    assert!(!good.backs_the_log(&chain));
+    append(&mut chain, &[Entry::Signature(signature(1))]);
+    for host in [HostId(3), member] {
+        let leave = order(&chain, OPERATOR, Order::Leave(host));
+        append(&mut chain, &[leave]);
+    }
+    assert!(good.backs_the_log(&chain) && !good.is_sealed(&chain));
+    assert!(!bad.backs_the_log(&chain));
+}

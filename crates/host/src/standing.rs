@@ -1,0 +1,65 @@
+//! What follows from the roll call and the log: whether a host is ready, and whether it sits.
+
+use cordon_committee::Member;
+use cordon_ledger::Height;
+
+use crate::catches::Catches;
+use crate::host::{AfterSync, Host, cx};
+use crate::{Action, Record};
+
+impl Host {
+    pub(crate) fn take_stock(&mut self) {
+        let cx = cx!(self);
+        self.roll.advance(cx, &mut self.rng, &mut self.out.actions);
+        self.collector.advance(cx, &mut self.out.actions);
+        if self.saved_lost.replace(self.roll.lost) != Some(self.roll.lost) {
+            self.out.actions.push(Action::Save(Record::Lost(self.roll.lost)));
+        }
+        if !self.ready && self.roll.ready && self.modules.has_all(cx) {
+            self.ready = true;
+            self.resume_catches();
+        }
+        if !self.ready {
+            return;
+        }
+        self.keys.accept(cx!(self), &self.identity, &mut self.out.actions);
+        let (epoch, seated) = (self.chain.committee().epoch(), self.chain.committee().has(self.me));
+        if (self.roll.is_sure() || !seated) && self.seated_for.replace(epoch) != Some(epoch) {
+            self.begin_term();
+        }
+    }
+
+    fn resume_catches(&mut self) {
+        let cx = cx!(self);
+        for catch in std::mem::take(&mut self.old_catches) {
+            for signature in Catches::needs(cx, &catch).unwrap_or_default() {
+                self.intake.on_caught(cx, signature, catch.input.clone(), &mut self.out.intake);
+            }
+        }
+    }
+
+    /// Once for each committee, whether or not this host is on it.
+    fn begin_term(&mut self) {
+        let cx = cx!(self);
+        let notes = self.notes.remove(&self.chain.height().next()).unwrap_or_default();
+        let convicts = std::mem::take(&mut self.convicts);
+        self.member = self.keys.seat(cx).map(|(seat, key)| {
+            let forgetful =
+                if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
+            let out = &mut self.out.committee;
+            let mut member = Member::new(cx, seat, key, self.drawn, forgetful, notes, out);
+            // Or a liar would be pardoned whenever some other seat changed hands first.
+            convicts.into_iter().for_each(|host| member.convict(cx, host));
+            member
+        });
+        self.archive.on_seated(cx, self.member.is_some());
+        if self.chain.committee().has(self.me) {
+            self.out.actions.push(Action::Warm(self.chain.committee().hosts().collect()));
+        }
+        // Not before the handover is on this disk: until then the key may be needed again.
+        let expired = self.keys.take_expired(cx);
+        if !expired.is_empty() {
+            self.sync(AfterSync::Erase(expired));
+        }
+    }
+}
