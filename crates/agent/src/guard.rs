@@ -114,9 +114,9 @@ impl Guard {
     }
 
     /// The entries that certify any of `bugs`.
-    fn entries(&self, build: BuildId, bugs: &[BugId]) -> Vec<LogIndex> {
+    fn entries(&self, build: BuildId, bugs: impl Iterator<Item = BugId>) -> Vec<LogIndex> {
         let table = self.table.read().expect("a panic aborts");
-        bugs.iter().filter_map(|bug| table.signatures.get(&build)?.get(bug).copied()).collect()
+        bugs.filter_map(|bug| table.signatures.get(&build)?.get(&bug).copied()).collect()
     }
 
     pub fn check(&self, programs: &Programs, service: &str, request: &Body) -> Verdict {
@@ -140,7 +140,7 @@ impl Guard {
                 return Verdict::CatchingUp;
             }
         };
-        let entries = self.entries(target.build, &outcome.bugs);
+        let entries = self.entries(target.build, outcome.names());
         let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
         match (entries.iter().filter(blocks).min(), entries.iter().min()) {
             (Some(&entry), _) => Verdict::Block(entry),

@@ -133,7 +133,7 @@ impl Session {
         let entry = |bug| build.enforced.get(&bug).or(build.revoked.get(&bug)).copied();
         let outcome = program.run(request)?;
         let mut entries = Vec::new();
-        for index in outcome.bugs.iter().filter_map(|&bug| entry(bug)) {
+        for index in outcome.names().filter_map(entry) {
             // Where this request trips it, which may not be where the captured one did.
             let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
             entries.push(Explained { faults, ..self.explained(index)? });

@@ -21,6 +21,8 @@ struct {
     u32 has_shadow;
     volatile u32 strays; /* The host counts accesses that are far outside their object, */
     volatile u32 cells;  /* and the cells that it has lent to huge blocks. */
+    u32 liar;     /* The outermost call under way that promised more of the request than there is, */
+    u32 promised; /* and how much, from the start of the request. */
 } cordon_state;
 
 extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;

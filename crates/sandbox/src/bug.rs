@@ -1,6 +1,6 @@
 //! From what a request tripped to the bugs that it proves. `docs/signatures.md` argues the rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -74,13 +74,13 @@ impl Judge<'_> {
         bugs
     }
 
-    pub fn bugs(&self, trips: &[Trip]) -> Vec<BugId> {
-        let named = trips.iter().zip(self.bugs_of(trips));
-        let mut bugs: Vec<_> =
-            named.filter(|(trip, _)| !self.tolerates(trip)).map(|(_, bug)| bug).collect();
-        bugs.sort();
-        bugs.dedup();
-        bugs
+    /// The bugs that these trips prove, and the other names that they would have if each stood alone.
+    pub fn bugs(&self, trips: &[Trip]) -> (Vec<BugId>, Vec<BugId>) {
+        let named = trips.iter().zip(self.bugs_of(trips)).filter(|(trip, _)| !self.tolerates(trip));
+        let (bugs, own): (BTreeSet<_>, BTreeSet<_>) =
+            named.map(|(trip, bug)| (bug, self.identify(trip))).unzip();
+        let echoes = own.difference(&bugs).copied().collect();
+        (bugs.into_iter().collect(), echoes)
     }
 
     /// A bug is named after the object that it misuses, whichever instruction does so. Where the

@@ -14,11 +14,19 @@ pub struct Outcome {
     /// Every distinct bug that the request tripped and that is not tolerated: sorted, and at most
     /// [`BUGS_MAX`](crate::BUGS_MAX).
     pub bugs: Vec<BugId>,
+    /// Faults that seemed only to carry on from one of `bugs`, by their own names. They need no
+    /// signature; but if one has a signature it blocks, or a decoy could lend it another name.
+    pub echoes: Vec<BugId>,
     /// The replay could not be finished. That is never an exploit, but `bugs` found before are.
     pub over_budget: bool,
 }
 
 impl Outcome {
+    /// A signature for any of these blocks the request.
+    pub fn names(&self) -> impl Iterator<Item = BugId> {
+        self.bugs.iter().chain(&self.echoes).copied()
+    }
+
     /// The request tripped a real fault and then could not be finished. It is no legitimate request,
     /// and what it would have tripped next is unknown, so a service that is under attack blocks it.
     pub fn may_hide_a_bug(&self) -> bool {
@@ -96,8 +104,9 @@ impl Program {
     /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
         let Run { trips, finished, .. } = self.replay(input)?;
-        let bugs = if trips.is_empty() { Vec::new() } else { self.judge()?.bugs(&trips) };
-        Ok(Outcome { bugs, over_budget: !finished })
+        let (bugs, echoes) =
+            if trips.is_empty() { Default::default() } else { self.judge()?.bugs(&trips) };
+        Ok(Outcome { bugs, echoes, over_budget: !finished })
     }
 
     /// The faults that a request trips, tolerated ones included, in the order of their first trip.

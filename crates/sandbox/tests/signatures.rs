@@ -46,6 +46,10 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
         each('A', &[[30], [255]]),
         each('B', &[[30], [255]]),
         each('C', &[long("u", 8), long("", 12)]),
+        each('D', &[[3, 0], [200, 0], [3, 1], [99, 1], [3, 2], [250, 2]]),
+        each('E', &[[30], [255]]),
+        each('F', &[[30], [255]]),
+        each('G', &["", "z"]),
         each('t', &[[8, 1], [9, 0], [200, 0]]),
         each('u', &[[8, 0]]),
     ]
@@ -78,7 +82,8 @@ fn no_fault_hides_a_later_one() {
     let all: Vec<_> = variants().concat();
     for earlier in all.iter().map(Vec::as_slice).chain([ONE_BYTE_TOO_MANY]) {
         for later in &all {
-            let found = bugs(&PROGRAM, &[earlier, later].concat());
+            let outcome = PROGRAM.run(&[earlier, later].concat()).unwrap();
+            let found: BTreeSet<_> = outcome.names().collect();
             assert!(
                 found.is_superset(&bugs(&PROGRAM, later)),
                 "{:?} hides {:?}",
@@ -92,8 +97,8 @@ fn no_fault_hides_a_later_one() {
 #[test]
 fn no_appetite_for_memory_hides_a_bug() {
     let exploit = record('a', [0; 9]);
-    for (letter, times) in [('y', 20_000), ('z', 20_000), ('Z', 20_000)] {
-        let request = [record(letter, "").repeat(times), exploit.clone()].concat();
+    for letter in ['y', 'z', 'Z'] {
+        let request = [record(letter, "").repeat(20_000), exploit.clone()].concat();
         assert_eq!(PROGRAM.run(&request).unwrap(), PROGRAM.run(&exploit).unwrap(), "{letter}");
     }
 }

@@ -60,7 +60,7 @@ fn fresh_bugs_are_all_different() {
     check_supply(&program, fresh::BUGS, fresh::variant);
     assert_eq!(
         program.run(&fresh::costly(1)).unwrap(),
-        Outcome { bugs: vec![], over_budget: true }
+        Outcome { over_budget: true, ..Outcome::default() }
     );
 }
 

@@ -46,7 +46,6 @@ locale_t newlocale(int categories, const char *name, locale_t base) { return LC_
 locale_t duplocale(locale_t locale) { return locale; }
 locale_t uselocale(locale_t locale) { return LC_GLOBAL_LOCALE; }
 void freelocale(locale_t locale) {}
-double strtod_l(const char *text, char **end, locale_t locale) { return strtod(text, end); }
 
 size_t __ctype_get_mb_cur_max(void) { return 1; }
 
@@ -62,6 +61,8 @@ size_t wcrtomb(char *to, wchar_t c, mbstate_t *state) {
     if (to) *to = c;
     return 1;
 }
+size_t mbrlen(const char *from, size_t n, mbstate_t *state) { return mbrtowc(0, from, n, state); }
+int mbsinit(const mbstate_t *state) { return 1; }
 int mbtowc(wchar_t *to, const char *from, size_t n) { return n ? mbrtowc(to, from, n, 0) : -1; }
 int mblen(const char *from, size_t n) { return mbtowc(0, from, n); }
 int wctomb(char *to, wchar_t c) { return to ? wcrtomb(to, c, 0) : 0; }

@@ -88,6 +88,7 @@ double strtod(const char *text, char **end) {
 }
 float strtof(const char *text, char **end) { return strtod(text, end); }
 long double strtold(const char *text, char **end) { return strtod(text, end); }
+double strtod_l(const char *text, char **end, locale_t locale) { return strtod(text, end); }
 double atof(const char *text) { return strtod(text, 0); }
 
 int abs(int n) { return n < 0 ? -n : n; }
@@ -109,6 +110,8 @@ INSTRUCTION(trunc)
 INSTRUCTION(rint)
 INSTRUCTION(nearbyint)
 INSTRUCTION(sqrt)
+
+void sincos(double x, double *sine, double *cosine) { *sine = sin(x), *cosine = cos(x); }
 
 #define ANY_PRECISION(Real, f) \
     long lrint##f(Real x) { return rint(x); } \

@@ -218,4 +218,14 @@ int wcsncmp(const wchar_t *a, const wchar_t *b, size_t n) {
     for (; n && *a && *a == *b; n--) a++, b++;
     return n ? (*a > *b) - (*a < *b) : 0;
 }
+wchar_t *wcsrchr(const wchar_t *s, wchar_t c) {
+    for (size_t n = wcslen(s) + 1; n--;)
+        if (s[n] == c) return (wchar_t *)s + n;
+    return 0;
+}
+wchar_t *wcsstr(const wchar_t *text, const wchar_t *part) {
+    for (size_t n = wcslen(part); wcsncmp(text, part, n); text++)
+        if (!*text) return 0;
+    return (wchar_t *)text;
+}
 int wcscmp(const wchar_t *a, const wchar_t *b) { return wcsncmp(a, b, SIZE_MAX); }

@@ -8,6 +8,7 @@ mod families;
 mod frame;
 mod jumps;
 mod link;
+mod promises;
 mod rewrite;
 mod roles;
 mod syntax;

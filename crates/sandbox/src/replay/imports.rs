@@ -3,9 +3,11 @@
 
 use wasmtime::{Caller, Func, FuncType, Result, Store, Val, ValType, format_err};
 
+use super::access::Access;
 use super::memory::{Memory, Object};
 use super::numbers;
-use super::recorder::{Access, Recorder, Stop};
+use super::recorder::Recorder;
+use super::trip::Stop;
 use crate::module::MemoryMap;
 
 pub struct Host {

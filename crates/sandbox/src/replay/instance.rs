@@ -4,7 +4,8 @@ use wasmtime::{Global, Module, Store, Trap, TypedFunc, format_err};
 
 use super::imports::{self, Host};
 use super::memory::Memory;
-use super::recorder::{Recorder, Stop, Trip};
+use super::recorder::Recorder;
+use super::trip::{Stop, Trip};
 use crate::Error;
 use crate::layout::STACK_TOP;
 use crate::module::MemoryMap;

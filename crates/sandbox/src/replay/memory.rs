@@ -29,6 +29,8 @@ pub struct State {
     pub at: u32,
     pub caller: u32,
     pub heap_top: u32,
+    pub liar: u32,
+    pub promised: u32,
     has_shadow: bool,
     cells: u32,
 }
@@ -55,8 +57,17 @@ impl Memory<'_> {
     }
 
     pub fn state(&self) -> State {
-        let [at, caller, heap_top, has_shadow, _, cells] = self.words(self.map.state as usize);
-        State { at: at & label::SITE_MASK, caller, heap_top, has_shadow: has_shadow != 0, cells }
+        let [at, caller, heap_top, has_shadow, _, cells, liar, promised] =
+            self.words(self.map.state as usize);
+        State {
+            at: at & label::SITE_MASK,
+            caller,
+            heap_top,
+            has_shadow: has_shadow != 0,
+            cells,
+            liar,
+            promised,
+        }
     }
 
     pub fn count(&mut self, counter: Counter) {

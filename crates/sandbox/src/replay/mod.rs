@@ -1,5 +1,6 @@
 //! Runs requests in a module's WebAssembly, and records the faults that they trip.
 
+mod access;
 mod code;
 mod imports;
 mod instance;
@@ -7,9 +8,11 @@ mod memory;
 mod numbers;
 mod recorder;
 mod runner;
+mod trip;
 
 pub use code::map;
 pub use instance::Run;
 pub use numbers::is_math;
-pub use recorder::{Kind, Place, TRIPS_MAX, Trip};
+pub use recorder::TRIPS_MAX;
 pub use runner::Runner;
+pub use trip::{Kind, Place, Trip};

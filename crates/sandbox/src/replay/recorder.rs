@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use super::memory::{CELL_BYTES, Counter, Memory, Object};
-use crate::layout::{self, FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
-use crate::layout::{HEAP_END, SHADOW_START, access, label, misuse};
+use super::access::{Access, Cells};
+use super::memory::{Counter, Memory, Object, State};
+use super::trip::{Kind, Place, Stop, Trip};
+use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
+use crate::layout::{access, label, misuse};
 
 /// Distinct trips kept for one request. A request with more counts as over budget.
 pub const TRIPS_MAX: usize = 1024;
@@ -17,60 +17,30 @@ const FAULTS_MIN: u64 = 1 << 18;
 const STRAY_BYTES: u64 = 1 << 38;
 /// An access this far outside its object is no harmless slip, and may be part of a runaway loop.
 const FAR_BYTES: u64 = 1024;
-/// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
-const ZERO_READS: u64 = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Kind {
-    Overrun,
-    Underrun,
-    UseAfterFree,
-    DoubleFree,
-    BadFree,
-    Overlap,
-    StaleVariable,
-    StackExhausted,
-    WildPointer,
-    Division,
+/// Where an access was made, and which site answers for it.
+struct Culprit {
+    site: u32,
+    blamed: u32,
+    write: bool,
 }
 
-/// What went wrong, and on which line of the service.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
-    pub site: u32,
-    pub kind: Kind,
-    pub write: bool,
-}
+impl Culprit {
+    fn of(state: &State, flags: u32) -> Culprit {
+        let site = Some(flags >> access::SITE_SHIFT).filter(|site| *site != 0).unwrap_or(state.at);
+        let blamed = if flags & access::OBEDIENT != 0 { state.caller } else { site };
+        Culprit { site, blamed, write: flags & access::WRITE != 0 }
+    }
 
-/// All the failed checks of a request that have one place, object and culprit.
-#[derive(Clone, Copy)]
-pub struct Trip {
-    pub place: Place,
-    pub label: u32,
-    /// The site in the function that is to blame.
-    pub blamed: u32,
-    pub extent: u64,
-    /// An earlier trip that these checks only ever continued.
-    pub follows: Option<usize>,
-    checks: u64,
-}
-
-/// Why a run ended early.
-#[derive(Debug, thiserror::Error)]
-pub enum Stop {
-    #[error("the service exited")]
-    Exit,
-    #[error("the request needs more than the sandbox allows")]
-    Exhausted,
-    #[error("a check failed in the quick copy")]
-    GaveUp,
-}
-
-/// An access, counted from the start of its object.
-pub struct Access {
-    pub offset: i64,
-    pub size: u64,
-    pub flags: u32,
+    /// A caller that promised more of the request than there is answers for reads of that much.
+    fn of_overrun(state: &State, label: u32, access: &Access) -> Culprit {
+        let culprit = Culprit::of(state, access.flags);
+        let promised = state.liar != 0 && (0..state.promised.into()).contains(&access.offset);
+        match promised && label & label::REQUEST != 0 && !culprit.write {
+            true => Culprit { blamed: state.liar, ..culprit },
+            false => culprit,
+        }
+    }
 }
 
 /// The latest fault on an object.
@@ -91,8 +61,9 @@ pub struct Recorder {
     wounds: BTreeMap<Result<u64, u32>, Wound>,
     /// Pointers that an overflow inside a struct has spoiled, each with that struct's label.
     spoiled: BTreeMap<u64, u32>,
-    /// The address of each cell that was lent to a huge block, by slot and place in the block.
-    cells: BTreeMap<(u64, u64), u64>,
+    /// By label, a trip that wrote to a freed block. Its successor lacks those bytes, and may be over-read.
+    lost_writes: BTreeMap<u32, usize>,
+    cells: Cells,
 }
 
 impl Recorder {
@@ -142,9 +113,12 @@ impl Recorder {
         if flags & access::EXEMPT != 0 && kind != Kind::WildPointer {
             return self.ignore(memory, &access);
         }
-        let trip = self.note(memory, kind, label, flags, None)?;
+        let trip = self.note(Culprit::of(&memory.state(), flags), kind, label, None)?;
         if access.reach(object.size).1 > FAR_BYTES {
             memory.count(Counter::Strays);
+        }
+        if kind == Kind::UseAfterFree && flags & access::WRITE != 0 {
+            self.lost_writes.insert(label & label::SITE_MASK, trip);
         }
         // The old contents of a freed block let the program go on sensibly, as it would natively.
         let (heap, address) =
@@ -167,7 +141,8 @@ impl Recorder {
         if object.label & label::PARTIAL != 0 {
             let size = memory.true_size(&object);
             if access.reach(size).1 == 0 {
-                return self.lend_cell(memory, &object, &access);
+                self.spend()?;
+                return self.cells.lend(memory, &object, &access);
             }
             object = Object { size, label: object.label & !label::PARTIAL, ..object };
         }
@@ -182,8 +157,10 @@ impl Recorder {
             let wound = self.wounds.get(&key);
             let label = wound.map_or(object.label, |wound| wound.label);
             let follows = wound.filter(|wound| self.continues(wound, &access, object.size));
-            let trip =
-                self.note(memory, kind, label, access.flags, follows.map(|wound| wound.trip))?;
+            let culprit = Culprit::of_overrun(&memory.state(), label, &access);
+            let lost = self.lost_writes.get(&(label & label::SITE_MASK)).filter(|_| !culprit.write);
+            let follows = follows.map(|wound| wound.trip).or(lost.copied());
+            let trip = self.note(culprit, kind, label, follows)?;
             self.trips[trip].extent = self.trips[trip].extent.max(extent);
             if self.wounds.len() < TRIPS_MAX || self.wounds.contains_key(&key) {
                 self.wounds.insert(key, Wound { label, trip, offset: access.offset });
@@ -201,27 +178,6 @@ impl Recorder {
             memory.bytes.copy_within(start..start + inside, SCRATCH.start);
         }
         Ok(scratch)
-    }
-
-    /// Finds memory for an access that is inside a huge block, but beyond the part that has any.
-    fn lend_cell(
-        &mut self,
-        memory: &mut Memory,
-        block: &Object,
-        access: &Access,
-    ) -> Result<u64, Stop> {
-        self.spend()?;
-        let offset = (access.offset as u64).checked_sub(block.size).ok_or(Stop::Exhausted)?;
-        let unused = HEAP_END + CELL_BYTES * self.cells.len() as u64;
-        let straddles = offset % CELL_BYTES + access.size > CELL_BYTES;
-        if straddles || access.flags & access::RANGE != 0 || unused == SHADOW_START {
-            return Err(Stop::Exhausted);
-        }
-        let cell = self.cells.entry((block.start, offset / CELL_BYTES)).or_insert_with(|| {
-            memory.count(Counter::Cells);
-            unused
-        });
-        Ok(*cell + offset % CELL_BYTES)
     }
 
     pub fn spoiled(&mut self, pointer: u64, label: u32) {
@@ -251,18 +207,15 @@ impl Recorder {
         let (kind, label, site) = match misuse {
             misuse::STACK_OVERFLOW => (Kind::StackExhausted, subject as u32, subject as u32),
             misuse::OVERLAP => (Kind::Overlap, object.label, 0),
-            misuse::DIVISION => {
-                return self
-                    .note(memory, Kind::Division, 0, (subject as u32) << access::SITE_SHIFT, None)
-                    .map(drop);
-            }
+            misuse::DIVISION => (Kind::Division, 0, subject as u32),
             _ if slot == POISON_SLOT => return self.spend(),
             _ if let Some(label) = self.spoiler(subject) => (Kind::WildPointer, label, 0),
             _ if freed => (Kind::DoubleFree, object.label & !label::DEAD, 0),
             _ => (Kind::BadFree, 0, 0),
         };
-        self.note(memory, kind, label, site << access::SITE_SHIFT | access::OBEDIENT, None)
-            .map(drop)
+        let obedient = if kind == Kind::Division { 0 } else { access::OBEDIENT };
+        let culprit = Culprit::of(&memory.state(), site << access::SITE_SHIFT | obedient);
+        self.note(culprit, kind, label, None).map(drop)
     }
 
     /// Whether an access just takes up a cursor that is already past the end, or reads what an
@@ -280,17 +233,14 @@ impl Recorder {
 
     fn note(
         &mut self,
-        memory: &Memory,
+        culprit: Culprit,
         kind: Kind,
         label: u32,
-        flags: u32,
         follows: Option<usize>,
     ) -> Result<usize, Stop> {
         self.spend()?;
-        let state = memory.state();
-        let site = Some(flags >> access::SITE_SHIFT).filter(|site| *site != 0).unwrap_or(state.at);
-        let blamed = if flags & access::OBEDIENT != 0 { state.caller } else { site };
-        let place = Place { site, kind, write: flags & access::WRITE != 0 };
+        let Culprit { site, blamed, write } = culprit;
+        let place = Place { site, kind, write };
         let index = *self.index.entry((place, label, blamed)).or_insert(self.trips.len());
         if index == TRIPS_MAX {
             return Err(Stop::Exhausted);
@@ -302,40 +252,5 @@ impl Recorder {
         trip.follows = follows.and(trip.follows);
         trip.checks += 1;
         Ok(index)
-    }
-}
-
-impl Access {
-    /// On which side, and by how many bytes, it leaves an object of size `room`.
-    fn reach(&self, room: u64) -> (Kind, u64) {
-        match u64::try_from(self.offset) {
-            Ok(offset) => (Kind::Overrun, offset.saturating_add(self.size).saturating_sub(room)),
-            Err(_) => (Kind::Underrun, self.offset.unsigned_abs()),
-        }
-    }
-
-    /// AddressSanitizer skips exempt functions, and looks only at the first 8-byte granule of a
-    /// load that ought to be aligned.
-    fn escapes_sanitizer(&self, room: u64) -> bool {
-        let starts_in_whole_granule = (self.offset as u64) < room / 8 * 8;
-        self.flags & access::EXEMPT != 0
-            || (self.flags & access::ALIGNED_LOAD != 0 && starts_in_whole_granule)
-    }
-
-    /// Prepares the scratch area to take this access, which has now failed `times` times.
-    fn divert(&self, memory: &mut Memory, times: u64) -> Result<u64, Stop> {
-        if self.flags & access::RANGE == 0 {
-            let scratch =
-                memory.bytes.get_mut(SCRATCH).and_then(|all| all.get_mut(..self.size as usize));
-            let scratch = scratch.ok_or(Stop::Exhausted)?;
-            match (self.flags & access::LOADS_POINTER != 0, scratch.first_chunk_mut()) {
-                (true, Some(pointer)) if times <= ZERO_READS => {
-                    *pointer = layout::tag(POISON_SLOT).to_le_bytes()
-                }
-                (true, _) => scratch.fill(0),
-                (false, _) => scratch.fill(times.saturating_sub(ZERO_READS) as u8),
-            }
-        }
-        Ok(SCRATCH.start as u64)
     }
 }

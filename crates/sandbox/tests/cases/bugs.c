@@ -151,6 +151,26 @@ static void two_blocks(const uint8_t *p, size_t n) {
     if (n && *p == 'u') fill_word(user, 8, p, n); else fill_word(host, 12, p, n);
 }
 
+/* D: one length that is not checked, and three handlers that believe it. E, F: two more such
+ * lengths, given to one of those handlers. */
+static void count_commas(const uint8_t *p, size_t length) { while (length--) if (*p++ == ',') sink++; }
+static void count_digits(const uint8_t *p, const uint8_t *end) { for (; p < end; p++) if (*p - 48u < 10) sink++; }
+static void last_byte(const uint8_t *body, int body_len) { if (body_len && body[body_len - 1]) sink++; }
+static void dispatch(const uint8_t *p, size_t n) {
+    static void (*volatile table[])(const uint8_t *, int) = {last_byte};
+    if (n != 2) return;
+    if (p[1] == 0) count_commas(p, *p); else if (p[1] == 1) count_digits(p, p + *p); else table[0](p, *p);
+}
+static void row(const uint8_t *p, size_t n) { if (n) count_commas(p, *p); }
+static void column(const uint8_t *p, size_t n) { if (n) count_commas(p, *p); }
+
+/* G: a terminator written through a pointer that has moved, so the new block lacks it. */
+static void moved(const uint8_t *p, size_t n) {
+    char *name = memset(malloc(4), 'x', 4), *end = name + 3;
+    name = realloc(name, 8), *end = 0;
+    if (n) sink = strlen(name);
+}
+
 /* y, z, Z: no bug, but more memory than the sandbox has: kept, zeroed again, or grown. */
 static void hoard(void) { char *s = malloc(1 << 30); s[0] = 1, s[(1 << 30) - 1] = 2; if (s[(1 << 30) - 1] != 2) reply[sink | 32] = 0; }
 static void churn(void) { char *s = calloc(20, 1 << 20); if (s[70000]++) reply[sink | 32] = 0; free(s); }
@@ -207,6 +227,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'A': echo(p, n); break;
         case 'B': relay(p, n); break;
         case 'C': two_blocks(p, n); break;
+        case 'D': dispatch(p, n); break;
+        case 'E': row(p, n); break;
+        case 'F': column(p, n); break;
+        case 'G': moved(p, n); break;
         }
     }
     return 0;

@@ -1,13 +1,15 @@
 //! Rewrites one function so that every access goes through a check in `runtime.c`.
 
+mod calls;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::frame::{Frame, is_fixed_transfer};
+use super::frame::Frame;
 use super::jumps::{self, Jumps};
-use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
+use super::syntax::{Function, Instruction, Op, Operand, Origin};
 use super::text::{self, derived, size_of};
-use super::{Context, PROGRAM_MEMORY, exposed};
-use crate::layout::{access, label};
+use super::{Context, PROGRAM_MEMORY, exposed, promises};
+use crate::layout::access;
 use crate::sites::SiteTable;
 
 pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
@@ -110,6 +112,7 @@ impl<'a> Rewriter<'a> {
         if self.has_objects() {
             self.lines.push("%\":mark\" = call i32 @cordon_mark()".to_string());
         }
+        self.take_promises();
         if self.is_allocator() {
             self.lines.push("%\":origin\" = call i64 @cordon_origin()".to_string());
         }
@@ -121,13 +124,33 @@ impl<'a> Rewriter<'a> {
         }
     }
 
+    fn take_promises(&mut self) {
+        let promises = promises::of(self.function);
+        if !promises.is_empty() {
+            self.lines.push("%\":liar\" = call i32 @cordon_liar()".to_string());
+        }
+        for [Operand { value: start, .. }, Operand { ty, value: bound }] in promises {
+            let end = match ty.as_str() {
+                "ptr" => bound.clone(),
+                "i64" => self.value(format!("getelementptr i8, ptr {start}, i64 {bound}")),
+                _ => {
+                    let length = self.value(format!("zext {ty} {bound} to i64"));
+                    self.value(format!("getelementptr i8, ptr {start}, i64 {length}"))
+                }
+            };
+            self.lines.push(format!("call void @cordon_promise(ptr {start}, ptr {end})"));
+        }
+    }
+
     fn epilogue(&self) -> Vec<String> {
         let leave = self.context.roles.cycles.get(self.function.name.as_str()).map(|first| {
             let (depth, bytes) = (derived(first, "depth"), self.frame.native_bytes());
             format!("call void @cordon_leave(ptr {depth}, i64 {bytes})")
         });
         let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
-        self.has_objects().then(pop).into_iter().chain(leave).collect()
+        let absolve = || "call void @cordon_absolve(i32 %\":liar\")".to_string();
+        let absolve = (!promises::of(self.function).is_empty()).then(absolve);
+        [self.has_objects().then(pop), leave, absolve].into_iter().flatten().collect()
     }
 
     fn instruction(&mut self, instruction: &'a Instruction) {
@@ -323,106 +346,5 @@ impl<'a> Rewriter<'a> {
         let obedient = if self.is_obedient() { access::OBEDIENT } else { 0 };
         let exempt = if self.function.exempt { access::EXEMPT } else { 0 };
         self.site() << access::SITE_SHIFT | flags | obedient | exempt
-    }
-
-    /// Leaves word of where a call came from, for a callee that does not answer for itself.
-    fn announce(&mut self, call: &Call, at: bool, blame: bool) {
-        if self.function.origin != Origin::Service || !(at || blame) {
-            return;
-        }
-        let site = self.site();
-        if at {
-            let varies =
-                |argument: &Operand| argument.ty != "ptr" && argument.value.starts_with('%');
-            let fixed = if call.arguments.iter().any(varies) { 0 } else { label::FIXED };
-            self.lines.push(format!("call void @cordon_at(i32 {})", site | fixed));
-        }
-        if blame && !self.is_obedient() {
-            self.lines.push(format!("call void @cordon_blame(i32 {site})"));
-        }
-    }
-
-    fn call(&mut self, result: &Option<String>, call: &'a Call) {
-        let (roles, callee) = (&self.context.roles, call.callee.as_str());
-        if jumps::is_setjmp(call) {
-            self.announce(call, true, true);
-            let buffer = self.context.tagged(&call.arguments[0].value);
-            return self.jumps.set(&mut self.lines, result, self.context.setjmp, &buffer);
-        }
-        let indirect = !callee.starts_with('@');
-        if indirect {
-            let (function, access) = (self.context.tagged(callee), self.access(access::RANGE));
-            self.lines.push(format!("call void @cordon_callee(ptr {function}, i32 {access})"));
-        }
-        let origin = self.context.linked.functions.get(callee).map(|callee| callee.origin);
-        self.announce(
-            call,
-            indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),
-            indirect || roles.obedient.contains(callee),
-        );
-        self.define(result, self.context.tagged(&call.to_string()));
-        if roles.may_jump(call) {
-            self.jumps.follow_call(&mut self.lines);
-        }
-    }
-
-    fn intrinsic(&mut self, result: &Option<String>, call: &'a Call) {
-        let name = call.callee.split('.').nth(1).unwrap_or_default();
-        let argument = |index: usize| call.arguments[index].value.as_str();
-        let text = match name {
-            "memcpy" | "memmove" | "memset" => self.transfer(name, call),
-            "lifetime" if self.frame.escaping.contains(argument(1)) => {
-                match call.callee.contains("start") {
-                    true => {
-                        format!("call void @cordon_open(ptr {}, i64 {})", argument(1), argument(0))
-                    }
-                    false => format!("call void @cordon_close(ptr {})", argument(1)),
-                }
-            }
-            "lifetime" | "assume" | "va_end" => return,
-            "threadlocal" => {
-                format!("getelementptr i8, ptr {}, i64 0", self.context.tagged(argument(0)))
-            }
-            "stacksave" => format!("call ptr @cordon_save(ptr {})", self.value(call.to_string())),
-            "stackrestore" => {
-                let stack = self.value(format!("call ptr @cordon_restore(ptr {})", argument(0)));
-                format!("call void {}(ptr {stack})", call.callee)
-            }
-            "va_start" => {
-                let list = self.check(argument(0), "8", access::WRITE);
-                self.lines.push(format!("call void {}(ptr {list})", call.callee));
-                format!("call void @cordon_varargs(ptr {list})")
-            }
-            "va_copy" => self.fixed_copy(argument(0), argument(1), "8"),
-            _ => self.context.tagged(&call.to_string()),
-        };
-        self.define(result, text);
-    }
-
-    fn transfer(&mut self, name: &str, call: &'a Call) -> String {
-        let [to, from, size] = [0, 1, 2].map(|index| call.arguments[index].value.as_str());
-        if !is_fixed_transfer(call) {
-            self.announce(call, true, true);
-            let may_overlap = u8::from(name == "memmove");
-            let text = if name == "memset" {
-                let byte = self.value(format!("zext i8 {from} to i32"));
-                format!("call void @cordon_fill(ptr {to}, i32 {byte}, i64 {size})")
-            } else {
-                format!(
-                    "call void @cordon_copy(ptr {to}, ptr {from}, i64 {size}, i32 {may_overlap})"
-                )
-            };
-            return self.context.tagged(&text);
-        }
-        if name != "memset" {
-            return self.fixed_copy(to, from, size);
-        }
-        let to = self.check(to, size, access::WRITE);
-        format!("call void @llvm.memset.p0.i64(ptr {to}, i8 {from}, i64 {size}, i1 false)")
-    }
-
-    fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) -> String {
-        let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
-        format!("call void @llvm.memmove.p0.p0.i64(ptr {to}, ptr {from}, i64 {size}, i1 false)")
     }
 }

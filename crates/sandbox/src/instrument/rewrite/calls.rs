@@ -1,0 +1,112 @@
+//! Calls, and the intrinsics that stand for them.
+
+use super::Rewriter;
+use crate::instrument::frame::is_fixed_transfer;
+use crate::instrument::syntax::{Call, Operand, Origin};
+use crate::instrument::{jumps, promises};
+use crate::layout::{access, label};
+
+impl<'a> Rewriter<'a> {
+    /// Leaves word of where a call came from, for a callee that does not answer for itself.
+    fn announce(&mut self, call: &Call, at: bool, blame: bool) {
+        if self.function.origin != Origin::Service || !(at || blame) {
+            return;
+        }
+        let site = self.site();
+        if at {
+            let varies =
+                |argument: &Operand| argument.ty != "ptr" && argument.value.starts_with('%');
+            let fixed = if call.arguments.iter().any(varies) { 0 } else { label::FIXED };
+            self.lines.push(format!("call void @cordon_at(i32 {})", site | fixed));
+        }
+        if blame && !self.is_obedient() {
+            self.lines.push(format!("call void @cordon_blame(i32 {site})"));
+        }
+    }
+
+    pub(super) fn call(&mut self, result: &Option<String>, call: &'a Call) {
+        let (roles, callee) = (&self.context.roles, call.callee.as_str());
+        if jumps::is_setjmp(call) {
+            self.announce(call, true, true);
+            let buffer = self.context.tagged(&call.arguments[0].value);
+            return self.jumps.set(&mut self.lines, result, self.context.setjmp, &buffer);
+        }
+        let indirect = !callee.starts_with('@');
+        if indirect {
+            let (function, access) = (self.context.tagged(callee), self.access(access::RANGE));
+            self.lines.push(format!("call void @cordon_callee(ptr {function}, i32 {access})"));
+        }
+        let defined = self.context.linked.functions.get(callee);
+        let origin = defined.map(|callee| callee.origin);
+        let promises = defined.is_some_and(|callee| !promises::of(callee).is_empty());
+        self.announce(
+            call,
+            indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),
+            indirect || promises || roles.obedient.contains(callee),
+        );
+        self.define(result, self.context.tagged(&call.to_string()));
+        if roles.may_jump(call) {
+            self.jumps.follow_call(&mut self.lines);
+        }
+    }
+
+    pub(super) fn intrinsic(&mut self, result: &Option<String>, call: &'a Call) {
+        let name = call.callee.split('.').nth(1).unwrap_or_default();
+        let argument = |index: usize| call.arguments[index].value.as_str();
+        let text = match name {
+            "memcpy" | "memmove" | "memset" => self.transfer(name, call),
+            "lifetime" if self.frame.escaping.contains(argument(1)) => {
+                match call.callee.contains("start") {
+                    true => {
+                        format!("call void @cordon_open(ptr {}, i64 {})", argument(1), argument(0))
+                    }
+                    false => format!("call void @cordon_close(ptr {})", argument(1)),
+                }
+            }
+            "lifetime" | "assume" | "va_end" => return,
+            "threadlocal" => {
+                format!("getelementptr i8, ptr {}, i64 0", self.context.tagged(argument(0)))
+            }
+            "stacksave" => format!("call ptr @cordon_save(ptr {})", self.value(call.to_string())),
+            "stackrestore" => {
+                let stack = self.value(format!("call ptr @cordon_restore(ptr {})", argument(0)));
+                format!("call void {}(ptr {stack})", call.callee)
+            }
+            "va_start" => {
+                let list = self.check(argument(0), "8", access::WRITE);
+                self.lines.push(format!("call void {}(ptr {list})", call.callee));
+                format!("call void @cordon_varargs(ptr {list})")
+            }
+            "va_copy" => self.fixed_copy(argument(0), argument(1), "8"),
+            _ => self.context.tagged(&call.to_string()),
+        };
+        self.define(result, text);
+    }
+
+    fn transfer(&mut self, name: &str, call: &'a Call) -> String {
+        let [to, from, size] = [0, 1, 2].map(|index| call.arguments[index].value.as_str());
+        if !is_fixed_transfer(call) {
+            self.announce(call, true, true);
+            let may_overlap = u8::from(name == "memmove");
+            let text = if name == "memset" {
+                let byte = self.value(format!("zext i8 {from} to i32"));
+                format!("call void @cordon_fill(ptr {to}, i32 {byte}, i64 {size})")
+            } else {
+                format!(
+                    "call void @cordon_copy(ptr {to}, ptr {from}, i64 {size}, i32 {may_overlap})"
+                )
+            };
+            return self.context.tagged(&text);
+        }
+        if name != "memset" {
+            return self.fixed_copy(to, from, size);
+        }
+        let to = self.check(to, size, access::WRITE);
+        format!("call void @llvm.memset.p0.i64(ptr {to}, i8 {from}, i64 {size}, i1 false)")
+    }
+
+    fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) -> String {
+        let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
+        format!("call void @llvm.memmove.p0.p0.i64(ptr {to}, ptr {from}, i64 {size}, i1 false)")
+    }
+}

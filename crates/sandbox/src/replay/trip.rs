@@ -1,0 +1,49 @@
+//! What a run leaves to be judged, and why it may end early.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    Overrun,
+    Underrun,
+    UseAfterFree,
+    DoubleFree,
+    BadFree,
+    Overlap,
+    StaleVariable,
+    StackExhausted,
+    WildPointer,
+    Division,
+}
+
+/// What went wrong, and on which line of the service.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub site: u32,
+    pub kind: Kind,
+    pub write: bool,
+}
+
+/// All the failed checks of a request that have one place, object and culprit.
+#[derive(Clone, Copy)]
+pub struct Trip {
+    pub place: Place,
+    pub label: u32,
+    /// The site in the function that is to blame.
+    pub blamed: u32,
+    pub extent: u64,
+    /// An earlier trip that these checks only ever continued.
+    pub follows: Option<usize>,
+    pub(super) checks: u64,
+}
+
+/// Why a run ended early.
+#[derive(Debug, thiserror::Error)]
+pub enum Stop {
+    #[error("the service exited")]
+    Exit,
+    #[error("the request needs more than the sandbox allows")]
+    Exhausted,
+    #[error("a check failed in the quick copy")]
+    GaveUp,
+}
