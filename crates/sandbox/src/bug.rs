@@ -98,8 +98,9 @@ impl Judge<'_> {
             Kind::Overrun | Kind::Underrun if let Some(routine) = entrusted => {
                 ("entrusted", routine)
             }
-            Kind::Overrun | Kind::Underrun => ("bounds", self.sites.family(object) ^ function << 20),
-            Kind::StackExhausted => ("bounds", self.sites.family(object)),
+            Kind::Overrun | Kind::Underrun | Kind::StackExhausted => {
+                ("bounds", self.sites.family(object))
+            }
             Kind::UseAfterFree => ("freed", self.sites.kin(object)),
             Kind::DoubleFree => ("freed twice", self.sites.kin(object)),
             Kind::Overlap => ("overlap", function),
