@@ -21,6 +21,8 @@ use crate::timeline::wall_clock_us;
 
 /// From each socket in each turn. A stranger's packet can cost 100 µs, and votes wait for a turn.
 const DATAGRAMS_PER_TURN: usize = 16;
+/// With no votes to wait for, a host reads more, and so learns who needs no copy of a new block.
+const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 /// An agent whose disk has refused this much stops, rather than grow without bound.
 const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
@@ -82,8 +84,9 @@ impl Engine {
             self.on_event(protocol, event)?;
         }
         // Members' own sockets come after the first, and are read before it.
-        for inlet in (0..self.net.inlets()).rev() {
-            for _ in 0..DATAGRAMS_PER_TURN {
+        let inlets = self.net.inlets();
+        for inlet in (0..inlets).rev() {
+            for _ in 0..if inlets == 1 { DATAGRAMS_PER_ORDINARY_TURN } else { DATAGRAMS_PER_TURN } {
                 let Some(received) = self.net.receive(self.now(), inlet, protocol.host()) else {
                     break;
                 };

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use cordon_host::gossip::Message::Blocks;
 use cordon_host::{Host, Message};
 use cordon_ledger::{Chain, Fleet, HostId, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
@@ -181,8 +182,8 @@ impl Net {
     }
 
     pub fn send(&mut self, now: Time, fleet: &Fleet, to: &[HostId], message: &Message) {
-        // Blocks for many are a push, and each receiver has a second parent.
-        let is_push = to.len() > 1 && matches!(message, Message::Gossip(_));
+        // A host has many sources for the newest block.
+        let is_push = matches!(message, Message::Gossip(Blocks { blocks, more: false, .. }) if blocks.len() == 1);
         let split = if is_push { Frame::split_without_spares } else { Frame::split };
         let frames: Rc<[Frame]> = split(&encode(message)).into();
         for &peer in to {

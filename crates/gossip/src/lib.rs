@@ -1,11 +1,13 @@
-//! Takes each certified block to every host, in three layers, each slower and surer than the last.
+//! Takes each certified block to every host.
 //!
-//! 1. **Push.** Members seed every datacenter, and trees carry the block inside it.
-//! 2. **Announce.** A little later each host tells its neighbours its height; any behind pulls.
-//! 3. **Poll.** Once a second each host compares heights with a privately chosen peer.
+//! 1. **Push.** Members seed every datacenter, and a tree takes the block to one host in 16.
+//! 2. **Flood.** Each host hands it to its near neighbours, which goes round any that are bad.
+//! 3. **Announce.** A little later each host tells its far neighbours its height; any behind pulls.
+//! 4. **Poll.** Once a second each host compares heights with a privately chosen peer.
 
 mod ahead;
 mod announce;
+mod flood;
 mod overlay;
 mod poll;
 mod pull;
@@ -18,14 +20,15 @@ use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use announce::Announcer;
+use flood::Flood;
 pub use overlay::Overlay;
 use poll::Poller;
 use pull::{Claim, Puller};
 
 /// Enough for hosts that each have a machine of their own.
 pub const PUSH_TIME: Time = Time::from_millis(20);
-/// More new blocks than this are a catch-up: children are told, and pull if they need to.
-const PUSH_BLOCKS_MAX: usize = 2;
+/// More new blocks than this are a catch-up: peers are told, and pull if they need to.
+const PUSH_BLOCKS_MAX: usize = 4;
 /// The longest that a host puts off pulling a long gap from afar, and its share for each host in
 /// the datacenter.
 const FAR_DELAY_MAX: Time = Time::from_millis(1800);
@@ -63,6 +66,7 @@ pub struct Gossip {
     overlay: Overlay,
     /// What the overlay was derived from.
     derived_at: (Epoch, u32),
+    flood: Flood,
     announcer: Announcer,
     poller: Poller,
     puller: Puller,
@@ -77,6 +81,7 @@ impl Gossip {
         Self {
             overlay,
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().ids()),
+            flood: Flood::default(),
             announcer: Announcer::new(push_time),
             poller: Poller::new(cx, &mut rng),
             puller: Puller::new(push_time),
@@ -116,8 +121,8 @@ impl Gossip {
                 let expected = self.puller.on_reply(from) || self.is_source(cx, from);
                 let last = first.0.saturating_add(blocks.len() as u64).saturating_sub(1);
                 let theirs = Height(last.saturating_add(more.into()));
-                self.announcer.on_height(&self.overlay, from, theirs);
-                if !expected || self.puller.shuns(cx, from) {
+                self.flood.on_height(&self.overlay, from, theirs);
+                if theirs <= height || !expected || self.puller.shuns(cx, from) {
                     return Vec::new();
                 }
                 self.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, true);
@@ -137,15 +142,19 @@ impl Gossip {
     }
 
     fn is_source(&self, cx: Context, peer: HostId) -> bool {
-        self.overlay.parents.contains(&peer) || cx.chain.committee().has(peer)
+        self.is_near(peer) || cx.chain.committee().has(peer)
+    }
+
+    fn is_near(&self, peer: HostId) -> bool {
+        self.overlay.near().contains(&peer) || self.overlay.parent == Some(peer)
     }
 
     /// `peer` says that its log is this long. It may be lying.
     pub fn on_height(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
-        self.announcer.on_height(&self.overlay, peer, theirs);
+        self.flood.on_height(&self.overlay, peer, theirs);
         if theirs > cx.chain.height() {
             let known = self.is_source(cx, peer)
-                || self.overlay.neighbours.contains(&peer)
+                || self.overlay.far().contains(&peer)
                 || self.poller.has(peer);
             self.on_claim(cx, peer, theirs, known);
             self.puller.pull(cx, out);
@@ -165,7 +174,7 @@ impl Gossip {
     /// So the wait for a distant peer is random, and short for only a few of its hosts.
     fn on_claim(&mut self, cx: Context, peer: HostId, height: Height, known: bool) {
         let (fleet, mut long_from) = (cx.chain.fleet(), cx.now);
-        let near = self.overlay.near().contains(&peer) || self.overlay.parents.contains(&peer);
+        let near = self.is_near(peer);
         if let Some(home) =
             fleet.datacenter_of(cx.me).filter(|_| !near && !cx.chain.committee().has(cx.me))
         {
@@ -188,19 +197,24 @@ impl Gossip {
     ) {
         let height = cx.chain.height();
         let paging = self.puller.on_installed(cx, from, &blocks, out);
-        if blocks.len() <= PUSH_BLOCKS_MAX {
-            let to = self.push_targets(cx, from);
+        let (to, message) = if blocks.len() <= PUSH_BLOCKS_MAX {
             let first = Height(height.next().0 - blocks.len() as u64);
-            out.push(Output::Send(to, Message::Blocks { first, blocks, more: false }));
+            (
+                self.push_targets(cx, from),
+                Message::Blocks { first, blocks: blocks.clone(), more: false },
+            )
         } else {
-            let mut to = [&self.overlay.children, self.overlay.near()].concat();
-            to.retain(|&peer| Some(peer) != from && self.announcer.is_news(peer, height));
-            out.push(Output::Send(to, Message::Have(height)));
-        }
-        // Only now: a handover travels by the overlay that its receivers still have.
+            (self.overlay.children.clone(), Message::Have(height))
+        };
+        to.iter().for_each(|&peer| self.flood.on_height(&self.overlay, peer, height));
+        out.push(Output::Send(to, message));
+        self.flood.on_installed(cx.now, blocks);
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
         if key != self.derived_at {
+            // A handover travels by the overlay that its receivers still have.
+            self.flood.on_tick(cx, &self.overlay, out);
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), key);
+            self.flood.on_overlay(&self.overlay);
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
         self.announcer.on_installed(cx.now, &mut self.rng);
@@ -229,13 +243,20 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.announcer.on_tick(cx, &self.overlay, out);
+        self.flood.on_tick(cx, &self.overlay, out);
+        if self.announcer.on_tick(cx.now) {
+            let height = cx.chain.height();
+            out.push(Output::Send(
+                self.flood.tell(self.overlay.far(), height),
+                Message::Have(height),
+            ));
+        }
         self.poller.on_tick(cx, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
 
     pub fn next_tick(&self) -> Time {
-        let others = [self.announcer.next_tick(), self.puller.next_tick()];
+        let others = [self.flood.next_tick(), self.announcer.next_tick(), self.puller.next_tick()];
         others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
     }
 }

@@ -2,27 +2,25 @@
 //! nothing to repair after a failure, and no way for a liar to choose its place.
 //!
 //! Hosts that are close in the roster are taken to be close on the network, as in an inventory
-//! that goes rack by rack. Most packets stay that close. Half of a host's neighbours are far from
-//! it, so that a rack in the enemy's hands surrounds nobody.
+//! that goes rack by rack. Most packets stay that close. A few of a host's neighbours are far from
+//! it, so that a row of racks in the enemy's hands surrounds nobody.
 
 use cordon_ledger::{Chain, Digest, HostId, Shuffle};
 
-/// A host is stranded until its next poll only if all its sources are bad: two parents and 16
-/// neighbours. With 30% bad that is 0.3^18, or one host in 60,000 outbreaks of 40,000 hosts.
-const TREES: u64 = 2;
-/// Each ring gives a host two neighbours, one on either side. The first stay within `NEAR`
-/// positions, the last spans the fleet, and the others span the datacenter.
-const RINGS: u64 = 8;
-const NEAR_RINGS: u64 = 4;
-const NEAR: u32 = 48;
-/// The size of a group, and the fan-out among the groups' heads: three hops reach 4,352 hosts.
+/// Each ring gives a host two neighbours, one on either side. The flood misses a host only if all
+/// 16 near ones are bad. With 30% bad that is 0.3^16, or one host in 6,000 outbreaks of 40,000.
+const NEAR_RINGS: u32 = 8;
+const NEAR: u32 = 128;
+/// Of the other two rings, one spans the datacenter and one the fleet.
+const RINGS: u32 = NEAR_RINGS + 2;
+/// One host in this many is in the tree, and each has this many children.
 const FAN_OUT: u32 = 16;
 /// Besides the members of its own datacenter, this many seed each root.
 const SEEDERS: usize = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct Overlay {
-    pub parents: Vec<HostId>,
+    pub parent: Option<HostId>,
     pub children: Vec<HostId>,
     /// Nearest first. Symmetric: this host is a neighbour of each of them.
     pub neighbours: Vec<HostId>,
@@ -31,48 +29,37 @@ pub struct Overlay {
     near: usize,
 }
 
-/// Cuts a datacenter into groups of consecutive positions. Each group's head pushes to the rest
-/// of it, and the heads form a forest in heap order, whose roots are the ranks below `FAN_OUT`.
+/// Joins hosts that are evenly spaced through a datacenter, so that the flood starts everywhere
+/// at once. It is a forest in heap order, whose roots are the ranks below `FAN_OUT`.
 struct Tree {
-    len: u32,
-    start: u32,
-    groups: u32,
+    /// The positions in the datacenter, and how many of them are in the tree.
+    len: u64,
+    size: u32,
+    start: u64,
     ranks: Shuffle,
 }
 
 impl Tree {
-    fn new(chain: &Chain, tree: u64, datacenter: u8) -> Self {
-        let (len, seed) = (chain.fleet().positions(datacenter), seed(chain, tree, datacenter));
-        let groups = len.div_ceil(FAN_OUT);
-        // Odd in one tree and even in the other, so that the two seldom share a head.
-        let start =
-            ((seed.word(2) % u64::from(len.div_ceil(2).max(1))) * 2 + tree) as u32 % len.max(1);
-        Self { len, start, groups, ranks: Shuffle::new(seed, groups) }
+    fn new(chain: &Chain, datacenter: u8) -> Self {
+        let (len, seed) = (chain.fleet().positions(datacenter), seed(chain, RINGS, datacenter));
+        let size = len.div_ceil(FAN_OUT).max(len.min(FAN_OUT));
+        let len = u64::from(len.max(1));
+        Self { len, size, start: seed.word(2) % len, ranks: Shuffle::new(seed, size) }
     }
 
-    fn position(&self, offset: u32) -> u32 {
-        (self.start + offset) % self.len
+    fn position(&self, rank: u32) -> u32 {
+        let offset = (u64::from(self.ranks.at(rank)) * self.len).div_ceil(self.size.into());
+        ((self.start + offset) % self.len) as u32
     }
 
-    fn head(&self, rank: u32) -> u32 {
-        self.position(self.ranks.at(rank) * FAN_OUT)
+    fn rank(&self, position: u32) -> Option<u32> {
+        let offset = (u64::from(position) + self.len - self.start) % self.len;
+        let rank = self.ranks.rank_of((offset * u64::from(self.size) / self.len) as u32);
+        (self.position(rank) == position).then_some(rank)
     }
 
-    fn heads(&self, from_rank: u32) -> impl Iterator<Item = u32> {
-        (from_rank..from_rank.saturating_add(FAN_OUT).min(self.groups)).map(|rank| self.head(rank))
-    }
-
-    /// A position's parent, unless it is a root, and its children, other heads first.
-    fn family(&self, position: u32) -> (Option<u32>, Vec<u32>) {
-        let offset = (position + self.len - self.start) % self.len;
-        let rank = self.ranks.rank_of(offset / FAN_OUT);
-        if !offset.is_multiple_of(FAN_OUT) {
-            return (Some(self.head(rank)), Vec::new());
-        }
-        let group =
-            (offset + 1..(offset + FAN_OUT).min(self.len)).map(|offset| self.position(offset));
-        let parent = (rank / FAN_OUT).checked_sub(1).map(|rank| self.head(rank));
-        (parent, self.heads((rank + 1).saturating_mul(FAN_OUT)).chain(group).collect())
+    fn siblings(&self, from_rank: u32) -> impl Iterator<Item = u32> {
+        (from_rank..from_rank.saturating_add(FAN_OUT).min(self.size)).map(|r| self.position(r))
     }
 }
 
@@ -82,19 +69,16 @@ impl Overlay {
         let mut overlay = Self::default();
         let Some((datacenter, position)) = fleet.place(me) else { return overlay };
         let (len, at) = (fleet.positions(datacenter), |position| fleet.at(datacenter, position));
-        for tree in 0..TREES {
-            let (parent, children) = Tree::new(chain, tree, datacenter).family(position);
-            overlay.parents.extend(parent.map(at));
-            overlay.children.extend(children.into_iter().map(at));
+        let tree = Tree::new(chain, datacenter);
+        if let Some(rank) = tree.rank(position) {
+            overlay.parent = (rank / FAN_OUT).checked_sub(1).map(|rank| at(tree.position(rank)));
+            overlay.children = tree.siblings((rank + 1).saturating_mul(FAN_OUT)).map(at).collect();
         }
         for ring in 0..RINGS {
             let local = ring + 1 < RINGS;
             let (len, position) = if local { (len, position) } else { (fleet.ids(), me.0) };
-            let offset = ring_offset(
-                seed(chain, TREES + ring, if local { datacenter } else { 0 }),
-                ring,
-                len,
-            );
+            let seed = seed(chain, ring, if local { datacenter } else { 0 });
+            let offset = ring_offset(seed, ring, len);
             for side in [position + offset, position + len - offset % len] {
                 let host = if local { at(side % len) } else { HostId(side % len) };
                 if host != me && !overlay.neighbours.contains(&host) {
@@ -107,38 +91,38 @@ impl Overlay {
         overlay
     }
 
-    /// The neighbours that are a few positions away.
+    /// The neighbours that are a few racks away at most.
     pub fn near(&self) -> &[HostId] {
         &self.neighbours[..self.near]
     }
 
+    pub fn far(&self) -> &[HostId] {
+        &self.neighbours[self.near..]
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = HostId> {
-        [&self.parents, &self.children, &self.seeds, &self.neighbours]
-            .into_iter()
-            .flatten()
-            .copied()
+        let all = [self.parent.as_slice(), &self.children, &self.seeds, &self.neighbours];
+        all.into_iter().flatten().copied()
     }
 }
 
-/// The local rings draw from bands that do not overlap, so a host's neighbours are distinct.
-fn ring_offset(seed: Digest, ring: u64, len: u32) -> u32 {
-    let half = u64::from(len.saturating_sub(1) / 2);
-    let near = u64::from(NEAR).min(half * NEAR_RINGS / (RINGS - 1)).max(NEAR_RINGS);
-    let (from, width) = match ring.checked_sub(NEAR_RINGS) {
-        None => (ring * (near / NEAR_RINGS), near / NEAR_RINGS),
-        Some(wide) if ring + 1 < RINGS => {
-            let width = (half.saturating_sub(near) / (RINGS - 1 - NEAR_RINGS)).max(1);
-            (near + wide * width, width)
-        }
-        Some(_) => (half / 2, half.div_ceil(2).max(1)),
+/// The near rings draw from bands that do not overlap, so a host's neighbours are distinct. The
+/// first joins adjacent hosts, so no draw can part the even positions from the odd.
+fn ring_offset(seed: Digest, ring: u32, len: u32) -> u32 {
+    let half = len.saturating_sub(1) / 2;
+    let band = (NEAR.min(half / 2) / NEAR_RINGS).max(1);
+    let (from, width) = match ring {
+        0 => (0, 1),
+        1..NEAR_RINGS => (ring * band, band),
+        _ => (half / 2, half.div_ceil(2).max(1)),
     };
-    (1 + from + seed.word(0) % width) as u32
+    1 + from + (seed.word(0) % u64::from(width)) as u32
 }
 
-/// Each epoch redraws one tree or ring, so no place is held for long, and yet a handover never
+/// Each epoch redraws the tree or one ring, so no place is held for long, and yet a handover never
 /// has the whole fleet deriving new keys at once.
-fn seed(chain: &Chain, part: u64, datacenter: u8) -> Digest {
-    let generation = (chain.committee().epoch().0 + part) / (TREES + RINGS);
+fn seed(chain: &Chain, part: u32, datacenter: u8) -> Digest {
+    let generation = (chain.committee().epoch().0 + u64::from(part)) / u64::from(RINGS + 1);
     Digest::of("cordon overlay", &(chain.fleet().id(), part, generation, datacenter))
 }
 
@@ -149,10 +133,8 @@ fn seeds(chain: &Chain, me: HostId, home: u8) -> Vec<HostId> {
     let seats = committee.size();
     let mut roots = Vec::new();
     for datacenter in 0..fleet.datacenters() {
-        for tree in (0..TREES).map(|tree| Tree::new(chain, tree, datacenter)) {
-            roots
-                .extend(tree.heads(0).map(|position| (datacenter, fleet.at(datacenter, position))));
-        }
+        let tree = Tree::new(chain, datacenter);
+        roots.extend(tree.siblings(0).map(|position| (datacenter, fleet.at(datacenter, position))));
     }
     let mine =
         |root: usize| (0..SEEDERS).any(|k| (root + k * seats / SEEDERS) % seats == seat.index());

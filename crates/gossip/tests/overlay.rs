@@ -1,6 +1,5 @@
 //! The overlay's shape, at sizes from one host a datacenter to thousands.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cordon_gossip::Overlay;
@@ -29,20 +28,27 @@ fn overlays(datacenters: u8, each: u32) -> Vec<Overlay> {
 }
 
 #[test]
-fn both_trees_reach_every_host_and_neighbours_are_mutual() {
+fn the_tree_is_seeded_and_evenly_spaced_and_neighbours_are_mutual() {
     for (datacenters, each) in [(8, 1), (4, 2), (2, 17), (3, 166), (2, 3333)] {
         let all = overlays(datacenters, each);
-        let mut pushes = BTreeMap::new();
+        let mut tree = Vec::new();
         let mut seeded: Vec<_> = all.iter().flat_map(|overlay| overlay.seeds.clone()).collect();
         seeded.sort();
         for (me, overlay) in (0..).map(HostId).zip(&all) {
             let of = |host: &HostId| &all[host.0 as usize];
             assert!(overlay.neighbours.iter().all(|other| of(other).neighbours.contains(&me)));
-            assert!(overlay.children.iter().all(|child| of(child).parents.contains(&me)));
-            overlay.children.iter().for_each(|&child| *pushes.entry(child).or_insert(0) += 1);
-            assert!(overlay.parents.len() == 2 || seeded.binary_search(&me).is_ok());
-            assert!(each < 166 || (overlay.neighbours.len() >= 15 && overlay.near().len() == 8));
+            assert!(overlay.children.iter().all(|child| of(child).parent == Some(me)));
+            assert!(overlay.parent.iter().all(|parent| of(parent).children.contains(&me)));
+            if overlay.parent.is_some() || seeded.binary_search(&me).is_ok() {
+                tree.push(me.0);
+            }
+            assert!(overlay.children.is_empty() || tree.last() == Some(&me.0));
+            assert!(each < 166 || (overlay.far().len() >= 2 && overlay.near().len() == 16));
         }
-        assert!(pushes.iter().all(|(host, &count)| all[host.0 as usize].parents.len() == count));
+        for datacenter in 0..u32::from(datacenters) {
+            let here: Vec<_> = tree.iter().filter(|&host| host / each == datacenter).collect();
+            assert!(here.len() as u32 >= each.div_ceil(16).max(each.min(16)));
+            assert!(here.windows(2).all(|pair| pair[1] - pair[0] <= 16));
+        }
     }
 }

@@ -42,6 +42,15 @@ pub struct Frame(Vec<u8>);
 impl Frame {
     /// Done once for a message, however many receivers it has.
     pub fn split(message: &[u8]) -> Vec<Self> {
+        Self::split_with(message, true)
+    }
+
+    /// As [`Frame::split`], for a message that reaches its receiver by other ways too.
+    pub fn split_without_spares(message: &[u8]) -> Vec<Self> {
+        Self::split_with(message, false)
+    }
+
+    fn split_with(message: &[u8], with_spares: bool) -> Vec<Self> {
         if message.len() < FRAME_BYTES_MAX {
             return vec![Self([&[WHOLE], message].concat())];
         }
@@ -49,11 +58,14 @@ impl Frame {
         let mut frames = Vec::new();
         for (group, bytes) in message.chunks(GROUP_SHARDS * SHARD_BYTES).enumerate() {
             let data = bytes.len().div_ceil(SHARD_BYTES);
-            let mut shards = vec![vec![0; SHARD_BYTES]; data + spares(data)];
+            let mut shards = vec![vec![0; SHARD_BYTES]; data];
             for (shard, chunk) in shards.iter_mut().zip(bytes.chunks(SHARD_BYTES)) {
                 shard[..chunk.len()].copy_from_slice(chunk);
             }
-            code(data).encode(&mut shards).expect("the shards are of one size");
+            if with_spares {
+                shards.resize(data + spares(data), vec![0; SHARD_BYTES]);
+                code(data).encode(&mut shards).expect("the shards are of one size");
+            }
             frames.extend(shards.iter().enumerate().map(|(index, shard)| {
                 let header = ShardHeader {
                     kind: SHARD,
@@ -64,15 +76,6 @@ impl Frame {
                 };
                 Self([header.as_bytes(), shard].concat())
             }));
-        }
-        frames
-    }
-
-    /// As [`Frame::split`], for a short message that reaches its receiver by another way too.
-    pub fn split_without_spares(message: &[u8]) -> Vec<Self> {
-        let (mut frames, data) = (Self::split(message), message.len().div_ceil(SHARD_BYTES));
-        if (1..=GROUP_SHARDS).contains(&data) {
-            frames.truncate(data);
         }
         frames
     }

@@ -84,7 +84,8 @@ impl Forge {
             let key = scene.kit.plot.identity(me);
             let forged = Slot::next(chain).forge(chain, &[key], &mut scene.kit.rng);
             let stranger = HostId(scene.kit.rng.random_range(0..chain.fleet().ids()));
-            scene.lie([&scene.host.overlay().children[..], &[stranger]].concat(), forged);
+            let overlay = scene.host.overlay();
+            scene.lie([&overlay.children, overlay.near(), &[stranger]].concat(), forged);
             let claim = gossip::Message::Have(chain.height().next());
             scene.send(vec![stranger], Message::Gossip(claim));
         } else if self.junk.kind == JunkKind::Poison || scene.kit.rng.random_ratio(1, 4) {
