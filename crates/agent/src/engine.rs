@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use crate::KeyFolder;
 use crate::agent::{Agent, Event, lock};
 use crate::disk::Flusher;
+use crate::members_keys::MembersKeys;
 use crate::net::Net;
 use crate::timeline::wall_clock_us;
 
@@ -33,6 +34,7 @@ pub(crate) struct Engine {
     pub poll: Poll,
     pub net: Net,
     pub keys: Arc<KeyFolder>,
+    pub members_keys: Arc<MembersKeys>,
     /// Lends threads for whatever may block.
     pub workers: tokio::runtime::Handle,
     pub started: Instant,
@@ -104,6 +106,7 @@ impl Engine {
         let version = Some((host.chain().committee().epoch(), host.chain().serial()));
         if std::mem::replace(&mut self.state.followed, version) != version {
             self.net.follow_committee(host.chain(), host.id(), self.poll.registry());
+            self.members_keys.follow(host.chain().committee());
             self.follow_seat(host.chain().committee().has(host.id()));
         }
         if host.is_ready() && !self.agent.is_ready() {

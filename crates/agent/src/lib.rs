@@ -23,6 +23,7 @@ mod engine;
 mod guard;
 mod hooks;
 mod keys;
+mod members_keys;
 mod metrics;
 mod net;
 mod overrides;

@@ -21,10 +21,11 @@ use crate::detection::Detections;
 use crate::disk::FileDisk;
 use crate::engine::{Engine, State};
 use crate::guard::Guard;
+use crate::members_keys::MembersKeys;
 use crate::metrics::Metrics;
 use crate::net::Net;
 use crate::programs::Programs;
-use crate::{Config, Hooks, KeyFolder, Parallel, api, setup};
+use crate::{Config, Hooks, KeyFolder, api, setup};
 
 /// Guard traffic yields to votes and gossip when cores are short.
 const API_NICENESS: i32 = 5;
@@ -40,7 +41,8 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         "this host's key is not in the roster; if it joined later, set `host` to its id",
     )?;
     let disk = Arc::new(FileDisk::open(&config.data, hooks.synced)?);
-    let mut recovery = Recovery::new(Chain::new(Arc::new(roster), Arc::new(Parallel)));
+    let members_keys = Arc::new(MembersKeys::default());
+    let mut recovery = Recovery::new(Chain::new(Arc::new(roster), members_keys.clone()));
     let store = Store::open(disk, keys.disk_key()?, |record| recovery.add(record))
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
     let address = config.listen.or_else(|| Some(recovery.chain().fleet().get(me)?.address()));
@@ -57,7 +59,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         seed: rand::random(),
     };
     let host = Host::new(Time::ZERO, setup.clone(), recovery);
-    crate::verifier::rehearse(host.chain());
+    members_keys.rehearse(host.chain());
     let guard = Guard::default();
     guard.rebuild(host.chain());
     let programs = Programs::open(config, host.chain());
@@ -93,6 +95,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         poll,
         net,
         keys: Arc::new(keys),
+        members_keys,
         workers,
         started: Instant::now(),
         state: State::default(),

@@ -1,21 +1,9 @@
 //! Spreads a large check over several cores. Only a long catch-up is large enough.
 
-use cordon_ledger::{Chain, Claim, Digest, Ed25519, Member, Seal, Verifier};
+use cordon_ledger::{Claim, Ed25519, Verifier};
 
 const CLAIMS_PER_THREAD_MIN: usize = 240;
 const THREADS_MAX: usize = 4;
-
-/// Checks a dummy certificate, so that the first outbreak does not pay for the page faults.
-pub(crate) fn rehearse(chain: &Chain) {
-    let committee = chain.committee();
-    let claim = |member: &Member| Claim {
-        key: member.key,
-        digest: Digest::default(),
-        seal: Seal::default(),
-    };
-    let claims: Vec<_> = committee.members().iter().take(committee.quorum()).map(claim).collect();
-    std::hint::black_box(chain.verify(&claims));
-}
 
 pub struct Parallel;
 

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 /// In push times after the install.
-const DELAY: Range<f32> = 2.0..4.0;
+const DELAY: Range<f32> = 3.0..5.0;
 /// In a stream of blocks, announcements are this many of their own delays apart.
 const REST: u32 = 2;
 
