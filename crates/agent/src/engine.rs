@@ -27,7 +27,7 @@ const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 /// An agent whose disk has refused this much stops, rather than grow without bound.
 const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
-const MEMBER_PRIORITY: i32 = 15;
+const URGENT_PRIORITY: i32 = 15;
 
 pub(crate) struct Engine {
     pub agent: Arc<Agent>,
@@ -51,6 +51,7 @@ pub(crate) struct State {
     /// Blocks to be logged once the hurry is over.
     unlogged: Option<(u64, u64)>,
     usual_niceness: Option<i32>,
+    urgent: bool,
     stopping: bool,
 }
 
@@ -107,8 +108,8 @@ impl Engine {
         if std::mem::replace(&mut self.state.followed, version) != version {
             self.net.follow_committee(host.chain(), host.id(), self.poll.registry());
             self.members_keys.follow(host.chain().committee());
-            self.follow_seat(host.chain().committee().has(host.id()));
         }
+        self.set_urgent(host.chain().committee().has(host.id()) || host.is_pursuing());
         if host.is_ready() && !self.agent.is_ready() {
             self.agent.ready_at_us.store(wall_clock_us(), SeqCst);
             tracing::info!(host = host.id().0, entries = host.chain().last().0.0, "caught up");
@@ -116,15 +117,18 @@ impl Engine {
         Ok(())
     }
 
-    /// The whole fleet waits for its members, so they go ahead of their machines' other work
-    /// where the system allows it. The threads that they borrow inherit that.
-    fn follow_seat(&mut self, seated: bool) {
+    /// The whole fleet waits for its members and for a host with a catch, so they go ahead of their
+    /// machines' other work where the system allows it. The threads that they borrow inherit that.
+    fn set_urgent(&mut self, urgent: bool) {
         use rustix::process::{getpriority_process, setpriority_process};
+        if std::mem::replace(&mut self.state.urgent, urgent) == urgent {
+            return;
+        }
         let usual = *self
             .state
             .usual_niceness
             .get_or_insert_with(|| getpriority_process(None).unwrap_or(0));
-        setpriority_process(None, if seated { usual - MEMBER_PRIORITY } else { usual }).ok();
+        setpriority_process(None, if urgent { usual - URGENT_PRIORITY } else { usual }).ok();
     }
 
     fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) -> Result<()> {

@@ -31,7 +31,7 @@ mod predecessor;
 mod programs;
 pub mod setup;
 mod start;
-mod strangers;
+
 mod timeline;
 mod verifier;
 mod views;

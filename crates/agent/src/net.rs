@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use cordon_host::gossip::Message::Blocks;
 use cordon_host::{Host, Message};
-use cordon_ledger::{Chain, Fleet, HostId, Time, encode};
+use cordon_ledger::{Budget, Chain, Fleet, HostId, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -20,7 +20,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::metrics::Traffic;
 use crate::predecessor::outwait;
-use crate::strangers::Strangers;
+
 use crate::visitors::Visitors;
 use crate::{Datagram, Wire};
 
@@ -38,6 +38,12 @@ const WARM_MAX: usize = 512;
 /// Keys are derived a few at a time, starting a while after they are asked for.
 const WARM_PER_TURN: usize = 8;
 const WARM_AFTER_MS: std::ops::Range<u64> = 100..600;
+
+/// A peer whose key is not derived yet costs 50 µs before anything is known of its packet, and a
+/// flood of them would keep the next block waiting. So an ordinary host gives them a tenth of a
+/// core, after a burst that lets a marshal hear a whole datacenter's detectors.
+const STRANGER_COST: Time = Time::from_micros(500);
+const STRANGERS_BURST: Time = Time::from_millis(250);
 
 struct Inlet {
     socket: UdpSocket,
@@ -57,7 +63,7 @@ pub(crate) struct Net {
     warm: VecDeque<HostId>,
     warm_at: Time,
     operators: Visitors,
-    strangers: Strangers,
+    strangers: Budget,
     traffic: Arc<Traffic>,
 }
 
@@ -86,7 +92,7 @@ impl Net {
             warm: VecDeque::new(),
             warm_at: Time::ZERO,
             operators: Visitors::new(),
-            strangers: Strangers::default(),
+            strangers: Budget::new(STRANGERS_BURST),
             traffic,
         })
     }
@@ -158,7 +164,7 @@ impl Net {
                 && fleet.get(from).is_some()
         };
         if Link::claimed_sender(datagram).filter(is_stranger).is_some()
-            && !self.strangers.admit(now)
+            && !self.strangers.admit(now, STRANGER_COST)
         {
             self.traffic.on_dropped("overload");
             return Some(None);

@@ -27,8 +27,6 @@ use crate::net::Net;
 use crate::programs::Programs;
 use crate::{Config, Hooks, KeyFolder, api, setup};
 
-/// Guard traffic yields to votes and gossip when cores are short.
-const API_NICENESS: i32 = 5;
 const WORKERS_MAX: usize = 16;
 const WORKER_LINGER: Duration = Duration::from_millis(150);
 
@@ -150,10 +148,9 @@ fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Hand
         let listener = runtime
             .block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
         let agent = agent.clone();
-        std::thread::Builder::new().name("api".into()).spawn(move || {
-            rustix::process::nice(API_NICENESS).ok();
-            runtime.block_on(api::serve(agent, listener));
-        })?;
+        std::thread::Builder::new()
+            .name("api".into())
+            .spawn(move || runtime.block_on(api::serve(agent, listener)))?;
     }
     Ok(workers.expect("there is at least one"))
 }

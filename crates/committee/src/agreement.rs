@@ -31,6 +31,8 @@ pub(crate) struct Agreement {
     /// It may have forgotten a prevote of round 0, so it prevotes for nothing there. A second
     /// one could give the round two polkas, and lock correct members apart for good.
     pub abstains: bool,
+    /// Until then it proposes nothing of its own, though it follows a committee that has begun.
+    pub begins: Time,
     equivocations: Vec<Equivocation>,
     /// Seats that have sent a false polka. Each costs 400 µs to check, so one is all they get.
     forgers: Vec<Seat>,
@@ -52,6 +54,7 @@ impl Agreement {
             wake: None,
             decided: false,
             abstains: false,
+            begins: Time::ZERO,
             equivocations: Vec::new(),
             forgers: Vec::new(),
         }
@@ -316,6 +319,7 @@ impl Agreement {
         }
         match best {
             Some((_, head)) => follow(head),
+            None if round == Round(0) && cx.now < self.begins => Choice::Wait(self.begins),
             None if round == Round(0) => choice::own(cx, pool),
             None => self.named.union(cx, pool, round, self.pace.entered()),
         }

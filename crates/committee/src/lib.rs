@@ -21,6 +21,7 @@ mod motions;
 mod pace;
 mod pool;
 mod rules;
+mod spacing;
 mod voice;
 
 use cordon_ledger::{
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use choice::{is_led, leader};
 pub use member::Member;
 pub use pace::timeout;
+pub use spacing::Spacing;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {

@@ -11,7 +11,7 @@ use crate::agreement::Agreement;
 use crate::motions::{BEAT_EVERY, Motions, Peers};
 use crate::pool::{PROOFS_PER_ASK_MAX, Pool};
 use crate::voice::BALLOT_VOTES_MAX;
-use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Proof};
+use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Proof, Spacing};
 
 /// A member whose disk has been stuck this long stops beating, so that it gets replaced.
 const DISK_STUCK_AFTER: Time = Time::from_secs(5);
@@ -24,6 +24,7 @@ pub struct Member {
     pool: Pool,
     peers: Peers,
     motions: Motions,
+    spacing: Spacing,
     /// Each seat's furthest ballot, kept for when this member gets to its round or height.
     ballots: Vec<Option<Ballot>>,
     /// When each outstanding sync was asked for, and for which height.
@@ -56,6 +57,7 @@ impl Member {
             pool: Pool::default(),
             peers: Peers::new(seats, cx.now),
             motions: Motions::new(cx.now, drawn),
+            spacing: Spacing::new(Time::ZERO),
             ballots: vec![None; seats],
             syncs: VecDeque::new(),
             parked: VecDeque::new(),
@@ -66,6 +68,10 @@ impl Member {
         };
         member.recall(cx, notes, out);
         member
+    }
+
+    pub fn spaced(self, spacing: Spacing) -> Self {
+        Self { spacing, ..self }
     }
 
     fn recall(&mut self, cx: Context, notes: Vec<Note>, out: &mut Vec<Output>) {
@@ -284,6 +290,7 @@ impl Member {
         let batch = &installed.block.batch;
         self.pool.on_installed(cx, batch, out);
         self.agreement = Agreement::new(cx, self.seat);
+        self.agreement.begins = self.spacing.on_installed(cx.now);
         self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
             self.motions.on_nominated(cx.now, drawn);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cordon_committee::{self as committee, Member, Note};
+use cordon_committee::{self as committee, Member, Note, Spacing};
 use cordon_gossip::Gossip;
 use cordon_intake::{self as intake, Intake};
 use cordon_ledger::{
@@ -93,6 +93,7 @@ pub struct Host {
     pub(crate) out: Outbox,
     pub(crate) rng: StdRng,
     pub(crate) identity: SecretKey,
+    pub(crate) spacing: Spacing,
     /// From the disk, and held back until the host is sure of its log.
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) old_catches: Vec<Catch>,
@@ -147,6 +148,7 @@ impl Host {
             out,
             rng,
             identity: setup.identity,
+            spacing: Spacing::new(setup.push_time),
             notes: disk.notes,
             old_catches: disk.catches,
             voted_through: disk.voted_through,
@@ -176,6 +178,11 @@ impl Host {
     /// Whether it has caught up since it started. Once true, always true.
     pub fn is_ready(&self) -> bool {
         self.ready
+    }
+
+    /// Whether it is working to get a signature into the log.
+    pub fn is_pursuing(&self) -> bool {
+        self.intake.pursuing() > 0
     }
 
     pub fn status(&self) -> Status {

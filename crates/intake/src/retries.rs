@@ -3,7 +3,7 @@
 //! Each pursuit backs off by itself, but a long pause leaves hundreds of them. Together they
 //! would load the network more the longer it lasted, and then keep it from ending.
 
-use cordon_ledger::Time;
+use cordon_ledger::{Budget, Time};
 
 use crate::{Message, Output};
 
@@ -16,15 +16,20 @@ const BYTES_PER_MESSAGE: usize = 12_000;
 /// Far more than a lone catch needs, even with 40% of its witnesses dead.
 const BURST: Time = Time::from_secs(2);
 
-#[derive(Default)]
 pub(crate) struct Retries {
-    paid_at: Time,
+    budget: Budget,
     moving_until: Time,
+}
+
+impl Default for Retries {
+    fn default() -> Self {
+        Self { budget: Budget::new(BURST), moving_until: Time::ZERO }
+    }
 }
 
 impl Retries {
     pub fn allowed_from(&self) -> Time {
-        self.paid_at.saturating_sub(BURST)
+        self.budget.allowed_from()
     }
 
     pub fn on_installed(&mut self, now: Time) {
@@ -40,7 +45,6 @@ impl Retries {
             _ => 0,
         };
         let cost = if now < self.moving_until { COST_MOVING } else { COST_STALLED };
-        self.paid_at =
-            self.paid_at.max(now) + cost * sent.iter().map(messages).sum::<usize>() as u32;
+        self.budget.charge(now, cost * sent.iter().map(messages).sum::<usize>() as u32);
     }
 }

@@ -4,6 +4,7 @@
 //! same on every correct host at the same height.
 
 mod block;
+mod budget;
 mod case;
 mod chain;
 mod committee;
@@ -20,6 +21,7 @@ mod shuffle;
 mod statement;
 
 pub use block::{Batch, Block};
+pub use budget::Budget;
 pub use case::{Backed, Case, Replayed, Report};
 pub use chain::{Certified, Chain, Installed, Standing};
 pub use committee::{Committee, Member, Quorum};

@@ -1,0 +1,32 @@
+//! Keeps a stream of blocks far enough apart for the fleet to take them.
+//!
+//! Every host pays for each block, however few entries it has. Traitors who release true bugs one
+//! by one could otherwise have blocks made faster than they can be delivered, and the delay would
+//! grow without end. Two blocks may come together; after that, what arrives meanwhile shares one.
+
+use cordon_ledger::{Budget, Time};
+
+/// What a case can wait, and still have time for a view change within its second.
+const GAP_MAX: Time = Time::from_millis(450);
+/// A fleet that takes a block this quickly keeps up with any committee.
+const PUSH_TIME_UNSPACED: Time = Time::from_millis(20);
+
+#[derive(Clone, Copy)]
+pub struct Spacing {
+    gap: Time,
+    budget: Budget,
+}
+
+impl Spacing {
+    /// `push_time` is about how long a block takes to cross a datacenter.
+    pub fn new(push_time: Time) -> Self {
+        let gap = (push_time.saturating_sub(PUSH_TIME_UNSPACED) * 5 / 2).min(GAP_MAX);
+        Self { gap, budget: Budget::new(gap) }
+    }
+
+    /// Returns when the next height may begin. A catch-up runs up no debt.
+    pub(crate) fn on_installed(&mut self, now: Time) -> Time {
+        self.budget.admit(now, self.gap);
+        self.budget.allowed_from()
+    }
+}
