@@ -152,7 +152,7 @@ impl Member {
 
     pub fn convict(&mut self, cx: Context, host: HostId) {
         if let Some(seat) = cx.chain.committee().seat_of(host).filter(|&seat| seat != self.seat) {
-            self.peers.convict(seat);
+            self.peers.convict(cx.now, seat);
         }
     }
 
@@ -267,7 +267,7 @@ impl Member {
 
     fn accuse(&mut self, cx: Context, proof: Equivocation, out: &mut Vec<Output>) {
         if self.is_news(cx, &proof) {
-            self.peers.convict(proof.seat);
+            self.peers.convict(cx.now, proof.seat);
             out.push(Output::to_others(cx, Message::Accuse(proof)));
         }
     }

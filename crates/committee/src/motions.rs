@@ -12,20 +12,21 @@ const ABSENT_AFTER: Time = Time::from_millis(1500);
 /// How long a nominee has to accept. The sitting committee works on meanwhile.
 const ACCEPT_WITHIN: Time = Time::from_secs(2);
 
+/// Traitors show themselves in an outbreak. Their votes are ignored at once, but the two blocks
+/// of a handover wait until the signature has had its time to reach every host.
+const EVICT_AFTER: Time = Time::from_secs(2);
+
 /// What this member has seen of each seat.
 pub(crate) struct Peers {
     heard: Vec<Time>,
-    lying: Vec<bool>,
+    /// Since when each is known to lie.
+    lying: Vec<Option<Time>>,
     motions: Vec<Vec<(Entry, Seal)>>,
 }
 
 impl Peers {
     pub fn new(seats: usize, now: Time) -> Self {
-        Self {
-            heard: vec![now; seats],
-            lying: vec![false; seats],
-            motions: vec![Vec::new(); seats],
-        }
+        Self { heard: vec![now; seats], lying: vec![None; seats], motions: vec![Vec::new(); seats] }
     }
 
     pub fn on_beat(&mut self, now: Time, seat: Seat, mut motions: Vec<(Entry, Seal)>) {
@@ -34,13 +35,12 @@ impl Peers {
         self.motions[seat.index()] = motions;
     }
 
-    /// Whether this is news.
-    pub fn convict(&mut self, seat: Seat) -> bool {
-        !std::mem::replace(&mut self.lying[seat.index()], true)
+    pub fn convict(&mut self, now: Time, seat: Seat) {
+        self.lying[seat.index()].get_or_insert(now);
     }
 
     pub fn lies(&self, seat: Seat) -> bool {
-        self.lying[seat.index()]
+        self.lying[seat.index()].is_some()
     }
 
     pub fn is_present(&self, now: Time, seat: Seat) -> bool {
@@ -122,7 +122,9 @@ impl Motions {
         if cx.now >= self.seated + charter.replace_after / 3 {
             let quiet_since = |seat: Seat| peers.heard[seat.index()].max(self.cut_off);
             let dead = |seat: Seat| cx.now >= quiet_since(seat) + charter.replace_after;
-            let seats = committee.seats().filter(|&seat| dead(seat) || peers.lies(seat));
+            let lied =
+                |seat: Seat| peers.lying[seat.index()].is_some_and(|at| cx.now >= at + EVICT_AFTER);
+            let seats = committee.seats().filter(|&seat| dead(seat) || lied(seat));
             failed.extend(seats.map(|seat| committee.host_of(seat)));
         }
         if cx.now >= self.nominated.max(self.cut_off) + ACCEPT_WITHIN + 2 * charter.round_trip {

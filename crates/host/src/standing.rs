@@ -47,7 +47,8 @@ impl Host {
             let forgetful =
                 if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
             let out = &mut self.out.committee;
-            let mut member = Member::new(cx, seat, key, self.drawn, forgetful, notes, out).spaced(self.spacing);
+            let mut member =
+                Member::new(cx, seat, key, self.drawn, forgetful, notes, out).spaced(self.spacing);
             // Or a liar would be pardoned whenever some other seat changed hands first.
             convicts.into_iter().for_each(|host| member.convict(cx, host));
             member
