@@ -20,9 +20,11 @@ pub(crate) struct Flood {
 }
 
 impl Flood {
-    pub fn on_height(&mut self, overlay: &Overlay, peer: HostId, height: Height) {
+    /// Nobody is taken to have a block that this host has not seen. The claim may be a lie, and
+    /// the liar may be honest again by the time that there is such a block.
+    pub fn on_height(&mut self, cx: Context, overlay: &Overlay, peer: HostId, height: Height) {
         if overlay.neighbours.contains(&peer) {
-            self.knows.insert(peer, height);
+            self.knows.insert(peer, height.min(cx.chain.height()));
         }
     }
 

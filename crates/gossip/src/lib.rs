@@ -121,7 +121,7 @@ impl Gossip {
                 let expected = self.puller.on_reply(from) || self.is_source(cx, from);
                 let last = first.0.saturating_add(blocks.len() as u64).saturating_sub(1);
                 let theirs = Height(last.saturating_add(more.into()));
-                self.flood.on_height(&self.overlay, from, theirs);
+                self.flood.on_height(cx, &self.overlay, from, theirs);
                 if theirs <= height || !expected || self.puller.shuns(cx, from) {
                     return Vec::new();
                 }
@@ -151,7 +151,7 @@ impl Gossip {
 
     /// `peer` says that its log is this long. It may be lying.
     pub fn on_height(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
-        self.flood.on_height(&self.overlay, peer, theirs);
+        self.flood.on_height(cx, &self.overlay, peer, theirs);
         if theirs > cx.chain.height() {
             let known = self.is_source(cx, peer)
                 || self.overlay.far().contains(&peer)
@@ -206,7 +206,9 @@ impl Gossip {
         } else {
             (self.overlay.children.clone(), Message::Have(height))
         };
-        to.iter().for_each(|&peer| self.flood.on_height(&self.overlay, peer, height));
+        for &peer in to.iter().chain(&from) {
+            self.flood.on_height(cx, &self.overlay, peer, height);
+        }
         out.push(Output::Send(to, message));
         self.flood.on_installed(cx.now, blocks);
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
