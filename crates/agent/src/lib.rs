@@ -36,6 +36,7 @@ mod timeline;
 mod verifier;
 mod views;
 mod visitors;
+mod warming;
 
 pub use config::Config;
 pub use hooks::{Datagram, Hooks, Wire};

@@ -22,22 +22,19 @@ use crate::metrics::Traffic;
 use crate::predecessor::outwait;
 
 use crate::visitors::Visitors;
+use crate::warming::Warming;
 use crate::{Datagram, Wire};
 
 /// As far as the system allows. It costs nothing until it fills.
 const BUFFER_BYTES: usize = 4 << 20;
 const PEERS_CACHED: usize = 384;
-/// Any host may report to a member, and each will have greeted it at a roll call.
+/// Any host may report to a member.
 const PEERS_CACHED_BY_MEMBER: usize = 1 << 16;
 /// A message of more frames than this takes turns with the engine's other work.
 const PROMPT_FRAMES_MAX: usize = 8;
 const BULK_FRAMES_PER_TURN: usize = 24;
 const BULK_FRAMES_MAX: usize = 1 << 16;
 const BLOCKED_MAX: usize = 4096;
-const WARM_MAX: usize = 512;
-/// Keys are derived a few at a time, starting a while after they are asked for.
-const WARM_PER_TURN: usize = 8;
-const WARM_AFTER_MS: std::ops::Range<u64> = 100..600;
 
 /// A peer whose key is not derived yet costs 50 µs before anything is known of its packet, and a
 /// flood of them would keep the next block waiting. So an ordinary host gives them a tenth of a
@@ -60,8 +57,7 @@ pub(crate) struct Net {
     bulk_frames: usize,
     /// What the socket had no room for.
     blocked: VecDeque<Datagram>,
-    warm: VecDeque<HostId>,
-    warm_at: Time,
+    pub warming: Warming,
     operators: Visitors,
     strangers: Budget,
     traffic: Arc<Traffic>,
@@ -89,8 +85,7 @@ impl Net {
             bulk: VecDeque::new(),
             bulk_frames: 0,
             blocked: VecDeque::new(),
-            warm: VecDeque::new(),
-            warm_at: Time::ZERO,
+            warming: Warming::default(),
             operators: Visitors::new(),
             strangers: Budget::new(STRANGERS_BURST),
             traffic,
@@ -100,6 +95,8 @@ impl Net {
     pub fn follow_committee(&mut self, chain: &Chain, me: HostId, registry: &Registry) {
         let seated = chain.committee().has(me);
         self.link.set_peers_max(if seated { PEERS_CACHED_BY_MEMBER } else { PEERS_CACHED });
+        let cached = chain.fleet().ids().min(PEERS_CACHED_BY_MEMBER as u32);
+        self.warming.set_roster(if seated { cached } else { 0 });
         let others = chain.committee().hosts().filter(|&host| seated && host != me);
         let mut peers: Vec<_> =
             others.filter_map(|host| Some(chain.fleet().get(host)?.address())).collect();
@@ -237,12 +234,6 @@ impl Net {
         }
     }
 
-    pub fn warm(&mut self, now: Time, peers: Vec<HostId>) {
-        self.warm.extend(peers);
-        self.warm.drain(..self.warm.len().saturating_sub(WARM_MAX));
-        self.warm_at = now + Time::from_millis(rand::random_range(WARM_AFTER_MS));
-    }
-
     /// Does a bounded share of the work that can wait.
     pub fn turn(&mut self, now: Time, fleet: &Fleet) {
         std::mem::take(&mut self.blocked).into_iter().for_each(|datagram| self.transmit(datagram));
@@ -257,11 +248,8 @@ impl Net {
                 self.bulk.push_front((to, frames, next + 1));
             }
         }
-        if self.warm_at <= now && !self.warm.is_empty() {
-            for peer in self.warm.drain(..self.warm.len().min(WARM_PER_TURN)) {
-                fleet.link_key(peer).into_iter().for_each(|key| self.link.warm(peer, key));
-            }
-            self.warm_at = now + Time::from_millis(WARM_AFTER_MS.start);
+        for peer in self.warming.take(now) {
+            fleet.link_key(peer).into_iter().for_each(|key| self.link.warm(peer, key));
         }
     }
 
@@ -271,7 +259,7 @@ impl Net {
         let times = [
             busy.then_some(now),
             (!self.blocked.is_empty()).then(|| now + Time::from_millis(1)),
-            (!self.warm.is_empty()).then_some(self.warm_at),
+            self.warming.next_tick(),
             self.wire.as_ref().and_then(|wire| wire.next_release()),
         ];
         times.into_iter().flatten().min()

@@ -116,6 +116,8 @@ impl Gossip {
                 self.poller.on_answer(cx, from, &self.overlay, out);
                 self.on_height(cx, from, theirs, out);
             }
+            // An honest host with nothing to send says `Have`.
+            Message::Blocks { blocks, .. } if blocks.is_empty() => self.on_forged(cx, from, out),
             Message::Blocks { first, mut blocks, more } => {
                 // A check costs 400 µs, so only those whom we asked or expect get one.
                 let expected = self.puller.on_reply(from) || self.is_source(cx, from);

@@ -47,7 +47,7 @@ impl Part for Relay {
                 let forged = Slot::next(chain).forge(chain, &[key], &mut scene.kit.rng);
                 scene.lie(vec![from], forged);
             }
-            // An empty page that promises more: nothing in it can be proved false.
+            // An empty page that promises more.
             BadRelay::FalseHeight => {
                 let page = Blocks { first, blocks: Vec::new(), more: true };
                 scene.lie(vec![from], Message::Gossip(page));
