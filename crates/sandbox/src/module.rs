@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bug::Tolerated;
+use crate::layout::{FIRST_GLOBAL_SLOT, FIRST_STACK_SLOT};
 use crate::sites::Sites;
 
 /// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
@@ -70,7 +71,10 @@ impl<'a> Module<'a> {
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Module<'a>, &'static str> {
-        decode_first(bytes)
+        let module: Module = decode_first(bytes)?;
+        let slots = [module.quick, module.thorough].map(|copy| u64::from(copy.memory.static_slots));
+        let possible = slots.iter().all(|n| (FIRST_GLOBAL_SLOT..FIRST_STACK_SLOT).contains(n));
+        possible.then_some(module).ok_or("its table of objects has an impossible size")
     }
 
     /// The sites come first, so that naming a bug costs no parsing.
@@ -82,4 +86,28 @@ impl<'a> Module<'a> {
 fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, &'static str> {
     let body = bytes.strip_prefix(FORMAT).ok_or("it was not built by this version of Cordon")?;
     postcard::from_bytes(body).map_err(|_| "it is malformed")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Wiping an instance counts down from this number.
+    #[test]
+    fn a_module_with_an_impossible_table_of_objects_is_refused() {
+        let table = crate::sites::SiteTable::default();
+        for (static_slots, possible) in [(0, false), (3, true), (u32::MAX, false)] {
+            let memory = MemoryMap { static_slots, ..MemoryMap::default() };
+            let [quick, thorough] = [Executable { wasm: &[], memory }; 2];
+            let manifest = Manifest {
+                name: String::new(),
+                max_request_bytes: 1,
+                blocks_unchecked: false,
+                budget: Budget { steps: 1, steps_per_byte: 1 },
+                tolerated: Vec::new(),
+            };
+            let module = Module { sites: table.sites(), manifest, quick, thorough, benign: vec![] };
+            assert_eq!(Module::decode(&module.encode()).is_ok(), possible);
+        }
+    }
 }

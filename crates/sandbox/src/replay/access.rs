@@ -67,7 +67,7 @@ impl Cells {
     ) -> Result<u64, Stop> {
         let offset = (access.offset as u64).checked_sub(block.size).ok_or(Stop::Exhausted)?;
         let unused = HEAP_END + CELL_BYTES * self.addresses.len() as u64;
-        let straddles = offset % CELL_BYTES + access.size > CELL_BYTES;
+        let straddles = access.size > CELL_BYTES - offset % CELL_BYTES;
         if straddles || access.flags & access::RANGE != 0 || unused == SHADOW_START {
             return Err(Stop::Exhausted);
         }

@@ -80,7 +80,8 @@ impl Memory<'_> {
 
     /// The size that was asked for, which follows the backed part of a huge block.
     pub fn true_size(&self, partial: &Object) -> u64 {
-        let [low, high] = self.words((u64::from(partial.start as u32) + partial.size) as usize);
+        let end = u64::from(partial.start as u32).saturating_add(partial.size);
+        let [low, high] = self.words(end as usize);
         u64::from(high) << 32 | u64::from(low)
     }
 
