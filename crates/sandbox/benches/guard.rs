@@ -42,13 +42,26 @@ fn own_memory() -> f64 {
     lines.map(|line| line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap()).sum()
 }
 
+/// In the real parser it is 16 to 64 KB long, as in the lab's outbreaks.
+fn exploit(name: &str) -> Vec<u8> {
+    let (service, seed) = (cordon_stock::service(name).unwrap(), std::process::id().into());
+    match name {
+        cordon_stock::parser::NAME => cordon_stock::parser::variant(0, seed),
+        cordon_stock::fresh::NAME => cordon_stock::fresh::variant(0, seed),
+        _ => service.attack(service.bugs[0], seed),
+    }
+}
+
 /// One host: loads, replays once, reports, and stays until its input closes.
 fn host(name: &str, module: &Path, cache: &Path) {
     let (request, before) = (cordon_stock::service(name).unwrap().legit(0), own_memory());
     let (load, program) = microseconds(|| Program::load(module, cache).unwrap());
     let loaded = own_memory() - before;
     let (first, _) = microseconds(|| program.run(&request).unwrap());
-    println!("{load} {first} {loaded} {}", own_memory() - before);
+    let used = own_memory() - before;
+    let exploit = exploit(name);
+    let [cold, warm] = [(); 2].map(|()| microseconds(|| program.run(&exploit).unwrap()).0);
+    println!("{load} {first} {loaded} {used} {cold} {warm}");
     std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
 }
 
@@ -57,7 +70,7 @@ fn fleet(name: &str, processes: usize) {
         (cordon_sandbox::build(&common::stock(name)).unwrap().path, tempfile::tempdir().unwrap());
     let (compile, _) = microseconds(|| Program::load(&module, cache.path()).unwrap());
     let (reader, writer) = std::io::pipe().unwrap();
-    let (mut hosts, mut columns) = (Vec::new(), [const { Vec::new() }; 4]);
+    let (mut hosts, mut columns) = (Vec::new(), [const { Vec::new() }; 6]);
     for _ in 0..processes {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["host", name]).arg(&module).arg(cache.path());
@@ -72,11 +85,8 @@ fn fleet(name: &str, processes: usize) {
     }
     drop(writer);
     hosts.iter_mut().for_each(|host| assert!(host.wait().unwrap().success()));
-    let [load, first, loaded, used] = columns.map(|mut column| percentile(&mut column, 50));
-    println!(
-        "| {name} | {:.0} | {load:.0} | {first:.0} | {loaded:.0} | {used:.0} |",
-        compile / 1e3
-    );
+    let medians = columns.map(|mut column| format!("{:.0}", percentile(&mut column, 50)));
+    println!("| {name} | {:.0} | {} |", compile / 1e3, medians.join(" | "));
 }
 
 fn main() {
@@ -110,8 +120,8 @@ fn main() {
 
     let processes = arguments.first().map_or(200, |count| count.parse().unwrap());
     println!(
-        "\n| Median of {processes} processes | compile once, ms | load, µs | first replay, µs | loaded, KB | used, KB |"
+        "\n| Median of {processes} processes | compile once, ms | load, µs | first replay, µs | loaded, KB | used, KB | first exploit, µs | again, µs |"
     );
-    println!("|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|");
     cordon_stock::SERVICES.iter().for_each(|service| fleet(service.name, processes));
 }
