@@ -143,6 +143,14 @@ def a_vanished_entry(p):
     p.add("log", entries=p.h.of["log"][0]["entries"][:1])
 
 
+@breaks("synced_first")
+def a_seal_with_no_vote_on_the_disk(p):
+    p.drop(lambda event: event["what"] == "harm")
+    host = max(p.h.sealed, key=lambda host: len(p.h.sealed[host]))
+    height = max(height for _, height, _ in p.h.sealed[host])
+    p.add("disk", host=host, block=height - 1, lock=height - 1)
+
+
 @breaks("variants_blocked")
 def a_variant_allowed(p):
     p.call("check", p.bug, 200, verdict="allow")

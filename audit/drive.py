@@ -37,6 +37,8 @@ class Run:
             # The power went within a second of the record's last line.
             cut = {"episode": f"power {time.time()}", "hosts": plan.local, "at": self.past()[-1]["at"] - 1}
             fleet.note("harm", harm="power", who="machine", disk="kept", beyond=False, **cut)
+            for host in plan.local:
+                fleet.read_disk(host)
         else:
             plan.found(options.work)
             fleet.note("fleet", roster=plan.roster_file.hex(), place=plan.place, size=plan.size)
@@ -151,4 +153,7 @@ class Run:
         for task in list(fleet.tasks):
             task.cancel()
         await asyncio.gather(*(self.pull(host, first) for host, first in zip(plan.local, firsts)))
+        await fleet.kill(plan.local)
+        for host in plan.local:
+            fleet.read_disk(host)
         fleet.note("end")

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 
+import store
 from relay import die_with_parent
 
 PATIENCE = 60
@@ -47,6 +48,12 @@ class Fleet:
             process.kill()
         for process in processes:
             await asyncio.to_thread(process.wait)
+
+    def read_disk(self, host):
+        """For a host that is down."""
+        file, secret = self.work / f"{host}/data/store", bytes.fromhex(self.plan.secret("disk", host).hex)
+        block, lock = store.heights(file.read_bytes() if file.exists() else b"", secret)
+        self.note("disk", host=host, block=block, lock=lock)
 
     def back_up(self, host):
         shutil.copytree(self.work / f"{host}/data", self.work / f"{host}/backup", dirs_exist_ok=True)

@@ -47,6 +47,8 @@ class History:
     def verify_blocks(self):
         """Every certificate that any host gave must be sound, and all at one height be for one batch."""
         self.chain, self.unsound, self.forks, heights = Chain(self.roster), [], [], defaultdict(list)
+        # For each member: (when a certificate with its seal was seen, its height, the entries before it).
+        self.sealed = defaultdict(list)
         for event in self.of["block"]:
             heights[event["height"]].append(event)
         while events := heights.pop(self.chain.height + 1, None):
@@ -56,6 +58,9 @@ class History:
                     block = read_block(Reader(bytes.fromhex(event["block"])))
                     self.chain.check(block)
                     sound[tuple(raw for _, raw in block.batch)] = block
+                    for seat, member in enumerate(self.chain.committees[-1]):
+                        if block.signers >> seat & 1:
+                            self.sealed[member].append((event["at"], event["height"], len(self.chain.entries)))
                 except Invalid as why:
                     self.unsound.append(f"block {event['height']} from host {event['host']}: {why}")
             if len(sound) > 1:

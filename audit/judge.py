@@ -25,6 +25,7 @@ def coverage(h):
     yield f"{len(h.hosts)} hosts, {h.roster.seats} seats, {max(e['at'] for e in calls) - h.began:.0f} s, faults {dict(harms)}"
     yield f"{len(h.entries)} entries, {len(h.signatures)} signatures, {len(h.revoked)} revoked, {h.chain.epoch} handovers"
     yield f"{len(h.of['block'])} certificates and {len(h.cases)} cases verified, {sum(e['count'] for e in h.of['lies'])} lies told"
+    yield f"{len(h.of['disk'])} disks read, {sum(d['lock'] > d['block'] for d in h.of['disk'])} of them in the middle of a commit"
     yield f"{len(calls)} calls, {sum(not call['bug'] for call in calls)} legitimate: {dict(replies)}"
     yield f"load a core: {spread(e['load'] for e in h.of['machine'])}; the audit late by: {spread(e['late'] for e in h.of['machine'])} s"
 

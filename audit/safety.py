@@ -87,6 +87,16 @@ def durable(h):
             yield f"host {host} ended with {lengths.get(host, 0)} entries of {height}"
 
 
+def synced_first(h):
+    """A disk that was read after a crash has each precommit that its host had been seen to seal, or that block."""
+    for disk in h.of["disk"]:
+        harms = (harm for at, _, _, harm in h.spans[disk["host"]] if at < disk["at"])
+        forgotten = max((harm["height"] for harm in harms if harm["disk"] in LOST_DISKS), default=-1)
+        seals = (height for at, height, before in h.sealed[disk["host"]] if at < disk["at"] and before > forgotten)
+        if (height := max(seals, default=0)) > max(disk["block"], disk["lock"]):
+            yield f"host {disk['host']} sealed block {height}, and its disk had no such vote {h.when(disk['at'])}"
+
+
 def must_block(h, call, height):
     """Whether this call let an attack pass that a log of this height covers."""
     indexes = h.indexes.get(call["bug"])
@@ -179,6 +189,7 @@ CHECKS = [
     evidence_kept,
     one_log,
     durable,
+    synced_first,
     variants_blocked,
     no_false_block,
     revocation,
