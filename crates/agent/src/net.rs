@@ -35,6 +35,8 @@ const PROMPT_FRAMES_MAX: usize = 8;
 const BULK_FRAMES_PER_TURN: usize = 24;
 const BULK_FRAMES_MAX: usize = 1 << 16;
 const BLOCKED_MAX: usize = 4096;
+/// Half a parcel is kept for at least this long. No timer is set for it: a host polls every second.
+const SWEEP_EVERY: Time = Time::from_secs(5);
 
 /// A peer whose key is not derived yet costs 50 µs before anything is known of its packet, and a
 /// flood of them would keep the next block waiting. So an ordinary host gives them a tenth of a
@@ -52,6 +54,7 @@ pub(crate) struct Net {
     /// The first takes packets from anyone, and sends them all.
     inlets: Vec<Inlet>,
     link: Link,
+    sweep_at: Time,
     wire: Option<Box<dyn Wire>>,
     bulk: VecDeque<(HostId, Rc<[Frame]>, usize)>,
     bulk_frames: usize,
@@ -81,6 +84,7 @@ impl Net {
         Ok(Self {
             inlets: vec![Inlet { socket, peer: None, readable: true }],
             link,
+            sweep_at: SWEEP_EVERY,
             wire,
             bulk: VecDeque::new(),
             bulk_frames: 0,
@@ -247,6 +251,10 @@ impl Net {
             if next + 1 < frames.len() {
                 self.bulk.push_front((to, frames, next + 1));
             }
+        }
+        if self.sweep_at <= now {
+            self.sweep_at = now + SWEEP_EVERY;
+            self.link.sweep();
         }
         for peer in self.warming.take(now) {
             fleet.link_key(peer).into_iter().for_each(|key| self.link.warm(peer, key));

@@ -142,6 +142,11 @@ impl Link {
         self.set_peers_max(self.peers_max);
     }
 
+    /// Gives up on the parcels that have had no shard since the last call. Call it now and then.
+    pub fn sweep(&mut self) {
+        self.parcels.sweep();
+    }
+
     pub fn seal(&mut self, to: HostId, key: LinkKey, frame: &Frame) -> Vec<u8> {
         self.warm(to, key);
         let peer = self.peers.get_mut(&to).expect("warmed just now");

@@ -119,6 +119,8 @@ struct Partial {
     name: Name,
     groups: BTreeMap<u16, Vec<(u8, Vec<u8>)>>,
     shards: usize,
+    /// No shard has come since the last sweep.
+    idle: bool,
 }
 
 impl Partial {
@@ -168,6 +170,7 @@ impl Parcels {
         }
         let at = self.place(name);
         let partial = &mut self.partial[at];
+        partial.idle = false;
         let arrived = partial.groups.entry(header.group.get()).or_default();
         if arrived.len() < data && arrived.iter().all(|(index, _)| *index != header.index) {
             arrived.push((header.index, shard.to_vec()));
@@ -180,6 +183,11 @@ impl Parcels {
         self.delivered.truncate(DELIVERED_MAX - 1);
         self.delivered.push_front(name);
         self.remove(at).and_then(Partial::assemble).map(Some).ok_or(Dropped::Malformed)
+    }
+
+    pub fn sweep(&mut self) {
+        self.partial.retain_mut(|partial| !std::mem::replace(&mut partial.idle, true));
+        self.shards = self.partial.iter().map(|partial| partial.shards).sum();
     }
 
     fn place(&mut self, name: Name) -> usize {
@@ -196,7 +204,7 @@ impl Parcels {
         } else if self.partial.len() >= PARCELS_MAX {
             self.remove(0);
         }
-        self.partial.push_back(Partial { name, groups: BTreeMap::new(), shards: 0 });
+        self.partial.push_back(Partial { name, groups: BTreeMap::new(), shards: 0, idle: false });
         self.partial.len() - 1
     }
 

@@ -69,3 +69,13 @@ fn a_restarted_sender_is_heard_at_once() {
         assert_eq!(receiver.open(&mut datagram, key), Ok((HostId(0), Some(b"again".to_vec()))));
     }
 }
+
+#[test]
+fn half_a_parcel_outlasts_one_sweep_and_not_two() {
+    for sweeps in [1, 2] {
+        let (mut datagrams, mut receiver) = (send(&mut link(0), 1, &[7; 2000]), link(1));
+        assert_eq!(receiver.open(&mut datagrams[0], key), Ok((HostId(0), None)));
+        (0..sweeps).for_each(|_| receiver.sweep());
+        assert_eq!(receiver.open(&mut datagrams[1], key).unwrap().1.is_some(), sweeps == 1);
+    }
+}
