@@ -266,7 +266,11 @@ impl Intake {
             Message::Offer(_) | Message::Handoff { .. } | Message::Check { .. } => {}
             answer => {
                 if let Some(pursuit) = self.pursuits.get_mut(&signature) {
+                    let before = out.len();
                     pursuit.on_answer(cx, from, &answer, &mut self.rng, out);
+                    if matches!(answer, Message::Want(_)) {
+                        self.retries.charge_answers(cx.now, &out[before..]);
+                    }
                 }
             }
         }

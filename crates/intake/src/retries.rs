@@ -36,15 +36,27 @@ impl Retries {
         self.moving_until = now + STALLED_AFTER;
     }
 
+    /// An offer is small, but each member may answer it by asking for the whole input. That is
+    /// charged at the low rate, so that one large catch is never held up by its own first retries.
+    pub fn charge_answers(&mut self, now: Time, sent: &[Output]) {
+        let messages = |output: &Output| match output {
+            Output::Send(to, Message::Case(case)) => to.len() * weight(&case.input),
+            _ => 0,
+        };
+        self.budget.charge(now, COST_MOVING * sent.iter().map(messages).sum::<usize>() as u32);
+    }
+
     pub fn charge(&mut self, now: Time, sent: &[Output]) {
         let messages = |output: &Output| match output {
-            Output::Send(to, Message::Check { input, .. }) => {
-                to.len() * (1 + input.len() / BYTES_PER_MESSAGE)
-            }
+            Output::Send(to, Message::Check { input, .. }) => to.len() * weight(input),
             Output::Send(to, _) => to.len(),
             _ => 0,
         };
         let cost = if now < self.moving_until { COST_MOVING } else { COST_STALLED };
         self.budget.charge(now, cost * sent.iter().map(messages).sum::<usize>() as u32);
     }
+}
+
+fn weight(input: &[u8]) -> usize {
+    1 + input.len() / BYTES_PER_MESSAGE
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use cordon_host::{committee, intake};
+use cordon_host::{Catch, Ticket, committee, intake};
 
 use super::*;
 
@@ -121,4 +121,40 @@ fn one_true_bug_does_not_buy_a_witness_for_ever() {
     }
     let place = replayed.iter().position(|&bug| bug == 2).unwrap();
     assert!(place <= 4, "the detector waited for {place} replays");
+}
+
+#[test]
+fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
+    use intake::Message::{Case, Check, Offer, Report, Want};
+    let (chain, input) = (genesis(), bytes::Bytes::from(vec![0; 4 << 20]));
+    let (digest, mut host) =
+        (Digest::of_bytes(&input), start(genesis(), ordinary::<1>()[0], Epoch(0)));
+    let caught = |bug| Input::Caught {
+        ticket: Ticket(u64::from(bug)),
+        catch: Catch { build: BuildId(0), bugs: vec![signature(bug).bug], input: input.clone() },
+    };
+    let (mut inputs, mut now, mut sent) = (VecDeque::from([1, 2, 3, 4].map(caught)), Time::ZERO, 0);
+    while now < Time::from_secs(60) {
+        let next = inputs.pop_front().unwrap_or_else(|| {
+            now = now.max(host.next_tick());
+            Input::Tick
+        });
+        for action in step(&mut host, now, next) {
+            let Action::Send { to, message: Message::Intake(message) } = action else { continue };
+            sent += if matches!(message, Case(_)) { to.len() * input.len() } else { 0 };
+            for from in to {
+                let answer = match message {
+                    Offer(signature) if chain.committee().has(from) => Want(signature),
+                    Check { signature, .. } => {
+                        let report = Statement::Report { signature, input: digest };
+                        Report { signature, seal: identity(from).seal(chain.fleet().id(), &report) }
+                    }
+                    _ => continue,
+                };
+                inputs.push_back(Input::Message { from, message: Message::Intake(answer) });
+            }
+        }
+    }
+    // 24 MB a second, and a burst.
+    assert!((200 << 20..1600 << 20).contains(&sent), "{} MB", sent >> 20);
 }
