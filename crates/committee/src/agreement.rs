@@ -13,6 +13,10 @@ use crate::rules::{Cast, Rules, Step};
 use crate::voice::Voice;
 use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Polka, Vote};
 
+/// A ballot that has gone out more often than this without ending its step takes a polka along.
+const SENDS_ALONE: usize = 3;
+const CONTESTED_SENDS_ALONE: usize = 1;
+
 pub(crate) struct Agreement {
     me: Seat,
     rules: Rules,
@@ -259,8 +263,8 @@ impl Agreement {
             return true;
         }
         if self.voice.next_tick().is_some_and(|due| due <= cx.now) {
-            let with_polka = self.voice.times_sent() > if self.contested { 1 } else { 3 };
-            self.broadcast(cx, with_polka, out);
+            let alone = if self.contested { CONTESTED_SENDS_ALONE } else { SENDS_ALONE };
+            self.broadcast(cx, self.voice.times_sent() > alone, out);
         }
         false
     }

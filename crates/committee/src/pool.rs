@@ -20,6 +20,11 @@ const ACCEPTS_WAIT: Time = Time::from_millis(600);
 const ASK_AFTER: Time = Time::from_millis(8);
 const REPLAY_SLACK: Time = Time::from_millis(40);
 pub(crate) const PROOFS_PER_ASK_MAX: usize = 32;
+/// The number of sources that are asked for one proof doubles this often.
+const WIDENINGS: u32 = 3;
+/// After so many asks the wait for an answer grows by a trip, up to a limit.
+const ASKS_PER_BACKOFF: u32 = 3;
+const BACKOFF_TRIPS_MAX: u32 = 8;
 
 struct Candidate {
     proof: Proof,
@@ -183,13 +188,14 @@ impl Pool {
         for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
         {
             // One source at first, then twice as many each time, in case traitors named it first.
-            for _ in 0..wanted.sources.len().min(1 << wanted.asks.min(3)) {
+            for _ in 0..wanted.sources.len().min(1 << wanted.asks.min(WIDENINGS)) {
                 let list = asks.entry(cx.chain.committee().host_of(wanted.sources[0])).or_default();
                 list.extend((list.len() < PROOFS_PER_ASK_MAX).then(|| entry.clone()));
                 wanted.sources.rotate_left(1);
             }
             wanted.asks += 1;
-            wanted.ask_at = cx.now + trip * wanted.asks.div_ceil(3).min(8);
+            wanted.ask_at =
+                cx.now + trip * wanted.asks.div_ceil(ASKS_PER_BACKOFF).min(BACKOFF_TRIPS_MAX);
         }
         self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
         out.extend(
