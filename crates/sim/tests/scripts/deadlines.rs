@@ -22,3 +22,28 @@ fn two_bugs_a_second_from_ten_bad_leaders_delay_no_catch_past_a_second() -> Verd
         Ok(())
     })
 }
+
+#[test]
+fn a_handover_during_which_f_members_die_delays_no_catch_past_a_second() -> Verdict {
+    (0..20).into_par_iter().try_for_each(|seed| {
+        let mut world = fleet(Plan { datacenters: 12, eligible: 72, ..Plan::new(31, seed) })?;
+        let (members, mut caught) = (world.members(), Vec::new());
+        world.order_rotation();
+        for at in (0..1200).step_by(10) {
+            if at == 30 * seed {
+                members.iter().skip(seed as usize).take(10).for_each(|&host| world.crash(host));
+            }
+            if at % 300 == 0 {
+                caught.push(world.now());
+                let alive = world.ordinary().into_iter().filter(|host| !members.contains(host));
+                world.catch(alive.cycle().nth(at as usize).unwrap(), caught.len() as u32);
+            }
+            world.run_for(ms(10))?;
+        }
+        world.run_for(ms(1000))?;
+        for (bug, at) in (1..).zip(caught) {
+            assert!(world.certified_at(bug).is_some_and(|then| then <= at + ms(1000)), "{seed}");
+        }
+        Ok(())
+    })
+}
