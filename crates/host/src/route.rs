@@ -93,7 +93,8 @@ impl Host {
                 self.answer_roll(from, nonce);
             }
             vouch::Message::Call(callers) => {
-                let gives_word = self.is_ready() && self.chain.committee().has(from);
+                // Ready is not enough: a retired committee may have said so.
+                let gives_word = self.roll.is_sure() && self.chain.committee().has(from);
                 if let Some((_, key)) = gives_word.then(|| self.keys.seat(cx)).flatten() {
                     let word = vouch::give_word(cx.chain, &key, callers);
                     self.out.send(vec![from], Message::Vouch(word));

@@ -28,7 +28,7 @@ pub enum Message {
     },
     /// From that member to the others, with the hash of its callers' nonces.
     Call(Digest),
-    /// I am ready, and my log is this long.
+    /// My roll call is over, and my log is this long.
     Word {
         callers: Digest,
         height: Height,
@@ -68,7 +68,7 @@ pub fn word(chain: &Chain, height: Height, callers: Digest) -> Statement<'static
     Statement::Word { epoch: chain.committee().epoch(), height, callers }
 }
 
-/// A ready member's answer to a call.
+/// The answer to a call, from a member that is sure of its log.
 pub(crate) fn give_word(chain: &Chain, key: &SecretKey, callers: Digest) -> Message {
     let height = chain.height();
     let seal = key.seal(chain.fleet().id(), &word(chain, height, callers));

@@ -20,6 +20,9 @@ fn a_retired_committee_cannot_vouch_for_a_seat_in_a_later_one() {
     step(&mut host, now, first_blocks(from, blocks));
     assert_eq!(host.chain().height(), Height(2));
     assert_eq!(host.status().waiting, Some(Waiting::RollCall));
+    let fellow = chain.committee().others(me).next().unwrap();
+    let actions = step(&mut host, now, vouching(fellow, vouch::Message::Call(Digest::default())));
+    assert!(actions.is_empty(), "it must not pass the lie on as its word: {actions:?}");
 
     // Its own committee will do, once each member has answered twice without a restart.
     for (run, waiting) in [(2, Some(Waiting::RollCall)), (3, Some(Waiting::RollCall)), (3, None)] {
