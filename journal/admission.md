@@ -16,6 +16,12 @@ network that immunity must cross. The damping has to come before the input is se
 how far down that list its reporters stand. Members take only whole cases, so they keep no state
 for a single report, and a flood of those costs one decryption each.
 
+**The list stays the same.** At first each draw dealt the witnesses anew, so that no liar would stay lucky.
+The audit found what that cost: a case that was witnessed just before a draw ranked as junk ever after, and so
+did one that an outgoing member passed on. Ranking by the better of two draws would double a liar's chances,
+and gathering again costs time. A lucky liar is dealt with by its strikes anyway, so the list is now fixed,
+and a case from a member of this term or the last is trusted.
+
 **A trap that we nearly built.** The obvious response to a false case is to ban its reporters and
 void their reports. Then a banned liar witnesses an honest detector's case *truthfully*, the case
 falls below f+1, and the true catch is refused. So a ban only sends a *sender* to the back.

@@ -9,10 +9,11 @@ const MARSHALS: usize = 5;
 /// Every other ordinary host, in the order in which `detector` asks them.
 ///
 /// The order depends on who asks and not on what it asks. A liar can invent a million bugs in
-/// search of friendly witnesses, but it has only one identity.
+/// search of friendly witnesses, but it has only one identity. Nor does it change with a draw,
+/// which would turn every case then in flight into junk.
 pub fn witnesses(chain: &Chain, detector: HostId) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
-    let seed = Digest::of("cordon witnesses", &(fleet.id(), chain.draws(), detector));
+    let seed = Digest::of("cordon witnesses", &(fleet.id(), detector));
     let near = in_datacenter(chain, detector, seed).take(NEAR_WITNESSES).collect::<Vec<_>>();
     let far = Shuffle::new(seed, fleet.ids()).iter().map(HostId);
     let asked = near.clone();

@@ -40,7 +40,10 @@ impl Rank {
         let place =
             |host| assigned.iter().position(|&other| other == host).unwrap_or(NEAR_WITNESSES);
         let total: usize = case.reporters().map(place).sum();
-        Self(1 + total as u32 * Self::PLACE / case.reports.len().max(1) as u32)
+        let rank = Self(1 + total as u32 * Self::PLACE / case.reports.len().max(1) as u32);
+        // Members pass on the cases that a handover left them with, whose witnesses are another's.
+        let has_sat = cx.chain.outgoing().has(sender) || cx.chain.committee().has(sender);
+        if has_sat { rank.min(Self::TRUSTED) } else { rank }
     }
 
     pub fn witness(cx: Context, asker: HostId) -> Self {

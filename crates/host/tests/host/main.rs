@@ -2,6 +2,7 @@
 
 mod hostile;
 mod paging;
+mod rank;
 mod roll;
 mod vouchers;
 
@@ -24,6 +25,10 @@ fn genesis() -> Chain {
 }
 
 fn genesis_with(verifier: Arc<dyn Verifier>) -> Chain {
+    genesis_of(12, verifier)
+}
+
+fn genesis_of(hosts: u32, verifier: Arc<dyn Verifier>) -> Chain {
     let charter = Charter {
         operators: vec![Operator { key: identity(HostId(99)).public(), link: [0; 32] }],
         operators_needed: 1,
@@ -39,7 +44,7 @@ fn genesis_with(verifier: Arc<dyn Verifier>) -> Chain {
         let (key, first_term) = (identity(host).public(), term_key(Epoch(0), host).public());
         HostRecord::new(key, [0; 32], first_term, ([127, 0, 0, 1], 1).into(), 0, true)
     };
-    let hosts: Vec<_> = (0..12).map(HostId).map(record).collect();
+    let hosts: Vec<_> = (0..hosts).map(HostId).map(record).collect();
     Chain::new(Arc::new(Roster::draft(charter, &hosts).unwrap()), verifier)
 }
 
