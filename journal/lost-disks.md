@@ -33,6 +33,21 @@ never waited on it. The `lost` flag follows it as closely as answers allow, and
    `scenarios/disks/` at 100 hosts on a busy machine, the slowest return caught up in 366 ms with f
    members wiped, and in 614 ms with all of them.
 
+**Calling the roll cost too much.** Three later changes:
+
+- Every host asked every member, so a fleet that restarts would cost each member 40,000 key derivations. An ordinary host
+  now asks two to four, and each gathers sealed heights for 256 callers at once (`scenarios/fleet-restart.toml`).
+  Believing the few that it asked would have let f traitors and one stale member call it ready. At first a member
+  sealed as soon as it was *ready*. Writing `spec/vouch.pml` showed what that must mean: a word before the
+  member's own roll call is refuted in 306 states, and a retired committee can make a host ready without one.
+- A member's second call waited for its timer, which made seed 663824 late. It now goes once a quorum has answered the first.
+- One member that had lost its disk asked the whole fleet, and waited three seconds for any dead host. That is now
+  only for evidence of more than f losses.
+
+**Evidence wore away** when only signatures in force were copied (`independent-audit.md`). Now the case of every
+signature that the log has ever held is copied, and checked by the seats and keys of its day. A retired build's module
+is fetched for that alone. The price is that nothing is ever dropped.
+
 **Options not taken** (reasoned, not built).
 
 - *Never vote at a height that was under way at the start.* Nobody would ever vote twice, and a member
