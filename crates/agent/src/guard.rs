@@ -54,6 +54,7 @@ pub(crate) struct Target {
 struct Table {
     services: BTreeMap<String, Target>,
     signatures: BTreeMap<BuildId, BTreeMap<BugId, LogIndex>>,
+    revoked: BTreeMap<BuildId, BTreeMap<BugId, LogIndex>>,
     modules: Vec<Digest>,
 }
 
@@ -70,6 +71,7 @@ impl Guard {
         for (id, build) in chain.services().live() {
             table.modules.push(build.module.digest);
             table.signatures.insert(id, build.enforced.clone());
+            table.revoked.insert(id, build.revoked.clone());
             if let Some(service) =
                 chain.services().get(&build.module.name).filter(|service| service.active == id)
             {
@@ -119,6 +121,12 @@ impl Guard {
         bugs.filter_map(|bug| table.signatures.get(&build)?.get(&bug).copied()).collect()
     }
 
+    fn is_in_the_log(&self, build: BuildId, bug: &BugId) -> bool {
+        let table = self.table.read().expect("a panic aborts");
+        let lists = [&table.signatures, &table.revoked];
+        lists.iter().filter_map(|list| list.get(&build)).any(|bugs| bugs.contains_key(bug))
+    }
+
     pub fn check(&self, programs: &Programs, service: &str, request: &Body) -> Verdict {
         let Some(target) = self.target(service) else { return Verdict::UnknownService };
         if !self.has_signatures(target.build) {
@@ -133,7 +141,7 @@ impl Guard {
             Err(Unusable::TooLarge) => return unchecked,
             Err(Unusable::SendAgain) => return Verdict::CatchingUp,
         };
-        let outcome = match program.run(request) {
+        let outcome = match program.screen(request) {
             Ok(outcome) => outcome,
             Err(error) => {
                 tracing::error!(service, %error, "the sandbox failed");
@@ -142,10 +150,12 @@ impl Guard {
         };
         let entries = self.entries(target.build, outcome.names());
         let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
+        // This is asked only when no entry blocks, so a signature in force has been overridden.
+        let is_lifted = |bug: &BugId| self.is_in_the_log(target.build, bug);
         match (entries.iter().filter(blocks).min(), entries.iter().min()) {
             (Some(&entry), _) => Verdict::Block(entry),
             (None, Some(&entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
-            _ if outcome.may_hide_a_bug() => Verdict::Unchecked { block: !observes },
+            _ if outcome.may_hide_a_bug(is_lifted) => Verdict::Unchecked { block: !observes },
             _ if outcome.over_budget => unchecked,
             _ => Verdict::Allow,
         }

@@ -67,6 +67,11 @@ fn an_upgrade_never_reopens_a_bug_silently() {
 }
 
 #[test]
+fn a_request_over_budget_is_blocked_only_for_a_fault_that_was_not_lifted() {
+    run("crates/cordon/tests/transcripts/budget.md");
+}
+
+#[test]
 fn a_fleet_can_be_seen_and_rescued() {
     run("crates/cordon/tests/transcripts/rescue.md");
 }

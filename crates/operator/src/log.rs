@@ -131,15 +131,15 @@ impl Session {
         let mut faults = program.explain(request)?;
         let build = self.chain().services().build(service.active).context("no such build")?.clone();
         let entry = |bug| build.enforced.get(&bug).or(build.revoked.get(&bug)).copied();
-        let outcome = program.run(request)?;
+        let outcome = program.screen(request)?;
         let mut entries = Vec::new();
         for index in outcome.names().filter_map(entry) {
             // Where this request trips it, which may not be where the captured one did.
             let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
             entries.push(Explained { faults, ..self.explained(index)? });
         }
-        let unchecked =
-            outcome.may_hide_a_bug() || (outcome.over_budget && program.blocks_unchecked());
+        let unchecked = outcome.may_hide_a_bug(|bug| build.revoked.contains_key(bug))
+            || (outcome.over_budget && program.blocks_unchecked());
         let blocks = entries.iter().any(|entry| entry.line.standing == Some("in_force"))
             || (unchecked && !build.enforced.is_empty() && !service.observe_only);
         let verdict = Some(if blocks { "block" } else { "allow" });

@@ -45,7 +45,7 @@ impl Subject {
                 let faults = self.program.explain(&request).unwrap();
                 Verdict {
                     native_fault,
-                    bugs: self.program.run(&request).unwrap().bugs,
+                    bugs: common::outcome(&self.program, &request).bugs,
                     tolerated: faults.iter().any(|fault| fault.tolerated),
                     farthest: faults.iter().map(|fault| fault.extent).max().unwrap_or(0),
                 }

@@ -28,7 +28,7 @@ fn steady(label: &str, name: &str, requests: Vec<Vec<u8>>) {
     let program = common::load(&common::stock(name));
     let native = common::Native::plain(&common::stock(name)).nanoseconds(&requests);
     let native = percentile(&mut native.iter().map(|ns| *ns as f64 / 1e3).collect::<Vec<_>>(), 50);
-    let time = |request: &Vec<u8>| microseconds(|| program.run(request).unwrap()).0;
+    let time = |request: &Vec<u8>| microseconds(|| program.screen(request).unwrap()).0;
     let mut times: Vec<_> = requests.iter().map(time).collect();
     let (p50, p99) = (percentile(&mut times, 50), percentile(&mut times, 99));
     println!("| {label} | {native:.1} | {p50:.1} | {p99:.1} | {:.1} |", 3.0 * native + 15.0);
@@ -57,7 +57,7 @@ fn host(name: &str, module: &Path, cache: &Path) {
     let (request, before) = (cordon_stock::service(name).unwrap().legit(0), own_memory());
     let (load, program) = microseconds(|| Program::load(module, cache).unwrap());
     let loaded = own_memory() - before;
-    let (first, _) = microseconds(|| program.run(&request).unwrap());
+    let (first, _) = microseconds(|| program.screen(&request).unwrap());
     let used = own_memory() - before;
     let exploit = exploit(name);
     let [cold, warm] = [(); 2].map(|()| microseconds(|| program.run(&exploit).unwrap()).0);

@@ -27,10 +27,11 @@ impl Outcome {
         self.bugs.iter().chain(&self.echoes).copied()
     }
 
-    /// The request tripped a real fault and then could not be finished. It is no legitimate request,
-    /// and what it would have tripped next is unknown, so a service that is under attack blocks it.
-    pub fn may_hide_a_bug(&self) -> bool {
-        self.over_budget && !self.bugs.is_empty()
+    /// The request tripped a real fault and then could not be finished. What it would have tripped
+    /// next is unknown, so a service that is under attack blocks it, unless an operator has lifted
+    /// the signatures of all that it did trip.
+    pub fn may_hide_a_bug(&self, is_lifted: impl Fn(&BugId) -> bool) -> bool {
+        self.over_budget && !self.bugs.iter().all(is_lifted)
     }
 }
 
@@ -103,7 +104,16 @@ impl Program {
 
     /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
-        let Run { trips, finished, .. } = self.replay(input)?;
+        self.outcome(self.replay(input)?)
+    }
+
+    /// Like `run`, for the guard: faster for a clean request, and slower for an exploit. The two
+    /// can differ only for a request that comes close to its budget.
+    pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
+        self.outcome(self.runner.screen(request, self.budget(request)?)?)
+    }
+
+    fn outcome(&self, Run { trips, finished, .. }: Run) -> Result<Outcome, Error> {
         let (bugs, echoes) =
             if trips.is_empty() { Default::default() } else { self.judge()?.bugs(&trips) };
         Ok(Outcome { bugs, echoes, over_budget: !finished })
@@ -115,11 +125,15 @@ impl Program {
     }
 
     fn replay(&self, input: &[u8]) -> Result<Run, Error> {
+        self.runner.run(input, self.budget(input)?)
+    }
+
+    fn budget(&self, input: &[u8]) -> Result<i64, Error> {
         let (size, limit) = (input.len(), self.manifest.max_request_bytes);
         if size > limit {
             return Err(Error::TooLarge { size, limit });
         }
-        self.runner.run(input, self.manifest.budget.for_request(size))
+        Ok(self.manifest.budget.for_request(size))
     }
 
     fn module(&self) -> Result<Module<'_>, Error> {

@@ -12,6 +12,7 @@ fn compare(service: &Path, requests: &[Vec<u8>]) -> (Vec<String>, Vec<bool>) {
         (common::load(service), Native::with_sanitizer(service).faults(requests));
     let differences = requests.iter().zip(&truth).filter_map(|(request, native)| {
         let faults = program.explain(request).unwrap();
+        assert_eq!(common::bugs(&program, request).is_empty(), faults.is_empty());
         let difference =
             format!("{:?} {}: {faults:?}", request.first_chunk::<2>(), request.escape_ascii());
         (faults.is_empty() == *native).then_some(difference)

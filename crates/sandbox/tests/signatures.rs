@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use common::bugs;
+use common::{bugs, outcome};
 use cordon_sandbox::{Error, Outcome, Program};
 
 const SOURCE: &str = include_str!("cases/bugs.c");
@@ -82,8 +82,8 @@ fn no_fault_hides_a_later_one() {
     let all: Vec<_> = variants().concat();
     for earlier in all.iter().map(Vec::as_slice).chain([ONE_BYTE_TOO_MANY]) {
         for later in &all {
-            let outcome = PROGRAM.run(&[earlier, later].concat()).unwrap();
-            let found: BTreeSet<_> = outcome.names().collect();
+            let found: BTreeSet<_> =
+                outcome(&PROGRAM, &[earlier, later].concat()).names().collect();
             assert!(
                 found.is_superset(&bugs(&PROGRAM, later)),
                 "{:?} hides {:?}",
@@ -99,7 +99,7 @@ fn no_appetite_for_memory_hides_a_bug() {
     let exploit = record('a', [0; 9]);
     for letter in ['y', 'z', 'Z'] {
         let request = [record(letter, "").repeat(20_000), exploit.clone()].concat();
-        assert_eq!(PROGRAM.run(&request).unwrap(), PROGRAM.run(&exploit).unwrap(), "{letter}");
+        assert_eq!(outcome(&PROGRAM, &request), outcome(&PROGRAM, &exploit), "{letter}");
     }
 }
 
@@ -114,13 +114,13 @@ fn a_request_that_trips_several_bugs_names_each() {
 fn endless_recursion_is_one_bug_and_deep_recursion_is_none() {
     let depths = [5000, 9000, 65_000].map(|depth| bugs(&PROGRAM, &record('k', vec![1; depth])));
     assert!(depths[0].is_empty() && depths[1].len() == 1 && depths[1] == depths[2]);
-    assert_eq!(PROGRAM.run(&record('g', [b'('; 65_000])).unwrap(), Outcome::default());
+    assert_eq!(outcome(&PROGRAM, &record('g', [b'('; 65_000])), Outcome::default());
 }
 
 #[test]
 fn a_tolerated_fault_is_clean_and_is_explained() {
     PROGRAM.check_tolerance().unwrap();
-    assert_eq!(PROGRAM.run(&ONE_BYTE_TOO_MANY.repeat(10_000)).unwrap(), Outcome::default());
+    assert_eq!(outcome(&PROGRAM, &ONE_BYTE_TOO_MANY.repeat(10_000)), Outcome::default());
     let [fault] = &PROGRAM.explain(ONE_BYTE_TOO_MANY).unwrap()[..] else { panic!("one fault") };
     let line = SOURCE.lines().position(|line| line.starts_with("static long touch")).unwrap() + 1;
     assert_eq!((fault.kind, fault.tolerated, fault.extent), ("heap-buffer-overflow", true, 1));
@@ -143,16 +143,17 @@ fn a_fault_that_the_benign_requests_miss_is_a_bug_until_it_is_enrolled() {
 #[test]
 fn what_the_sanitizer_lets_pass_is_not_reported() {
     for letter in ['p', 'v'] {
-        assert_eq!(PROGRAM.run(&record(letter, "")).unwrap(), Outcome::default());
+        assert_eq!(outcome(&PROGRAM, &record(letter, "")), Outcome::default());
     }
 }
 
 #[test]
 fn running_out_of_budget_is_not_an_exploit_and_does_not_undo_one() {
-    let endless = PROGRAM.run(&record('w', "")).unwrap();
-    assert!(endless.over_budget && endless.bugs.is_empty() && !endless.may_hide_a_bug());
-    let both = PROGRAM.run(&[record('a', [0; 9]), record('w', "")].concat()).unwrap();
-    assert!(both.over_budget && both.bugs.len() == 1 && both.may_hide_a_bug());
+    let endless = outcome(&PROGRAM, &record('w', ""));
+    assert!(endless.over_budget && endless.bugs.is_empty() && !endless.may_hide_a_bug(|_| false));
+    let both = outcome(&PROGRAM, &[record('a', [0; 9]), record('w', "")].concat());
+    assert!(both.over_budget && both.bugs.len() == 1);
+    assert!(both.may_hide_a_bug(|_| false) && !both.may_hide_a_bug(|_| true));
     assert!(matches!(PROGRAM.run(&[0; 65_537]), Err(Error::TooLarge { .. })));
 }
 
@@ -164,8 +165,8 @@ fn a_request_sees_nothing_of_those_before_or_beside_it() {
         for _ in 0..4 {
             scope.spawn(|| {
                 for blocks in [20, 20, 3000, 3000].repeat(10) {
-                    assert_eq!(PROGRAM.run(&once(blocks)).unwrap(), Outcome::default());
-                    PROGRAM.run(&[once(blocks), record('w', "")].concat()).unwrap();
+                    assert_eq!(outcome(&PROGRAM, &once(blocks)), Outcome::default());
+                    outcome(&PROGRAM, &[once(blocks), record('w', "")].concat());
                 }
             });
         }

@@ -100,7 +100,7 @@ fn assemble(
         [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
     let runner = Runner::new(quick, thorough, toolchain.folder())?;
     // Even with no benign request, find out now if the module cannot run.
-    runner.run_thoroughly(&[], 1)?;
+    runner.run(&[], 1)?;
     let mut runs = Vec::new();
     for Benign { path, bytes } in benign {
         let steps =

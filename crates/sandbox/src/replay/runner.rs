@@ -1,4 +1,4 @@
-//! Takes a request through the quick copy of a program, and if need be through the thorough one.
+//! The two copies of a program. The thorough one proves bugs; the quick one screens requests for it.
 
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -20,14 +20,14 @@ impl Runner {
         Ok(Runner { quick: Pool::new(quick, cache)?, thorough: Pool::new(thorough, cache)? })
     }
 
-    pub fn run(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
+    pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
         match self.quick.run(request, steps)? {
             Some(run) => Ok(run),
-            None => self.run_thoroughly(request, steps),
+            None => self.run(request, steps),
         }
     }
 
-    pub fn run_thoroughly(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
+    pub fn run(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
         let run = self.thorough.run(request, steps)?;
         run.ok_or_else(|| Error::engine("the request recurses too deeply"))
     }

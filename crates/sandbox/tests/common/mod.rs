@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use cordon_sandbox::{BugId, Config, Program};
+use cordon_sandbox::{BugId, Config, Outcome, Program};
 use tempfile::TempDir;
 
 const HEADERS: &str =
@@ -38,7 +38,14 @@ pub fn stock(name: &str) -> PathBuf {
 }
 
 pub fn bugs(program: &Program, request: &[u8]) -> BTreeSet<BugId> {
-    program.run(request).unwrap().bugs.into_iter().collect()
+    outcome(program, request).bugs.into_iter().collect()
+}
+
+/// The guard and a replay must agree.
+pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
+    let outcome = program.run(request).unwrap();
+    assert_eq!(program.screen(request).unwrap(), outcome, "{}", request.escape_ascii());
+    outcome
 }
 
 /// Changes a request in a few places, as a fuzzer would.
