@@ -9,6 +9,7 @@ from codec import H, listed, number, report, sized, vote
 from link import Link
 
 LIES_A_SECOND = 300
+PESTERS_A_SECOND = 2  # For each host.
 
 
 class Liars:
@@ -47,6 +48,13 @@ class Liars:
         block = listed([entry]) + number(0) + number(2**quorum - 1) + listed([seal] * quorum)
         return b"\0\0" + number(height) + listed([block]) + b"\0"
 
+    def pester(self, host, status):
+        """What cannot be proved false: an old page that promises more, and a start that needs a voucher."""
+        block = listed([bytes(18)]) + number(0) + number(0) + listed([])
+        self.send(host, b"\0\0" + number(status["certificates"]) + listed([block]) + b"\1")
+        if host in status["committee"]:
+            self.send(host, b"\x0e\0" + number(self.rng.getrandbits(64)))
+
     def lie(self, host, status):
         signature, data = self.claim()
         members, kind = set(status["committee"]) & set(self.plan.local), self.rng.randrange(4)
@@ -72,4 +80,7 @@ class Liars:
                 while self.fleet.status and told < LIES_A_SECOND / 10:
                     told += self.lie(*self.rng.choice(list(self.fleet.status.items())))
                 sent += told
+                for host, status in list(self.fleet.status.items()):
+                    if self.rng.random() < PESTERS_A_SECOND / 10:
+                        self.pester(host, status)
             self.fleet.note("lies", count=sent)

@@ -16,7 +16,7 @@ from judge import judge
 from plan import SERVICES, Plan
 
 # What `full` runs side by side: hosts, seats, and further options.
-FULL = [(16, 4, ["--loss", "0.01"]), (30, 7, []), (30, 7, ["--beyond"]), (72, 31, [])]
+FULL = [(16, 4, ["--loss", "0.01"]), (30, 7, []), (30, 7, ["--beyond"]), (72, 31, []), (30, 7, ["--push-time", "200"])]
 
 
 def folder(text):
@@ -27,7 +27,7 @@ def parse():
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     modes = parser.add_subparsers(dest="mode", required=True)
     short = modes.add_parser("short", help="seven faults on a small fleet, with no deadlines; then doctored records")
-    full = modes.add_parser("full", help="four fleets side by side, with deadlines")
+    full = modes.add_parser("full", help="five fleets side by side, with deadlines")
     one = modes.add_parser("fleet", help="one fleet, or this machine's share of one")
     merge = modes.add_parser("judge", help="judge a record again, or those of several machines together")
     merge.add_argument("records", type=folder, nargs="+")
@@ -44,6 +44,7 @@ def parse():
     one.add_argument("--hosts", type=int, default=30)
     one.add_argument("--committee", type=int, default=7)
     one.add_argument("--loss", type=float, default=0, help="the share of packets that is lost")
+    one.add_argument("--push-time", type=int, help="the hosts' push_time_ms; a long one spaces blocks out")
     one.add_argument("--beyond", action="store_true", help="also take the disks of f+1 members, or of all")
     one.add_argument("--work", type=folder, help="for the hosts' keys and disks; by default in --out")
     one.add_argument("--machines", default="127.0.0.1", help="every machine's address, with commas between")
