@@ -12,11 +12,14 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use crate::Parallel;
 
 #[derive(Default)]
-pub(crate) struct MembersKeys(RwLock<BTreeMap<PublicKey, VerifyingKey>>);
+pub(crate) struct MembersKeys {
+    keys: RwLock<BTreeMap<PublicKey, VerifyingKey>>,
+    plain: Parallel,
+}
 
 impl MembersKeys {
     pub fn follow(&self, committee: &Committee) {
-        let mut keys = self.0.write().expect("a panic aborts");
+        let mut keys = self.keys.write().expect("a panic aborts");
         let unpack = |&Member { key, .. }: &Member| {
             Some((key, keys.get(&key).copied().or_else(|| VerifyingKey::from_bytes(&key.0).ok())?))
         };
@@ -34,7 +37,7 @@ impl MembersKeys {
     }
 
     fn accepts(&self, claims: &[Claim]) -> bool {
-        let known = self.0.read().expect("a panic aborts");
+        let known = self.keys.read().expect("a panic aborts");
         // In a run of certificates the keys repeat, and the plain check gains more from that.
         if !(2..=known.len()).contains(&claims.len()) {
             return false;
@@ -49,6 +52,59 @@ impl MembersKeys {
 
 impl Verifier for MembersKeys {
     fn verify(&self, claims: &[Claim]) -> bool {
-        self.accepts(claims) || Parallel.verify(claims)
+        self.accepts(claims) || self.plain.verify(claims)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::{Ed25519, SecretKey, Statement};
+
+    use super::*;
+
+    /// The order of the curve's large subgroup.
+    const ORDER: &str = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
+
+    fn knowing(claims: &[Claim]) -> MembersKeys {
+        let unpack = |claim: &Claim| (claim.key, VerifyingKey::from_bytes(&claim.key.0).unwrap());
+        MembersKeys { keys: RwLock::new(claims.iter().map(unpack).collect()), ..Default::default() }
+    }
+
+    fn sealed() -> Vec<Claim> {
+        let fleet = Digest::default();
+        let digest = Statement::Roster.digest(fleet);
+        let claim = |seed| {
+            let key = SecretKey::from_seed([seed; 32]);
+            Claim { key: key.public(), digest, seal: key.seal(fleet, &Statement::Roster) }
+        };
+        (1..=3).map(claim).collect()
+    }
+
+    #[test]
+    fn a_seal_that_was_altered_is_refused() {
+        let mut claims = sealed();
+        assert!(knowing(&claims).accepts(&claims));
+        let mut carry = 0;
+        for (byte, order) in claims[0].seal.0[1].iter_mut().zip(hex::decode(ORDER).unwrap()) {
+            carry += u16::from(*byte) + u16::from(order);
+            (*byte, carry) = (carry as u8, carry >> 8);
+        }
+        assert!(!knowing(&claims).verify(&claims), "its scalar is not canonical");
+        claims[0].seal = claims[1].seal;
+        assert!(!knowing(&claims).verify(&claims), "it is another's");
+    }
+
+    #[test]
+    fn a_seal_that_only_zip_215_allows_is_accepted() {
+        let mut claims = sealed();
+        // A point of order four, as the key and in the seal.
+        (claims[0].key, claims[0].seal) = (PublicKey([0; 32]), Seal::default());
+        let mut fell_back = false;
+        for number in 0..16 {
+            claims[0].digest = Digest::of("test", &number);
+            assert!(Ed25519.verify(&claims) && knowing(&claims).verify(&claims));
+            fell_back |= !knowing(&claims).accepts(&claims);
+        }
+        assert!(fell_back);
     }
 }

@@ -122,8 +122,8 @@ impl World {
     fn run(mut self) -> (f64, f64) {
         let healthy = self.hosts.iter().flatten().filter(|host| !host.swallows).count();
         while let Some(Reverse((at, me, event))) = self.events.pop() {
-            // The last announcements go out four push times after the last install.
-            if self.installs.len() == healthy && at > self.installs[healthy - 1] + 5 * PUSH_TIME {
+            // The last announcements go out five push times after the last install.
+            if self.installs.len() == healthy && at > self.installs[healthy - 1] + 6 * PUSH_TIME {
                 break;
             }
             self.step(at, me, event);

@@ -32,9 +32,11 @@ pub(crate) struct Ahead {
 
 impl Ahead {
     /// `page` now ends the log, and its sender has more. Returns where the pages to ask for begin.
-    pub fn on_page(&mut self, cx: Context, page: &[Block]) -> Vec<Height> {
-        let credit = CREDIT_PER_BLOCK * page.len() as u32;
-        self.credit_until = (self.credit_until.max(cx.now) + credit).min(cx.now + CREDIT_MAX);
+    /// The first page alone earns `grace`, so that is all that a slow liar can cost.
+    pub fn on_page(&mut self, cx: Context, page: &[Block], grace: Time) -> Vec<Height> {
+        let earned = self.credit_until.max(cx.now) + CREDIT_PER_BLOCK * page.len() as u32;
+        let granted = if self.window == 0 { cx.now + grace } else { self.credit_until };
+        self.credit_until = earned.min(cx.now + CREDIT_MAX).max(granted);
         self.window = (self.window + 1).min(WINDOW_MAX);
         let bytes: usize = page.iter().map(Block::bytes).sum();
         let stride = (STRIDE_BYTES * page.len() / bytes.max(1)).max(1);

@@ -32,9 +32,9 @@ impl Flood {
         self.knows.retain(|peer, _| overlay.neighbours.contains(peer));
     }
 
-    pub fn on_installed(&mut self, now: Time, blocks: Vec<Block>) {
+    pub fn on_installed(&mut self, due: Time, blocks: Vec<Block>) {
         let earlier =
-            if self.due.replace(now).is_some() { self.fresh.take() } else { Some(vec![]) };
+            if self.due.replace(due).is_some() { self.fresh.take() } else { Some(vec![]) };
         self.fresh = earlier.filter(|earlier| earlier.len() + blocks.len() <= PUSH_BLOCKS_MAX);
         self.fresh.iter_mut().for_each(|fresh| fresh.extend_from_slice(&blocks));
     }
@@ -47,7 +47,7 @@ impl Flood {
         to
     }
 
-    pub fn on_tick(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+    pub fn send(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
         if self.due.take().is_none() {
             return;
         }

@@ -116,15 +116,15 @@ impl Gossip {
                 self.poller.on_answer(cx, from, &self.overlay, out);
                 self.on_height(cx, from, theirs, out);
             }
-            // An honest host with nothing to send says `Have`.
-            Message::Blocks { blocks, .. } if blocks.is_empty() => self.on_forged(cx, from, out),
             Message::Blocks { first, mut blocks, more } => {
                 // A check costs 400 µs, so only those whom we asked or expect get one.
-                let expected = self.puller.on_reply(from) || self.is_source(cx, from);
                 let last = first.0.saturating_add(blocks.len() as u64).saturating_sub(1);
+                let asked = self.puller.on_reply(cx, from);
+                let expected = asked || self.is_source(cx, from);
                 let theirs = Height(last.saturating_add(more.into()));
                 self.flood.on_height(cx, &self.overlay, from, theirs);
                 if theirs <= height || !expected || self.puller.shuns(cx, from) {
+                    self.puller.pull(cx, out);
                     return Vec::new();
                 }
                 self.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, true);
@@ -212,11 +212,14 @@ impl Gossip {
             self.flood.on_height(cx, &self.overlay, peer, height);
         }
         out.push(Output::Send(to, message));
-        self.flood.on_installed(cx.now, blocks);
+        // In the middle of a catch-up a host is too busy to serve those whom it would tell.
+        let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
+        self.flood
+            .on_installed(cx.now + if busy { self.puller.pace() } else { Time::ZERO }, blocks);
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
         if key != self.derived_at {
             // A handover travels by the overlay that its receivers still have.
-            self.flood.on_tick(cx, &self.overlay, out);
+            self.flood.send(cx, &self.overlay, out);
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), key);
             self.flood.on_overlay(&self.overlay);
             out.push(Output::Warm(self.overlay.peers().collect()));
@@ -247,7 +250,9 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.flood.on_tick(cx, &self.overlay, out);
+        if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
+            self.flood.send(cx, &self.overlay, out);
+        }
         if self.announcer.on_tick(cx.now) {
             let height = cx.chain.height();
             out.push(Output::Send(

@@ -18,6 +18,7 @@ const CLAIMS_MAX: usize = 32;
 /// Strangers are many, so they get only this much of the queue.
 const STRANGERS_CLAIMS_MAX: usize = 4;
 const RACERS: usize = 2;
+const PAGE_PUSH_TIMES: u32 = 4;
 /// After this long the next peer is asked too. A late reply is still welcome.
 const HEDGE: Time = Time::from_millis(30);
 /// One peer is asked for one page this seldom. Liars who answer each pull with a new claim would
@@ -82,10 +83,20 @@ impl Puller {
         }
     }
 
-    /// Whether `peer` was asked.
-    pub fn on_reply(&mut self, peer: HostId) -> bool {
+    /// Whether `peer` was asked. If that was all that it owed, it holds nobody back any longer.
+    pub fn on_reply(&mut self, cx: Context, peer: HostId) -> bool {
         let at = self.asked.iter().position(|&asked| asked == peer);
-        at.and_then(|at| self.asked.remove(at)).is_some()
+        let was_asked = at.and_then(|at| self.asked.remove(at)).is_some();
+        if !self.asked.contains(&peer) {
+            let racer = self.racing.iter_mut().find(|racer| racer.peer == peer);
+            racer.into_iter().for_each(|racer| racer.until = racer.until.min(cx.now));
+        }
+        was_asked
+    }
+
+    /// How long a neighbour may take over a page while the whole datacenter is catching up.
+    pub fn pace(&self) -> Time {
+        PAGE_PUSH_TIMES * self.push_time
     }
 
     /// The winner of the last race runs in the next. Returns whether it has more.
@@ -105,7 +116,7 @@ impl Puller {
         }
         match self.claims.front().filter(|claim| self.paging && is_long(cx, claim.height)) {
             Some(&Claim { peer, .. }) if blocks.len() as u64 > SHORT_GAP_MAX => {
-                for first in self.ahead.on_page(cx, blocks) {
+                for first in self.ahead.on_page(cx, blocks, self.pace()) {
                     self.ask(peer, first, out);
                 }
             }
@@ -148,12 +159,16 @@ impl Puller {
     }
 
     fn patience(&self, cx: Context, peer: HostId, long: bool) -> Time {
-        if !long || self.paging || cx.chain.committee().has(cx.me) {
+        if !long || cx.chain.committee().has(cx.me) {
             return HEDGE;
         }
+        // The first to be silent is most likely just slow. After that it may be one liar after another.
+        let first =
+            self.racing.iter().all(|racer| !racer.long || !self.asked.contains(&racer.peer));
         let fleet = cx.chain.fleet();
         let far = fleet.datacenter_of(peer) != fleet.datacenter_of(cx.me);
-        HEDGE + self.push_time + if far { fleet.charter().round_trip } else { Time::ZERO }
+        let way = if far { fleet.charter().round_trip } else { Time::ZERO };
+        HEDGE + way + if first && !self.paging { self.pace() } else { self.push_time }
     }
 
     pub fn shun(&mut self, cx: Context, peer: HostId) {

@@ -36,11 +36,12 @@ impl Format for Cached {
 #[derive(Default)]
 struct Skippable {
     skip: AtomicBool,
+    verifier: Parallel,
 }
 
 impl Verifier for Skippable {
     fn verify(&self, claims: &[Claim]) -> bool {
-        self.skip.load(Relaxed) || Parallel.verify(claims)
+        self.skip.load(Relaxed) || self.verifier.verify(claims)
     }
 }
 
