@@ -2,7 +2,8 @@
 //!
 //! Every host pays for each block, however few entries it has. Traitors who release true bugs one
 //! by one could otherwise have blocks made faster than they can be delivered, and the delay would
-//! grow without end. Two blocks may come together; after that, what arrives meanwhile shares one.
+//! grow without end. A block after a quiet time goes at once, the next half a gap later, and
+//! the rest a whole gap apart. What arrives meanwhile shares a block.
 
 use cordon_ledger::{Budget, Time};
 
@@ -21,7 +22,7 @@ impl Spacing {
     /// `push_time` is about how long a block takes to cross a datacenter.
     pub fn new(push_time: Time) -> Self {
         let gap = (push_time.saturating_sub(PUSH_TIME_UNSPACED) * 5 / 2).min(GAP_MAX);
-        Self { gap, budget: Budget::new(gap) }
+        Self { gap, budget: Budget::new(gap / 2) }
     }
 
     /// Returns when the next height may begin. A catch-up runs up no debt.

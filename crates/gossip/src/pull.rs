@@ -24,6 +24,7 @@ const HEDGE: Time = Time::from_millis(30);
 /// One peer is asked for one page this seldom. Liars who answer each pull with a new claim would
 /// otherwise keep the queue full for ever.
 const ASK_AGAIN: Time = Time::from_millis(500);
+const ASK_IN_VAIN_AGAIN: Time = Time::from_secs(2);
 const ASKED_MAX: usize = 64;
 const SHUNNED_MAX: usize = 128;
 const SHUN_FOR: Time = Time::from_secs(60);
@@ -40,6 +41,8 @@ struct Racer {
     long: bool,
     /// When it stops holding others back.
     until: Time,
+    /// When it may be asked for this page again.
+    again: Time,
 }
 
 pub(crate) fn is_long(cx: Context, theirs: Height) -> bool {
@@ -83,13 +86,17 @@ impl Puller {
         }
     }
 
-    /// Whether `peer` was asked. If that was all that it owed, it holds nobody back any longer.
+    /// Whether `peer` was asked. If that was all that it owed, it holds nobody back any longer,
+    /// and unless its answer now takes the log further, it is not asked again for some time.
     pub fn on_reply(&mut self, cx: Context, peer: HostId) -> bool {
         let at = self.asked.iter().position(|&asked| asked == peer);
         let was_asked = at.and_then(|at| self.asked.remove(at)).is_some();
-        if !self.asked.contains(&peer) {
-            let racer = self.racing.iter_mut().find(|racer| racer.peer == peer);
-            racer.into_iter().for_each(|racer| racer.until = racer.until.min(cx.now));
+        // A crowd of liars who answer at once would have the host ask without end.
+        if was_asked && !self.asked.contains(&peer) && self.racing.len() < CLAIMS_MAX {
+            for racer in self.racing.iter_mut().filter(|racer| racer.peer == peer) {
+                racer.until = racer.until.min(cx.now);
+                racer.again = racer.again.max(cx.now + ASK_IN_VAIN_AGAIN);
+            }
         }
         was_asked
     }
@@ -132,17 +139,14 @@ impl Puller {
     }
 
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.racing.retain(|racer| racer.until + ASK_AGAIN > cx.now);
+        self.racing.retain(|racer| racer.again > cx.now);
         while let Some(at) = self.claims.iter().position(|claim| self.turn(cx, claim) <= cx.now)
             && let Some(Claim { peer, height, .. }) = self.claims.remove(at)
         {
             if self.racing.iter().all(|racer| racer.peer != peer) {
                 let long = is_long(cx, height);
-                self.racing.push(Racer {
-                    peer,
-                    long,
-                    until: cx.now + self.patience(cx, peer, long),
-                });
+                let until = cx.now + self.patience(cx, peer, long);
+                self.racing.push(Racer { peer, long, until, again: until + ASK_AGAIN });
                 self.ask(peer, cx.chain.height().next(), out);
             }
         }

@@ -52,6 +52,7 @@ pub struct Outcome {
     pub busy_replies: u64,
     pub junk_sent: u64,
     pub signatures: usize,
+    pub certificates: u64,
     pub epochs: usize,
     /// Whether the certificates' cryptography was checked. It takes a reachable quorum.
     pub audited: bool,

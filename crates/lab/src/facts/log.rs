@@ -57,6 +57,10 @@ impl<'a> Log<'a> {
         self.enforced.get(&index).into_iter().flatten().map(|(host, at)| (*host, *at))
     }
 
+    pub fn certificate_count(&self) -> u64 {
+        self.entries.values().filter_map(|(_, entry)| entry.certificate).max().unwrap_or(0)
+    }
+
     pub fn signature_count(&self) -> usize {
         self.entries.values().filter(|(_, entry)| entry.signature().is_some()).count()
     }

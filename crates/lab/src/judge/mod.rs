@@ -39,6 +39,7 @@ pub fn judge(facts: &Facts) -> Outcome {
         busy_replies: clients::explicit_busy(facts, verdict) + junk.busy_replies,
         junk_sent: junk.offered,
         signatures: facts.log.signature_count(),
+        certificates: facts.log.certificate_count(),
         promises: Promise::ALL.map(|p| (p, verdict.holds(p))).into(),
         breaches: verdict.take(),
         run: facts.run.clone(),
