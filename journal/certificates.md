@@ -47,5 +47,9 @@ EPYC machines of 4 cores:
 | One certificate of 21 seals | 384-435 µs | 282-322 µs |
 | 46 certificates in one batch | 7.0-7.2 ms | 5.6-6.4 ms |
 
-Not done: `ed25519-zebra` decompresses the members' 21 keys again in every batch, beside the 21 points
-in the seals. The powers that decompression takes were 14% of all samples in a profile of a fleet.
+`ed25519-zebra` also unpacks the members' 21 keys again in every batch, which was 14% of all samples in a
+profile of a fleet. `ed25519-dalek` takes them unpacked: 207 µs against 290. But it does not follow ZIP-215, and
+hosts must never disagree about a certificate. It accepts only what ZIP-215 does, so we ask it first, and a refusal
+goes to the plain check. A traitor can craft a seal that makes every host pay for both, about 1.7 times the old cost.
+The lab's traitors do not. Two faster libraries were ruled out: one needs AVX-512 when it is compiled, and the other
+comes with a large framework.

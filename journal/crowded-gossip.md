@@ -1,5 +1,7 @@
 # Gossip with 208 hosts to a core: when to announce, and to whom
 
+This is the first round. [The flood](flood.md) has since replaced the second tree and the wave of announcements.
+
 All figures are from 4-core or 8-core EPYC virtual machines behind a tunnel, MTU 1500, in ms. Those
 machines differ by a factor of two, and up to 38% of a node's time was stolen, so small differences
 mean nothing.
@@ -66,8 +68,8 @@ relieve, and plain delivery at 2,000 hosts was no better: 87-103 against 77-85, 
 - **The first outbreak** paid for page faults in the check: half the hosts had it at 414 ms, and later ones at
   290. An agent now checks a dummy certificate when it starts; with the delays above, 253 against 240.
 
-## Still open
+## What was left
 
-With 6,000 hosts on an idle machine, `split-committee` still confirmed 2 of 120 outbreaks late, in 1,156 and 1,507. Both
-were large inputs among twenty bugs at once. A guess, not yet tested: the first block's gossip takes the cores that those
-detectors need to send their 1,700 packets, so their cases miss one height after another.
+With 6,000 hosts on an idle machine, `split-committee` still confirmed 2 of 120 outbreaks late, both large inputs among twenty
+bugs at once. We guessed that the first block's gossip took the cores that those detectors needed, and that was
+right: see [spacing](spacing.md). A datacenter's catch-up has [its own file](catching-up.md).

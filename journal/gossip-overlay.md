@@ -21,6 +21,8 @@ and announce over plain UDP 118. Serf took 1.2 s, and 8.1 s with 10% killed.
 
 ## What we chose
 
+This was for two trees and a wave of announcements. [A flood](flood.md) now uses the same rings.
+
 - **Rings as offsets.** A ring is "my position plus or minus one random offset". Each host hears
   from exactly 16, and derives them with a few hashes and no table of 40,000.
 - **Symmetric links**, so an announcement heard is one that need not be sent. That halves them.

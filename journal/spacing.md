@@ -1,0 +1,42 @@
+# A stream of true bugs: spacing the blocks
+
+**The problem.** Every host pays for each block, however few entries it has. With 208 hosts to a core the
+fleet takes two or three blocks a second, and the committee can make ten. Twenty bugs at once made a
+handful of blocks, and their gossip took the cores from the detectors and witnesses of the bugs still to come.
+In `split-committee` at 40,000 hosts, 15 of 120 outbreaks were late, the worst by ten seconds.
+
+On a real fleet a block takes some 20 ms and this does not arise. But any fleet has some rate that is too
+much, and traitors with a stock of true bugs choose the rate.
+
+| Option | Verdict |
+|---|---|
+| Make a block cheaper | Done ([the flood](flood.md)). 3 of 120 were still late |
+| Check only the newest of several certificates | No: every host checks every certificate |
+| A fixed least time between blocks | A lone catch just after a handover would wait for nothing |
+| **A budget: the first block goes at once, and later ones wait** | Chosen. What arrives meanwhile shares a block |
+
+The gap is 2.5 times what `push_time_ms` exceeds 20 ms by, so it is nothing unless an operator says that the
+fleet is slow, and it is at most 450 ms, which leaves room for a view change within the second.
+
+It moves time from delivery to confirmation. A minute of two bugs a second, one run each, median and worst in ms:
+
+| | Confirmed | Last healthy host |
+|---|---|---|
+| Not spaced | 115, 686 | 568, 1,036 |
+| Spaced | 331, 503 | 614, 783 |
+
+The median is worse, and the worst case, which is our number, is better.
+
+**The second block.** At first two blocks could go together. A burst of twenty then took three: one for the
+quickest case, one for the small inputs, and one, a whole gap later, for the large. Now the second waits half
+a gap, and takes all the rest. In `split-committee` the last host went from 1,493 and 3,237 to 1,073 and
+1,517, but the three slowest machines were replaced between those runs, so that is not all the change's doing.
+
+## Three smaller things
+
+- **A conviction made two more blocks** (the motion, and the new member's key) in the middle of the outbreak
+  that the traitor had attacked. Members now wait 2 s before they move to replace it.
+- **A detector waited its turn** behind 200 hosts that were checking the last block. A host with a catch now raises
+  its priority, as a member does, and the API thread is no longer lowered. Both need the right to do so.
+- **A storm's senders each cost a member a key**, 50 µs, with the true case queued behind them. A new member now
+  derives the whole roster's in the background: 40 s at a tenth of a core, and 10 MB. We did not measure this alone.
