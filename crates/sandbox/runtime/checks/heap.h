@@ -41,6 +41,13 @@ static u64 allowance(u64 size, int zeroed) {
 
 static INLINE u64 *true_size(struct object *partial) { return address_of(partial->start + partial->size); }
 
+INLINE size_t cordon_left(const void *pointer) {
+    struct object *object = object_of((u64)pointer);
+    u64 size = (object->label & (PARTIAL | DEAD)) == PARTIAL ? *true_size(object) : object->size;
+    u64 offset = (u64)pointer - object->start;
+    return offset < size ? size - offset : 0;
+}
+
 /* As under AddressSanitizer, an empty block has one byte and a new one starts as 0xbe. A block that
  * is larger than its allowance is PARTIAL: only the start is backed, and its true size follows.
  * `kept` bytes must be backed whatever the allowance. */

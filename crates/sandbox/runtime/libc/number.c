@@ -16,7 +16,7 @@ static unsigned long integer(const char *text, char **end, int base, int is_sign
     while (isspace(*s)) s++;
     int negative = *s == '-', overflow = 0;
     if (negative || *s == '+') s++;
-    if ((!base || base == 16) && *s == '0' && (s[1] | 32) == 'x' && cordon_room(s) > 2 && isxdigit(s[2]))
+    if ((!base || base == 16) && *s == '0' && (s[1] | 32) == 'x' && cordon_left(s) > 2 && isxdigit(s[2]))
         s += 2, base = 16;
     if (!base) base = *s == '0' ? 8 : 10;
     unsigned long value = 0, limit = is_signed ? (unsigned long)LONG_MAX + negative : ULONG_MAX;
@@ -43,11 +43,11 @@ long atol(const char *text) { return strtol(text, 0, 10); }
 long long atoll(const char *text) { return strtol(text, 0, 10); }
 
 /* AddressSanitizer does not look inside strtod, so here the end of the object ends the number. */
-static int peek(const char *s) { return cordon_room(s) || !s ? *s : 0; }
+static int peek(const char *s) { return cordon_left(s) || !s ? *s : 0; }
 
 static int skip_word(const char **s, const char *word) {
     size_t n = strlen(word);
-    return cordon_room(*s) >= n && !strncasecmp(*s, word, n) ? (*s += n, 1) : 0;
+    return cordon_left(*s) >= n && !strncasecmp(*s, word, n) ? (*s += n, 1) : 0;
 }
 
 static const char *skip_exponent(const char *s, int letter) {
@@ -70,6 +70,7 @@ static double magnitude(const char **text) {
     if (!digits) return 0;
     *text = skip_exponent(s, hex ? 'p' : 'e');
     if (!hex && *text == s && !places && digits < 16) return value;
+    cordon_read(first, *text - first);
     int nonzero = value != 0;
     if (hex) value = ldexp(value, (*text == s ? 0 : cordon_parse_double(s + 1, *text - s - 1)) - 4 * places);
     else value = cordon_parse_double(first, *text - first);

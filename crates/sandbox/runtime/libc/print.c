@@ -61,7 +61,7 @@ static void string(struct output *out, struct style *style, const char *text) {
     if (!text) text = "(null)";
     else if (style->wide) narrowed[wcstombs(narrowed, (wchar_t *)text, 1022) % 1024] = 0, text = narrowed;
     /* AddressSanitizer does not check "%.*s". */
-    if (style->starred && style->precision > (long)cordon_room(text)) style->precision = cordon_room(text);
+    if (style->starred && style->precision > (long)cordon_left(text)) style->precision = cordon_left(text);
     style->zero = 0;
     field(out, style, "", 0, text, strnlen(text, style->precision));
 }

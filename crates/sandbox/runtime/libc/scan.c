@@ -53,7 +53,7 @@ static int scan_number(struct input *in, int letter, size_t width, size_t size, 
 
 int vsscanf(const char *text, const char *format, va_list arguments) {
     if (!text) cordon_read(text, 1);
-    struct input in = {text, text + cordon_room(text)};
+    struct input in = {text, text + cordon_left(text)};
     int assigned = 0;
     while (*format) {
         if (isspace(*format)) {

@@ -32,7 +32,7 @@ void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t o
     return block ? memset(block, 0, cordon_room(block)) : MAP_FAILED;
 }
 int munmap(void *start, size_t size) { return 0; }
-size_t malloc_usable_size(void *block) { return cordon_room(block); }
+size_t malloc_usable_size(void *block) { return cordon_left(block); }
 void __asan_poison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 1); }
 void __asan_unpoison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 0); }
 

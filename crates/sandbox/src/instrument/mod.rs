@@ -61,6 +61,12 @@ struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Poison goes by granules of 8 bytes, so no two objects may share one.
+    fn alignment<'t>(&self, asked: &'t str) -> &'t str {
+        let small = ["align 1", "align 2", "align 4"].contains(&asked);
+        if small && self.poisons { "align 8" } else { asked }
+    }
+
     /// Gives every mention of a global the tag of its object.
     fn tagged(&self, text: &str) -> String {
         text::rename(text, |name| {
@@ -197,6 +203,7 @@ fn define_global(global: &Global, context: &Context) -> String {
     let Global { name, ty, value, align, .. } = global;
     let linkage = if name == "@cordon_state" { "" } else { "internal" };
     let kind = if global.constant { "constant" } else { "global" };
+    let align = context.alignment(align);
     format!("{name} = {linkage} {kind} {ty} {}, {align}", context.tagged(value))
 }
 

@@ -188,6 +188,11 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(sink = (long)hide((void *)INT64_MIN) % (n - 9 | 1))
     CASE(((char *)hide(malloc(40 << 20)))[(40 << 20) - 9 + n] = 1)
     CASE(char *huge = hide(calloc(50, 1 << 20)); memcpy(huge + (40 << 20), "abcdefghijklmnopqrstuvwxyz", n); heap[huge[(40 << 20) + 9]] = 1)
+    CASE(char a[12], b[12]; ASAN_POISON_MEMORY_REGION(hide(a), 12); memset(hide(b), 0, n); ASAN_UNPOISON_MEMORY_REGION(a, 12))
+    CASE(char a[12], b[12]; ASAN_POISON_MEMORY_REGION(hide(b), 12); memset(hide(a), 0, n); ASAN_UNPOISON_MEMORY_REGION(b, 12))
+    CASE(static char a[12], b[12]; ASAN_POISON_MEMORY_REGION(hide(a), 12); memset(hide(b), 0, n))
+    CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); memcpy(huge, "7", 2); heap[n + (int)strtod(huge, 0)] = 1)
+    CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); int v = 0; memcpy(huge, "7", 2); sscanf(huge, "%d", &v); heap[n + v] = 1)
     CASE(regex_t regex; regcomp(&regex, "a*b", 0); sink = regexec(&regex, field(n, 'a'), 0, 0, 0))
     CASE(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
     default: abort();

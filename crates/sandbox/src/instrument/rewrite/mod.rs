@@ -94,9 +94,10 @@ impl<'a> Rewriter<'a> {
 
     /// LLVM keeps variables in registers only if they are declared before the first branch.
     fn prologue(&mut self) {
-        for Instruction { result, op, text, .. } in &self.function.body {
-            if let (Some(name), Op::Alloca { count: None, .. }) = (result, op) {
-                self.lines.push(format!("{} = {text}", derived(name, "place")));
+        for Instruction { result, op, .. } in &self.function.body {
+            if let (Some(name), Op::Alloca { ty, count: None, align }) = (result, op) {
+                let align = self.context.alignment(align);
+                self.lines.push(format!("{} = alloca {ty}, {align}", derived(name, "place")));
             }
         }
         for twin in self.frame.cursors.iter().map(|cursor| derived(cursor, "base")) {
