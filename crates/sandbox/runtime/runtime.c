@@ -21,7 +21,7 @@ struct {
     u32 has_shadow;
     volatile u32 strays; /* The host counts accesses that are far outside their object, */
     volatile u32 cells;  /* and the cells that it has lent to huge blocks. */
-    u32 liar;     /* The outermost call under way that promised more of the request than there is, */
+    u32 liar;     /* The outermost call under way, or the field, that promised more of the request than there is, */
     u32 promised; /* and how much, from the start of the request. */
 } cordon_state;
 
@@ -57,6 +57,7 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 
 #include "checks/poison.h"
 #include "checks/access.h"
+#include "checks/blame.h"
 #include "checks/stack.h"
 #include "checks/heap.h"
 #include "checks/aftermath.h"

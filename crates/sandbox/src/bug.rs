@@ -40,6 +40,14 @@ fn as_hex<S: serde::Serializer>(bug: &BugId, serializer: S) -> Result<S::Ok, S::
     serializer.serialize_str(&hex::encode(bug))
 }
 
+fn name(class: &str, subjects: &[u32]) -> BugId {
+    let (mut bug, mut hasher) = (BugId::default(), blake3::Hasher::new());
+    hasher.update(class.as_bytes());
+    subjects.iter().for_each(|subject| _ = hasher.update(&subject.to_le_bytes()));
+    hasher.finalize_xof().fill(&mut bug);
+    bug
+}
+
 pub struct Judge<'a> {
     pub sites: Sites<'a>,
     pub tolerated: &'a [Tolerated],
@@ -74,13 +82,29 @@ impl Judge<'_> {
         bugs
     }
 
-    /// The bugs that these trips prove, and the other names that they would have if each stood alone.
+    /// The bugs that these trips prove, and the other names that they go by.
     pub fn bugs(&self, trips: &[Trip]) -> (Vec<BugId>, Vec<BugId>) {
-        let named = trips.iter().zip(self.bugs_of(trips)).filter(|(trip, _)| !self.tolerates(trip));
-        let (bugs, own): (BTreeSet<_>, BTreeSet<_>) =
-            named.map(|(trip, bug)| (bug, self.identify(trip))).unzip();
-        let echoes = own.difference(&bugs).copied().collect();
+        let (mut bugs, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for (trip, bug) in trips.iter().zip(self.bugs_of(trips)) {
+            if !self.tolerates(trip) {
+                bugs.insert(bug);
+                names.extend(self.guises(trip).map(|guise| self.identify(&guise)));
+            }
+        }
+        let echoes = names.difference(&bugs).copied().collect();
         (bugs.into_iter().collect(), echoes)
+    }
+
+    /// A trip as it might be in another variant of its bug: a copy of the whole request may be a
+    /// copy of a part (or the other way round) or the request itself, and a field may not lie.
+    fn guises(&self, trip: &Trip) -> impl Iterator<Item = Trip> {
+        let blamed = if self.sites.is_field(trip.blamed) { trip.reader } else { trip.blamed };
+        let is_request = trip.label & label::SITE_MASK == 0;
+        let label = if is_request { trip.label } else { trip.label ^ label::REQUEST };
+        let reads_request = trip.label & label::REQUEST != 0 && !trip.place.write;
+        let original = if reads_request { label::REQUEST } else { trip.label };
+        let relabelled = [trip.label, label, original].map(|label| Trip { label, ..*trip });
+        relabelled.into_iter().chain([Trip { blamed, ..*trip }])
     }
 
     /// A bug is named after the object that it misuses, whichever instruction does so. Where the
@@ -94,7 +118,10 @@ impl Judge<'_> {
         let entrusted =
             [accessor, function].into_iter().find(|id| self.sites.is_entrusted(*id, object));
         let (class, subject) = match trip.place.kind {
-            Kind::Overrun | Kind::Underrun if reads_request || object == 0 => ("request", function),
+            Kind::Overrun | Kind::Underrun if object == 0 => ("request", function),
+            Kind::Overrun | Kind::Underrun if reads_request => {
+                return name("copy", &[function, self.sites.family(object)]);
+            }
             Kind::Overrun | Kind::Underrun if let Some(routine) = entrusted => {
                 ("entrusted", routine)
             }
@@ -114,14 +141,7 @@ impl Judge<'_> {
                 family.map_or(("wild", function), |family| ("bounds", family))
             }
         };
-        let mut bug = BugId::default();
-        let mut hasher = blake3::Hasher::new();
-        hasher
-            .update(class.as_bytes())
-            .update(&subject.to_le_bytes())
-            .finalize_xof()
-            .fill(&mut bug);
-        bug
+        name(class, &[subject])
     }
 
     pub fn explain(&self, trips: &[Trip]) -> Vec<Fault> {

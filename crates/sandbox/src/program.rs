@@ -14,8 +14,8 @@ pub struct Outcome {
     /// Every distinct bug that the request tripped and that is not tolerated: sorted, and at most
     /// [`BUGS_MAX`](crate::BUGS_MAX).
     pub bugs: Vec<BugId>,
-    /// Faults that seemed only to carry on from one of `bugs`, by their own names. They need no
-    /// signature; but if one has a signature it blocks, or a decoy could lend it another name.
+    /// What its faults would be named in other circumstances, such as alone. These need no
+    /// signature; but one that has a signature blocks, or a decoy could lend a bug another name.
     pub echoes: Vec<BugId>,
     /// The replay could not be finished. That is never an exploit, but `bugs` found before are.
     pub over_budget: bool,

@@ -62,6 +62,10 @@ impl<'a> Sites<'a> {
         look_up(self.expected, site << 1 | u32::from(write))
     }
 
+    pub fn is_field(&self, site: u32) -> bool {
+        site != 0 && self.get(site).file.is_empty()
+    }
+
     /// Site 0, like any unknown number, is nowhere.
     pub fn get(&self, site: u32) -> Site<'a> {
         let record = self.records.chunks_exact(RECORD_BYTES).nth((site as usize).wrapping_sub(1));
@@ -128,6 +132,14 @@ impl SiteTable {
         let site = self.numbers.get(&record).copied().unwrap_or_else(|| self.add(record));
         self.numbers.insert(record, site);
         site
+    }
+
+    /// A field can be blamed as a function can. Unlike a function, it is in no file.
+    pub fn field(&mut self, name: &str) -> u32 {
+        if !self.functions.contains_key(name) {
+            self.declare(name, name, "", 0);
+        }
+        self.entrance(name)
     }
 
     pub fn entrust(&mut self, symbol: &str, array: u32) {

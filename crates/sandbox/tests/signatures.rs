@@ -50,6 +50,9 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
         each('E', &[[30], [255]]),
         each('F', &[[30], [255]]),
         each('G', &["", "z"]),
+        each('H', &[[9, 0], [200, 0], [3, 1], [99, 1], [3, 2]]),
+        each('I', &[[3, 0], [200, 0], [3, 1], [99, 1]]),
+        each('J', &[[9, 0], [200, 0], [3, 1], [99, 1]]),
         each('t', &[[8, 1], [9, 0], [200, 0]]),
         each('u', &[[8, 0]]),
     ]
@@ -74,6 +77,15 @@ fn every_variant_of_a_bug_has_the_same_signature_and_no_other_bug_has_it() {
             "{:#?}",
             PROGRAM.explain(&variants[0])
         );
+    }
+}
+
+#[test]
+fn a_copy_of_the_whole_request_and_a_copy_of_a_part_block_each_other() {
+    let whole = outcome(&PROGRAM, &record('K', "text"));
+    let part = outcome(&PROGRAM, &[record('.', ""), record('K', "text")].concat());
+    for (catch, variant) in [(&whole, &part), (&part, &whole)] {
+        assert!(catch.bugs.len() == 1 && variant.names().any(|name| name == catch.bugs[0]));
     }
 }
 

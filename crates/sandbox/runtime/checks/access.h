@@ -108,18 +108,3 @@ void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
         if (on_heap && !(object->label & FIXED) && object->size - size <= 16) object->label |= REQUEST;
     }
 }
-
-/* A function that was handed too long a part of the request is not to blame for reading it. */
-INLINE void cordon_promise(void *start, void *end) {
-    struct object *object = object_of((u64)start);
-    if (!cordon_thorough || cordon_state.liar || !(object->label & REQUEST)) return;
-    u64 promised = (u64)end - object->start, length = (u64)end - (u64)start;
-    if (length <= cordon_room(start)) return;
-    cordon_state.liar = cordon_state.caller;
-    cordon_state.promised = length >> 31 || promised >> 31 ? UINT32_MAX : promised;
-}
-INLINE u32 cordon_liar(void) { return cordon_thorough ? cordon_state.liar : 0; }
-INLINE void cordon_absolve(u32 earlier) { if (cordon_thorough) cordon_state.liar = earlier; }
-
-INLINE void cordon_at(u32 site) { if (cordon_thorough) cordon_state.at = site; }
-INLINE void cordon_blame(u32 site) { if (cordon_thorough) cordon_state.caller = site; }

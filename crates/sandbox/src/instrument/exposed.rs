@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use super::syntax::{Function, Instruction, Op};
 use super::text::split;
 
-type Types = BTreeMap<String, String>;
+pub type Types = BTreeMap<String, String>;
 
 /// The addresses in a function that lie in such a field.
 pub fn addresses<'a>(function: &'a Function, types: &Types) -> HashSet<&'a str> {
@@ -36,15 +36,20 @@ pub fn addresses<'a>(function: &'a Function, types: &Types) -> HashSet<&'a str> 
 
 fn follows_array(offset: &Op, types: &Types) -> bool {
     let Op::Offset { ty, indices, .. } = offset else { return false };
-    let field = indices.strip_prefix(", i32 0, i32 ").and_then(|field| field.parse().ok());
-    fields(ty, types).iter().take(field.unwrap_or(0)).any(|field| holds_array(field, types))
+    let earlier = field_of(indices).unwrap_or(0);
+    fields(ty, types).iter().take(earlier).any(|field| holds_array(field, types))
+}
+
+/// Which field of a struct the indices of a `getelementptr` pick.
+pub fn field_of(indices: &str) -> Option<usize> {
+    indices.strip_prefix(", i32 0, i32 ")?.parse().ok()
 }
 
 fn holds_array(ty: &str, types: &Types) -> bool {
     ty.starts_with('[') || fields(ty, types).iter().any(|field| holds_array(field, types))
 }
 
-fn fields<'a>(ty: &str, types: &'a Types) -> Vec<&'a str> {
+pub fn fields<'a>(ty: &str, types: &'a Types) -> Vec<&'a str> {
     let body = types.get(ty).map_or("", |body| body.trim_matches(['<', '>']));
     split(body.strip_prefix('{').and_then(|body| body.strip_suffix('}')).unwrap_or(""), b',')
 }

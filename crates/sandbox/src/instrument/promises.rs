@@ -1,8 +1,59 @@
 //! Finds the parameters by which a caller promises that bytes can be read: `(data, length)` or
-//! `(data, end)`. C has nothing but their names to go by. A wrong guess can only misname a bug.
+//! `(data, end)`, and the fields of a reader's struct that do the same. C has nothing but their
+//! names to go by. A wrong guess can only misname a bug.
 
-use super::syntax::{Function, Operand, Origin};
+use std::collections::HashMap;
+
+use super::exposed::{Types, field_of, fields};
+use super::syntax::{Function, Op, Operand, Origin};
 use super::text::bare;
+
+pub const LENGTHS: [&str; 4] = ["i8", "i16", "i32", "i64"];
+
+/// A field that says where the bytes end.
+pub struct Bound<'a> {
+    /// The same wherever this field is used.
+    pub name: String,
+    /// The struct's type.
+    pub record: &'a str,
+    pub field: usize,
+    /// For a length, the field that it counts from.
+    pub start: Option<usize>,
+}
+
+/// The bounds that a function loads, by their addresses.
+pub fn bounds<'a>(function: &'a Function, types: &Types) -> HashMap<&'a str, Bound<'a>> {
+    let found = function.body.iter().filter_map(|instruction| {
+        let Op::Offset { ty, indices, .. } = &instruction.op else { return None };
+        let (address, index, all) =
+            (instruction.result.as_ref()?, field_of(indices)?, fields(ty, types));
+        let value = address.trim_end_matches(|letter: char| letter.is_ascii_digit()).to_string();
+        if !is_bound(&Operand { ty: all.get(index)?.to_string(), value }) {
+            return None;
+        }
+        let pointers: Vec<_> = (0..all.len()).filter(|field| all[*field] == "ptr").collect();
+        let start = match (&pointers[..], pointers.partition_point(|field| *field < index)) {
+            _ if all[index] == "ptr" => None,
+            ([only], _) | ([only, ..], 1) => Some(*only),
+            _ => return None,
+        };
+        let name = format!("{}.{index}", bare(ty).split(':').next()?);
+        Some((address.as_str(), Bound { name, record: ty, field: index, start }))
+    });
+    found.filter(|_| function.origin == Origin::Service).collect()
+}
+
+/// A function such as `remaining(reader)` only consults a bound. It is its caller that reads.
+pub fn only_consults(function: &Function, types: &Types) -> bool {
+    let reads = |op: &Op| match op {
+        Op::Access { ty, .. } => ty == "i8",
+        Op::Call(call) => !call.callee.starts_with("@llvm.lifetime"),
+        _ => false,
+    };
+    function.returns != "void"
+        && !function.body.iter().any(|instruction| reads(&instruction.op))
+        && !bounds(function, types).is_empty()
+}
 
 /// Each pointer, with the parameter that says how far it goes. A function that is also given some
 /// other bound is expected to check for itself, and is promised nothing.
@@ -26,7 +77,7 @@ fn is_bound(parameter: &Operand) -> bool {
     match parameter.ty.as_str() {
         _ if is_capacity => false,
         "ptr" => ends_in("end limit"),
-        "i8" | "i16" | "i32" | "i64" => {
+        ty if LENGTHS.contains(&ty) => {
             ["n", "l"].contains(&name.as_str())
                 || ends_in("len length size sz count bytes left remaining avail")
         }

@@ -9,6 +9,7 @@ use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::{Dfs, Reversed, Walker};
 
 use super::link::Linked;
+use super::promises;
 use super::syntax::{Call, Function, Op, Origin};
 use super::text::names;
 
@@ -21,6 +22,8 @@ pub struct Roles<'a> {
     pub obedient: BTreeSet<&'a str>,
     /// Routines such as `xmalloc(n)`, which return a new block of a size that they were told.
     pub allocators: BTreeSet<&'a str>,
+    /// Routines such as `remaining(reader)`, which consult a bound for their caller.
+    pub consultants: BTreeSet<&'a str>,
     /// For a recursive function, the first of those that recurse with it.
     pub cycles: BTreeMap<&'a str, &'a str>,
     /// How many functions have their address taken.
@@ -54,6 +57,9 @@ impl<'a> Roles<'a> {
                 let callers = graph.neighbors_directed(name, petgraph::Incoming).count();
                 if flow.is_obedient(callers, &roles.obedient) {
                     roles.obedient.insert(name);
+                }
+                if promises::only_consults(function, &linked.types) {
+                    roles.consultants.insert(name);
                 }
                 if flow.is_allocator() {
                     roles.allocators.insert(name);

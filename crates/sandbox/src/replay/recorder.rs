@@ -22,6 +22,7 @@ const FAR_BYTES: u64 = 1024;
 struct Culprit {
     site: u32,
     blamed: u32,
+    reader: u32,
     write: bool,
 }
 
@@ -29,7 +30,7 @@ impl Culprit {
     fn of(state: &State, flags: u32) -> Culprit {
         let site = Some(flags >> access::SITE_SHIFT).filter(|site| *site != 0).unwrap_or(state.at);
         let blamed = if flags & access::OBEDIENT != 0 { state.caller } else { site };
-        Culprit { site, blamed, write: flags & access::WRITE != 0 }
+        Culprit { site, blamed, reader: blamed, write: flags & access::WRITE != 0 }
     }
 
     /// A caller that promised more of the request than there is answers for reads of that much.
@@ -56,7 +57,7 @@ pub struct Recorder {
     pub trips: Vec<Trip>,
     faults_left: u64,
     ignored: u64,
-    index: BTreeMap<(Place, u32, u32), usize>,
+    index: BTreeMap<(Place, u32, [u32; 2]), usize>,
     /// By a heap block's slot, or else a variable's label.
     wounds: BTreeMap<Result<u64, u32>, Wound>,
     /// Pointers that an overflow inside a struct has spoiled, each with that struct's label.
@@ -239,14 +240,14 @@ impl Recorder {
         follows: Option<usize>,
     ) -> Result<usize, Stop> {
         self.spend()?;
-        let Culprit { site, blamed, write } = culprit;
+        let Culprit { site, blamed, reader, write } = culprit;
         let place = Place { site, kind, write };
-        let index = *self.index.entry((place, label, blamed)).or_insert(self.trips.len());
+        let index = *self.index.entry((place, label, [blamed, reader])).or_insert(self.trips.len());
         if index == TRIPS_MAX {
             return Err(Stop::Exhausted);
         }
         if index == self.trips.len() {
-            self.trips.push(Trip { place, label, blamed, extent: 0, follows, checks: 0 });
+            self.trips.push(Trip { place, label, blamed, reader, extent: 0, follows, checks: 0 });
         }
         let trip = &mut self.trips[index];
         trip.follows = follows.and(trip.follows);

@@ -31,10 +31,13 @@ pub struct Trip {
     pub label: u32,
     /// The site in the function that is to blame.
     pub blamed: u32,
+    /// The same, had nobody promised too much of the request.
+    pub reader: u32,
     pub extent: u64,
     /// An earlier trip that these checks only ever continued.
     pub follows: Option<usize>,
-    pub(super) checks: u64,
+    /// How many there were.
+    pub checks: u64,
 }
 
 /// Why a run ended early.

@@ -171,6 +171,28 @@ static void moved(const uint8_t *p, size_t n) {
     if (n) sink = strlen(name);
 }
 
+/* H, I, J: one length that is not checked, and readers that check against it: as the end in a
+ * struct, as a length in a struct, and as an end beside a cursor's address. */
+struct reader { const uint8_t *at, *end; };
+static long remaining(struct reader *r) { return r->end - r->at; }
+static int next_byte(struct reader *r) { return r->at < r->end ? *r->at++ : -1; }
+static int next_word(struct reader *r) { if (remaining(r) < 2) return -1; r->at += 2; return r->at[-1]; }
+static void section(const uint8_t *p, size_t n) {
+    struct reader r = {p, p + (n == 2 ? *p : 0)};
+    if (n == 2 && p[1] == 2) while (r.at < r.end) sink = *r.at++;
+    else while (n == 2 && (p[1] ? next_byte(&r) : next_word(&r)) >= 0) {}
+}
+struct slice { const uint8_t *data; size_t next; unsigned length; };
+static int first_zero(struct slice *s) { while (s->next < s->length) if (s->data[s->next++] == 200) return 1; return 0; }
+static int ends_in_zero(struct slice *s) { if (s->length) return !s->data[s->length - 1]; return 0; }
+static void option(const uint8_t *p, size_t n) { if (n == 2) sink = (p[1] ? first_zero : ends_in_zero)(&(struct slice){p, 0, *p}); }
+static void pass_bytes(const uint8_t **at, const uint8_t *end) { while (*at < end) sink = *(*at)++; }
+static void pass_words(const uint8_t **at, const uint8_t *end) { for (; *at + 1 < end; *at += 2) sink = **at; }
+static void list(const uint8_t *p, size_t n) { if (n == 2) (p[1] ? pass_bytes : pass_words)(&p, p + *p); }
+
+/* K: an over-read of a block that holds the whole request, if K comes first, or else a part. */
+static void scan_copy(const uint8_t *p, size_t n) { for (char *c = memcpy(malloc(n), p, n); *c != ';';) c++; }
+
 /* y, z, Z: no bug, but more memory than the sandbox has: kept, zeroed again, or grown. */
 static void hoard(void) { char *s = malloc(1 << 30); s[0] = 1, s[(1 << 30) - 1] = 2; if (s[(1 << 30) - 1] != 2) reply[sink | 32] = 0; }
 static void churn(void) { char *s = calloc(20, 1 << 20); if (s[70000]++) reply[sink | 32] = 0; free(s); }
@@ -231,6 +253,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'E': row(p, n); break;
         case 'F': column(p, n); break;
         case 'G': moved(p, n); break;
+        case 'H': section(p, n); break;
+        case 'I': option(p, n); break;
+        case 'J': list(p, n); break;
+        case 'K': scan_copy(data, size); break;
         }
     }
     return 0;

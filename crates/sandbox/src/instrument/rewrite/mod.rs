@@ -1,5 +1,6 @@
 //! Rewrites one function so that every access goes through a check in `runtime.c`.
 
+mod blame;
 mod calls;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -19,6 +20,8 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         sites,
         frame: Frame::new(function),
         exposed: exposed::addresses(function, &context.linked.types),
+        bounds: promises::bounds(function, &context.linked.types),
+        keeps_blame: false,
         jumps: Jumps::default(),
         bases: HashMap::new(),
         lines: Vec::new(),
@@ -49,6 +52,9 @@ struct Rewriter<'a> {
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
     exposed: HashSet<&'a str>,
+    bounds: HashMap<&'a str, promises::Bound<'a>>,
+    /// Blame that is laid while this function runs ends when it returns.
+    keeps_blame: bool,
     jumps: Jumps,
     /// For each value that was loaded from a cursor, what was loaded from its twin.
     bases: HashMap<&'a str, String>,
@@ -125,24 +131,6 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    fn take_promises(&mut self) {
-        let promises = promises::of(self.function);
-        if !promises.is_empty() {
-            self.lines.push("%\":liar\" = call i32 @cordon_liar()".to_string());
-        }
-        for [Operand { value: start, .. }, Operand { ty, value: bound }] in promises {
-            let end = match ty.as_str() {
-                "ptr" => bound.clone(),
-                "i64" => self.value(format!("getelementptr i8, ptr {start}, i64 {bound}")),
-                _ => {
-                    let length = self.value(format!("zext {ty} {bound} to i64"));
-                    self.value(format!("getelementptr i8, ptr {start}, i64 {length}"))
-                }
-            };
-            self.lines.push(format!("call void @cordon_promise(ptr {start}, ptr {end})"));
-        }
-    }
-
     fn epilogue(&self) -> Vec<String> {
         let leave = self.context.roles.cycles.get(self.function.name.as_str()).map(|first| {
             let (depth, bytes) = (derived(first, "depth"), self.frame.native_bytes());
@@ -150,8 +138,8 @@ impl<'a> Rewriter<'a> {
         });
         let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
         let absolve = || "call void @cordon_absolve(i32 %\":liar\")".to_string();
-        let absolve = (!promises::of(self.function).is_empty()).then(absolve);
-        [self.has_objects().then(pop), leave, absolve].into_iter().flatten().collect()
+        let all = [self.has_objects().then(pop), leave, self.keeps_blame.then(absolve)];
+        all.into_iter().flatten().collect()
     }
 
     fn instruction(&mut self, instruction: &'a Instruction) {
@@ -216,6 +204,9 @@ impl<'a> Rewriter<'a> {
         };
         let (before, after) = (self.context.tagged(before), self.context.tagged(after));
         self.define(result, format!("{before}{checked}{after}, {PROGRAM_MEMORY}"));
+        if let (Some(loaded), None) = (result, stored) {
+            self.believe(address, &checked, ty, loaded);
+        }
         if ty == "ptr" && self.exposed.contains(address.as_str()) {
             let label = self.known(self.frame.root(address)).map_or(0, |(.., label)| label);
             let call = match (stored, result) {
