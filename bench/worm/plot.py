@@ -16,10 +16,10 @@ PANELS = {
         "one-in-10": "10% detect",
     },
     "Faster worms, with 1% as detectors": {
-        "doubling-50ms": "doubles in 50 ms",
-        "doubling-100ms": "100 ms",
+        "doubling-10ms": "set to double in 10 ms",
+        "doubling-20ms": "20 ms",
+        "doubling-50ms": "50 ms",
         "doubling-250ms": "250 ms",
-        "doubling-1s": "1 s",
     },
 }
 
