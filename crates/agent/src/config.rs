@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use cordon_host::gossip::PUSH_TIME;
+use cordon_ledger::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::setup::{read_toml, write_toml};
@@ -31,8 +33,8 @@ pub struct Config {
     pub code_cache: Option<PathBuf>,
     /// How many requests the guard can run at once. One, if not given.
     pub api_threads: Option<usize>,
-    /// About how long a push takes to cross this datacenter, 20 if not given. Gossip holds its
-    /// repairs back for that long. Where hosts share cores, allow 1 for each host on a core.
+    /// About how long a push takes to cross this datacenter, 20 if not given. Repairs, lazy writes
+    /// and streams of blocks are paced by it. Where hosts share cores, allow 1 for each on a core.
     pub push_time_ms: Option<u16>,
     /// The guard counts what it would block, and allows it.
     #[serde(default)]
@@ -57,6 +59,10 @@ impl Config {
             *path = base.join(&path);
         }
         Ok(config)
+    }
+
+    pub(crate) fn push_time(&self) -> Time {
+        self.push_time_ms.map_or(PUSH_TIME, |ms| Time::from_millis(ms.into()))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -14,7 +14,9 @@ use crate::predecessor::outwait;
 pub(crate) const STORE_FILE: &str = "store";
 /// An ordinary host's copy of the log can be fetched again, so it is written once the outbreak
 /// has passed, and synced when the kernel sees fit.
-const LAZY_MS: std::ops::Range<u64> = 2000..3000;
+const LAZY: Time = Time::from_secs(2);
+/// In push times. Where hosts share cores, their writes must not pile up in the next block's way.
+const LAZY_SPREAD: f32 = 50.0;
 const LAZY_BYTES_MAX: usize = 256 << 10;
 const RETRY: Time = Time::from_millis(250);
 
@@ -85,8 +87,9 @@ pub(crate) struct Flusher {
 }
 
 impl Flusher {
-    pub fn on_append(&mut self, now: Time, unflushed_bytes: usize) {
-        let lazy = self.due.unwrap_or_else(|| now + Time::from_millis(rand::random_range(LAZY_MS)));
+    pub fn on_append(&mut self, now: Time, push_time: Time, unflushed_bytes: usize) {
+        let spread = || push_time.mul_f32(rand::random_range(0.0..LAZY_SPREAD));
+        let lazy = self.due.unwrap_or_else(|| now + LAZY + spread());
         self.due = Some(if unflushed_bytes > LAZY_BYTES_MAX { now } else { lazy });
     }
 

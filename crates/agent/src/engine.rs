@@ -254,7 +254,8 @@ impl Engine {
         }
         let mut store = lock(&self.agent.store);
         store.append(record);
-        self.state.flusher.on_append(self.started.elapsed(), store.unflushed_bytes());
+        let (now, push_time) = (self.started.elapsed(), self.agent.config.push_time());
+        self.state.flusher.on_append(now, push_time, store.unflushed_bytes());
     }
 
     fn flush(&mut self) {

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cordon_host::gossip::PUSH_TIME;
 use cordon_host::{Host, Protocol, Recovery, Setup};
 use cordon_ledger::{Chain, HostId, Time};
 use cordon_link::Link;
@@ -53,7 +52,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         term_keys: keys.term_keys()?,
         high_water: keys.high_water(),
         restarted: keys.note_start(recovery.chain().committee().has(me)),
-        push_time: config.push_time_ms.map_or(PUSH_TIME, |ms| Time::from_millis(ms.into())),
+        push_time: config.push_time(),
         seed: rand::random(),
     };
     let host = Host::new(Time::ZERO, setup.clone(), recovery);

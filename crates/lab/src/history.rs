@@ -117,6 +117,10 @@ pub enum Record {
         lab_us: u64,
         hosts_us: u64,
     },
+    /// A hypervisor took this much of the machine's time in the last second.
+    Stolen {
+        percent: u64,
+    },
     /// The hosts' own memory before the first event.
     IdleMemory {
         hosts: u32,

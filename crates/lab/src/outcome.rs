@@ -84,6 +84,8 @@ pub struct Outbreak {
     /// More than one means that it took a view change.
     pub rounds: Option<u32>,
     pub faulty_members: usize,
+    /// The most that any machine lost to its hypervisor in a second of it. It excuses nothing.
+    pub stolen_percent: u64,
     /// Hosts under each kind of fault during the outbreak.
     pub faults: BTreeMap<String, u32>,
     pub stages_ms: BTreeMap<String, f64>,

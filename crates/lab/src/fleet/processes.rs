@@ -149,6 +149,14 @@ pub fn cpu_us(pid: Pid) -> u64 {
     time.map_or(0, |time| std::time::Duration::from(time).as_micros() as u64)
 }
 
+/// The ticks that a hypervisor has taken from this machine, and all of its ticks.
+pub fn stolen_ticks() -> Option<(u64, u64)> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let ticks = stat.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
+    let ticks: Vec<u64> = ticks.collect::<Option<_>>()?;
+    Some((*ticks.last()?, ticks.iter().sum()))
+}
+
 #[derive(Clone, Copy)]
 pub enum Memory {
     /// Resident now, and backed by no file that others share.

@@ -67,6 +67,16 @@ fn cores_used(cpu: &BTreeMap<u32, Readings>, until: Micros) -> Option<(f64, f64)
     Some(used)
 }
 
+pub fn stolen_percent(facts: &Facts, from: Micros, to: Micros) -> u64 {
+    let lines = &facts.lines[facts.lines.partition_point(|line| line.t <= from)..];
+    let stolen =
+        lines.iter().take_while(|line| line.t <= to + SECOND).map(|line| match line.record {
+            Record::Stolen { percent } => percent,
+            _ => 0,
+        });
+    stolen.max().unwrap_or(0)
+}
+
 fn first_disturbance(facts: &Facts) -> Micros {
     let disturbs = |record: &Record| {
         use Record::{Check, Detection, Fault, Rotation};

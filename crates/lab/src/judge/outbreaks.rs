@@ -110,6 +110,7 @@ impl<'a> Outbreak<'a> {
             input_bytes_max: self.catches.iter().map(|c| c.call.bytes).max().unwrap_or(0),
             rounds: rounds.filter(|_| !covered).map(|round| round + 1),
             faulty_members,
+            stolen_percent: super::costs::stolen_percent(facts, self.start, end),
             faults: facts.faults.census(self.start, end),
             stages_ms: self.stages(facts, &entries),
             probed_ms: self.probed(facts).map(millis),

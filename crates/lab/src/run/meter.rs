@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::{reader::sweep, stage::Stage, world::World};
-use crate::fleet::processes::{Memory, cpu_us, memory_kb};
+use crate::fleet::processes::{Memory, cpu_us, memory_kb, stolen_ticks};
 use crate::history::{Counters, HostId, Record};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -39,8 +39,14 @@ impl Meter {
         let meter = self.clone();
         tokio::spawn(self.stopped.clone().run_until_cancelled_owned(async move {
             loop {
+                let before = stolen_ticks();
                 tokio::task::block_in_place(|| meter.sample());
                 tokio::time::sleep(SAMPLE_EVERY).await;
+                if let Some((before, after)) = before.zip(stolen_ticks()) {
+                    let ticks = after.1.saturating_sub(before.1).max(1);
+                    let percent = 100 * after.0.saturating_sub(before.0) / ticks;
+                    meter.stage.record(Record::Stolen { percent });
+                }
             }
         }));
     }
