@@ -1,5 +1,6 @@
 //! The overlay's shape, at sizes from one host a datacenter to thousands.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cordon_gossip::Overlay;
@@ -50,5 +51,20 @@ fn the_tree_is_seeded_and_evenly_spaced_and_neighbours_are_mutual() {
             assert!(here.len() as u32 >= each.div_ceil(16).max(each.min(16)));
             assert!(here.windows(2).all(|pair| pair[1] - pair[0] <= 16));
         }
+    }
+}
+
+#[test]
+fn the_tree_and_the_flood_reach_every_host() {
+    for (datacenters, each) in [(8, 1), (4, 2), (2, 17), (3, 166), (2, 3333)] {
+        let (all, mut reached) = (overlays(datacenters, each), BTreeSet::new());
+        let mut next: Vec<_> = all.iter().flat_map(|overlay| overlay.seeds.clone()).collect();
+        while let Some(host) = next.pop() {
+            if reached.insert(host) {
+                let overlay = &all[host.0 as usize];
+                next.extend(overlay.children.iter().chain(overlay.near()));
+            }
+        }
+        assert_eq!(reached.len(), all.len());
     }
 }
