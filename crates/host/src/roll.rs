@@ -216,6 +216,8 @@ impl RollCall {
         if !self.is_open(cx) {
             self.answers.clear();
             self.asked.clear();
+            // Out of its seat, it has no vote left to cast twice.
+            self.lost = false;
             return;
         }
         let (committee, height) = (cx.chain.committee(), cx.chain.height());

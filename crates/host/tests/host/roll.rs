@@ -99,3 +99,21 @@ fn one_lost_disk_does_not_wait_for_the_whole_fleet() {
     }
     assert_eq!(host.status().waiting, None);
 }
+
+#[test]
+fn a_member_that_is_unseated_before_it_has_recovered_stops_showing_the_loss() {
+    let mut later = genesis();
+    let blocks = rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let me = members::<4>().into_iter().find(|&host| !later.committee().has(host)).unwrap();
+    let from = members::<4>().into_iter().find(|&host| host != me).unwrap();
+    let setup = Setup { high_water: Height(1), ..setup(me, Epoch(0)) };
+    let (mut host, now) = (start_with(genesis(), setup), Time::from_secs(1));
+    let mut actions = step(&mut host, now, first_blocks(from, blocks[..1].to_vec()));
+    for _ in 0..2 {
+        actions =
+            answer(&mut host, now, actions, |_| Some(Presence { voting: true, ..present(1)? }));
+    }
+    assert!(host.is_ready() && host.status().presence.lost);
+    step(&mut host, now, first_blocks(from, blocks));
+    assert!(!host.status().presence.lost);
+}
