@@ -24,6 +24,8 @@ struct Early {
 #[derive(Default)]
 pub(crate) struct Ahead {
     window: u64,
+    /// How many blocks apart its pages begin.
+    stride: usize,
     /// The first height that nobody has been asked for.
     frontier: Height,
     early: Vec<Early>,
@@ -39,12 +41,17 @@ impl Ahead {
         self.credit_until = earned.min(cx.now + CREDIT_MAX).max(granted);
         self.window = (self.window + 1).min(WINDOW_MAX);
         let bytes: usize = page.iter().map(Block::bytes).sum();
-        let stride = (STRIDE_BYTES * page.len() / bytes.max(1)).max(1);
-        let next = cx.chain.height().next();
+        self.stride = STRIDE_BYTES * page.len() / bytes.max(1);
+        self.pages_from(cx, self.frontier)
+    }
+
+    /// Where the window's pages begin, leaving out what is before `first`. They count as asked for.
+    pub fn pages_from(&mut self, cx: Context, first: Height) -> Vec<Height> {
+        let (next, stride) = (cx.chain.height().next(), self.stride.max(1));
         let end = next.0 + self.window * stride as u64;
-        let firsts = (self.frontier.max(next).0..end).step_by(stride).map(Height);
-        let firsts: Vec<_> = firsts.collect();
-        self.frontier = firsts.last().map_or(self.frontier, |last| Height(last.0 + stride as u64));
+        let firsts: Vec<_> = (first.max(next).0..end).step_by(stride).map(Height).collect();
+        let covered = firsts.last().map_or(Height(0), |last| Height(last.0 + stride as u64));
+        self.frontier = self.frontier.max(covered);
         firsts
     }
 

@@ -49,6 +49,10 @@ pub(crate) fn is_long(cx: Context, theirs: Height) -> bool {
     theirs.0 > cx.chain.height().0 + SHORT_GAP_MAX
 }
 
+fn is_far(cx: Context, peer: HostId) -> bool {
+    cx.chain.fleet().datacenter_of(peer) != cx.chain.fleet().datacenter_of(cx.me)
+}
+
 #[derive(Default)]
 pub(crate) struct Puller {
     pub ahead: Ahead,
@@ -147,7 +151,14 @@ impl Puller {
                 let long = is_long(cx, height);
                 let until = cx.now + self.patience(cx, peer, long);
                 self.racing.push(Racer { peer, long, until, again: until + ASK_AGAIN });
-                self.ask(peer, cx.chain.height().next(), out);
+                // A near liar can drip just enough to overtake one page from afar, but not a window.
+                let challenges =
+                    long && self.paging && is_far(cx, peer) && !self.asked.contains(&peer);
+                let next = cx.chain.height().next();
+                let window = if challenges { self.ahead.pages_from(cx, next) } else { Vec::new() };
+                for first in [next].into_iter().chain(window.into_iter().skip(1)) {
+                    self.ask(peer, first, out);
+                }
             }
         }
         self.due = self.claims.iter().map(|claim| self.turn(cx, claim)).min();
@@ -169,9 +180,7 @@ impl Puller {
         // The first to be silent is most likely just slow. After that it may be one liar after another.
         let first =
             self.racing.iter().all(|racer| !racer.long || !self.asked.contains(&racer.peer));
-        let fleet = cx.chain.fleet();
-        let far = fleet.datacenter_of(peer) != fleet.datacenter_of(cx.me);
-        let way = if far { fleet.charter().round_trip } else { Time::ZERO };
+        let way = if is_far(cx, peer) { cx.chain.fleet().charter().round_trip } else { Time::ZERO };
         HEDGE + way + if first && !self.paging { self.pace() } else { self.push_time }
     }
 

@@ -25,24 +25,25 @@ fn genesis() -> Chain {
 }
 
 fn genesis_with(verifier: Arc<dyn Verifier>) -> Chain {
-    genesis_of(12, verifier)
+    genesis_of(12, 1, verifier)
 }
 
-fn genesis_of(hosts: u32, verifier: Arc<dyn Verifier>) -> Chain {
+fn genesis_of(hosts: u32, datacenters: u32, verifier: Arc<dyn Verifier>) -> Chain {
     let charter = Charter {
         operators: vec![Operator { key: identity(HostId(99)).public(), link: [0; 32] }],
         operators_needed: 1,
         committee: 4,
         seed: Digest::default(),
-        round_trip: Time::ZERO,
+        round_trip: if datacenters > 1 { Time::from_millis(80) } else { Time::ZERO },
         rotate_every: Time::from_secs(3600),
         replace_after: Time::from_secs(3600),
-        datacenters: vec!["only".into()],
+        datacenters: (0..datacenters).map(|number| format!("dc{number}")).collect(),
         services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
     };
-    let record = |host| {
+    let record = |host: HostId| {
         let (key, first_term) = (identity(host).public(), term_key(Epoch(0), host).public());
-        HostRecord::new(key, [0; 32], first_term, ([127, 0, 0, 1], 1).into(), 0, true)
+        let datacenter = (host.0 * datacenters / hosts) as u8;
+        HostRecord::new(key, [0; 32], first_term, ([127, 0, 0, 1], 1).into(), datacenter, true)
     };
     let hosts: Vec<_> = (0..hosts).map(HostId).map(record).collect();
     Chain::new(Arc::new(Roster::draft(charter, &hosts).unwrap()), verifier)

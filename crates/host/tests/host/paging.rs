@@ -1,5 +1,6 @@
-//! A long catch-up in virtual time, from peers that are all far away.
+//! A long catch-up in virtual time. All honest peers are in another datacenter.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use super::*;
@@ -27,10 +28,15 @@ fn log() -> Vec<Block> {
     (0..BLOCKS as u128).map(block).collect()
 }
 
+fn is_near(peer: HostId) -> bool {
+    peer.0 < 6
+}
+
 /// `serve` gives the delay and the length of a peer's answer to the host's nth pull, if any.
-fn catch_up(serve: impl Fn(HostId, usize) -> Option<(Time, usize)>) -> Time {
-    let (log, chain) = (log(), genesis_with(Arc::new(Credulous)));
-    let mut host = start(chain, ordinary::<1>()[0], Epoch(0));
+fn catch_up(serve: impl Fn(Time, HostId, usize) -> Option<(Time, usize)>) -> Time {
+    let (log, chain) = (log(), genesis_of(24, 4, Arc::new(Credulous)));
+    let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
+    let mut host = start(chain, me, Epoch(0));
     let (mut now, mut pulls, mut sent) = (Time::ZERO, 0.., 0..);
     let mut arrivals = BTreeMap::<(Time, u32), Input>::new();
     while host.chain().height().0 < BLOCKS as u64 && now < Time::from_secs(60) {
@@ -43,10 +49,11 @@ fn catch_up(serve: impl Fn(HostId, usize) -> Option<(Time, usize)>) -> Time {
             for from in to {
                 let answer = match message {
                     gossip::Message::Poll(_) => {
-                        Some((ROUND_TRIP, gossip::Message::Have(Height(BLOCKS as u64))))
+                        let delay = if is_near(from) { Time::ZERO } else { ROUND_TRIP };
+                        Some((delay, gossip::Message::Have(Height(BLOCKS as u64))))
                     }
                     gossip::Message::Pull { first } if first.0 <= BLOCKS as u64 => {
-                        serve(from, pulls.next().unwrap()).map(|(delay, length)| {
+                        serve(now, from, pulls.next().unwrap()).map(|(delay, length)| {
                             let rest = &log[first.0 as usize - 1..];
                             let blocks = rest[..length.min(rest.len())].to_vec();
                             let more = length < rest.len();
@@ -67,24 +74,38 @@ fn catch_up(serve: impl Fn(HostId, usize) -> Option<(Time, usize)>) -> Time {
 
 #[test]
 fn ten_thousand_certificates_come_from_afar_in_time() {
-    let took = catch_up(|_, _| Some((ROUND_TRIP, PAGE)));
+    let took = catch_up(|_, _, _| Some((ROUND_TRIP, PAGE)));
     assert!(took < Time::from_secs(3), "{took:?}");
 }
 
 #[test]
 fn lost_and_short_pages_and_peers_that_never_send_any_cost_little() {
-    let took = catch_up(|peer, pull| {
+    let met = Cell::new(false);
+    let took = catch_up(|_, peer, pull| {
+        met.set(met.get() || is_near(peer));
         let length = if pull % 50 == 7 { PAGE / 2 } else { PAGE };
-        (pull % 50 != 31 && peer.0 % 4 != 0).then_some((ROUND_TRIP, length))
+        (pull % 50 != 31 && !is_near(peer)).then_some((ROUND_TRIP, length))
     });
-    assert!(took < Time::from_secs(5), "{took:?}");
+    assert!(met.get() && took < Time::from_secs(5), "{took:?}");
 }
 
 #[test]
-fn a_near_liar_that_drips_blocks_does_not_set_the_pace() {
-    let took = catch_up(|peer, _| match peer.0 % 4 {
-        0 => Some((Time::from_millis(5), 1)),
-        _ => Some((ROUND_TRIP, PAGE)),
-    });
-    assert!(took < Time::from_secs(5), "{took:?}");
+fn near_liars_that_drip_true_blocks_do_not_set_the_pace() {
+    for (delay_ms, blocks) in [(5, 1), (5, 5), (8, 5), (20, 20), (70, PAGE)] {
+        // They answer each pull in its own time, or else one pull after another.
+        for in_turn in [false, true] {
+            let last = Cell::new(Time::ZERO);
+            let took = catch_up(|now, peer, _| {
+                if !is_near(peer) {
+                    return Some((ROUND_TRIP, PAGE));
+                }
+                last.set(
+                    if in_turn { last.get().max(now) } else { now } + Time::from_millis(delay_ms),
+                );
+                Some((last.get() - now, blocks))
+            });
+            assert!(last.get() > Time::ZERO, "no liar was asked");
+            assert!(took < Time::from_secs(5), "{blocks} in {delay_ms} ms, {in_turn}: {took:?}");
+        }
+    }
 }

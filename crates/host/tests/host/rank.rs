@@ -5,7 +5,7 @@ use cordon_host::intake::{self, witnesses};
 use super::*;
 
 fn fleet() -> Chain {
-    genesis_of(250, Arc::new(Ed25519))
+    genesis_of(250, 1, Arc::new(Ed25519))
 }
 
 /// Whether the member replays this case at once.
