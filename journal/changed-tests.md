@@ -50,3 +50,22 @@ The agent now says that to connections beyond its limit, and the audit's client 
 The histories of 77 small runs, 6 of them with broken promises, were judged before and after: `result.json` and
 `report.html` are the same to the byte.
 *Spell out four dense passages* rewrites one expression each in the lab's arrivals and the board's cuts, to the same effect.
+
+## A third reading: the flood, vouchers and the quick copy
+
+This read every change to a test, a scenario, a liar or a judge since *Never allow a request unchecked because it began
+to arrive before its service*, that one included.
+
+| Change | Verdict |
+|---|---|
+| *Shun a peer that sends an empty page* | No test changed, but one got **weaker**: that page is the `false-height` relay's whole lie, so each liar took itself out for a minute. An old page that promises more does the same harm, and was not shunned. Reverted; any reply that is of no use now rests its sender, and the audit's liars send the old page |
+| `gossip/tests/overlay.rs`, for one tree and a flood | **An assertion was lost**: that the push reaches every host. It is back, as a test of its own. The rest is stricter |
+| `no_fault_hides_a_later_one` accepts a bug's other names | **Looser, and accepted.** The guard blocks by those names, so no variant gets through, but one catch need not prove the later bug. Judged the old way, 20 of 8,930 pairs fail, and each involves a bug that was added since |
+| `host/tests/host/paging.rs`, new | **It tested no liar**: the peers that it made liars were never asked, which hid a real fault ([the review](review.md)). Now every near peer lies, in ten ways, and the test fails if none was asked. The limits are the same |
+| `liars/src/junk/cases.rs` forges blocks for near neighbours too | Stricter. Most hosts now have no children, so without it the lie would have reached almost nobody |
+| The planted bug `no-roll-call` | Accepted. The new one is harder to catch: it has a sound voucher, and ignores only its height |
+| `a_retired_committee_cannot_vouch...` lies by a voucher | Accepted: the same assertions, and one more |
+| The C library's parity test has 5,000 requests of 25 kinds, for 4,000 of 19 | Accepted. The seed is the same, and each old kind has 200 for 210. Its native build now counts a division by zero, as the sandbox does |
+| `datacenter-20-behind.toml` | Accepted because the harder `datacenter-behind.toml` stays, unchanged, and is reported |
+| The lab's judge, moved | Read line by line: only names changed |
+| `captures.rs`, `building.rs`, `stock.rs`, the simulator's lies, the fuzzer's samples | The old assertions stand, and there are more |

@@ -50,3 +50,29 @@ build at a load of 85 on 32 cores, one run each, from the detection to the entry
 
 A detector that trimmed its input before sending it would close this. Each fix above also only raises a price:
 a liar gets three replays for each true bug that it has, and some dozens of greedy hosts can still take every ration.
+
+## A second review
+
+This read what came later: vouchers, pages in flight, the flood, spacing, the certificate check with unpacked keys,
+the wait before an eviction, and the sandbox's quick copy with its runtime. The instrumenter's naming was not read,
+nor most of the C library. Again no way was found to a fork, a lost entry or an escape. Two ways were found
+to a signature for a bug that does not exist.
+
+| Found | Shown by | Change |
+|---|---|---|
+| Two small arrays share an 8-byte granule, so poisoning one by hand makes a legal write to the other a fault | 2 of 20 correct programs, written to probe the new runtime. AddressSanitizer passes all | Objects are aligned when a program poisons. Now clean |
+| `strtod`, `sscanf` and `%.*s` see nothing in the unbacked part of a huge block, and the program goes astray | 3 more of the 20 | They read it, or the replay ends as over budget |
+| A revoked bug is still blocked if its request also runs out of budget | By hand, on 8 hosts | A lifted signature blocks nothing |
+| A near liar that answers each pull with five true blocks sets the pace, since every far page is overtaken | 10,000 certificates took 17.4 s for 1.8, in virtual time | A distant challenger is asked for the whole window. Of 16 further patterns 14 take under 2.8 s, and **two still take 5.3 s** |
+| A draw reshuffles the witnesses, so a true case in flight ranks as junk | A test of one member. On real processes it broke no deadline in 125 tries, since liars soon rank lower still | The order no longer depends on draws |
+| A member that loses its seat while it shows `lost` shows it for good | 3 hosts, in the run with real power cuts | It clears |
+
+**Can two hosts disagree about a certificate?** One may check it with unpacked keys and another in a run of blocks. The
+first library accepts only what ZIP-215 does: its coefficients bind every byte of the keys, the seals and the messages, and
+it refuses a scalar that is not canonical. What it refuses goes to the plain check. So they agree, unless some crate
+turns on that library's `legacy_compatibility`, and a test now fails if one does. A traitor can make every host pay for both checks.
+
+**What the review missed.** It passed the vouchers as safe. Their author then found that a member gave its word once it was
+*ready*, which a retired committee can bring about, and not once its own committee had answered. That is fixed and tested.
+
+Left open: the lab's traitors never lie in vouchers, and never craft a seal that costs both checks. The simulator's do the first.
