@@ -1,0 +1,104 @@
+"""Makes requests from each service's pieces, and has native AddressSanitizer label them."""
+import importlib
+import pickle
+import random
+import struct
+import subprocess
+import tomllib
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+SERVICES = ["gateway", "events", "feeds"]
+LETTERS = "".join(random.Random(0).choices("abcdefghijklmnopqrstuvwxyz", k=1 << 15))
+VARIANTS = {"alone": 2, "anywhere": 8, "padded": 2, "behind": 5, "behind-many": 1, "mutated": 2}
+LEGITIMATE = {"ordinary": 500, "near": 400, "mutated": 95, "padded": 5}
+
+
+def word(r, size):
+    at = r.randrange(len(LETTERS) - size)
+    return LETTERS[at:at + size]
+
+
+def beyond(r, most):
+    """How far past a bound: often by one, and sometimes by up to `most`."""
+    return r.choice([1, r.randint(1, 8), r.randint(1, most)])
+
+
+def inputs(service):
+    return importlib.import_module(f"{service}.inputs")
+
+
+def settings(service):
+    return tomllib.loads((HERE / service / "service.toml").read_text())
+
+
+class Oracle:
+    def __init__(self, work, service, bug):
+        self.process = subprocess.Popen([work / "native" / service / bug / "oracle"], stdin=subprocess.PIPE,
+                                        stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+
+    def reports(self, data):
+        self.process.stdin.write(struct.pack("=I", len(data)) + data)
+        self.process.stdin.flush()
+        return {b"F": True, b"C": False}[self.process.stdout.read(1)]
+
+
+def mutate(r, text):
+    for _ in range(r.randint(1, 4)):
+        at, start = r.randrange(len(text) + 1), r.randrange(len(text) + 1)
+        new = r.choice(["", chr(r.randrange(256)), text[start:start + r.randint(1, 40)]])
+        text = text[:at] + new + (text[at + r.randint(0, 3):] if r.random() < 0.9 else "")
+    return text
+
+
+def request(r, m, limit, style, pieces):
+    """`pieces` keep their order, and go anywhere among ordinary ones."""
+    others = [] if style == "alone" else [m.ordinary(r) for _ in range(r.randint(not pieces, 3))]
+    if style == "padded":
+        others *= r.randint(0, limit // 2) // (len(m.join(r, others)) + 100)
+    for i, (at, piece) in enumerate(zip(sorted(r.randint(0, len(others)) for _ in pieces), pieces)):
+        others.insert(at + i, piece)
+    text = m.join(r, others)
+    if style == "padded":
+        text = m.pad(r, text, limit - r.choice([0, 0, 1]))
+    return (mutate(r, text) if style == "mutated" else text).encode("latin-1")
+
+
+def legitimate(work, service, r, count):
+    """Yields (style, request): requests that the build with every bug passes."""
+    m, limit, truth = inputs(service), settings(service)["max_request_bytes"], Oracle(work, service, "all")
+    for style in r.choices(list(LEGITIMATE), LEGITIMATE.values(), k=count):
+        while True:
+            near = style == "near" or style != "ordinary" and r.random() < 0.5
+            data = request(r, m, limit, style, [r.choice(m.NEAR)(r)] if near else [])
+            if len(data) <= limit and not truth.reports(data):
+                break
+        yield style, data
+
+
+def variants(work, service, r, count, bug, styles=VARIANTS):
+    """Yields (style, request): requests reported both with every bug planted, and with only this one."""
+    m, limit = inputs(service), settings(service)["max_request_bytes"]
+    truth, only = Oracle(work, service, "all"), Oracle(work, service, bug)
+    for style in r.choices(list(styles), styles.values(), k=count):
+        while True:
+            front = [r.choice([b for b in m.BUGS if b != bug])]
+            front *= {"behind": 1, "behind-many": r.randint(2, 40)}.get(style, 0)
+            data = request(r, m, limit, style, [m.BUGS[b](r) for b in [*front, bug]])
+            if len(data) <= limit and only.reports(data) and truth.reports(data):
+                break
+        yield "-".join([style, *front[:1]]), data
+
+
+def write_shard(work, seed, service, bug, index, count):
+    r = random.Random(f"{seed} {service} {bug} {index}")
+    rows = variants(work, service, r, count, bug) if bug else legitimate(work, service, r, count)
+    path = work / f"inputs-{seed}" / f"{service}.{bug or 'legitimate'}.{index}"
+    path.write_bytes(pickle.dumps(list(rows)))
+
+
+def catch(work, seed, service, bug):
+    """A request that trips this bug and no other."""
+    others = [Oracle(work, service, b) for b in inputs(service).BUGS if b != bug]
+    found = variants(work, service, random.Random(f"{seed} catch {bug}"), 1000, bug, {"anywhere": 1})
+    return next(data for _, data in found if not any(o.reports(data) for o in others))
