@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Batch, Case, Context, Entry, HostId, Replayed, Seat, Signature, Time};
+use cordon_ledger::{Batch, Case, Context, Entry, Replayed, Seat, Signature, Time};
 
 use crate::{Message, Note, Output, Proof};
 
@@ -183,25 +183,31 @@ impl Pool {
         if self.ask_at.is_none_or(|at| cx.now < at) {
             return;
         }
-        let mut asks: BTreeMap<HostId, Vec<Entry>> = BTreeMap::new();
+        let mut asks: BTreeMap<Seat, Vec<Entry>> = BTreeMap::new();
         let trip = cx.chain.fleet().charter().round_trip / 2 + REPLAY_SLACK;
         for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
         {
+            let has_room = |seat: &&Seat| asks.get(seat).map_or(0, Vec::len) < PROOFS_PER_ASK_MAX;
             // One source at first, then twice as many each time, in case traitors named it first.
-            for _ in 0..wanted.sources.len().min(1 << wanted.asks.min(WIDENINGS)) {
-                let list = asks.entry(cx.chain.committee().host_of(wanted.sources[0])).or_default();
-                list.extend((list.len() < PROOFS_PER_ASK_MAX).then(|| entry.clone()));
-                wanted.sources.rotate_left(1);
+            let count = 1 << wanted.asks.min(WIDENINGS);
+            let chosen: Vec<Seat> =
+                wanted.sources.iter().filter(has_room).take(count).copied().collect();
+            // A member that is back from a cut may lack a whole batch. The rest follows shortly.
+            if chosen.is_empty() && !wanted.sources.is_empty() {
+                wanted.ask_at = cx.now + ASK_AFTER;
+                continue;
             }
+            chosen.iter().for_each(|&seat| asks.entry(seat).or_default().push(entry.clone()));
+            wanted.sources.sort_by_key(|seat| chosen.contains(seat));
             wanted.asks += 1;
             wanted.ask_at =
                 cx.now + trip * wanted.asks.div_ceil(ASKS_PER_BACKOFF).min(BACKOFF_TRIPS_MAX);
         }
         self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
-        out.extend(
-            asks.into_iter()
-                .map(|(to, entries)| Output::Send(vec![to], Message::WantProofs(entries))),
-        );
+        for (seat, entries) in asks {
+            let to = vec![cx.chain.committee().host_of(seat)];
+            out.push(Output::Send(to, Message::WantProofs(entries)));
+        }
     }
 
     pub fn save_proofs(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {

@@ -11,6 +11,9 @@ pub(crate) const BALLOT_VOTES_MAX: usize = 4;
 /// With f members silent, a step needs every other member's vote at every other member: 420
 /// packets, of which 1% loss takes four. So a ballot is repeated at once, then ever more slowly.
 const RESEND_MS: [u64; 6] = [5, 25, 50, 100, 200, 400];
+/// A ballot of several packets carries parity, and repeating it as often would crowd out the votes.
+const ONE_PACKET_BYTES: usize = 1100;
+const BULK_BYTES_PER_MS: usize = 40;
 
 #[derive(Default)]
 pub(crate) struct Voice {
@@ -42,9 +45,6 @@ impl Voice {
 
     /// The ballot, which the caller is about to send.
     pub fn speak(&mut self, cx: Context) -> Ballot {
-        let wait = Time::from_millis(RESEND_MS[self.sent.min(RESEND_MS.len() - 1)]);
-        self.resend = Some(cx.now + wait);
-        self.sent += 1;
         let (mut batches, mut votes) = (Vec::new(), Vec::new());
         for &(Intent { round, phase, ref batch }, seal) in &self.sealed {
             let place = |batch: &Batch| {
@@ -55,6 +55,11 @@ impl Voice {
             };
             votes.push(Vote { round, phase, batch: batch.as_ref().map(place), seal });
         }
+        let bulk = batches.iter().map(Batch::bytes).sum::<usize>().saturating_sub(ONE_PACKET_BYTES);
+        let wait =
+            RESEND_MS[self.sent.min(RESEND_MS.len() - 1)] + (bulk / BULK_BYTES_PER_MS) as u64;
+        self.resend = Some(cx.now + Time::from_millis(wait));
+        self.sent += 1;
         Ballot { height: cx.chain.height().next(), batches, votes }
     }
 

@@ -36,6 +36,11 @@ impl Batch {
         &self.0
     }
 
+    /// About what it takes on the wire.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|entry| if entry.signature().is_some() { 20 } else { 100 }).sum()
+    }
+
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {
         self.0.iter().filter_map(Entry::signature)
     }
@@ -75,7 +80,6 @@ pub struct Block {
 impl Block {
     /// About what it takes on the wire.
     pub fn bytes(&self) -> usize {
-        let entry = |entry: &Entry| if entry.signature().is_some() { 20 } else { 100 };
-        64 * self.certificate.seals.len() + self.batch.entries().iter().map(entry).sum::<usize>()
+        64 * self.certificate.seals.len() + self.batch.bytes()
     }
 }

@@ -47,3 +47,20 @@ fn a_handover_during_which_f_members_die_delays_no_catch_past_a_second() -> Verd
         Ok(())
     })
 }
+
+#[test]
+fn a_thousand_bugs_caught_in_a_partition_are_soon_confirmed_and_delay_no_other() -> Verdict {
+    let mut world = fleet(Plan { datacenters: 6, eligible: 72, ..Plan::new(31, 0) })?;
+    let (cut, flooded) = (world.members()[..11].to_vec(), detector(&world));
+    world.isolate(&cut);
+    for bug in 1..=1000 {
+        world.catch(flooded, bug);
+        world.run_for(ms(1))?;
+    }
+    world.run_for(ms(8000))?;
+    world.heal();
+    world.run_for(ms(500))?;
+    world.catch(*world.ordinary().last().unwrap(), 1001);
+    world.expect("the new catch", ms(1000), |world| world.is_certified(1001))?;
+    world.expect("the rest", ms(500), |world| world.chain().last().0.0 == 1001)
+}
