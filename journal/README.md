@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The link](link.md): boxes and parity instead of connections
 - [Certificates](certificates.md): 21 Ed25519 seals, or one BLS seal
 - [Rotation](rotation.md): a draw that nobody can grind
+- [Two backlogs](backlogs.md): a host far behind, and a committee with a thousand bugs
 - [Lost disks](lost-disks.md): what "recovered" means
 
 **The sandbox**
