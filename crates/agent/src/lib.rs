@@ -1,13 +1,14 @@
 //! The daemon: sockets, disk, sandbox and API around one [`cordon_host::Host`].
 //!
 //! An idle agent has two threads. The *engine* runs the protocol and never waits for a sync or a
-//! replay. The *API* thread runs the guard, at a lower priority. Replays and syncs borrow
-//! further threads, which end when they have had nothing to do for a moment.
+//! replay. The *API* thread runs the guard. Replays and syncs borrow further threads, which end
+//! when they have had nothing to do for a moment.
 //!
 //! | Modules | Their part |
 //! |---|---|
 //! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
-//! | `engine`, `net`, `disk`, `verifier`, `visitors` | doing what the protocol asks |
+//! | `engine`, `net`, `disk`, `visitors` | doing what the protocol asks |
+//! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
 //! | `api`, `body`, `views`, `metrics`, `timeline` | HTTP, and what it shows |
 //! | `guard`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
 //! | `agent` | what the threads share |
@@ -31,7 +32,6 @@ mod predecessor;
 mod programs;
 pub mod setup;
 mod start;
-
 mod timeline;
 mod verifier;
 mod views;

@@ -20,7 +20,6 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::metrics::Traffic;
 use crate::predecessor::outwait;
-
 use crate::visitors::Visitors;
 use crate::warming::Warming;
 use crate::{Datagram, Wire};
@@ -190,8 +189,7 @@ impl Net {
 
     pub fn send(&mut self, now: Time, fleet: &Fleet, to: &[HostId], message: &Message) {
         // A host has many sources for the newest block.
-        let is_push = matches!(message, Message::Gossip(Blocks { blocks, more: false, .. }) if blocks.len() == 1);
-        let split = if is_push { Frame::split_without_spares } else { Frame::split };
+        let split = if is_push(message) { Frame::split_without_spares } else { Frame::split };
         let frames: Rc<[Frame]> = split(&encode(message)).into();
         for &peer in to {
             if frames.len() <= PROMPT_FRAMES_MAX {
@@ -285,4 +283,8 @@ fn open(address: SocketAddr, peer: Option<SocketAddr>) -> io::Result<UdpSocket> 
         socket.connect(&peer.into())?;
     }
     Ok(UdpSocket::from_std(socket.into()))
+}
+
+fn is_push(message: &Message) -> bool {
+    matches!(message, Message::Gossip(Blocks { blocks, more: false, .. }) if blocks.len() == 1)
 }

@@ -9,6 +9,7 @@
 //! | `voice` | this member's own votes, and repeating them |
 //! | `agreement` | one height, from those five |
 //! | `pool` | the entries that this member has checked for itself |
+//! | `spacing` | how soon the next height may begin |
 //! | `motions` | who is dead or lying, and when the term is over |
 //! | `member` | one term in one seat |
 

@@ -4,6 +4,8 @@
 //! 2. **Flood.** Each host hands it to its near neighbours, which goes round any that are bad.
 //! 3. **Announce.** A little later each host tells its far neighbours its height; any behind pulls.
 //! 4. **Poll.** Once a second each host compares heights with a privately chosen peer.
+//!
+//! `overlay` says who talks to whom. `pull` and `ahead` fetch what a host finds that it lacks.
 
 mod ahead;
 mod announce;

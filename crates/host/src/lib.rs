@@ -2,6 +2,14 @@
 //!
 //! It does no I/O and has no clock. A shell (the daemon, or the simulator) gives it the time and
 //! an [`Input`], and carries out the [`Action`]s that come back, in order.
+//!
+//! | Modules | Their part |
+//! |---|---|
+//! | `io`, `message`, `record` | what goes in and out: of the shell, the wire and the disk |
+//! | `host`, `route`, `install` | one step: who gets each message, and what a new block changes |
+//! | `recovery`, `roll`, `answers`, `vouch`, `standing` | from a start to being ready, and seated |
+//! | `catches`, `archive`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
+//! | `allowance` | how much it sends to those who ask |
 
 mod allowance;
 mod answers;

@@ -1,6 +1,6 @@
 //! Builds a C service into a sandboxed copy, and replays requests against it.
 //!
-//! [`build`] compiles the sources, puts a check on every access (`instrument`) and packs the result
+//! [`build()`] compiles the sources, puts a check on every access (`instrument`) and packs the result
 //! into a content-addressed module. [`Program`] loads one, runs a request in it (`replay`), and
 //! names the bugs that the request tripped (`bug`). `docs/signatures.md` explains the rules.
 

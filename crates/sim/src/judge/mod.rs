@@ -36,7 +36,7 @@ pub enum Promise {
     Seats,
     /// Once faults stop, all that is owed gets done.
     Progress,
-    /// Confirmed in 1 s and installed everywhere in 2 s, when the brief's conditions hold.
+    /// Confirmed in 1 s and installed everywhere in 2 s, unless the faults excuse it.
     Deadline,
     NoPanic,
 }
