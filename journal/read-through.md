@@ -8,7 +8,7 @@ outside with a service and scenarios of their own. The tests were all passing at
 | Fault | How it was found | Now |
 |---|---|---|
 | The API sizes a body's buffer from the service's module. A body that began to arrive before the module was known was dropped, then judged "too large to check", and so **allowed** | reading `body.rs`; a client that sends its headers and waits reproduced it every time | 503 or 429, with a test |
-| A restarted host answered `catching_up` to an exploit that it knew, because modules were loaded after the API started. That is safe, but the interface says "what it knows to block, it blocks" | reading the interface line by line; a client that spins on the socket saw it in 1 restart of 8 | builds with signatures are loaded first, with a test |
+| A restarted host answered `catching_up` to an exploit that it knew, because modules were loaded after the API started. That is safe, but a host that is catching up is meant to block what it knows to block | reading the requirements line by line; a client that spins on the socket saw it in 1 restart of 8 | builds with signatures are loaded first, with a test |
 | A host could not be restarted by its `command` after `lab down`, which removes the sockets' folder | trying it | the agent makes the folder |
 
 All three lie in the moment between two states, which no scenario stays in for long.
