@@ -137,6 +137,8 @@ fn main() {
         for inputs in steps {
             let signatures = inputs.len();
             host.certify(service.name, inputs);
+            // For some seconds after a burst, members are still busy with it.
+            std::thread::sleep(Duration::from_secs(if signatures > 100 { 5 } else { 0 }));
             let [p50, p99] = host.time(service);
             let added = [p50 - bare[0], p99 - bare[1]];
             let name = service.name;

@@ -20,7 +20,7 @@ struct {
     u32 heap_top;
     u32 has_shadow;
     volatile u32 strays; /* The host counts accesses that are far outside their object, */
-    volatile u32 cells;  /* and the cells that it has lent to huge blocks. */
+    volatile u32 cells;  /* and the cells that it has lent. */
     u32 liar;     /* The outermost call under way, or the field, that promised more of the request than there is, */
     u32 promised; /* and how much, from the start of the request. */
 } cordon_state;
@@ -32,6 +32,9 @@ void cordon_main(const uint8_t *data, size_t size);
 /* The host notes the fault, and returns a harmless address to use in place of the bad one. */
 void *cordon_fault(u64 base, u64 pointer, u64 size, u32 access);
 void *cordon_overrun(char *variable, u64 room, u32 label, u64 offset, u64 size, u32 access);
+/* What an overflow has left from `pointer` on, once `writing` more is put there: its address, with
+ * its size in the upper half. */
+u64 cordon_annex(u64 pointer, u64 writing);
 void cordon_misuse(u32 misuse, u64 subject);
 void cordon_spoiled(u64 pointer, u32 label);
 _Noreturn void cordon_give_up(void);
@@ -53,6 +56,7 @@ static INLINE struct object *object_of(u64 pointer) { return in_slot(pointer >> 
 static INLINE void *address_of(u64 pointer) { return (void *)(u64)(u32)pointer; }
 static INLINE u64 tag(u64 slot, u64 address) { return slot << SLOT_SHIFT | BIAS | address; }
 static INLINE int writable(u64 pointer) { return pointer >= (u64)cordon_read_only_slots << SLOT_SHIFT; }
+static INLINE u64 least(u64 a, u64 b) { return a < b ? a : b; }
 static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room && size <= room - offset; }
 
 #include "checks/poison.h"

@@ -86,20 +86,31 @@ static void copy_bytes(void *to, const void *from, u64 size) {
 void cordon_fill(void *to, int byte, size_t size) {
     if (is_unbacked(to, size))
         while (size) *byte_at(to, --size, WRITE) = byte;
-    size = span(to, size, WRITE);
-    if (size) fill(address_of((u64)to), byte, size);
+    u64 room = span(to, size, WRITE);
+    if (room) fill(address_of((u64)to), byte, room);
+    if (!cordon_thorough || room == size) return;
+    u64 annex = cordon_annex((u64)to + room, size - room);
+    if (annex) __builtin_memset(address_of(annex), byte, least(annex >> 32, size - room));
 }
 
 void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
     if (is_unbacked(to, size) || is_unbacked(from, size)) return copy_bytes(to, from, size);
     u64 target = (u64)to, source = (u64)from;
     u64 readable = span(from, size, 0), room = span(to, size, WRITE);
+    if (cordon_thorough && readable > room) {
+        u64 annex = cordon_annex(target + room, readable - room);
+        if (annex) __builtin_memmove(address_of(annex), address_of(source + room), least(annex >> 32, readable - room));
+    }
     if (!room) return;
     if (readable > room) readable = room;
     if (!may_overlap && target != source && (target - source < readable || source - target < readable))
         cordon_misuse(OVERLAP, target);
     if (readable) __builtin_memmove(address_of(target), address_of(source), readable);
-    if (readable < room) __builtin_memset(address_of(target + readable), 0, room - readable);
+    if (cordon_thorough && readable < room) {
+        u64 annex = cordon_annex(source + readable, 0);
+        __builtin_memset(address_of(target + readable), 0, room - readable);
+        if (annex) __builtin_memmove(address_of(target + readable), address_of(annex), least(annex >> 32, room - readable));
+    }
     /* Many harnesses parse a private copy. It stands for the request when a bug is named. */
     if (cordon_thorough && source == request && size == request_size) {
         struct object *object = object_of(target);

@@ -44,8 +44,8 @@ static INLINE u64 *true_size(struct object *partial) { return address_of(partial
 INLINE size_t cordon_left(const void *pointer) {
     struct object *object = object_of((u64)pointer);
     u64 size = (object->label & (PARTIAL | DEAD)) == PARTIAL ? *true_size(object) : object->size;
-    u64 offset = (u64)pointer - object->start;
-    return offset < size ? size - offset : 0;
+    u64 offset = (u64)pointer - object->start, left = offset < size ? size - offset : 0;
+    return cordon_thorough && cordon_state.cells ? left + (cordon_annex((u64)pointer + left, 0) >> 32) : left;
 }
 
 /* As under AddressSanitizer, an empty block has one byte and a new one starts as 0xbe. A block that
@@ -91,7 +91,7 @@ void cordon_release(void *block) {
 
 /* The block always gets a new slot, as it always moves under AddressSanitizer. It keeps its label,
  * so that how often a buffer has grown does not change the name of its bug. */
-void *cordon_resize(void *block, size_t size) {
+static INLINE void *resize(void *block, size_t size) {
     struct object *old = live_block((u64)block);
     if (!old) return cordon_allocate(size, 0);
     u32 label = (old->label & ~PARTIAL) | SETTLED, kept = old->size < size ? old->size : size;
@@ -115,6 +115,15 @@ void *cordon_resize(void *block, size_t size) {
     object_of((u64)moved)->label = label | (object_of((u64)moved)->label & PARTIAL);
     __builtin_memcpy(address_of((u64)moved), address_of((u64)block), kept);
     cordon_release(block);
+    return moved;
+}
+
+/* What had overflowed goes with it. */
+void *cordon_resize(void *block, size_t size) {
+    u64 room = cordon_room(block), annex = cordon_thorough && cordon_state.cells ? cordon_annex((u64)block + room, 0) : 0;
+    void *moved = resize(block, size);
+    u64 larger = cordon_room(moved);
+    if (annex && larger > room) __builtin_memcpy(address_of((u64)moved + room), address_of(annex), least(annex >> 32, larger - room));
     return moved;
 }
 

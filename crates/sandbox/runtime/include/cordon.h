@@ -13,9 +13,10 @@ void cordon_fill(void *to, int byte, size_t size);
 void cordon_read(const void *from, size_t size);
 void cordon_read_inside(const void *from, size_t size);
 void cordon_poison(const volatile void *start, size_t size, int poison);
-/* The bytes left in the object. For calls whose over-reads AddressSanitizer does not see. */
+/* The bytes left in the object, and in what has overflowed from it. For calls whose over-reads
+ * AddressSanitizer does not see. */
 size_t cordon_left(const void *pointer);
-/* Those of them that have memory: all, except in a huge block. */
+/* Those of them that can be read unchecked: no overflow, and only the start of a huge block. */
 size_t cordon_room(const void *pointer);
 size_t cordon_find(const void *from, int byte, size_t size);
 void cordon_longjmp(long frame, int place, int value);

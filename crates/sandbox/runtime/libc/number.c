@@ -43,7 +43,7 @@ long atol(const char *text) { return strtol(text, 0, 10); }
 long long atoll(const char *text) { return strtol(text, 0, 10); }
 
 /* AddressSanitizer does not look inside strtod, so here the end of the object ends the number. */
-static int peek(const char *s) { return cordon_left(s) || !s ? *s : 0; }
+static int peek(const char *s) { return cordon_room(s) || cordon_left(s) || !s ? *s : 0; }
 
 static int skip_word(const char **s, const char *word) {
     size_t n = strlen(word);

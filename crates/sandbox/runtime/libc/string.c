@@ -64,8 +64,9 @@ void *memmem(const void *text, size_t n, const void *part, size_t length) {
 
 size_t strnlen(const char *s, size_t limit) {
     size_t room = cordon_room(s), n = cordon_find(s, 0, limit < room ? limit : room);
-    if (n == room && n < limit) cordon_read(s, n + 1);
-    else cordon_read_inside(s, n + (n < limit));
+    if (n < room || n == limit) return cordon_read_inside(s, n + (n < limit)), n;
+    cordon_read(s, n + 1);
+    for (size_t left = cordon_left(s); n < limit && n < left && s[n];) n++;
     return n;
 }
 size_t strlen(const char *s) { return strnlen(s, SIZE_MAX); }

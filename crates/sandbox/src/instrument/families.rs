@@ -3,7 +3,8 @@
 //! `s = n < 16 ? local : malloc(n)` makes two objects, and so does a field that is allocated in one
 //! function and replaced in another; but overrunning either is the same bug. Objects that are ever
 //! assigned to one variable or field form a family. Parameters join nothing, or every buffer that
-//! met a shared routine would be one.
+//! met a shared routine would be one. But a routine that decides when to replace its callers'
+//! buffers, as `append(&buffer, &size, c)` does, is a growable type, and joins them.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -28,6 +29,8 @@ struct Graph {
     assignments: Vec<[usize; 2]>,
     /// What a function returns, and a call's result.
     returns: Vec<[usize; 2]>,
+    /// What a parameter points to, and the caller's variable that it is.
+    lent: Vec<[usize; 2]>,
     /// For a site, and whether it writes, the pointer through which it accesses bytes.
     buffers: BTreeMap<(u32, bool), usize>,
 }
@@ -43,6 +46,7 @@ pub fn record(context: &Context, sites: &mut SiteTable) {
     for &[to, from] in &graph.assignments {
         joined.union(to, from);
     }
+    graph.follow(&graph.lent, &mut joined);
     let (families, heads) = (graph.relatives(&joined), graph.heads(&joined));
     for (&(site, write), &pointer) in &graph.buffers {
         if let Some(&head) = heads.get(&joined.find(pointer)) {
@@ -50,21 +54,8 @@ pub fn record(context: &Context, sites: &mut SiteTable) {
         }
     }
     // The nodes of a tree come from many constructors, and one early free can hit any of them.
-    loop {
-        let heads = graph.heads(&joined);
-        let made = graph
-            .returns
-            .iter()
-            .filter(|[returned, _]| heads.contains_key(&joined.find(*returned)));
-        let made: Vec<_> =
-            made.filter(|[returned, result]| !joined.equiv(*returned, *result)).collect();
-        if made.is_empty() {
-            return sites.relate(families, graph.relatives(&joined));
-        }
-        for &[returned, result] in made {
-            joined.union(returned, result);
-        }
-    }
+    graph.follow(&graph.returns, &mut joined);
+    sites.relate(families, graph.relatives(&joined));
 }
 
 impl Graph {
@@ -78,6 +69,17 @@ impl Graph {
             Node::Object(label) => Some((*label, *index)),
             Node::Holder(_) => None,
         })
+    }
+
+    /// Joins each pair whose first, in a callee, can hold an object, until there are no more.
+    fn follow(&self, pairs: &[[usize; 2]], joined: &mut UnionFind<usize>) {
+        let mut changed = true;
+        while std::mem::take(&mut changed) {
+            let heads = self.heads(joined);
+            for &[inner, outer] in pairs {
+                changed |= heads.contains_key(&joined.find(inner)) && joined.union(inner, outer);
+            }
+        }
     }
 
     /// The lowest label in each set that has one.
@@ -104,15 +106,20 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn run(&mut self) {
+        let roles = &self.context.roles;
+        let manages = !roles.obedient.contains(self.function.name.as_str())
+            && self.function.calls().any(|call| roles.allocates(call));
         for Instruction { result, op, text, line } in &self.function.body {
             self.note_buffers(op, *line);
             if let Op::Call(call) = op {
                 self.note_capacity(call);
+                self.note_lent(call);
             }
             let (holder, assigned) = match (op, result) {
-                (Op::Access { ty, address, stored: Some(value), .. }, _) if ty == "ptr" => {
-                    (self.cell(address), value)
-                }
+                (Op::Access { ty, address, stored: Some(value), .. }, _) if ty == "ptr" => (
+                    self.cell(address).or_else(|| self.pointee(address).filter(|_| manages)),
+                    value,
+                ),
                 (Op::Return, _) if text.starts_with("ret ptr") => {
                     (Some(self.function.name.clone()), text)
                 }
@@ -163,6 +170,28 @@ impl<'a> Walk<'a> {
                 self.sites.entrust(&call.callee, label);
             }
         }
+    }
+
+    fn note_lent(&mut self, call: &'a Call) {
+        let Some(callee) = self.context.linked.functions.get(&call.callee) else { return };
+        for (parameter, argument) in callee.parameters.iter().zip(&call.arguments) {
+            if parameter.ty == "ptr"
+                && let Some(outer) =
+                    self.cell(&argument.value).or_else(|| self.pointee(&argument.value))
+            {
+                let inner = format!("{}{}*", callee.name, parameter.value);
+                let pair = [inner, outer].map(|name| self.graph.node(Node::Holder(name)));
+                self.graph.lent.push(pair);
+            }
+        }
+    }
+
+    /// What `*parameter` is called, if this address is a parameter's value.
+    fn pointee(&self, address: &str) -> Option<String> {
+        let Op::Access { address: variable, .. } = &self.values.get(address)?.op else {
+            return None;
+        };
+        Some(self.local(variable.strip_suffix(".addr")?) + "*")
     }
 
     /// The label and length of an array, or of the one block that a variable is ever given.

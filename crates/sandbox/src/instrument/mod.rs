@@ -210,7 +210,9 @@ fn define_global(global: &Global, context: &Context) -> String {
 fn declare(function: &Function) -> Option<String> {
     let attributes = match function.source_name.as_str() {
         "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
-        "cordon_fault" | "cordon_overrun" | "cordon_misuse" | "cordon_spoiled" => "#1",
+        "cordon_fault" | "cordon_overrun" | "cordon_annex" | "cordon_misuse" | "cordon_spoiled" => {
+            "#1"
+        }
         "cordon_give_up" => "nounwind cold noreturn",
         _ => "",
     };

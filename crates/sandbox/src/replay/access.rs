@@ -1,13 +1,16 @@
 //! An access that failed its check: how far it strayed, and where it is made instead.
 
 use std::collections::BTreeMap;
+use std::ffi::CStr;
 
 use super::memory::{CELL_BYTES, Counter, Memory, Object};
 use super::trip::{Kind, Stop};
 use crate::layout::{self, HEAP_END, POISON_SLOT, SCRATCH, SHADOW_START, access};
 
 /// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
-const ZERO_READS: u64 = 32;
+pub const ZERO_READS: u64 = 32;
+/// How much of an overflow is kept.
+const ANNEX_BYTES: u64 = 4096;
 
 /// An access, counted from the start of its object.
 pub struct Access {
@@ -25,6 +28,11 @@ impl Access {
         }
     }
 
+    /// How far past the end of an object it starts, if it does.
+    pub fn beyond(&self, room: u64) -> Option<u64> {
+        u64::try_from(self.offset).ok()?.checked_sub(room)
+    }
+
     /// AddressSanitizer skips exempt functions, and looks only at the first 8-byte granule of a
     /// load that ought to be aligned.
     pub fn escapes_sanitizer(&self, room: u64) -> bool {
@@ -33,7 +41,7 @@ impl Access {
             || (self.flags & access::ALIGNED_LOAD != 0 && starts_in_whole_granule)
     }
 
-    /// Prepares the scratch area to take this access, which has now failed `times` times.
+    /// Prepares the scratch area to take this access, which is the `times`th of a search.
     pub fn divert(&self, memory: &mut Memory, times: u64) -> Result<u64, Stop> {
         if self.flags & access::RANGE == 0 {
             let scratch =
@@ -51,9 +59,31 @@ impl Access {
     }
 }
 
-/// Memory for accesses that are inside a huge block, but beyond the part that has any.
+/// What has been written past the end of an object. Natively it would be there to be read back,
+/// and a program that found it gone might give up before its next bug.
+pub struct Annex {
+    address: u64,
+    /// A byte for each of its bytes: 1 if written. The last is always 0.
+    written: Vec<u8>,
+    /// The trip that began it.
+    pub writer: usize,
+}
+
+impl Annex {
+    /// The address and size of what it holds from `beyond` on, once `writing` more is put there.
+    pub fn part(&mut self, beyond: u64, writing: u64) -> Option<(u64, u64)> {
+        let end = beyond.saturating_add(writing).min(ANNEX_BYTES);
+        self.written.get_mut(beyond as usize..end as usize)?.fill(1);
+        let held = CStr::from_bytes_until_nul(&self.written[beyond as usize..]).ok()?;
+        (!held.is_empty()).then(|| (self.address + beyond, held.count_bytes() as u64))
+    }
+}
+
+/// Memory that the host lends: for annexes, and for accesses that are inside a huge block but
+/// beyond the part that has any.
 #[derive(Default)]
 pub struct Cells {
+    lent: u64,
     /// By block, and place in it.
     addresses: BTreeMap<(u64, u64), u64>,
 }
@@ -66,15 +96,30 @@ impl Cells {
         access: &Access,
     ) -> Result<u64, Stop> {
         let offset = (access.offset as u64).checked_sub(block.size).ok_or(Stop::Exhausted)?;
-        let unused = HEAP_END + CELL_BYTES * self.addresses.len() as u64;
         let straddles = access.size > CELL_BYTES - offset % CELL_BYTES;
-        if straddles || access.flags & access::RANGE != 0 || unused == SHADOW_START {
+        if straddles || access.flags & access::RANGE != 0 {
             return Err(Stop::Exhausted);
         }
-        let cell = self.addresses.entry((block.start, offset / CELL_BYTES)).or_insert_with(|| {
-            memory.count(Counter::Cells);
-            unused
-        });
-        Ok(*cell + offset % CELL_BYTES)
+        let key = (block.start, offset / CELL_BYTES);
+        if !self.addresses.contains_key(&key) {
+            let cell = self.take(memory, CELL_BYTES)?;
+            self.addresses.insert(key, cell);
+        }
+        Ok(self.addresses[&key] + offset % CELL_BYTES)
+    }
+
+    pub fn annex(&mut self, memory: &mut Memory, writer: usize) -> Result<Annex, Stop> {
+        let written = vec![0; ANNEX_BYTES as usize + 1];
+        Ok(Annex { address: self.take(memory, ANNEX_BYTES)?, written, writer })
+    }
+
+    fn take(&mut self, memory: &mut Memory, bytes: u64) -> Result<u64, Stop> {
+        let address = HEAP_END + self.lent;
+        if address + bytes > SHADOW_START {
+            return Err(Stop::Exhausted);
+        }
+        self.lent += bytes;
+        (0..bytes / CELL_BYTES).for_each(|_| memory.count(Counter::Cells));
+        Ok(address)
     }
 }

@@ -28,6 +28,7 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
     Ok(match name {
         "cordon_fault" => Func::wrap(store, fault),
         "cordon_overrun" => Func::wrap(store, overrun),
+        "cordon_annex" => Func::wrap(store, annex),
         "cordon_misuse" => Func::wrap(store, misuse),
         "cordon_spoiled" => Func::wrap(store, |mut guest: Guest, pointer: u64, label: u32| {
             guest.data_mut().recorder.spoiled(pointer, label);
@@ -66,6 +67,12 @@ fn overrun(
     let (recorder, mut memory) = enter(&mut guest)?;
     let object = Object { start, size: room, label };
     Ok(recorder.overrun(&mut memory, None, object, Access { offset, size, flags })?)
+}
+
+/// The size is in the upper half.
+fn annex(mut guest: Guest, pointer: u64, writing: u64) -> Result<u64> {
+    let (recorder, memory) = enter(&mut guest)?;
+    Ok(recorder.annex(&memory, pointer, writing).map_or(0, |(address, size)| size << 32 | address))
 }
 
 fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {

@@ -95,6 +95,11 @@ impl Memory<'_> {
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
     }
 
+    /// The slot, if it is one of the heap's.
+    pub fn block(&self, slot: u64) -> Option<u64> {
+        (self.map.static_slots.into()..FIRST_STACK_SLOT).contains(&slot).then_some(slot)
+    }
+
     /// Undoes all that a request can have written, so that the next one sees nothing of it.
     pub fn reset(&mut self, variables: &[u8], lowest_stack: u64) {
         let State { heap_top, has_shadow, cells, .. } = self.state();

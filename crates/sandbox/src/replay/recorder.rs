@@ -1,9 +1,9 @@
-//! Notes each failed check, and lets the program carry on unharmed: a bad write is dropped and a
-//! bad read gets a made-up value. That is why one fault cannot hide another.
+//! Notes each failed check, and lets the program carry on unharmed: a bad write goes elsewhere, and a
+//! bad read gets that or a made-up value. That is why one fault seldom hides another.
 
 use std::collections::BTreeMap;
 
-use super::access::{Access, Cells};
+use super::access::{Access, Annex, Cells};
 use super::memory::{Counter, Memory, Object, State};
 use super::trip::{Kind, Place, Stop, Trip};
 use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
@@ -50,11 +50,13 @@ struct Wound {
     label: u32,
     trip: usize,
     offset: i64,
+    annex: Option<Annex>,
 }
 
 #[derive(Default)]
 pub struct Recorder {
     pub trips: Vec<Trip>,
+    request_bytes: u64,
     faults_left: u64,
     ignored: u64,
     index: BTreeMap<(Place, u32, [u32; 2]), usize>,
@@ -69,7 +71,12 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(request_bytes: usize) -> Recorder {
-        Recorder { faults_left: FAULTS_MIN + 16 * request_bytes as u64, ..Recorder::default() }
+        let request_bytes = request_bytes as u64;
+        Recorder {
+            request_bytes,
+            faults_left: FAULTS_MIN + 16 * request_bytes,
+            ..Recorder::default()
+        }
     }
 
     /// An access through a pointer failed. Returns the address to use instead.
@@ -106,10 +113,7 @@ impl Recorder {
             _ if base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
             _ if access.reach(object.size).1 == 0 => (Kind::WildPointer, 0),
-            _ => {
-                let on_heap = (memory.map.static_slots.into()..FIRST_STACK_SLOT).contains(&slot);
-                return self.overrun(memory, on_heap.then_some(slot), object, access);
-            }
+            _ => return self.overrun(memory, memory.block(slot), object, access),
         };
         if flags & access::EXEMPT != 0 && kind != Kind::WildPointer {
             return self.ignore(memory, &access);
@@ -154,19 +158,7 @@ impl Recorder {
             if extent > FAR_BYTES {
                 memory.count(Counter::Strays);
             }
-            let key = block.ok_or(object.label);
-            let wound = self.wounds.get(&key);
-            let label = wound.map_or(object.label, |wound| wound.label);
-            let follows = wound.filter(|wound| self.continues(wound, &access, object.size));
-            let culprit = Culprit::of_overrun(&memory.state(), label, &access);
-            let lost = self.lost_writes.get(&(label & label::SITE_MASK)).filter(|_| !culprit.write);
-            let follows = follows.map(|wound| wound.trip).or(lost.copied());
-            let trip = self.note(culprit, kind, label, follows)?;
-            self.trips[trip].extent = self.trips[trip].extent.max(extent);
-            if self.wounds.len() < TRIPS_MAX || self.wounds.contains_key(&key) {
-                self.wounds.insert(key, Wound { label, trip, offset: access.offset });
-            }
-            access.divert(memory, self.trips[trip].checks)?
+            self.wound(memory, block.ok_or(object.label), &object, &access)?
         };
         // A word that straddles the end still reads its own bytes: the caller may mask off the rest.
         let inside = access.size.saturating_sub(extent) as usize;
@@ -179,6 +171,52 @@ impl Recorder {
             memory.bytes.copy_within(start..start + inside, SCRATCH.start);
         }
         Ok(scratch)
+    }
+
+    /// Notes an overrun, and finds where it is to be made instead.
+    fn wound(
+        &mut self,
+        memory: &mut Memory,
+        key: Result<u64, u32>,
+        object: &Object,
+        access: &Access,
+    ) -> Result<u64, Stop> {
+        let mut annex = self.wounds.get_mut(&key).and_then(|wound| wound.annex.take());
+        let (wound, (kind, extent)) = (self.wounds.get(&key), access.reach(object.size));
+        let label = wound.map_or(object.label, |wound| wound.label);
+        let culprit = Culprit::of_overrun(&memory.state(), label, access);
+        let write = culprit.write;
+        let beyond = access.beyond(object.size).filter(|_| access.flags & access::RANGE == 0);
+        let place = |annex: &mut Annex| {
+            let (address, size) = annex.part(beyond?, if write { access.size } else { 0 })?;
+            (size >= access.size).then_some((address, annex.writer))
+        };
+        let mut kept = annex.as_mut().and_then(place);
+        let lost = self.lost_writes.get(&(label & label::SITE_MASK)).copied();
+        let reads_back = kept.map(|(_, writer)| writer).or(lost).filter(|_| !write);
+        let follows = wound.filter(|wound| self.continues(wound, access, object.size));
+        let follows = follows.map(|wound| wound.trip).or(reads_back);
+        let trip = self.note(culprit, kind, label, follows)?;
+        let times = self.trips[trip].advance(extent, access.size, self.request_bytes);
+        if self.wounds.len() < TRIPS_MAX || self.wounds.contains_key(&key) {
+            if write && annex.is_none() {
+                kept = place(annex.insert(self.cells.annex(memory, trip)?));
+            }
+            self.wounds.insert(key, Wound { label, trip, offset: access.offset, annex });
+        }
+        kept.map_or_else(|| access.divert(memory, times), |(address, _)| Ok(address))
+    }
+
+    /// For the C library, which moves ranges by itself: see [`Annex::part`].
+    pub fn annex(&mut self, memory: &Memory, pointer: u64, writing: u64) -> Option<(u64, u64)> {
+        let (slot, object) = (pointer >> SLOT_SHIFT, memory.object(pointer >> SLOT_SHIFT));
+        let beyond = pointer.checked_sub(object.start)?.checked_sub(object.size)?;
+        let wound = self.wounds.get_mut(&memory.block(slot).ok_or(object.label))?;
+        wound
+            .annex
+            .as_mut()
+            .filter(|_| object.label & (label::DEAD | label::PARTIAL) == 0)?
+            .part(beyond, writing)
     }
 
     pub fn spoiled(&mut self, pointer: u64, label: u32) {
@@ -247,7 +285,16 @@ impl Recorder {
             return Err(Stop::Exhausted);
         }
         if index == self.trips.len() {
-            self.trips.push(Trip { place, label, blamed, reader, extent: 0, follows, checks: 0 });
+            self.trips.push(Trip {
+                place,
+                label,
+                blamed,
+                reader,
+                extent: 0,
+                follows,
+                checks: 0,
+                advances: 0,
+            });
         }
         let trip = &mut self.trips[index];
         trip.follows = follows.and(trip.follows);

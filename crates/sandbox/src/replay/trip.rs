@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::access::ZERO_READS;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     Overrun,
@@ -38,6 +40,22 @@ pub struct Trip {
     pub follows: Option<usize>,
     /// How many there were.
     pub checks: u64,
+    /// How many of them went farther than any before.
+    pub advances: u64,
+}
+
+impl Trip {
+    /// Takes in an overrun, and says how far a search has got with it. Scattered reads are no
+    /// search, and get zeros however many there are, unless they outnumber the request's bytes.
+    pub(super) fn advance(&mut self, extent: u64, size: u64, request_bytes: u64) -> u64 {
+        self.advances += u64::from(extent > self.extent);
+        self.extent = self.extent.max(extent);
+        match self.checks > request_bytes + 1024 {
+            true => self.checks,
+            false if self.advances > ZERO_READS => extent / size.max(1),
+            false => 0,
+        }
+    }
 }
 
 /// Why a run ended early.

@@ -193,6 +193,40 @@ static void list(const uint8_t *p, size_t n) { if (n == 2) (p[1] ? pass_bytes : 
 /* K: an over-read of a block that holds the whole request, if K comes first, or else a part. */
 static void scan_copy(const uint8_t *p, size_t n) { for (char *c = memcpy(malloc(n), p, n); *c != ';';) c++; }
 
+/* L: a routine that grows its callers' buffers too late. */
+static void append(char **buffer, size_t *size, size_t *used, int c) {
+    if (*used > *size) { char *larger = realloc(*buffer, *size *= 2); *buffer = larger; }
+    (*buffer)[(*used)++] = c;
+}
+static void append_all(char **buffer, size_t size, const uint8_t *p, size_t n) { for (size_t used = 0; used < n;) append(buffer, &size, &used, p[used]); }
+static void read_tag(const uint8_t *p, size_t n) { char *tag = malloc(8); append_all(&tag, 8, p, n); }
+static void read_text(const uint8_t *p, size_t n) { char *text = malloc(16); append_all(&text, 16, p, n); }
+
+/* M, N: faults after which the request is given up, unless the program reads what it would natively:
+ * the whole of what overflowed, and zeros however often. */
+static int parse_number(const uint8_t *p, size_t n) {
+    char digits[8], copied[300], *end;
+    if (n >= sizeof copied) return 1;
+    memcpy(digits, p, n), digits[n] = 0;
+    return strtod(digits, &end), end == digits + n && !memcmp(strcpy(copied, digits), p, n) && strlen(digits) == n;
+}
+static int translate(const uint8_t *p, size_t n) {
+    static const int table[4];
+    while (n--) if (table[*p++]) return 0;
+    return 1;
+}
+
+/* O: the same for one element too many, written with a gap and read after the block has grown. */
+static int push(size_t n) {
+    struct level { char state; long unused, *value; } *stack = calloc(2, sizeof *stack);
+    long value = 7;
+    if (n > 3) return 1;
+    stack[n].value = &value, stack[n].state = 1;
+    if (*stack[n].value != 7) return 0;
+    stack = realloc(stack, 4 * sizeof *stack);
+    return n != 2 || stack[n].state == 1;
+}
+
 /* y, z, Z: no bug, but more memory than the sandbox has: kept, zeroed again, or grown. */
 static void hoard(void) { char *s = malloc(1 << 30); s[0] = 1, s[(1 << 30) - 1] = 2; if (s[(1 << 30) - 1] != 2) reply[sink | 32] = 0; }
 static void churn(void) { char *s = calloc(20, 1 << 20); if (s[70000]++) reply[sink | 32] = 0; free(s); }
@@ -257,6 +291,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'I': option(p, n); break;
         case 'J': list(p, n); break;
         case 'K': scan_copy(data, size); break;
+        case 'L': (n && *p == 't' ? read_tag : read_text)(p, n); break;
+        case 'M': if (!parse_number(p, n)) return 0; break;
+        case 'N': if (!translate(p, n)) return 0; break;
+        case 'O': if (!push(n)) return 0; break;
         }
     }
     return 0;
