@@ -93,6 +93,11 @@ impl Layout {
         self.home(host).join("agent.toml")
     }
 
+    /// Each host has its own. In a shared one, hosts would wait in line for its lock.
+    pub fn log(&self, host: HostId) -> PathBuf {
+        self.home(host).join("agent.log")
+    }
+
     pub fn data(&self, host: HostId) -> PathBuf {
         self.home(host).join("data")
     }

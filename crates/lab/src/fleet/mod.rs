@@ -39,7 +39,6 @@ pub struct Fleet {
     /// The first committee.
     pub founders: Vec<HostId>,
     program: PathBuf,
-    log: PathBuf,
     /// Whether hosts read the board. If not, they run exactly as in production.
     on_board: bool,
 }
@@ -50,7 +49,6 @@ impl Fleet {
         scenario: &Scenario,
         layout: Layout,
         services: &[Built],
-        log: &Path,
         on_board: bool,
     ) -> Result<Self> {
         check_room(layout.local().len())?;
@@ -58,10 +56,8 @@ impl Fleet {
         fs::create_dir_all(&sockets)?;
         let api = Api::new(sockets);
         let (id, founders) = founding::found(scenario, &layout, &api, services)?;
-        fs::write(log, "").with_context(|| format!("cannot write {}", log.display()))?;
-        let processes = Processes::new(OpenOptions::new().append(true).open(log)?)?;
-        let (program, log) = (std::env::current_exe()?, log.into());
-        Ok(Self { layout, api, processes, id, founders, program, log, on_board })
+        let (processes, program) = (Processes::new()?, std::env::current_exe()?);
+        Ok(Self { layout, api, processes, id, founders, program, on_board })
     }
 
     pub fn command(&self, host: HostId) -> Vec<String> {
@@ -80,7 +76,17 @@ impl Fleet {
         hosts: &[HostId],
         first: impl Fn(HostId) -> Result<()> + Sync,
     ) -> Result<()> {
-        self.processes.start(hosts, |host| first(host).map(|()| self.command(host)))
+        self.processes.start(hosts, |host| {
+            first(host)?;
+            let log = OpenOptions::new().create(true).append(true).open(self.layout.log(host))?;
+            Ok((self.command(host), log))
+        })
+    }
+
+    /// The last line of a host's log.
+    pub fn last_words(&self, host: HostId) -> String {
+        let said = fs::read_to_string(self.layout.log(host)).unwrap_or_default();
+        format!("its log ends with: {}", said.lines().next_back().unwrap_or("(nothing)"))
     }
 
     /// Starts this machine's hosts and waits until all are ready. Members go first, because
@@ -100,17 +106,13 @@ impl Fleet {
     async fn await_ready(&self, host: HostId) -> Result<()> {
         let since = Instant::now();
         while self.api.status(host).await.is_none_or(|status| !status.ready) {
-            let problem = match self.processes.reap().first() {
-                Some((dead, how)) => format!("host {dead} ended as it started ({how})"),
-                None if since.elapsed() > BOOT_PATIENCE => format!("host {host} never got ready"),
-                None => {
-                    tokio::time::sleep(Duration::from_millis(25)).await;
-                    continue;
-                }
-            };
-            let said = fs::read_to_string(&self.log).unwrap_or_default();
-            let last = said.lines().next_back().unwrap_or("(empty)");
-            bail!("{problem}; {} ends with: {last}", self.log.display());
+            if let Some((dead, how)) = self.processes.reap().first() {
+                bail!("host {dead} ended as it started ({how}); {}", self.last_words(*dead));
+            }
+            if since.elapsed() > BOOT_PATIENCE {
+                bail!("host {host} never got ready; {}", self.last_words(host));
+            }
+            tokio::time::sleep(Duration::from_millis(25)).await;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
+use rustix::process::setpriority_pgrp;
 
 use crate::history::HostId;
 
@@ -21,8 +22,6 @@ pub struct Processes {
     parents: rayon::ThreadPool,
     children: Mutex<BTreeMap<HostId, Child>>,
     dying: Mutex<Vec<Child>>,
-    /// Every host's standard error. One shared descriptor, opened for appending.
-    log: File,
     /// The CPU time of hosts that the lab has killed.
     spent_us: AtomicU64,
     /// Held for reading while a host is being started, so that none slips past `close`.
@@ -30,27 +29,28 @@ pub struct Processes {
 }
 
 impl Processes {
-    pub fn new(log: File) -> Result<Self> {
+    pub fn new() -> Result<Self> {
         let parents = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
         let (children, dying, spent_us, closed) = Default::default();
-        Ok(Self { parents, children, dying, log, spent_us, closed })
+        Ok(Self { parents, children, dying, spent_us, closed })
     }
 
-    /// Starts `hosts` several at a time. `command` is called just before each starts.
+    /// Starts `hosts` several at a time. `command` is called just before each starts, and gives
+    /// its arguments and the file for its standard error.
     pub fn start(
         &self,
         hosts: &[HostId],
-        command: impl Fn(HostId) -> Result<Vec<String>> + Sync,
+        command: impl Fn(HostId) -> Result<(Vec<String>, File)> + Sync,
     ) -> Result<()> {
         let start = |&host: &HostId| {
             let closed = self.closed.read();
             ensure!(!*closed, "the fleet is shutting down");
-            let argv = command(host)?;
+            let (argv, log) = command(host)?;
             let mut command = Command::new(&argv[0]);
             command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null());
             // In a group of its own, a host is spared the terminal's Ctrl-C, and the kernel
             // hangs it up if it is orphaned while paused.
-            let child = command.stderr(self.log.try_clone()?).process_group(0).spawn();
+            let child = command.stderr(log).process_group(0).spawn();
             let child = child.with_context(|| {
                 format!("cannot start host {host}: see `ulimit -u`, kernel.pid_max and free memory")
             })?;
@@ -82,6 +82,9 @@ impl Processes {
             hosts.iter().filter_map(|host| self.children.lock().remove(host)).collect();
         self.spent_us.fetch_add(doomed.iter().map(|child| cpu_us(pid(child))).sum(), Relaxed);
         for child in &doomed {
+            // An exit takes locks on the files that all hosts map. It must not hold them, or its
+            // place in the queue for them, while it waits behind hundreds of others for a core.
+            let _ = setpriority_pgrp(Some(rustix::process::Pid::from_child(child)), -20);
             let _ = kill(pid(child), Signal::SIGKILL);
         }
         self.dying.lock().extend(doomed);

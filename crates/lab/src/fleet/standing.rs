@@ -53,8 +53,7 @@ pub fn up(options: Up) -> Result<()> {
     if options.wan_rtt.is_some() {
         super::board(&scenario, &layout, None)?.set_weather(scenario.wan_rtt, 0.0);
     }
-    let log = dir.join("hosts.log");
-    let fleet = Fleet::found(&scenario, layout, &services, &log, options.wan_rtt.is_some())?;
+    let fleet = Fleet::found(&scenario, layout, &services, options.wan_rtt.is_some())?;
     crate::block_on(async {
         tokio::select! {
             biased;

@@ -64,6 +64,7 @@ impl Meter {
 
     fn notice_deaths(&self) {
         for (host, how) in self.stage.fleet.processes.reap() {
+            let how = format!("{how}; {}", self.stage.fleet.last_words(host));
             self.stage.record(Record::Died { host, how });
         }
     }

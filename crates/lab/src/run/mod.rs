@@ -135,8 +135,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     let plan = Plan::new(&scenario, &inputs)?;
     let recorder = Recorder::create(&options.out.join(HISTORY), layout.place)?;
     let board = fleet::board(&scenario, &layout, Some(std::process::id()))?;
-    let fleet =
-        Fleet::found(&scenario, layout, &inputs.built(), &options.out.join("hosts.log"), true)?;
+    let fleet = Fleet::found(&scenario, layout, &inputs.built(), true)?;
     if options.outside_faults {
         // Keys and configuration must outlast a power cut, as a real host's would.
         nix::unistd::syncfs(std::fs::File::open(&fleet.layout.dir)?)?;
