@@ -74,8 +74,14 @@ impl Member {
         Self { spacing, ..self }
     }
 
-    fn recall(&mut self, cx: Context, notes: Vec<Note>, out: &mut Vec<Output>) {
+    fn recall(&mut self, cx: Context, mut notes: Vec<Note>, out: &mut Vec<Output>) {
         self.agreement.abstains = cx.chain.height() < self.forgetful_through;
+        // Each start writes the notes again, so where one is damaged its copy comes out of turn.
+        notes.sort_by_key(|note| match note {
+            Note::Proof(..) => None,
+            Note::Vote(vote) => Some((vote.round, vote.phase)),
+            Note::Lock(polka) => Some((polka.round, Phase::Precommit)),
+        });
         let (mut votes, mut lock) = (Vec::new(), None);
         for note in notes {
             // That a note was read does not show that it is durable: after a failed sync the kernel

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_committee::Note;
-use cordon_ledger::{Block, Chain, Height, HostId, Signature, Standing};
+use cordon_committee::{Intent, Note};
+use cordon_ledger::{Block, Chain, Entry, Height, HostId, Signature, Standing};
 
 use crate::{Catch, Record};
 
@@ -57,7 +57,7 @@ impl Recovery {
                     self.voted_through = self.voted_through.max(height);
                 }
                 let notes = self.notes.entry(height).or_default();
-                if !notes.contains(&note) {
+                if !notes.contains(&note) && !lacks_a_proof(&note, notes) {
                     notes.push(note);
                 }
                 if self.notes.len() > NOTED_HEIGHTS_MAX {
@@ -85,4 +85,15 @@ impl Recovery {
         self.lost |= checked.is_err();
         self.unchecked.clear();
     }
+}
+
+/// A power cut can tear a proof and keep the prevote that was written after it. That was never synced,
+/// so never sealed, and sealing it now could make a polka that nobody can prove or get past. Only
+/// `earlier` records count, so that a vote which was left out once does not come back at a later start.
+fn lacks_a_proof(note: &Note, earlier: &[Note]) -> bool {
+    let Note::Vote(Intent { batch: Some(batch), .. }) = note else { return false };
+    let is_proved = |entry: &Entry| {
+        earlier.iter().any(|note| matches!(note, Note::Proof(of, _) if of == entry))
+    };
+    !batch.entries().iter().all(is_proved)
 }

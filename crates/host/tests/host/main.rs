@@ -3,6 +3,7 @@
 mod hostile;
 mod paging;
 mod rank;
+mod recall;
 mod roll;
 mod vouchers;
 
