@@ -38,6 +38,18 @@ library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 
   trial. The check now takes the object from the pointer that was indexed.
 - Charging a step for 16 bytes copied let a `calloc` of 16 KB for each 3-byte record exhaust the
   budget. It is now 128.
+- We thought that dropping a bad write was harmless. In the blind trial the program read its overflow
+  back, found it cut short, and gave up before its next bug. With made-up values that a parser refused,
+  that hid 250 variants which reach their bug natively. Overflows are now kept aside, and scattered reads
+  get zeros. The first fix kept only what had no gaps, and hid 377 others behind a half-written struct.
+- Two additions made correct programs fault, until a reviewer tried them: small arrays shared a granule
+  of poison, and `strtod` took the unbacked part of a huge block for an empty string.
+
+**Overruns that AddressSanitizer misses** are blocked here, and the trials count them against us: 8 to 10 in a
+million in one, and 0.5% in another, whose damaged requests often hit a planted negative index. To pass them
+we would have to copy a native layout, and there is no one layout: of that index's 128 values,
+`clang -O0` reports 101, `clang -O2` 53 and `gcc` 46. And an index that lands in another object is the very
+variant that an attacker wants. So we keep them blocked.
 
 **Speed.** Best of many runs, in µs, on a busy machine; two runs of the same code differ by 3%.
 
@@ -47,8 +59,18 @@ library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 
 | One saturating comparison in place of two | 43 | 975 | No |
 | Branch hints on the failing path | 42 | 932 | No |
 | Keeping a stepped pointer's origin, so its bounds are loaded once | 29 | 945 | Yes |
-| A check that traps, with a second copy of the code to replay on a fault (timed by marking the report `noreturn`) | 35 | 650 | No |
+| A check that traps, with a second copy of the code to replay on a fault | 35 | 650 | Yes, later |
 
-The last would bring cJSON to about the aim of three times native. It doubles the module and its
-compile time, and makes every exploit cost two replays, on the path that the fleet is timed by.
-So large documents miss the aim, at 4 to 5 times native.
+We first turned the last down, since it doubles the module and makes an exploit cost two replays. But large
+documents missed the aim without it, and a catch need not pay twice: it is expected to fault, so only the
+guard tries the quick copy. Later tries, on documents of 36 KB, best of 60:
+
+| cJSON | Quick copy | Thorough copy | Kept |
+|---|---|---|---|
+| As it was | 480 | 982 | |
+| The count of steps in a local, and not a global | 495 | 995 | No |
+| Short copies and fills done inline | 474 | 980 | No |
+| That, and `-O3` | 479 | 981 | No |
+| Checking each bound that is loaded from a struct (see `naming-bugs.md`) | 489 | 1,221 | Yes |
+
+So a large exploit's replay is no faster than it was: the last row took what the single replay gave.

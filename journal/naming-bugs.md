@@ -26,14 +26,35 @@ someone who had not seen the code (`trials/independent`) agreed on every fault, 
 | A node from one of three constructors, freed early | 70 of 100 | 0 | Families, through return values |
 | zlib: a read before a window that may be null | 123 of 375 | 0 | Null joins the family |
 | A 64-bit index | 77 of 108 | 0 | See `finding-faults.md` |
-| An overflow inside a struct spoils a pointer | 9 of 100 | 4 of 72 | Not solved |
+| An overflow inside a struct spoils a pointer | 9 of 100 | 0 | Remembering what was stored in fields that follow an array |
 
 We had assumed that one bug means one place of allocation. Families are a union-find over
 assignments that leaves out parameters, since with them every buffer that met `memcpy` would be one.
-They have a price: two of expat's planted bugs now share a name. The trial also lists bugs that were
-merged from the start: two functions that overrun one buffer, or two values of one growable type.
-Telling those apart means naming by the caller, which splits a bug that has several readers, so we
-left them.
+They have a price: buffers that are ever swapped or grown by one routine share their bugs' names.
+
+**Two bugs on one buffer** share a name, so we built the other choice too ("Try naming an overrun by its
+object and the function that is to blame", removed in the commit after it). On that trial, with 1,500
+variants for each service:
+
+| An overrun is named by | Bugs blocked before their report, of 114 | Variants allowed, of 18,062 |
+|---|---|---|
+| **Its object** | 21 | 0 |
+| Its object and the function to blame | 17 | 551 (Expat 162, zlib 349, a recursive decoder 40) |
+
+zlib's could perhaps be won back: there a null pointer kept the old name. Sixteen of the merged bugs
+are merged either way. They are one unterminated field, read by 17 library calls in one function.
+
+**Over-reads of the request** have no useful object, and go by function. That split one unchecked length
+among the handlers that believed it. Now the blame goes to the caller that promised too much, or to the
+struct's field that did. C marks neither, so we go by names such as `len` and `end`. A field's lie can be
+harmless, and a decoy could use it to rename a certified bug; so a fault also answers to the name that it
+would have had without. A cursor that is moved past the end is not treated so: whether the bug is the
+move or the reader that did not check, the code looks the same.
+
+**A second trial was blind** (`trials/blind`): 2,187 of 108,000 variants got through, all of one bug, in a
+routine that grows three buffers through `char **`. Families now follow such a parameter, if the routine
+allocates and decides for itself. Each new author has found a shape that the rules lacked, and we expect
+the next to find another. `docs/signatures.md` lists those that we know.
 
 **Tolerance** is keyed by the bug as well as the line. By line alone, a tolerated over-read in a
 shared `read_u16` excused a one-byte over-read of any buffer by any caller. The narrow key makes
