@@ -121,8 +121,7 @@ pub(crate) use cx;
 
 impl Host {
     /// The first step does what there is to do at a start.
-    pub fn new(now: Time, mut setup: Setup, mut disk: Recovery) -> Self {
-        disk.check();
+    pub fn new(now: Time, mut setup: Setup, disk: Recovery) -> Self {
         let mut rng = StdRng::from_seed(setup.seed);
         let mut out = Outbox::default();
         let cx = Context { now, me: setup.me, chain: &disk.chain };

@@ -1,21 +1,21 @@
-//! Rebuilds a host from its records, oldest first. Every certificate is checked again.
+//! Rebuilds a host from its records, oldest first.
+//!
+//! Certificates were checked before they were written, and the store authenticates what it reads.
+//! They are not checked again, which would make a restart slower with every block in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_committee::{Intent, Note};
-use cordon_ledger::{Block, Chain, Entry, Height, HostId, Signature, Standing};
+use cordon_ledger::{Chain, Entry, Height, HostId, Signature, Standing};
 
-use crate::{Catch, Record};
+use crate::{Catch, LoggedBlock, Record};
 
-/// Certificates are checked this many at a time, which halves the cost of each.
-const BLOCKS_PER_CHECK: usize = 128;
 /// Bounds memory when the log has a gap. More heights than this are never left unsynced.
 const NOTED_HEIGHTS_MAX: usize = 16;
 
 pub struct Recovery {
     pub(crate) chain: Chain,
     pub(crate) first_committee: Vec<HostId>,
-    unchecked: Vec<Block>,
     /// For heights that the log has not reached. A power cut can keep a note for one height and
     /// tear the block before it, and then the earlier height's votes are needed again.
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
@@ -30,7 +30,6 @@ impl Recovery {
         Self {
             first_committee: chain.committee().hosts().collect(),
             chain,
-            unchecked: Vec::new(),
             notes: BTreeMap::new(),
             voted_through: Height(0),
             catches: Vec::new(),
@@ -42,16 +41,11 @@ impl Recovery {
     pub fn add(&mut self, record: Record) {
         self.evidence.extend(record.evidence().map(|case| case.signature));
         match record {
-            Record::Block(logged) => {
-                // Blocks after a gap are of no use; they will be fetched again.
-                if logged.height.0 == self.chain.height().0 + self.unchecked.len() as u64 + 1 {
-                    self.unchecked.push(logged.block);
-                    self.notes.retain(|&height, _| height > logged.height);
-                }
-                if self.unchecked.len() == BLOCKS_PER_CHECK {
-                    self.check();
-                }
+            Record::Block(logged) if logged.height == self.chain.height().next() => {
+                self.install(logged)
             }
+            // Blocks after a gap are of no use; they will be fetched again.
+            Record::Block(_) => {}
             Record::Note(height, note) => {
                 if !matches!(note, Note::Proof(..)) {
                     self.voted_through = self.voted_through.max(height);
@@ -71,19 +65,20 @@ impl Recovery {
     }
 
     /// The log so far.
-    pub fn chain(&mut self) -> &Chain {
-        self.check();
+    pub fn chain(&self) -> &Chain {
         &self.chain
     }
 
-    pub(crate) fn check(&mut self) {
-        let catches = &mut self.catches;
-        let checked = self.chain.extend(&self.unchecked, |chain, _| {
-            let settled = |signature| matches!(chain.standing(signature), Standing::Enforced(_));
-            catches.retain(|catch| !catch.signatures().all(settled));
-        });
-        self.lost |= checked.is_err();
-        self.unchecked.clear();
+    fn install(&mut self, logged: LoggedBlock) {
+        // A block that does not follow is of another fleet's log.
+        let Some(certified) = self.chain.recall(logged.block, logged.previous) else {
+            self.lost = true;
+            return;
+        };
+        self.chain.install(certified);
+        self.notes.retain(|&height, _| height > logged.height);
+        let settled = |signature| matches!(self.chain.standing(signature), Standing::Enforced(_));
+        self.catches.retain(|catch| !catch.signatures().all(settled));
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a member makes of the notes that a power cut or a damaged disk has left it.
 
-use cordon_host::Record;
 use cordon_host::committee::{self, Intent, Note, Proof};
+use cordon_host::{LoggedBlock, Record};
 
 use super::*;
 
@@ -38,4 +38,23 @@ fn notes_are_recalled_in_the_order_of_their_steps() {
     let steps = [(Round(0), Phase::Precommit), (Round(1), Phase::Prevote)];
     let note = |&(round, phase)| Note::Vote(Intent { round, phase, batch: None });
     assert_eq!(sealed_after_restart(steps.iter().rev().map(note).collect()), steps);
+}
+
+#[test]
+fn a_restart_checks_no_seal_and_takes_no_block_of_another_fleet() {
+    struct Forbidden;
+    impl Verifier for Forbidden {
+        fn verify(&self, _: &[Claim]) -> bool {
+            panic!("a seal was checked");
+        }
+    }
+    let block = certify(&mut genesis(), &[Entry::Draw { epoch: Epoch(0), draw: 0 }]);
+    let mut records = Vec::new();
+    let log = |_: &Chain, installed| records.push(Record::Block(LoggedBlock::new(&installed, 0)));
+    genesis().extend(&[block], log).unwrap();
+    for (hosts, height) in [(12, Height(1)), (13, Height(0))] {
+        let mut disk = Recovery::new(genesis_of(hosts, 1, Arc::new(Forbidden)));
+        disk.add(records[0].clone());
+        assert_eq!(disk.chain().height(), height);
+    }
 }
