@@ -12,8 +12,8 @@ CONFIRM, INSTALL, ANSWER = 1, 2, 10
 def outbreaks(h):
     """For each bug that has no excuse: (bug, start, seconds to confirm, seconds to the last host, that host).
 
-    The clock starts at the first report to a healthy host, whatever the reply. The excuses are the
-    brief's: more than f members out, the reporter out, and overload, which here is a flood.
+    The clock starts at the first report to a healthy host, whatever the reply. The excuses are those
+    promised: more than f members out, the reporter out, and overload, which here is a flood.
     """
     first, found = {}, []
     for call in sorted(h.of["detections"], key=lambda call: call["sent"]):

@@ -21,7 +21,7 @@ No scenario had been edited.
 | Change | Verdict |
 |---|---|
 | *Test a missing case by spoiling it, since any host may now be its custodian* | Accepted. The old test was wrong: with the four members stopped, hosts 0 and 2 still had the case, and `cordon audit` rightly passed. The assertion is the same. As a control, host 0 alone with a sound store passes the audit, and with a spoiled one fails it with `found no evidence`, so the spoiling is the cause. The store drops a spoiled record, so this tests a missing case, as before, and not a forged one |
-| `no_quorum` keeps a committee sitting while only harmed hosts know of its handover | Accepted, though it **excuses more** than before. Thirteen records were judged both ways: it takes 19 of 8,969 outbreaks out of the deadlines, 17 of which had missed one. All 19 began in two episodes in which the whole committee could hear but not be heard, and each was confirmed within 0.6 s of the heal. The brief lets confirmation pause there. No check of safety uses it, and in the last full run it excused nothing more |
+| `no_quorum` keeps a committee sitting while only harmed hosts know of its handover | Accepted, though it **excuses more** than before. Thirteen records were judged both ways: it takes 19 of 8,969 outbreaks out of the deadlines, 17 of which had missed one. All 19 began in two episodes in which the whole committee could hear but not be heard, and each was confirmed within 0.6 s of the heal. Confirmation may pause there. No check of safety uses it, and in the last full run it excused nothing more |
 | The audit polls for 5 s after the load ends | Accepted. It used to stop looking while the last deadlines were running, and so charged its own pause to the hosts. Each deadline is measured from the same start against the same limit. The final wait for catches and evidence, which is no promised time, begins 5 s later |
 
 ## The lab's judge, against its definitions
@@ -69,3 +69,6 @@ to arrive before its service*, that one included.
 | `datacenter-20-behind.toml` | Accepted because the harder `datacenter-behind.toml` stays, unchanged, and is reported |
 | The lab's judge, moved | Read line by line: only names changed |
 | `captures.rs`, `building.rs`, `stock.rs`, the simulator's lies, the fuzzer's samples | The old assertions stand, and there are more |
+| The lab gives each host its own log, and raises a host's priority to kill it | Accepted. A run at 40,000 hosts had collapsed on the shared log's lock, which no real fleet has. No scenario, limit or judge changed |
+| Two worm scenarios double faster than they did | Harder |
+| The audit gains a fleet, two lies and the check `synced_first` | Made by the reader of this table, so **nobody else has read them**. They only add |
