@@ -3,7 +3,8 @@
 **The problem.** The prototypes favoured wasmi on toys and guessed at wasmtime for real parsers. Both
 were built behind the same runner ("Replay with wasmi too, to compare the engines") and run with the
 `guard` benchmark, one after the other, on a machine with a load of 90 to 230 on 32 cores. Start-up
-and memory are medians of 2,000 live processes.
+and memory are medians of 2,000 live processes. This was before a module had a quick copy; `docs/signatures.md`
+has wasmtime's present figures.
 
 | | wasmtime 48, precompiled | wasmi 2.0, lazy |
 |---|---|---|
