@@ -40,3 +40,19 @@ those, unused dependencies and licences, offline, in a second. It found one unus
 `.ci/run` took 18 min 21 s on two cores of a busy machine, from empty caches, and about 14 minutes of
 that was compiling. Three of them were a second build of the same program: `cargo build -p cordon`
 unifies features differently from `cargo test --workspace`.
+
+With that build gone, `scripts/check` was run again from an empty target folder, on two cores that it shared with other
+work (load 30 to 45, on 32 cores). It passed in 21 min 4 s: 4 min 45 s of Clippy, 9 min 34 s of building, 5 minutes of tests,
+and the rest for Spin and the audit. That is slower than before; we have no figure for two idle cores.
+
+## The two commands, on a bare Debian
+
+`debootstrap --variant=minbase bookworm` gave a system of 91 packages, with no compiler, Python or git. We added Rust 1.95,
+with its rustfmt and Clippy, and a fresh clone. Both commands worked the first time, as root, on ten busy cores:
+
+| | Time | Of which compiling | Result |
+|---|---|---|---|
+| `scripts/demo` | 4 min 46 s | 3 min 37 s | 625 hosts; every promise held |
+| `scripts/check` | 11 min 14 s | 5 min | 188 tests, the models and the short audit passed |
+
+Not tried: a user who needs `sudo`, and a toolchain without rustfmt or Clippy.
