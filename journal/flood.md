@@ -50,6 +50,37 @@ With no faults that shows no gain. The gain is under faults, and in what a strea
 | No address randomisation | About 10%, we think because processes then share the branch predictor | Not in a security daemon |
 | `SCHED_BATCH` | 381 ms against 392 (10,000 hosts, 6 outbreaks each) | No difference |
 
+## Why it still takes 1.7 times the floor
+
+We expected the flood and the cheaper check to pass gossipsub at 2,000 hosts on 32 cores. They did not: 85 ms
+against 70, and a floor of 52 ([benchmarks](../docs/benchmarks.md#against-others)). A profile of the first 70 ms
+of each delivery, on a Xeon that had other work, in µs for each host:
+
+| | |
+|---|---|
+| Curve arithmetic, which the floor does too | 390 |
+| The kernel: sending 52, entry and exit 23, waiting 16, receiving 13, the rest 20 | 125 |
+| Sealing and opening datagrams | 55 |
+| Allocating and copying | 55 |
+| The check's hashes | 25 |
+| Decoding and encoding | 20 |
+| Everything else | 95 |
+
+The lab's probes and the hosts' other threads are 4% of that. No one item is large. To be within 1.25 times the floor,
+all that is not the check would have to shrink by half, and most of it is the price of eight encrypted copies.
+
+We built two remedies, and ran the three builds in turn, three times. The machine was too busy for times to mean
+anything, so the figure is all CPU over the curve arithmetic's, which neither remedy touches.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| As it was | 1.99 | 2.17 | 2.16 |
+| A whole flood in one `sendmmsg` | 1.98 | 2.21 | 2.13 |
+| ... and its copies decoded once | 2.04 | 2.08 | 2.14 |
+
+That cannot show a gain of a few percent, and shows none larger, so neither was committed. A send costs what the kernel
+does for each datagram, and not the call. Not tried: a faster cipher, which could save 7% at most, and `recvmmsg`, 2%.
+
 ## A bug that only the full scenario showed
 
 In `all-at-once` a few dozen hosts got each block a second after the rest. We blamed the scheduler. They had
