@@ -24,8 +24,6 @@ use crate::{Message, Output, marshal, report};
 /// One marshal may lie either way, so it takes two to send a detector on or hold it back.
 const MARSHALS_NEEDED: usize = 2;
 const MARSHAL_WINDOWS: u32 = 2;
-/// An input of this size earns all the patience that there is for slow marshals.
-const COSTLY_BYTES: usize = 16 << 10;
 /// How long a marshal, and then a held detector, leave it to those who went ahead.
 const ADOPTED_STANDBY_MS: Range<u64> = 150..250;
 const HELD_STANDBY_MS: Range<u64> = 300..500;
@@ -176,7 +174,7 @@ impl Pursuit {
                 let input = self.input.clone();
                 out.push(Output::Send(vec![from], Message::Handoff { signature, input }));
             }
-            Message::Held(_) if self.heeds_marshals() && is_marshal() => {
+            Message::Held(_) if matches!(self.stage, Stage::Marshals { .. }) && is_marshal() => {
                 self.holding.insert(from);
                 if self.holding.len() == MARSHALS_NEEDED {
                     out.push(Output::Marshalled { signature, hold: true });
@@ -185,15 +183,6 @@ impl Pursuit {
             }
             // A busy peer is asked again at the next attempt, like a silent one.
             _ => {}
-        }
-    }
-
-    /// A detector that went ahead only because its marshals were slow still stands down for them.
-    fn heeds_marshals(&self) -> bool {
-        match self.stage {
-            Stage::Marshals { .. } => true,
-            Stage::Witnesses { .. } => self.attempts == 0 && self.wanting.is_empty(),
-            _ => false,
         }
     }
 
@@ -225,8 +214,7 @@ impl Pursuit {
         });
     }
 
-    /// `lag` is how long a host may wait for a core while the fleet takes a block.
-    pub fn on_due(&mut self, cx: Context, lag: Time, rng: &mut StdRng, out: &mut Vec<Output>) {
+    pub fn on_due(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
         self.tries = self.tries.saturating_add(1);
         match self.stage {
             Stage::HandedOver => {
@@ -235,14 +223,6 @@ impl Pursuit {
             }
             Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => {
                 self.ask_marshals(cx, windows + 1, out)
-            }
-            // Five marshals are seldom all dead. More likely they are slow, and a storm that went
-            // ahead without them would send each of its inputs to fifty hosts.
-            Stage::Marshals { windows }
-                if windows < 2 * MARSHAL_WINDOWS && self.wanting.is_empty() && !lag.is_zero() =>
-            {
-                self.ask_marshals(cx, windows + 1, out);
-                self.due += lag * self.input.len().min(COSTLY_BYTES) as u32 / COSTLY_BYTES as u32;
             }
             Stage::Marshals { .. } => self.go_ahead(cx, out),
             Stage::Witnesses { asked } => self.ask_witnesses(cx, asked, out),
