@@ -34,8 +34,13 @@ impl Clock {
         wall_us.saturating_add(offsets[after - 1].1)
     }
 
+    /// The first setting holds for the past too: after a power cut, hosts' disks have times from it.
     pub fn adjust(&self, offset: i64) {
-        self.0.write().push((wall_us(), offset));
+        let mut offsets = self.0.write();
+        if let [unset] = offsets.as_mut_slice() {
+            unset.1 = offset;
+        }
+        offsets.push((wall_us(), offset));
     }
 
     pub async fn sleep_until(&self, at: Micros) {
@@ -57,5 +62,18 @@ impl Sounding {
     pub fn new(asked_wall_us: i64, answer: Micros, heard_wall_us: i64) -> Self {
         let error = (heard_wall_us - asked_wall_us).abs() / 2;
         Self { offset: answer - (asked_wall_us + error), error }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_from_before_the_lab_was_resumed_takes_the_first_offset() {
+        let (clock, earlier) = (Clock::starting_now(), wall_us() - 60_000_000);
+        clock.adjust(-5);
+        clock.adjust(-7);
+        assert_eq!(clock.at(earlier), earlier - 5);
     }
 }
