@@ -27,6 +27,9 @@ inputs on one failing comparison.
 | `proxy` | Requests at the proxy | 5,000,000 | 284 |
 | `spoe` | HAProxy's frames | 5,000,000 | 395 |
 
+It was run twice more as the code changed, and found nothing: in full on "Fetch a whole batch's proofs in one trip...", and on
+"Recall a member's notes in order..." with all but `api` complete, which is 108,700,000 inputs.
+
 The cheap decoders make most of the count. `host` is the deepest, and was still finding new paths at the end.
 
 Inputs were at most 8 KB, so the one allocation bug that we know of (4 MB of empty lists) was found by

@@ -34,6 +34,11 @@ A seed replays on the code that it ran on. Any change to the protocol deals the 
 | A half-connected committee raced through rounds, and searched them all at each step | One seed ran for minutes; now 4 s | Late rounds run their full time |
 | A host nominated twice in one catch-up spun until its key was made | 8 in 623,100 | Clear the timer |
 | A record torn one byte short was completed by the next one's first byte | The store's test at every byte | An end mark |
+| A power cut tore a proof and kept the prevote after it, at two members. Both sealed it on restarting, and with a traitor made a polka that nobody could prove | The log stopped for good, in 1 seed of 469,800 | A prevote counts only if its proofs come before it on the disk |
+| A lock was damaged, and its copy from a later start was read after later votes. They were sealed again out of order, and by our reading an older lock could have been taken for the last | 1 of those 469,800 | Sort the notes |
+
+Dropping the unproved prevote when the member takes its seat was our first fix, and unsafe: it stays on the disk, and
+comes back if the proof is written later. What is left out must be left out at every start.
 
 Two of its alarms were its own fault: its operator restarted a host with new keys before the other members
 had the order. That is a real way to stop a committee, so the operating guide now says when to restart.
@@ -62,25 +67,33 @@ No safety promise was broken. Twelve seeds failed, all with 4 seats:
 
 **The whole million** ran on "Tell a restart from a fleet's first start...", in 19 minutes and 7 core-hours: 930,000
 seeds with 4 seats, 50,000 with 7 and 20,000 with 31. That was 4.7 billion steps, 10.0 million faults, 1.18 million
-handovers and 8.2 million blocks. No safety promise broke, and no height stalled. **One seed failed, and is not fixed:**
+handovers and 8.2 million blocks. No safety promise broke, and no height stalled. **One seed failed:**
 663824 (4 seats) confirmed in 1,063 ms. The catch came just after a restart and just before a handover, and the new
-members, whose keys were from before they restarted, answered busy until they had called the roll again.
+members, whose keys were from before they restarted, answered busy until they had called the roll again. That call is quicker now.
+
+**The million again.** A run on later code was stopped at 469,800 seeds, for the last two bugs in the table above. The first
+million had missed both, so a clean million is no proof. With them fixed, on "Recall a member's notes in order...", the whole
+million ran: 4.6 billion steps, 10.0 million faults, 1.18 million handovers and 8.5 million blocks. No safety promise broke, and no height
+stalled. **One seed failed, and is not fixed:** 19382 (31 seats) confirmed in 1,009 ms. A handover came just after the catch, and seated
+members who had restarted since they made their keys. Their roll calls took up to 0.7 s among ten traitors, who lied about heights.
+
+One later commit changed how a store is read, "Restart without checking the whole log's seals again". It passed 49,400 new seeds.
 
 ## Planted bugs
 
-All 17 are caught. Seeds that fail, of the first 250 with 4 seats:
+All 18 are caught, at the commit of that last million. Seeds that fail, of the first 250 with 4 seats:
 
 | Bug | Seeds | Bug | Seeds |
 |---|---|---|---|
 | A quorum of 2f | 250 | A vote before its sync | 250 |
-| Votes forgotten at a restart | 82 | A ballot never sent again | 55 |
-| A catch confirmed before its sync | 41 | A replay ignored | 22 |
-| One reporter counted twice | 18 | Members as reporters | 8 |
-| A motion with no quorum | 6 | A certificate of the last epoch | 4 |
-| A polka taken for a certificate | 4 | A lock forgotten at a restart | 3 |
-| Ready on one member's word | 3 | One signer in several seats | 2 |
-| An order nobody signed | 2 | The page cache trusted | first at seed 1,358 |
-| Only the highest notes recalled | none of 5,000; a script | | |
+| Votes forgotten at a restart | 91 | A ballot never sent again | 55 |
+| A catch confirmed before its sync | 44 | A replay ignored | 22 |
+| A certificate of the last epoch | 17 | One reporter counted twice | 13 |
+| Members as reporters | 12 | A motion with no quorum | 10 |
+| A polka taken for a certificate | 6 | An order nobody signed | 6 |
+| Ready below the vouched height | 2 | One signer in several seats | 2 |
+| A lock forgotten at a restart | 1 | The page cache trusted | first at seed 615 |
+| A voucher with false seals | first at seed 3,539 | Only the highest notes recalled | none of 5,000; a script |
 
 That last script took seven tries to fail on the bug. Packets in flight, and then the peers' ballots, kept
 handing the member the block that it had torn.
