@@ -72,3 +72,4 @@ to arrive before its service*, that one included.
 | The lab gives each host its own log, and raises a host's priority to kill it | Accepted. A run at 40,000 hosts had collapsed on the shared log's lock, which no real fleet has. No scenario, limit or judge changed |
 | Two worm scenarios double faster than they did | Harder |
 | The audit gains a fleet, two lies and the check `synced_first` | Made by the reader of this table, so **nobody else has read them**. They only add |
+| *Convert a resumed machine's earlier times with its first clock offset* | Accepted: the lab was wrong, and the judge is unchanged. A run with outside faults was judged to have taken 16 s to catch up. Its record and the mended one differ only in 36 times of 3 hosts, each 77.3 to 77.4 s before the fleet's median, and before the run began. That run is broken as recorded, holds as mended, and was not repeated |

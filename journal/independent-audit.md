@@ -46,4 +46,20 @@ were lost one after another, never more than f members' at once, took every copy
 An earlier run had lost 11 cases. That was put down to slow copying, and cases are now copied 16 at a time, which did not
 cure it: those 11 were all revoked too.
 
+## Real power cuts
+
+A kill keeps the page cache, and a vote that was lost shows from outside only if it leads to a fork. So the checker now reads each store
+after a cut, before its host starts, and holds it against every certificate seen so far. It needs no help from the agent.
+
+- **The cuts missed the commits.** They were planned on whole seconds, the load ticks every half second, and so all ten
+  fell 0.2 s after a block. The count of disks caught in the middle of a commit, 0 of 448, showed it. No machines were left for another run.
+- **Ordinary hosts lost little**, 1.4 s of log at most. The load has each save a catch every two seconds, which syncs its store.
+- Three hosts reported a lost disk after a cut. They had been wiped 15 s earlier, and the mark had never cleared. That is fixed.
+
+## Late at 72 hosts
+
+Late confirmations there had been put down to empty disks or to the machine. One cause was real: after a flood, members back
+from a cut fetched 32 proofs a trip, and new catches waited up to 8.5 s on a quiet machine. They now fetch a batch at once.
+On the final code a quiet machine gave no miss in 1,487 outbreaks at 72 hosts, and shortly before it a machine with 5.5 threads a core gave 570 in 761.
+
 The latest results are in [`docs/promises.md`](../docs/promises.md).
