@@ -34,5 +34,6 @@ for panel, (column, title) in zip(panels, PANELS.items()):
     panel.set_xticks([1e3, 1e4, 1e5, 1e6], ["1,000", "10,000", "100,000", "1,000,000"])
     panel.spines[["top", "right"]].set_visible(False)
     panel.grid(alpha=0.25)
+panels[0].set(ylim=(5, 1500), yscale="log", yticks=[10, 100, 1000], yticklabels=["10", "100", "1,000"])
 figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=min(len(series), 3), frameon=False)
 figure.savefig(sys.argv[1] if sys.argv[1:] else HERE.parents[1] / "docs/scale.svg", metadata={"Date": None})
