@@ -53,7 +53,7 @@ after a cut, before its host starts, and holds it against every certificate seen
 
 - **The cuts missed the commits.** They were planned on whole seconds, the load ticks every half second, and so all ten
   fell 0.2 s after a block. The count of disks caught in the middle of a commit, 0 of 448, showed it. No machines were left for another run.
-- **Ordinary hosts lost little**, 1.4 s of log at most. The load has each save a catch every two seconds, which syncs its store.
+- **Ordinary hosts lost little**, 1.4 s of log at most, probably because the load has each save a catch every two seconds.
 - Three hosts reported a lost disk after a cut. They had been wiped 15 s earlier, and the mark had never cleared. That is fixed.
 
 ## Late at 72 hosts
