@@ -15,8 +15,8 @@ PANELS = {
         "one-in-100": "1% detect",
         "one-in-10": "10% detect",
     },
-    "Faster worms, with 1% as detectors": {
-        "doubling-10ms": "set to double in 10 ms",
+    "Faster worms, by the doubling that was set; 1% detect": {
+        "doubling-10ms": "10 ms",
         "doubling-20ms": "20 ms",
         "doubling-50ms": "50 ms",
         "doubling-250ms": "250 ms",
