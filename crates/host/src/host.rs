@@ -134,7 +134,11 @@ impl Host {
             me: setup.me,
             now,
             gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
-            intake: Intake::new(setup.identity.clone(), StdRng::from_rng(&mut rng)),
+            intake: Intake::new(
+                setup.identity.clone(),
+                setup.push_time.saturating_sub(cordon_gossip::PUSH_TIME),
+                StdRng::from_rng(&mut rng),
+            ),
             member: None,
             roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost, setup.restarted),
             collector: Collector::default(),

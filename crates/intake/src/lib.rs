@@ -37,6 +37,8 @@ use retries::Retries;
 
 const PURSUITS_MAX: usize = 1024;
 const PURSUIT_BYTES_MAX: usize = 16 << 20;
+/// A detector may wait twice this for its marshals, and must still be confirmed within a second.
+const LAG_MAX: Time = Time::from_millis(190);
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -141,6 +143,8 @@ pub struct Intake {
     queue: Queue,
     bans: Bans,
     repeats: Repeats,
+    /// How much slower than a fleet with a machine for each host this one is to take a block.
+    lag: Time,
     rng: StdRng,
     counts: Counts,
 }
@@ -154,7 +158,7 @@ pub trait Seated {
 }
 
 impl Intake {
-    pub fn new(identity: SecretKey, rng: StdRng) -> Self {
+    pub fn new(identity: SecretKey, lag: Time, rng: StdRng) -> Self {
         Self {
             identity,
             pursuits: BTreeMap::new(),
@@ -163,6 +167,7 @@ impl Intake {
             queue: Queue::default(),
             bans: Bans::default(),
             repeats: Repeats::default(),
+            lag: lag.min(LAG_MAX),
             rng,
             counts: Counts::default(),
         }
@@ -436,7 +441,7 @@ impl Intake {
                 break;
             }
             let before = out.len();
-            pursuit.on_due(cx, &mut self.rng, out);
+            pursuit.on_due(cx, self.lag, &mut self.rng, out);
             self.retries.charge(cx.now, &out[before..]);
         }
     }

@@ -24,6 +24,9 @@ use crate::{Message, Output, marshal, report};
 /// One marshal may lie either way, so it takes two to send a detector on or hold it back.
 const MARSHALS_NEEDED: usize = 2;
 const MARSHAL_WINDOWS: u32 = 2;
+/// An input of this size earns all the patience that there is for slow marshals.
+const COSTLY_BYTES: usize = 16 << 10;
+const WITNESS_WAITS_MAX: u32 = 3;
 /// How long a marshal, and then a held detector, leave it to those who went ahead.
 const ADOPTED_STANDBY_MS: Range<u64> = 150..250;
 const HELD_STANDBY_MS: Range<u64> = 300..500;
@@ -40,6 +43,8 @@ enum Stage {
     },
     Witnesses {
         asked: usize,
+        /// How often it has waited longer for them.
+        waits: u32,
     },
     Members,
     Standby,
@@ -174,7 +179,7 @@ impl Pursuit {
                 let input = self.input.clone();
                 out.push(Output::Send(vec![from], Message::Handoff { signature, input }));
             }
-            Message::Held(_) if matches!(self.stage, Stage::Marshals { .. }) && is_marshal() => {
+            Message::Held(_) if self.heeds_marshals() && is_marshal() => {
                 self.holding.insert(from);
                 if self.holding.len() == MARSHALS_NEEDED {
                     out.push(Output::Marshalled { signature, hold: true });
@@ -183,6 +188,15 @@ impl Pursuit {
             }
             // A busy peer is asked again at the next attempt, like a silent one.
             _ => {}
+        }
+    }
+
+    /// A detector that went ahead only because its marshals were slow still stands down for them.
+    fn heeds_marshals(&self) -> bool {
+        match self.stage {
+            Stage::Marshals { .. } => true,
+            Stage::Witnesses { .. } => self.attempts == 0 && self.wanting.is_empty(),
+            _ => false,
         }
     }
 
@@ -214,8 +228,10 @@ impl Pursuit {
         });
     }
 
-    pub fn on_due(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
+    /// `lag` is how long a host may wait for a core while the fleet takes a block.
+    pub fn on_due(&mut self, cx: Context, lag: Time, rng: &mut StdRng, out: &mut Vec<Output>) {
         self.tries = self.tries.saturating_add(1);
+        let lag = lag * self.input.len().min(COSTLY_BYTES) as u32 / COSTLY_BYTES as u32;
         match self.stage {
             Stage::HandedOver => {
                 self.drop_forged_reports(cx);
@@ -224,8 +240,34 @@ impl Pursuit {
             Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => {
                 self.ask_marshals(cx, windows + 1, out)
             }
+            // Five marshals are seldom all dead. More likely they are slow, and a storm that went
+            // ahead without them would send each of its inputs to fifty hosts.
+            Stage::Marshals { windows }
+                if windows < 2 * MARSHAL_WINDOWS && self.wanting.is_empty() && !lag.is_zero() =>
+            {
+                self.ask_marshals(cx, windows + 1, out);
+                self.due += lag;
+            }
             Stage::Marshals { .. } => self.go_ahead(cx, out),
-            Stage::Witnesses { asked } => self.ask_witnesses(cx, asked, out),
+            // Nor are three witnesses in four, and asking more would only slow the rest.
+            Stage::Witnesses { asked, waits }
+                if waits < WITNESS_WAITS_MAX
+                    && 4 * self.reports.len() <= asked
+                    && !lag.is_zero() =>
+            {
+                (self.stage, self.due) =
+                    (Stage::Witnesses { asked, waits: waits + 1 }, cx.now + lag);
+            }
+            Stage::Witnesses { asked, .. } => self.ask_witnesses(cx, asked, out),
+            // One of a crowd leaves it to those who went ahead for longer, since they are slow too.
+            Stage::Standby
+                if self.attempts == 0
+                    && self.holding.len() >= MARSHALS_NEEDED
+                    && !lag.is_zero() =>
+            {
+                self.holding.pop_first();
+                self.due = cx.now + lag.mul_f32(rng.random_range(0.0..4.0));
+            }
             Stage::Standby => self.offer(cx, out),
             Stage::Members => {
                 let wanted = self.members(cx, &self.wanting) > 0;
@@ -293,7 +335,8 @@ impl Pursuit {
             self.attempts += 1;
             wait = wait.max(WAVE * self.attempts);
         }
-        (self.stage, self.due) = (Stage::Witnesses { asked }, cx.now + wait.min(RETRY_MAX));
+        (self.stage, self.due) =
+            (Stage::Witnesses { asked, waits: 0 }, cx.now + wait.min(RETRY_MAX));
         to.retain(|host| !self.reports.contains_key(host));
         self.asked.extend(&to);
         out.push(Output::Send(
