@@ -73,3 +73,8 @@ to arrive before its service*, that one included.
 | Two worm scenarios double faster than they did | Harder |
 | The audit gains a fleet, two lies and the check `synced_first` | Made by the reader of this table, so **nobody else has read them**. They only add |
 | *Convert a resumed machine's earlier times with its first clock offset* | Accepted: the lab was wrong, and the judge is unchanged. A run with outside faults was judged to have taken 16 s to catch up. Its record and the mended one differ only in 36 times of 3 hosts, each 77.3 to 77.4 s before the fleet's median, and before the run began. That run is broken as recorded, holds as mended, and was not repeated |
+
+## The audit's own additions
+
+A fifth fleet with spaced blocks, two more lies, and the `synced_first` check with its planted breach, read by someone who did not
+write them. They only add to what is checked: no limit, timing, seed or earlier check changed.

@@ -34,3 +34,23 @@ inputs, the storm found every core taken. Marshals have 40 ms to answer and witn
 went ahead by themselves, and asked wave after wave of witnesses, which made everyone slower still. All six late outbreaks were of this kind.
 `storm-at-handover` shows it on one machine, where 6,000 detections can cause 35,000 replays.
 
+The cure is to tell slow from dead. Five marshals are seldom all dead, nor three witnesses in four. So a detector that hears that little waits
+a push time more before it goes on, three times at most, and one that went ahead still stands down if its marshals' word comes late. The wait grows with
+the input, up to 16 KB, and is nothing at the default `push_time_ms`. On one machine with 6,000 hosts, seeds 1 to 3, eight outbreaks each:
+
+| | Worst to confirm, ms | Worst last host, ms | Replays by ordinary hosts |
+|---|---|---|---|
+| Before | 1,431 / 1,563 / 1,679 | 1,846 / 1,929 / 2,140 | 25,410 / 23,821 / 26,004 |
+| Before, in an earlier round, the machine at first not quiet | 1,730 / 1,134 / 819 | 3,422 / 1,508 / 1,225 | 35,791 / 17,388 / 10,357 |
+| Patience for marshals only, in that round | 6,695 / 566 / 558 | 7,378 / 1,008 / 1,049 | 34,683 / 8,013 / 8,650 |
+| ... and for witnesses, and held detectors wait longer too | 521 / 673 / 661 | 890 / 1,070 / 1,037 | 4,304 / 5,546 / 5,389 |
+| **For marshals and witnesses, three waits in all** | 561 / 693 / 573 | 951 / 1,007 / 892 | 4,287 / 5,787 / 4,828 |
+
+The first and fourth rows ran in turn, and the last just after. We first guessed that marshals were the whole of it; at 40,000 hosts that version confirmed one of five
+outbreaks late, and "Take the patience for slow marshals out again..." removed it. The waves of witnesses were the larger part. "Wait for slow marshals and
+witnesses..." removes the fourth row's longer hold, which bought nothing and would have let two lying marshals delay a lone catch past its second.
+
+**The price.** A lone large catch whose marshals and witnesses really are silent loses up to 570 ms, in a fleet that is set as slow as the lab's. With half
+of the hosts dead, 20 such catches took at worst 170 ms against 175 before (the fourth row's code).
+
+**The cure has not been run at 40,000 hosts.** Until it has, the third run's six late outbreaks stand.

@@ -35,5 +35,5 @@ offsets came out within 19 µs, under a stated bound of 41 µs, and the times we
 started the rest. It waited for ever: a member also asks ordinary hosts before it trusts its log.
 
 **A real power cut found one more.** Members' disks kept the times at which they had enforced earlier entries, and the resumed lab converted
-them with no offset, so they seemed 72 s early. The judge then held 6,667 other hosts to an entry that did not yet exist when they
+them with no offset, so they seemed 77 s early. The judge then held 6,667 other hosts to an entry that did not yet exist when they
 came back, and called them 16 s late. The first offset now holds for the past too.

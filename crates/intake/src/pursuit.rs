@@ -24,9 +24,9 @@ use crate::{Message, Output, marshal, report};
 /// One marshal may lie either way, so it takes two to send a detector on or hold it back.
 const MARSHALS_NEEDED: usize = 2;
 const MARSHAL_WINDOWS: u32 = 2;
-/// An input of this size earns all the patience that there is for slow marshals.
+/// An input of this size earns all the patience that there is for slow marshals and witnesses.
 const COSTLY_BYTES: usize = 16 << 10;
-const WITNESS_WAITS_MAX: u32 = 3;
+const WAITS_MAX: u32 = 3;
 /// How long a marshal, and then a held detector, leave it to those who went ahead.
 const ADOPTED_STANDBY_MS: Range<u64> = 150..250;
 const HELD_STANDBY_MS: Range<u64> = 300..500;
@@ -43,8 +43,6 @@ enum Stage {
     },
     Witnesses {
         asked: usize,
-        /// How often it has waited longer for them.
-        waits: u32,
     },
     Members,
     Standby,
@@ -61,6 +59,8 @@ pub(crate) struct Pursuit {
     attempts: u32,
     /// How often it has come due.
     tries: u32,
+    /// How often it has waited longer for those who may only be slow.
+    waits: u32,
     /// Checked only once there are f+1, in one batch.
     reports: BTreeMap<HostId, Seal>,
     /// Witnesses that have been asked, and may answer once.
@@ -81,6 +81,7 @@ impl Pursuit {
             due: cx.now,
             attempts: 0,
             tries: 0,
+            waits: 0,
             reports: BTreeMap::from([(cx.me, report(cx, identity, signature, digest))]),
             asked: BTreeSet::new(),
             wanting: BTreeSet::new(),
@@ -232,6 +233,7 @@ impl Pursuit {
     pub fn on_due(&mut self, cx: Context, lag: Time, rng: &mut StdRng, out: &mut Vec<Output>) {
         self.tries = self.tries.saturating_add(1);
         let lag = lag * self.input.len().min(COSTLY_BYTES) as u32 / COSTLY_BYTES as u32;
+        let may_wait = self.waits < WAITS_MAX && !lag.is_zero();
         match self.stage {
             Stage::HandedOver => {
                 self.drop_forged_reports(cx);
@@ -243,31 +245,17 @@ impl Pursuit {
             // Five marshals are seldom all dead. More likely they are slow, and a storm that went
             // ahead without them would send each of its inputs to fifty hosts.
             Stage::Marshals { windows }
-                if windows < 2 * MARSHAL_WINDOWS && self.wanting.is_empty() && !lag.is_zero() =>
+                if windows < 2 * MARSHAL_WINDOWS && self.wanting.is_empty() && may_wait =>
             {
                 self.ask_marshals(cx, windows + 1, out);
-                self.due += lag;
+                (self.waits, self.due) = (self.waits + 1, self.due + lag);
             }
             Stage::Marshals { .. } => self.go_ahead(cx, out),
             // Nor are three witnesses in four, and asking more would only slow the rest.
-            Stage::Witnesses { asked, waits }
-                if waits < WITNESS_WAITS_MAX
-                    && 4 * self.reports.len() <= asked
-                    && !lag.is_zero() =>
-            {
-                (self.stage, self.due) =
-                    (Stage::Witnesses { asked, waits: waits + 1 }, cx.now + lag);
+            Stage::Witnesses { asked } if 4 * self.reports.len() <= asked && may_wait => {
+                (self.waits, self.due) = (self.waits + 1, cx.now + lag);
             }
-            Stage::Witnesses { asked, .. } => self.ask_witnesses(cx, asked, out),
-            // One of a crowd leaves it to those who went ahead for longer, since they are slow too.
-            Stage::Standby
-                if self.attempts == 0
-                    && self.holding.len() >= MARSHALS_NEEDED
-                    && !lag.is_zero() =>
-            {
-                self.holding.pop_first();
-                self.due = cx.now + lag.mul_f32(rng.random_range(0.0..4.0));
-            }
+            Stage::Witnesses { asked } => self.ask_witnesses(cx, asked, out),
             Stage::Standby => self.offer(cx, out),
             Stage::Members => {
                 let wanted = self.members(cx, &self.wanting) > 0;
@@ -335,8 +323,7 @@ impl Pursuit {
             self.attempts += 1;
             wait = wait.max(WAVE * self.attempts);
         }
-        (self.stage, self.due) =
-            (Stage::Witnesses { asked, waits: 0 }, cx.now + wait.min(RETRY_MAX));
+        (self.stage, self.due) = (Stage::Witnesses { asked }, cx.now + wait.min(RETRY_MAX));
         to.retain(|host| !self.reports.contains_key(host));
         self.asked.extend(&to);
         out.push(Output::Send(

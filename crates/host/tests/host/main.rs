@@ -2,6 +2,7 @@
 
 mod hostile;
 mod paging;
+mod patience;
 mod rank;
 mod recall;
 mod roll;
