@@ -44,13 +44,18 @@ the input, up to 16 KB, and is nothing at the default `push_time_ms`. On one mac
 | Before, in an earlier round, the machine at first not quiet | 1,730 / 1,134 / 819 | 3,422 / 1,508 / 1,225 | 35,791 / 17,388 / 10,357 |
 | Patience for marshals only, in that round | 6,695 / 566 / 558 | 7,378 / 1,008 / 1,049 | 34,683 / 8,013 / 8,650 |
 | ... and for witnesses, and held detectors wait longer too | 521 / 673 / 661 | 890 / 1,070 / 1,037 | 4,304 / 5,546 / 5,389 |
-| **For marshals and witnesses, three waits in all** | 561 / 693 / 573 | 951 / 1,007 / 892 | 4,287 / 5,787 / 4,828 |
+| For marshals and witnesses, three waits in all | 561 / 693 / 573 | 951 / 1,007 / 892 | 4,287 / 5,787 / 4,828 |
+| **... and a hold counts from the catch** | 528 / 570 / 526 | 817 / 921 / 839 | 4,807 / 4,762 / 4,932 |
 
-The first and fourth rows ran in turn, and the last just after. We first guessed that marshals were the whole of it; at 40,000 hosts that version confirmed one of five
+The first and fourth rows ran in turn, and the last two later. We first guessed that marshals were the whole of it; at 40,000 hosts that version confirmed one of five
 outbreaks late, and "Take the patience for slow marshals out again..." removed it. The waves of witnesses were the larger part. "Wait for slow marshals and
 witnesses..." removes the fourth row's longer hold, which bought nothing and would have let two lying marshals delay a lone catch past its second.
 
-**The price.** A lone large catch whose marshals and witnesses really are silent loses up to 570 ms, in a fleet that is set as slow as the lab's. With half
+An attacker's review then found that they still could, by saying `Held` at the end of the wait, and that a traitor's unasked `Held` counted as a marshal's.
+The last row mends both.
+
+**The price.** A lone large catch whose marshals and witnesses really are silent loses up to 610 ms, in a fleet that is set as slow as the lab's. One liar who
+knows the signature can make marshals silent, by using up the two offers that each answers in a window. With half
 of the hosts dead, 20 such catches took at worst 170 ms against 175 before (the fourth row's code).
 
 **The cure has not been run at 40,000 hosts.** Until it has, the third run's six late outbreaks stand.

@@ -37,7 +37,7 @@ use retries::Retries;
 
 const PURSUITS_MAX: usize = 1024;
 const PURSUIT_BYTES_MAX: usize = 16 << 20;
-/// A detector may wait three times this, and must still be confirmed within a second.
+/// A detector may wait three times this, which must leave it some of its second.
 const LAG_MAX: Time = Time::from_millis(190);
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

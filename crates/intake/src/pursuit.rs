@@ -55,6 +55,7 @@ pub(crate) struct Pursuit {
     input: Bytes,
     digest: Digest,
     stage: Stage,
+    began: Time,
     due: Time,
     attempts: u32,
     /// How often it has come due.
@@ -78,6 +79,7 @@ impl Pursuit {
             input,
             digest,
             stage: Stage::Standby,
+            began: cx.now,
             due: cx.now,
             attempts: 0,
             tries: 0,
@@ -159,7 +161,9 @@ impl Pursuit {
             Message::Report { seal, .. } if self.asked.remove(&from) => {
                 self.on_report(cx, from, *seal, out)
             }
-            Message::Held(_) if committee.has(from) => drop(self.holding.insert(from)),
+            Message::Held(_) if committee.has(from) && self.attempts > 0 => {
+                self.holding.insert(from);
+            }
             Message::Want(_) if committee.has(from) && self.wanting.insert(from) => {
                 match self.case(cx) {
                     Some(case) => out.push(Output::Send(vec![from], Message::Case(case))),
@@ -184,7 +188,9 @@ impl Pursuit {
                 self.holding.insert(from);
                 if self.holding.len() == MARSHALS_NEEDED {
                     out.push(Output::Marshalled { signature, hold: true });
-                    self.stand_by(cx, Time::from_millis(rng.random_range(HELD_STANDBY_MS)));
+                    // From the catch, or liars could add a hold to the end of a wait.
+                    let until = self.began + Time::from_millis(rng.random_range(HELD_STANDBY_MS));
+                    self.stand_by(cx, until.saturating_sub(cx.now));
                 }
             }
             // A busy peer is asked again at the next attempt, like a silent one.
@@ -196,7 +202,9 @@ impl Pursuit {
     fn heeds_marshals(&self) -> bool {
         match self.stage {
             Stage::Marshals { .. } => true,
-            Stage::Witnesses { .. } => self.attempts == 0 && self.wanting.is_empty(),
+            Stage::Witnesses { .. } => {
+                self.waits > 0 && self.attempts == 0 && self.wanting.is_empty()
+            }
             _ => false,
         }
     }

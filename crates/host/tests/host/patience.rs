@@ -28,6 +28,24 @@ fn waves(push_time: Time, input_bytes: usize) -> Vec<Time> {
 }
 
 #[test]
+fn a_late_word_from_the_marshals_starts_no_fresh_hold() {
+    let chain = genesis_of(250, 1, Arc::new(Ed25519));
+    let me = (0..).map(HostId).find(|&host| !chain.committee().has(host)).unwrap();
+    let marshals = intake::marshals(&chain, me, signature(1));
+    let slow = Setup { push_time: Time::from_millis(250), ..setup(me, Epoch(0)) };
+    let (mut host, input) = (start_with(chain, slow), vec![0; 64 << 10].into());
+    let catch = Catch { build: BuildId(0), bugs: vec![signature(1).bug], input };
+    step(&mut host, Time::ZERO, Input::Caught { ticket: Ticket(1), catch });
+    for &from in &marshals[..2] {
+        let message = Message::Intake(intake::Message::Held(signature(1)));
+        step(&mut host, Time::from_millis(450), Input::Message { from, message });
+    }
+    let offers = |action: &Action| matches!(action, Action::Send { to, message: Message::Intake(intake::Message::Offer(_)) } if to.len() == 4);
+    let early = step(&mut host, Time::from_millis(500), Input::Tick);
+    assert!(early.iter().any(offers));
+}
+
+#[test]
 fn only_a_large_input_in_a_slow_fleet_waits_and_not_for_long() {
     let ms = Time::from_millis;
     assert_eq!(waves(gossip::PUSH_TIME, 64 << 10)[0], ms(40));
