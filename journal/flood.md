@@ -37,7 +37,7 @@ The commit "Flood new blocks to near neighbours at once..." replaces the one wit
 
 With no faults that shows no gain. The gain is under faults, and in what a stream of blocks costs.
 
-**The price** is bytes: 12 KB a host for each block where it was 3.5, all of it within a few racks. And in the lab
+**The price** is bytes: 12 KB a host for each block where it was 3.5 (both reasoned), all of it within a few racks. And in the lab
 "near" means the same machine, so the flood stays out of the tunnel, which flatters us beside the floor.
 
 ## What else we tried

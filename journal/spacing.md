@@ -39,4 +39,4 @@ a gap, and takes all the rest. In `split-committee` the last host went from 1,49
 - **A detector waited its turn** behind 200 hosts that were checking the last block. A host with a catch now raises
   its priority, as a member does, and the API thread is no longer lowered. Both need the right to do so.
 - **A storm's senders each cost a member a key**, 50 µs, with the true case queued behind them. A new member now
-  derives the whole roster's in the background: 40 s at a tenth of a core, and 10 MB. We did not measure this alone.
+  derives the whole roster's in the background: 40 s at a tenth of a core, and some 10 MB (both reasoned). We did not measure its gain alone.
