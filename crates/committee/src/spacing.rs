@@ -9,8 +9,6 @@ use cordon_ledger::{Budget, Time};
 
 /// What a case can wait, and still have time for a view change within its second.
 const GAP_MAX: Time = Time::from_millis(450);
-/// A fleet that takes a block this quickly keeps up with any committee.
-const PUSH_TIME_UNSPACED: Time = Time::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub struct Spacing {
@@ -19,9 +17,10 @@ pub struct Spacing {
 }
 
 impl Spacing {
-    /// `push_time` is about how long a block takes to cross a datacenter.
-    pub fn new(push_time: Time) -> Self {
-        let gap = (push_time.saturating_sub(PUSH_TIME_UNSPACED) * 5 / 2).min(GAP_MAX);
+    /// `lag` is how much longer a block takes to cross a datacenter than where each host has a
+    /// machine of its own. Such a fleet keeps up with any committee.
+    pub fn new(lag: Time) -> Self {
+        let gap = (lag * 5 / 2).min(GAP_MAX);
         Self { gap, budget: Budget::new(gap / 2) }
     }
 

@@ -122,6 +122,7 @@ pub(crate) use cx;
 impl Host {
     /// The first step does what there is to do at a start.
     pub fn new(now: Time, mut setup: Setup, disk: Recovery) -> Self {
+        let lag = setup.push_time.saturating_sub(cordon_gossip::PUSH_TIME);
         let mut rng = StdRng::from_seed(setup.seed);
         let mut out = Outbox::default();
         let cx = Context { now, me: setup.me, chain: &disk.chain };
@@ -134,11 +135,7 @@ impl Host {
             me: setup.me,
             now,
             gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
-            intake: Intake::new(
-                setup.identity.clone(),
-                setup.push_time.saturating_sub(cordon_gossip::PUSH_TIME),
-                StdRng::from_rng(&mut rng),
-            ),
+            intake: Intake::new(setup.identity.clone(), lag, StdRng::from_rng(&mut rng)),
             member: None,
             roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost, setup.restarted),
             collector: Collector::default(),
@@ -151,7 +148,7 @@ impl Host {
             out,
             rng,
             identity: setup.identity,
-            spacing: Spacing::new(setup.push_time),
+            spacing: Spacing::new(lag),
             notes: disk.notes,
             old_catches: disk.catches,
             voted_through: disk.voted_through,
