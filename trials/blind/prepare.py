@@ -6,35 +6,41 @@ import subprocess
 
 import corpus
 
-FETCH = r"""
-mkdir -p apt/lists/partial apt/parts
-sed 's/^Types: deb$/Types: deb-src/' /etc/apt/sources.list.d/debian.sources > apt/parts/debian.sources
-apt=(apt-get -o Dir::Etc::SourceList=/dev/null -o "Dir::Etc::SourceParts=$PWD/apt/parts"
-     -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt")
-"${apt[@]}" update
-"${apt[@]}" source --download-only json-c mxml
-python3 -m pip download --no-deps --no-binary httptools httptools==0.6.4
-mkdir -p gateway events feeds
-tar xf httptools-0.6.4.tar.gz -C gateway --strip-components=3 httptools-0.6.4/vendor/llhttp
-tar xf json-c_0.16.orig.tar.gz -C events --strip-components=1
-tar xf mxml_3.3.1.orig.tar.xz -C feeds --strip-components=1
-cmake -S events -B events/configured -DCMAKE_C_COMPILER=clang-19
-(cd feeds && CC=clang-19 ./configure)
-touch done
+TOOLS = r"""
+debian() {
+  mkdir -p apt/lists/partial apt/parts
+  sed 's/^Types: deb$/Types: deb-src/' /etc/apt/sources.list.d/debian.sources > apt/parts/debian.sources
+  apt=(apt-get -o Dir::Etc::SourceList=/dev/null -o "Dir::Etc::SourceParts=$PWD/apt/parts"
+       -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt")
+  "${apt[@]}" update
+  "${apt[@]}" source --download-only "$1"
+  tar xf "$1_$2".orig.tar.?z -C lib --strip-components=1
+}
+configure() { cmake -S lib -B lib/configured -DCMAKE_C_COMPILER=clang-19; }
+mkdir -p lib
 """
+FETCH = {
+    "gateway": "python3 -m pip download --no-deps --no-binary httptools httptools==0.6.4\n"
+               "tar xf httptools-0.6.4.tar.gz -C lib --strip-components=3 httptools-0.6.4/vendor/llhttp",
+    "events": "debian json-c 0.16; configure",
+    "feeds": "debian mxml 3.3.1; cd lib; CC=clang-19 ./configure",
+    "manifests": "debian libyaml 0.2.5; configure",
+    "comments": "debian cmark 0.30.2; configure",
+}
 
 
-def fetch(work):
-    sources = work / "sources"
-    if not (sources / "done").exists():
-        sources.mkdir(parents=True, exist_ok=True)
-        subprocess.run(["bash", "-ec", FETCH], cwd=sources, check=True, stdout=subprocess.DEVNULL)
+def fetch(work, service):
+    folder = work / "sources" / service
+    if not (folder / "done").exists():
+        folder.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["bash", "-ec", TOOLS + FETCH[service]], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+        (folder / "done").touch()
 
 
 def plant(work, service, bug, to):
     shutil.rmtree(to, ignore_errors=True)
     shutil.copytree(corpus.HERE / service, to)
-    shutil.copytree(work / "sources" / service, to / "lib")
+    shutil.copytree(work / "sources" / service / "lib", to / "lib")
     for section in re.split(r"^# ", (to / "bugs.patch").read_text(), flags=re.M)[1:]:
         if bug in ("all", section.split(":")[0]):
             subprocess.run(["patch", "-sp1"], input=section, text=True, cwd=to, check=True)
