@@ -55,6 +55,8 @@ pub struct Chaos {
     pub world: World,
     /// How many were injected.
     pub faults: u32,
+    /// How long the last outbreak took to confirm.
+    pub confirmed: Time,
     dice: Dice,
     kinds: Vec<Fault>,
     bugs: u32,
@@ -80,7 +82,7 @@ impl Chaos {
         let count = dice.random_range(1..=6);
         let kinds = FAULTS.sample(&mut dice, count).copied().collect();
         let world = World::new(plan);
-        Self { world, faults: 0, dice, kinds, bugs: 0, roster_changed: false, stranded: Vec::new() }
+        Self { world, faults: 0, confirmed: Time::ZERO, dice, kinds, bugs: 0, roster_changed: false, stranded: Vec::new() }
     }
 
     pub fn run(&mut self) -> Verdict {
@@ -130,14 +132,7 @@ impl Chaos {
         if lab {
             return;
         }
-        let mut rate = || *[0.0, 0.0, 0.1, 0.5, 1.0].choose(dice).expect("five");
-        world.set_tactics(Tactics {
-            silence: rate(),
-            mutation: rate() * 0.6,
-            flattery: rate(),
-            revelation: rate(),
-            forgery: rate() * 0.3,
-        });
+        world.set_tactics(Tactics::random(dice));
     }
 
     /// Outbreaks that race each other, with faults that strike in the middle of them.
@@ -328,6 +323,7 @@ impl Chaos {
     fn timed_outbreak(&mut self) -> Verdict {
         let (began, height) = self.outbreak()?;
         let confirmed = self.world.now() - began;
+        self.confirmed = confirmed;
         self.world.expect("every host installs", RECOVERY, |world| world.all_have(height))?;
         let installed = self.world.now() - began;
         Promise::Deadline.holds(confirmed <= ms(1000) && installed <= ms(2000), || {

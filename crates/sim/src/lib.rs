@@ -15,10 +15,12 @@
 //! | `judge` | the promises |
 //! | `chaos`, `sweep` | one random script, and many |
 //! | `pressure` | how long confirmation takes when traitors keep members split |
+//! | `handover` | how long it takes when the committee changes under it |
 
 mod cabal;
 pub mod chaos;
 mod disk;
+pub mod handover;
 mod judge;
 mod network;
 mod operator;

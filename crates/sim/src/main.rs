@@ -2,12 +2,14 @@
 
 use std::io::Write;
 use std::num::NonZero;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
 use cordon_sim::Broken;
 use cordon_sim::chaos::Chaos;
+use cordon_sim::handover::{Restarts, outbreak_at_handover};
 use cordon_sim::pressure::{TRAITORS, Traitors, Worst, bugs_at_once, stream};
 use cordon_sim::sweep::{judge, sweep};
 use rayon::prelude::*;
@@ -45,6 +47,13 @@ enum Command {
         /// Bugs a second.
         #[arg(long, value_delimiter = ',', default_value = "2,20,200")]
         rates: Vec<NonZero<u32>>,
+    },
+    /// Time an outbreak that meets a handover, with ten traitors in each committee.
+    Handover {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value = "1000")]
+        seeds: NonZero<u64>,
     },
 }
 
@@ -85,8 +94,29 @@ fn main() -> ExitCode {
             }
             kept
         }
+        Command::Handover { first, seeds } => {
+            let seeds = first..first.saturating_add(seeds.get());
+            tail("Nobody restarted", seeds.clone(), Restarts::None)
+                & tail("Nominees restarted", seeds, Restarts::Nominees)
+        }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Prints how long confirmation took. Returns whether it always met its deadline.
+fn tail(name: &str, seeds: Range<u64>, restarts: Restarts) -> bool {
+    let run = |seed| match outbreak_at_handover(restarts, seed) {
+        Ok(confirmed) => Ok((confirmed.as_millis(), seed)),
+        Err(broken) => Err(format!("seed {seed}: {broken:?}")),
+    };
+    let times: Result<Vec<_>, _> = seeds.into_par_iter().map(run).collect();
+    let Ok(mut times) = times.inspect_err(|how| println!("{name}: {how}")) else { return false };
+    times.sort();
+    let at = |percent| times[(times.len() - 1) * percent / 100];
+    let ((median, _), (p99, _), (worst, seed)) = (at(50), at(99), at(100));
+    let late = times.iter().filter(|time| time.0 > 1000).count();
+    println!("{name}: median {median} ms, p99 {p99}, worst {worst} (seed {seed}), {late} late");
+    late == 0
 }
 
 /// Prints a row of a Markdown table. A missed deadline is a result, and anything else a failure.

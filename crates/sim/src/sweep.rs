@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use cordon_ledger::Time;
 use rayon::prelude::*;
 
 use crate::chaos::Chaos;
@@ -20,6 +21,8 @@ pub struct Totals {
     pub highest_round: u32,
     pub handovers: u64,
     pub virtual_s: f64,
+    /// The slowest timed confirmation, and its seed.
+    pub slowest: (Time, u64),
     /// With the size of the committee and the seed.
     pub failures: Vec<(u8, u64, Broken)>,
 }
@@ -47,6 +50,7 @@ pub fn sweep(seats: u8, seeds: Range<u64>) -> Totals {
             highest_round: rounds().max().unwrap_or(0),
             handovers: chaos.world.chain().committee().epoch().0,
             virtual_s: chaos.world.now().as_secs_f64(),
+            slowest: (chaos.confirmed, seed),
             failures: verdict.err().map(|broken| (seats, seed, broken)).into_iter().collect(),
         }
     };
@@ -63,6 +67,7 @@ impl Totals {
         self.highest_round = self.highest_round.max(other.highest_round);
         self.handovers += other.handovers;
         self.virtual_s += other.virtual_s;
+        self.slowest = self.slowest.max(other.slowest);
         self.failures.extend(other.failures);
         self
     }
@@ -78,9 +83,11 @@ impl fmt::Display for Totals {
             f,
             "{seeds} seeds, {} failed: {steps} steps in {:.0} virtual seconds, {faults} faults, \
              {handovers} handovers, {blocks} blocks, {contested} of them after round 0 \
-             (the latest in round {highest_round})",
+             (the latest in round {highest_round}); the slowest confirmation {} ms (seed {})",
             self.failures.len(),
             self.virtual_s,
+            self.slowest.0.as_millis(),
+            self.slowest.1,
         )
     }
 }

@@ -86,11 +86,22 @@ impl World {
 
     /// An acceptance in `host`'s name with a key of the cabal's, sealed by `liar`.
     fn accept(&mut self, liar: HostId, host: HostId) -> Accept {
-        let epoch = self.chain().committee().epoch().next();
-        let other = key(KeyName::Identity(liar, self.dice.random_range(100..104))).public();
-        let statement = Statement::Accept { epoch, key: other };
+        let other = KeyName::Identity(liar, self.dice.random_range(100..104));
+        self.accept_with(liar, host, other)
+    }
+
+    fn accept_with(&self, liar: HostId, host: HostId, name: KeyName) -> Accept {
+        let (epoch, public) = (self.chain().committee().epoch().next(), key(name).public());
+        let statement = Statement::Accept { epoch, key: public };
         let seal = key(KeyName::Identity(liar, 0)).seal(self.chain().fleet().id(), &statement);
-        Accept { host, epoch, key: other, seal }
+        Accept { host, epoch, key: public, seal }
+    }
+
+    /// A lying nominee's true acceptance reaches every member now, whatever the cabal's tactics.
+    pub(crate) fn accept_seat(&mut self, liar: HostId) {
+        let name = KeyName::Term(liar, self.chain().committee().epoch().next());
+        let entry = Entry::Accept(Box::new(self.accept_with(liar, liar, name)));
+        self.say(liar, &self.members(), &Message::Submit(entry));
     }
 
     /// A case with reports by these hosts, who need not have replayed anything.

@@ -9,9 +9,10 @@ use cordon_host::{Host, Message, Protocol, Setup};
 use cordon_ledger::{HostId, encode};
 use cordon_liars::{Liar, Plot, Role};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashSet;
 
-use crate::World;
+use crate::{Dice, World};
 use crate::shell::Machine;
 use crate::trace::note;
 
@@ -28,6 +29,19 @@ pub struct Tactics {
     pub revelation: f64,
     /// Sends a certificate, a case, a motion or an order that is not quite what it must be.
     pub forgery: f64,
+}
+
+impl Tactics {
+    pub(crate) fn random(dice: &mut Dice) -> Self {
+        let mut rate = || *[0.0, 0.0, 0.1, 0.5, 1.0].choose(dice).expect("five");
+        Self {
+            silence: rate(),
+            mutation: rate() * 0.6,
+            flattery: rate(),
+            revelation: rate(),
+            forgery: rate() * 0.3,
+        }
+    }
 }
 
 #[derive(Default)]

@@ -1,0 +1,63 @@
+//! An outbreak that meets a handover, timed: 31 members, 80 ms between the farthest
+//! datacenters, and ten traitors in the old committee and ten in the new.
+
+use cordon_ledger::{Epoch, Height, Time};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::network::up_to;
+use crate::{Broken, Plan, Tactics, World, ms};
+
+const PATIENCE: Time = Time::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restarts {
+    None,
+    /// Some correct nominees restart after making their keys, so each must call the roll for its seat.
+    Nominees,
+}
+
+/// How long confirmation took.
+pub fn outbreak_at_handover(restarts: Restarts, seed: u64) -> Result<Time, Broken> {
+    // With two, every quorum takes the whole round trip.
+    let datacenters = [2, 4, 12][(seed % 3) as usize];
+    let mut world = World::new(Plan { datacenters, eligible: 72, ..Plan::new(31, seed) });
+    if std::env::var_os("TRACE").is_some() { world.trace_to(Box::new(|line| println!("{line}"))); } //TMP
+    world.start_all()?;
+    world.expect("the first start", PATIENCE, |world| world.all_have(Height(0)))?;
+    world.order_rotation();
+    world.expect("a draw", PATIENCE, |world| world.chain().draws() > 0)?;
+
+    let (old, f) = (world.members(), world.plan.f());
+    let mut new: Vec<_> = world.chain().nominees().iter().map(|nominee| nominee.host).collect();
+    new.shuffle(&mut world.dice);
+    let (traitors, correct) = new.split_at(f);
+    let room = f - traitors.iter().filter(|host| old.contains(host)).count();
+    let outgoing = old.iter().filter(|host| !new.contains(host)).take(room);
+    traitors.iter().chain(outgoing).for_each(|&host| world.corrupt(host));
+    // One traitor keeps its acceptance back, and so chooses the moment of the handover.
+    world.cut(&traitors[..1], &old);
+
+    let has_key = |world: &World, host| world.term_keys(host).contains(&Epoch(1));
+    world.expect("keys", PATIENCE, |world| correct.iter().all(|&host| has_key(world, host)))?;
+    let wait = up_to(ms(800), &mut world.dice);
+    world.run_for(wait)?;
+    if restarts == Restarts::Nominees {
+        let count = world.dice.random_range(1..=correct.len());
+        correct[..count].iter().for_each(|&host| world.crash(host));
+        world.start_all()?;
+    }
+    let tactics = Tactics::random(&mut world.dice);
+    world.set_tactics(tactics);
+    // Until they are back they count as faulty, and ten members are that already.
+    world.expect("they are back", PATIENCE, |world| world.all_have(Height(0)))?;
+    world.heal();
+    world.accept_seat(traitors[0]);
+
+    let wait = up_to(ms(300), &mut world.dice);
+    world.run_for(wait)?;
+    let (began, detector) = (world.now(), world.ordinary().choose(&mut world.dice).copied());
+    world.catch(detector.expect("f+1 are honest"), 1);
+    world.expect("it is certified", PATIENCE, |world| world.is_certified(1))?;
+    Ok(world.now() - began)
+}
