@@ -71,8 +71,8 @@ pub(crate) struct RollCall {
     cursor: u32,
     /// Until when somebody's longer log is being waited for.
     grace: Time,
-    /// It has been sure in a seat, and so has given every such claim its time.
-    has_sat: bool,
+    /// The handover that is under way will need a roll call, so it is calling the nominees already.
+    early: bool,
     high_water: Height,
     surveying: Option<Time>,
     /// It may answer clients: it has been sure once.
@@ -107,7 +107,7 @@ impl RollCall {
             order: Digest(rng.random()),
             cursor: 0,
             grace: cx.now,
-            has_sat: false,
+            early: false,
             high_water,
             surveying: None,
             ready: false,
@@ -138,7 +138,17 @@ impl RollCall {
     }
 
     fn is_open(&self, cx: Context) -> bool {
-        !self.ready || (cx.chain.committee().has(cx.me) && (!self.sure || self.lost))
+        !self.ready || self.early || (cx.chain.committee().has(cx.me) && (!self.sure || self.lost))
+    }
+
+    /// The old committee cannot speak for the new one, which may have sat already. If the seat is
+    /// new, those who answered may even be long retired, and all be liars.
+    fn needs_another(&self, succession: Succession) -> bool {
+        match succession {
+            Succession::OldKey => true,
+            Succession::KeptKey => self.doubt_ends.is_none(),
+            Succession::SameCommittee | Succession::Clean => false,
+        }
     }
 
     /// Whether this answers the roll call.
@@ -171,15 +181,10 @@ impl RollCall {
     }
 
     pub fn on_installed(&mut self, cx: Context, succession: Succession) {
-        match succession {
-            // The old committee could not speak for the new one, which may have sat already. If
-            // the seat is new, those who answered may even be long retired, and all be liars.
-            Succession::KeptKey if self.doubt_ends.is_some() => {}
-            Succession::KeptKey | Succession::OldKey => {
-                (self.sure, self.doubt_ends) = (false, None)
-            }
-            Succession::SameCommittee | Succession::Clean => self.end_doubt(cx),
+        if self.needs_another(succession) {
+            (self.sure, self.doubt_ends, self.due) = (false, None, cx.now);
         }
+        self.end_doubt(cx);
         if self.is_open(cx) {
             self.extend_grace(cx);
             if succession != Succession::SameCommittee {
@@ -200,10 +205,17 @@ impl RollCall {
         self.grace = (cx.now + grace).min(self.started + 8 * grace);
     }
 
-    /// The members whose answer this host's log bears out.
-    fn members(&self, cx: Context) -> impl Iterator<Item = HostId> {
-        let borne_out = move |answer: &Presence| answer.height <= cx.chain.height();
-        cx.chain.committee().hosts().filter(move |&m| self.answers.get(m).is_some_and(borne_out))
+    /// Whether `host` has given an answer that this host's log bears out.
+    fn is_borne_out(&self, cx: Context, host: HostId) -> bool {
+        self.answers.get(host).is_some_and(|answer| answer.height <= cx.chain.height())
+    }
+
+    /// Those whom it must hear twice: its fellow members, and the nominees if it is early.
+    fn fellows(&self, cx: Context) -> [Vec<HostId>; 2] {
+        let committee = cx.chain.committee();
+        let members = committee.others(cx.me).filter(|_| committee.has(cx.me));
+        let nominees = cx.chain.nominees().iter().map(|nominee| nominee.host);
+        [members.collect(), nominees.filter(|&host| self.early && host != cx.me).collect()]
     }
 
     /// Whether 2f+1 members, this one included, gave answers that pass `test` and hold together.
@@ -212,7 +224,15 @@ impl RollCall {
         1 + self.answers.at_once(committee.hosts(), test) >= committee.quorum()
     }
 
-    pub fn advance(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
+    /// `next` is what the handover that is under way will mean for this host.
+    pub fn advance(
+        &mut self,
+        cx: Context,
+        next: Succession,
+        rng: &mut StdRng,
+        out: &mut Vec<Action>,
+    ) {
+        self.early = self.needs_another(next);
         if !self.is_open(cx) {
             self.answers.clear();
             self.asked.clear();
@@ -226,7 +246,6 @@ impl RollCall {
         let was_sure = self.sure;
         self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouched };
         self.ready |= self.sure;
-        self.has_sat |= self.sure && seated;
         // What a member forgot can matter only up to the next height, and only if that had begun.
         let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
         if !seated || self.quorum_says(cx, idle) {
@@ -240,11 +259,20 @@ impl RollCall {
         // Until a quorum holds that block, another member could still be led to vote on it again.
         let closed = |end| !seated || self.quorum_says(cx, |answer| answer.height >= end);
         self.lost &= !self.doubt_ends.is_some_and(closed);
-        match (self.is_open(cx), seated) {
-            (true, true) if self.due <= cx.now => self.call(cx, rng, out),
-            (true, true) if self.should_hurry(cx) => self.hurry(cx, out),
-            (true, false) if self.due <= cx.now => self.ask(cx, rng, out),
-            _ => {}
+        if !self.is_open(cx) {
+            return;
+        }
+        let (asks, calls) = (!seated && !self.ready, seated || self.early);
+        if self.due <= cx.now {
+            if asks {
+                self.ask(cx, out);
+            }
+            if calls {
+                self.call(cx, out);
+            }
+            self.wait(cx, rng, asks);
+        } else if calls && self.should_hurry(cx) {
+            self.hurry(cx, out);
         }
     }
 
@@ -258,7 +286,8 @@ impl RollCall {
         if height < self.high_water || !self.quorum_says(cx, |answer| answer.height <= height) {
             return false;
         }
-        let (members, answers) = (self.members(cx).count(), self.answers.iter().len());
+        let members = committee.hosts().filter(|&member| self.is_borne_out(cx, member)).count();
+        let answers = self.answers.iter().len();
         let others = cx.chain.fleet().count() - 1;
         let enough = match self.surveying {
             Some(since) if cx.now >= since + SURVEY_AT_LEAST => others * 2 / 3,
@@ -274,45 +303,50 @@ impl RollCall {
             return false;
         }
         let borne_out = self.answers.iter().filter(|answer| answer.height <= height).count();
-        borne_out >= enough && (borne_out == answers || self.has_sat || cx.now >= self.grace)
+        // Once ready, it has a quorum's word. A liar's claim must not hold up a new committee.
+        borne_out >= enough && (borne_out == answers || self.ready || cx.now >= self.grace)
     }
 
     /// A member needs to hear the others more than once, so it never stops asking them.
-    fn call(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
-        let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
+    fn call(&mut self, cx: Context, out: &mut Vec<Action>) {
         // One lost disk is soon filled from the first to be asked, and needs no survey.
         let searching = cx.chain.height() < self.high_water && self.calls > WIDENINGS;
         let count = match self.surveying.is_some() || searching {
+            _ if self.sure && self.early => ORDINARY_PER_CALL,
             _ if self.sure => 0,
             true => SURVEY_PER_CALL,
             false => ORDINARY_PER_CALL << self.calls.min(WIDENINGS),
         };
-        let mut ordinary = self.next_in_order(fleet.ids(), count).map(HostId).collect::<Vec<_>>();
-        let settled = |answer: &Presence| answer.height <= cx.chain.height();
-        ordinary
-            .retain(|&host| !committee.has(host) && !self.answers.get(host).is_some_and(settled));
-        let to = committee.others(cx.me).chain(ordinary).collect();
-        out.push(Action::Send { to, message: Message::Roll { nonce: self.answers.call() } });
+        let ordinary = self.next_in_order(cx.chain.fleet().ids(), count).map(HostId);
+        let ordinary = ordinary.filter(|&host| host != cx.me && !self.is_borne_out(cx, host));
+        self.send_call(cx, ordinary.collect(), out);
         self.hurried = 0;
-        // Members are few and everyone waits for them, so they do not back off.
-        self.wait(cx, rng, CALL_FIRST);
     }
 
     /// Whether a quorum has answered, but too few of them before the last call for it to count.
     fn should_hurry(&self, cx: Context) -> bool {
         let needed = cx.chain.committee().quorum() - 1;
-        let in_time = self.members(cx).filter(|&member| self.answers.was_up_for_last_call(member));
-        self.hurried < HURRIED_MAX && self.members(cx).count() >= needed && in_time.count() < needed
+        let is_half_done = |mut heard: Vec<HostId>| {
+            heard.retain(|&host| self.is_borne_out(cx, host));
+            let in_time = heard.iter().filter(|&&host| self.answers.was_up_for_last_call(host));
+            heard.len() >= needed && in_time.count() < needed
+        };
+        self.hurried < HURRIED_MAX && self.fellows(cx).into_iter().any(is_half_done)
     }
 
     fn hurry(&mut self, cx: Context, out: &mut Vec<Action>) {
-        let to = cx.chain.committee().others(cx.me).collect();
-        out.push(Action::Send { to, message: Message::Roll { nonce: self.answers.call() } });
+        self.send_call(cx, BTreeSet::new(), out);
         self.hurried += 1;
     }
 
+    fn send_call(&mut self, cx: Context, mut to: BTreeSet<HostId>, out: &mut Vec<Action>) {
+        to.extend(self.fellows(cx).into_iter().flatten());
+        let message = Message::Roll { nonce: self.answers.call() };
+        out.push(Action::Send { to: to.into_iter().collect(), message });
+    }
+
     /// An ordinary host's call.
-    fn ask(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
+    fn ask(&mut self, cx: Context, out: &mut Vec<Action>) {
         let members = cx.chain.committee().members();
         let count = (ASKED_PER_CALL.start() + self.calls).min(*ASKED_PER_CALL.end());
         let seats = self.next_in_order(members.len() as u32, count as usize);
@@ -320,10 +354,6 @@ impl RollCall {
         self.asked.extend(&to);
         let ask = vouch::Message::Ask { nonce: self.answers.call() };
         out.push(Action::Send { to, message: Message::Vouch(ask) });
-        let wait = (CALL_FIRST * (2 + self.calls.min(4))).min(CALL_MAX);
-        // The answer takes one round trip more than a member's.
-        self.wait(cx, rng, wait);
-        self.due += cx.chain.fleet().charter().round_trip;
     }
 
     /// The next `count` of the numbers below `len`, in this host's private order.
@@ -334,9 +364,14 @@ impl RollCall {
         (first..first + count).map(move |rank| order.at(rank % len))
     }
 
-    fn wait(&mut self, cx: Context, rng: &mut StdRng, most: Time) {
+    fn wait(&mut self, cx: Context, rng: &mut StdRng, for_voucher: bool) {
+        // Members are few and everyone waits for them, so they do not back off.
+        let (trips, most) = match for_voucher {
+            true => (2, (CALL_FIRST * (2 + self.calls.min(4))).min(CALL_MAX)),
+            false => (1, CALL_FIRST),
+        };
         let wait = most.mul_f32(rng.random_range(0.5..1.0));
-        self.due = cx.now + cx.chain.fleet().charter().round_trip + wait;
+        self.due = cx.now + trips * cx.chain.fleet().charter().round_trip + wait;
         self.calls += 1;
     }
 

@@ -10,7 +10,7 @@ use crate::{Action, Record};
 impl Host {
     pub(crate) fn take_stock(&mut self) {
         let cx = cx!(self);
-        self.roll.advance(cx, &mut self.rng, &mut self.out.actions);
+        self.roll.advance(cx, self.keys.next_succession(cx), &mut self.rng, &mut self.out.actions);
         self.collector.advance(cx, &mut self.out.actions);
         if self.saved_lost.replace(self.roll.lost) != Some(self.roll.lost) {
             self.out.actions.push(Action::Save(Record::Lost(self.roll.lost)));

@@ -50,13 +50,33 @@ impl TermKeys {
     }
 
     pub fn succession(&self, cx: Context, before: &Committee) -> Succession {
-        let key = |of: &Committee| Some(of.key_of(of.seat_of(cx.me)?));
-        match key(cx.chain.committee()).filter(|key| self.old.contains(key)) {
-            _ if before.epoch() == cx.chain.committee().epoch() => Succession::SameCommittee,
+        if before.epoch() == cx.chain.committee().epoch() {
+            return Succession::SameCommittee;
+        }
+        self.coming_to(cx, key_in(cx.chain.committee(), cx), before)
+    }
+
+    /// What the handover that is under way will mean, if the nominees stay as they are.
+    pub fn next_succession(&self, cx: Context) -> Succession {
+        let Some(nominee) = cx.chain.nominees().iter().find(|nominee| nominee.host == cx.me) else {
+            return Succession::Clean;
+        };
+        let key = nominee.key.or_else(|| self.for_next_term(cx).map(SecretKey::public));
+        self.coming_to(cx, key, cx.chain.committee())
+    }
+
+    /// `key` is this host's in the committee that follows `before`.
+    fn coming_to(&self, cx: Context, key: Option<PublicKey>, before: &Committee) -> Succession {
+        match key.filter(|key| self.old.contains(key)) {
             None => Succession::Clean,
-            now if now == key(before) => Succession::KeptKey,
+            key if key == key_in(before, cx) => Succession::KeptKey,
             Some(_) => Succession::OldKey,
         }
+    }
+
+    fn for_next_term(&self, cx: Context) -> Option<&SecretKey> {
+        let epoch = cx.chain.committee().epoch().next();
+        self.keys.iter().find(|(made_for, _)| *made_for == epoch).map(|(_, key)| key)
     }
 
     /// Takes out the keys of terms that are over. A key for a later epoch is never touched, so a
@@ -64,7 +84,7 @@ impl TermKeys {
     pub fn take_expired(&mut self, cx: Context) -> Vec<PublicKey> {
         let committee = cx.chain.committee();
         // Only in this host's own seat: a nominee may accept with any key, another's included.
-        let mine = committee.seat_of(cx.me).map(|seat| committee.key_of(seat));
+        let mine = key_in(committee, cx);
         let in_use = |key: &SecretKey| mine == Some(key.public());
         let expired =
             self.keys.extract_if(.., |(epoch, key)| *epoch <= committee.epoch() && !in_use(key));
@@ -78,7 +98,7 @@ impl TermKeys {
             return;
         }
         let epoch = cx.chain.committee().epoch().next();
-        let Some((_, key)) = self.keys.iter().find(|(made_for, _)| *made_for == epoch) else {
+        let Some(key) = self.for_next_term(cx) else {
             self.accept_at = None;
             if self.requested.replace(epoch) != Some(epoch) {
                 out.push(Action::MakeTermKey(epoch));
@@ -100,4 +120,8 @@ impl TermKeys {
     pub fn next_tick(&self) -> Option<Time> {
         self.accept_at
     }
+}
+
+fn key_in(committee: &Committee, cx: Context) -> Option<PublicKey> {
+    committee.seat_of(cx.me).map(|seat| committee.key_of(seat))
 }
