@@ -55,7 +55,13 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         push_time: config.push_time(),
         seed: rand::random(),
     };
-    let host = Host::new(Time::ZERO, setup.clone(), recovery);
+    let host = Host::new(Time::ZERO, setup.clone(), recovery).with_context(|| {
+        format!(
+            "the log in {} is forged, by someone who had this host's disk.key; \
+             remove the host with `cordon host leave`, empty its folders and have it join anew",
+            config.data.display()
+        )
+    })?;
     members_keys.rehearse(host.chain());
     let guard = Guard::default();
     guard.rebuild(host.chain());

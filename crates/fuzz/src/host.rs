@@ -72,7 +72,7 @@ impl Shell {
         let (mut recovery, disk) = (Recovery::new(chain()), Arc::new(Memory(file.into())));
         let store = Store::open(disk, [0; 32], |record| recovery.add(record));
         let host = Host::new(Time::ZERO, SETUPS[usize::from(ordinary)].clone(), recovery);
-        let store = store.expect("damage is skipped");
+        let (store, host) = (store.expect("damage is skipped"), host.expect("it wrote this log"));
         let mut shell = Self { now: Time::ZERO, host, store, saved: Vec::new() };
         shell.step(Input::Tick);
         shell

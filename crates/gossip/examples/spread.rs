@@ -92,7 +92,8 @@ impl World {
         let certificate = committee.gather(seals).expect("every seat has sealed");
         let block = Block { batch: Batch([entry].into()), round: Round(0), certificate };
         let mut after = chain.clone();
-        after.extend(std::slice::from_ref(&block), |_, _| {}).expect("the block is well formed");
+        let run = after.certify(std::slice::from_ref(&block));
+        after.install(run.expect("the block is well formed").remove(0));
 
         let mut events = BinaryHeap::new();
         let start = |me| {

@@ -6,7 +6,7 @@ use cordon_committee::{self as committee, Member, Note, Spacing};
 use cordon_gossip::Gossip;
 use cordon_intake::{self as intake, Intake};
 use cordon_ledger::{
-    Chain, Context, Epoch, Height, HostId, PublicKey, Round, SecretKey, Signature, Time,
+    Chain, Context, Epoch, Height, HostId, PublicKey, Rejection, Round, SecretKey, Signature, Time,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -120,18 +120,19 @@ macro_rules! cx {
 pub(crate) use cx;
 
 impl Host {
-    /// The first step does what there is to do at a start.
-    pub fn new(now: Time, mut setup: Setup, disk: Recovery) -> Self {
+    /// Refuses a log that no committee certified. The first step does what there is to do at a start.
+    pub fn new(now: Time, mut setup: Setup, disk: Recovery) -> Result<Self, Rejection> {
+        let chain = disk.log.prove()?;
         let lag = setup.push_time.saturating_sub(cordon_gossip::PUSH_TIME);
         let mut rng = StdRng::from_seed(setup.seed);
         let mut out = Outbox::default();
-        let cx = Context { now, me: setup.me, chain: &disk.chain };
+        let cx = Context { now, me: setup.me, chain: &chain };
         setup
             .term_keys
             .retain(|(epoch, _)| *epoch > Epoch(0) || disk.first_committee.contains(&cx.me));
         let mut modules = Modules::default();
         modules.follow_log(cx, &mut out.actions);
-        Self {
+        Ok(Self {
             me: setup.me,
             now,
             gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
@@ -159,8 +160,8 @@ impl Host {
             ready: false,
             overridden: false,
             forged_blocks: 0,
-            chain: disk.chain,
-        }
+            chain,
+        })
     }
 
     pub fn id(&self) -> HostId {

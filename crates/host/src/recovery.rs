@@ -1,12 +1,9 @@
 //! Rebuilds a host from its records, oldest first.
-//!
-//! Certificates were checked before they were written, and the store authenticates what it reads.
-//! They are not checked again, which would make a restart slower with every block in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_committee::{Intent, Note};
-use cordon_ledger::{Chain, Entry, Height, HostId, Signature, Standing};
+use cordon_ledger::{Chain, Entry, Height, HostId, Recall, Signature, Standing};
 
 use crate::{Catch, LoggedBlock, Record};
 
@@ -14,7 +11,7 @@ use crate::{Catch, LoggedBlock, Record};
 const NOTED_HEIGHTS_MAX: usize = 16;
 
 pub struct Recovery {
-    pub(crate) chain: Chain,
+    pub(crate) log: Recall,
     pub(crate) first_committee: Vec<HostId>,
     /// For heights that the log has not reached. A power cut can keep a note for one height and
     /// tear the block before it, and then the earlier height's votes are needed again.
@@ -29,7 +26,7 @@ impl Recovery {
     pub fn new(chain: Chain) -> Self {
         Self {
             first_committee: chain.committee().hosts().collect(),
-            chain,
+            log: Recall::new(chain),
             notes: BTreeMap::new(),
             voted_through: Height(0),
             catches: Vec::new(),
@@ -41,7 +38,7 @@ impl Recovery {
     pub fn add(&mut self, record: Record) {
         self.evidence.extend(record.evidence().map(|case| case.signature));
         match record {
-            Record::Block(logged) if logged.height == self.chain.height().next() => {
+            Record::Block(logged) if logged.height == self.chain().height().next() => {
                 self.install(logged)
             }
             // Blocks after a gap are of no use; they will be fetched again.
@@ -64,20 +61,20 @@ impl Recovery {
         }
     }
 
-    /// The log so far.
+    /// The log so far. Nothing in it may be enforced until [`crate::Host::new`] has taken it.
     pub fn chain(&self) -> &Chain {
-        &self.chain
+        self.log.unproved()
     }
 
     fn install(&mut self, logged: LoggedBlock) {
         // A block that does not follow is of another fleet's log.
-        let Some(certified) = self.chain.recall(logged.block, logged.previous) else {
+        if !self.log.add(logged.block, logged.previous) {
             self.lost = true;
             return;
-        };
-        self.chain.install(certified);
+        }
         self.notes.retain(|&height, _| height > logged.height);
-        let settled = |signature| matches!(self.chain.standing(signature), Standing::Enforced(_));
+        let chain = self.log.unproved();
+        let settled = |signature| matches!(chain.standing(signature), Standing::Enforced(_));
         self.catches.retain(|catch| !catch.signatures().all(settled));
     }
 }

@@ -20,11 +20,11 @@ pub enum Standing {
     NoSuchBuild,
 }
 
-/// A block whose certificate this host has checked. Only [`Chain::certify`] makes one.
+/// A block whose certificate this host has checked. Only [`Chain::certify`] gives one out.
 #[derive(Debug)]
 pub struct Certified {
-    block: Block,
-    previous: Digest,
+    pub(crate) block: Block,
+    pub(crate) previous: Digest,
 }
 
 /// A block in its place in the log.
@@ -168,15 +168,9 @@ impl Chain {
         let (mut height, mut last) = (self.height, self.last);
         let (mut claims, mut certified) = (Vec::new(), Vec::new());
         for block in blocks {
-            if !block.batch.is_well_formed() {
-                return Err(Rejection::MalformedBatch);
-            }
             certified.push(Certified { block: block.clone(), previous: last.1 });
             (height, last) = (height.next(), block.batch.after(last));
-            let (epoch, round, head) = (self.committee().epoch(), block.round, Some(last.1));
-            let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
-            claims
-                .extend(self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))?);
+            claims.extend(self.claims(block, height, last.1)?);
             if block.batch.entries().iter().any(|entry| entry.signature().is_none()) {
                 break;
             }
@@ -184,12 +178,19 @@ impl Chain {
         if self.verify(&claims) { Ok(certified) } else { Err(Rejection::BadSeal) }
     }
 
-    /// Vouches for a block that this host has itself installed before, after the entry `previous`.
-    /// Only a record that is authenticated by the host's own secret may be taken as proof of that.
-    pub fn recall(&self, block: Block, previous: (LogIndex, Digest)) -> Option<Certified> {
-        let whole = self.committee().claims(&block.certificate, Digest::default()).is_ok();
-        (previous == self.last && whole && block.batch.is_well_formed())
-            .then_some(Certified { block, previous: previous.1 })
+    /// What must be true for `block` to be certified at `height`, with `head` as its last hash.
+    pub(crate) fn claims(
+        &self,
+        block: &Block,
+        height: Height,
+        head: Digest,
+    ) -> Result<Vec<Claim>, Rejection> {
+        if !block.batch.is_well_formed() {
+            return Err(Rejection::MalformedBatch);
+        }
+        let (epoch, round, head) = (self.committee().epoch(), block.round, Some(head));
+        let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
+        self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))
     }
 
     pub fn install(&mut self, certified: Certified) -> Installed {
@@ -211,23 +212,6 @@ impl Chain {
         self.rotation.hand_over_if_complete();
 
         installed
-    }
-
-    /// Certifies and installs as many of the next `blocks` as are valid.
-    pub fn extend(
-        &mut self,
-        mut blocks: &[Block],
-        mut each: impl FnMut(&Self, Installed),
-    ) -> Result<(), Rejection> {
-        while !blocks.is_empty() {
-            let run = self.certify(blocks)?;
-            blocks = &blocks[run.len()..];
-            for certified in run {
-                let installed = self.install(certified);
-                each(self, installed);
-            }
-        }
-        Ok(())
     }
 
     /// Whether `entry` makes sense now. That it is *true* is for the committee to check.

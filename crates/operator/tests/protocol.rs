@@ -69,7 +69,7 @@ impl Log {
         let seals = committee.seats().zip(committee.members().iter().map(seal));
         let block =
             Block { batch, round: Round(1), certificate: committee.gather(seals.skip(1)).unwrap() };
-        self.chain.extend(std::slice::from_ref(&block), |_, _| ()).unwrap();
+        self.chain.install(self.chain.certify(std::slice::from_ref(&block)).unwrap().remove(0));
         self.note(
             &format!("committee-{height}"),
             committee.hosts().map(|host| host.0 as u8).collect::<Vec<_>>(),

@@ -82,7 +82,16 @@ impl Chaos {
         let count = dice.random_range(1..=6);
         let kinds = FAULTS.sample(&mut dice, count).copied().collect();
         let world = World::new(plan);
-        Self { world, faults: 0, confirmed: Time::ZERO, dice, kinds, bugs: 0, roster_changed: false, stranded: Vec::new() }
+        Self {
+            world,
+            faults: 0,
+            confirmed: Time::ZERO,
+            dice,
+            kinds,
+            bugs: 0,
+            roster_changed: false,
+            stranded: Vec::new(),
+        }
     }
 
     pub fn run(&mut self) -> Verdict {

@@ -137,6 +137,7 @@ impl World {
             seed: self.dice.random(),
         };
         let host = Host::new(Time::ZERO, setup.clone(), recovery);
+        let host = host.map_err(|error| Promise::Progress.broken(error.to_string()))?;
         note!(self, "h{me} STARTS at #{}, high water #{}", host.chain().height(), setup.high_water);
         self.judge.on_start(me, host.chain())?;
         machine.life += 1;

@@ -57,7 +57,7 @@ fn certify(chain: &mut Chain, entries: &[Entry]) -> Block {
     let seal = |host| term_key(committee.epoch(), host).seal(chain.fleet().id(), &vote);
     let certificate = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
     let block = Block { batch, round: Round(0), certificate };
-    chain.extend(std::slice::from_ref(&block), |_, _| ()).unwrap();
+    chain.install(chain.certify(std::slice::from_ref(&block)).unwrap().remove(0));
     block
 }
 
@@ -145,7 +145,7 @@ fn start(chain: Chain, me: HostId, epoch: Epoch) -> Host {
 }
 
 fn start_with(chain: Chain, setup: Setup) -> Host {
-    let mut host = Host::new(Time::ZERO, setup, Recovery::new(chain));
+    let mut host = Host::new(Time::ZERO, setup, Recovery::new(chain)).unwrap();
     step(&mut host, Time::ZERO, Input::Module { digest: Digest::default(), loaded: true });
     host
 }

@@ -10,7 +10,7 @@ fn sealed_after_restart(notes: Vec<Note>) -> Vec<(Round, Phase)> {
     let mut disk = Recovery::new(genesis());
     notes.into_iter().for_each(|note| disk.add(Record::Note(Height(1), note)));
     let mut now = Time::ZERO;
-    let mut host = Host::new(now, setup(members::<1>()[0], Epoch(0)), disk);
+    let mut host = Host::new(now, setup(members::<1>()[0], Epoch(0)), disk).unwrap();
     step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
     (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
     let last_vote = |action| match action {
@@ -40,21 +40,23 @@ fn notes_are_recalled_in_the_order_of_their_steps() {
     assert_eq!(sealed_after_restart(steps.iter().rev().map(note).collect()), steps);
 }
 
+/// A disk that holds one block of the usual fleet, read by a host of a fleet of `hosts`.
+fn disk_with_a_block(hosts: u32, change: impl Fn(&mut Block)) -> Recovery {
+    let (mut chain, mut disk) = (genesis(), Recovery::new(genesis_of(hosts, 1, Arc::new(Ed25519))));
+    let block = certify(&mut genesis(), &[Entry::Signature(signature(1))]);
+    let mut logged =
+        LoggedBlock::new(&chain.install(chain.certify(&[block]).unwrap().remove(0)), 0);
+    change(&mut logged.block);
+    disk.add(Record::Block(logged));
+    disk
+}
+
 #[test]
-fn a_restart_checks_no_seal_and_takes_no_block_of_another_fleet() {
-    struct Forbidden;
-    impl Verifier for Forbidden {
-        fn verify(&self, _: &[Claim]) -> bool {
-            panic!("a seal was checked");
-        }
-    }
-    let block = certify(&mut genesis(), &[Entry::Draw { epoch: Epoch(0), draw: 0 }]);
-    let mut records = Vec::new();
-    let log = |_: &Chain, installed| records.push(Record::Block(LoggedBlock::new(&installed, 0)));
-    genesis().extend(&[block], log).unwrap();
-    for (hosts, height) in [(12, Height(1)), (13, Height(0))] {
-        let mut disk = Recovery::new(genesis_of(hosts, 1, Arc::new(Forbidden)));
-        disk.add(records[0].clone());
-        assert_eq!(disk.chain().height(), height);
-    }
+fn a_restart_takes_no_block_of_another_fleet_and_refuses_a_planted_one() {
+    let setup = setup(members::<1>()[0], Epoch(0));
+    let start = |disk| Host::new(Time::ZERO, setup.clone(), disk).map(|host| host.chain().height());
+    assert_eq!(start(disk_with_a_block(12, |_| ())), Ok(Height(1)));
+    assert_eq!(start(disk_with_a_block(13, |_| ())), Ok(Height(0)));
+    let plant = |block: &mut Block| block.batch = Batch([Entry::Signature(signature(2))].into());
+    assert_eq!(start(disk_with_a_block(12, plant)), Err(Rejection::BadSeal));
 }

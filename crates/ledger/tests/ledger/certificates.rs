@@ -101,11 +101,11 @@ fn the_old_committee_certifies_the_handover_and_nothing_after_it() {
             Statement::Vote { epoch, height: Height(3), round, phase: Phase::Precommit, head };
         let usurped = Block { batch: next.clone(), round, certificate: quorum(&old, &vote) };
         let mut reader = sleeper.clone();
-        assert!(reader.extend(&[&blocks[..], &[usurped]].concat(), |_, _| {}).is_err());
+        assert!(extend(&mut reader, &[&blocks[..], &[usurped]].concat()).is_err());
         assert_eq!(reader.height(), Height(2));
     }
     blocks.push(append(&mut chain, next.entries()));
-    sleeper.extend(&blocks, |_, _| {}).unwrap();
+    extend(&mut sleeper, &blocks).unwrap();
     assert_eq!(sleeper.last(), chain.last());
 }
 

@@ -1,6 +1,7 @@
 mod cases;
 mod certificates;
 mod draws;
+mod recall;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,8 +54,19 @@ fn certified(chain: &Chain, batch: Batch) -> Block {
 
 fn append(chain: &mut Chain, entries: &[Entry]) -> Block {
     let block = certified(chain, Batch::select(entries).unwrap());
-    chain.extend(std::slice::from_ref(&block), |_, _| {}).unwrap();
+    extend(chain, std::slice::from_ref(&block)).unwrap();
     block
+}
+
+/// Installs as many of `blocks` as are valid, in the longest runs that the chain will certify.
+fn extend(chain: &mut Chain, mut blocks: &[Block]) -> Result<(), Rejection> {
+    while !blocks.is_empty() {
+        for certified in chain.certify(blocks)? {
+            chain.install(certified);
+            blocks = &blocks[1..];
+        }
+    }
+    Ok(())
 }
 
 fn draw(chain: &mut Chain) -> Block {

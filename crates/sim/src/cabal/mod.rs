@@ -12,9 +12,9 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashSet;
 
-use crate::{Dice, World};
 use crate::shell::Machine;
 use crate::trace::note;
+use crate::{Dice, World};
 
 /// How often the cabal does each thing, from 0 to 1.
 #[derive(Clone, Copy, Debug, Default)]

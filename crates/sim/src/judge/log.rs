@@ -81,8 +81,9 @@ impl Judge {
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
             self.note_unseated(entry);
         }
-        let extended = self.chain.extend(std::slice::from_ref(&new.block), |_, _| {});
-        extended.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)))?;
+        let run = self.chain.certify(std::slice::from_ref(&new.block));
+        let run = run.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)));
+        self.chain.install(run?.remove(0));
         self.log.push(Logged { at: now, installed: new.clone() });
         self.tallies.push(Tally::default());
         if new.committee != *self.chain.committee() { self.check_handover(new) } else { Ok(()) }

@@ -1,0 +1,71 @@
+//! A log that is read back from a disk which an intruder could write to.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::*;
+
+/// `terms` whole terms, and then three more signatures.
+fn log(terms: u8) -> Vec<Block> {
+    let (mut chain, mut blocks) = (chain(4, 1, 40, 0), Vec::new());
+    for term in 0..=terms {
+        let entries = (0..3).map(|bug| [Entry::Signature(signature(3 * term + bug))]);
+        blocks.extend(entries.map(|entry| append(&mut chain, &entry)));
+        if term < terms {
+            blocks.push(draw(&mut chain));
+            let accepted = acceptances(&chain);
+            blocks.push(append(&mut chain, &accepted));
+        }
+    }
+    blocks
+}
+
+fn read(mut recall: Recall, blocks: &[Block]) -> Recall {
+    for block in blocks {
+        assert!(recall.add(block.clone(), recall.unproved().last()));
+    }
+    recall
+}
+
+fn fresh() -> Recall {
+    Recall::new(chain(4, 1, 40, 0))
+}
+
+#[test]
+fn it_costs_one_certificate_for_each_term() {
+    #[derive(Default)]
+    struct Counter(AtomicUsize);
+    impl Verifier for Counter {
+        fn verify(&self, claims: &[Claim]) -> bool {
+            self.0.fetch_add(claims.len(), Relaxed);
+            Ed25519.verify(claims)
+        }
+    }
+    let (blocks, counter) = (log(80), Arc::new(Counter::default()));
+    let roster = Arc::new(chain(4, 1, 40, 0).fleet().roster().clone());
+    let chain = read(Recall::new(Chain::new(roster, counter.clone())), &blocks).prove().unwrap();
+    assert_eq!((chain.height().0, counter.0.load(Relaxed)), (403, 81 * 3));
+}
+
+#[test]
+fn a_signature_cannot_be_planted_anywhere_in_it() {
+    let blocks = log(2);
+    for at in 0..=blocks.len() {
+        let batch = Batch([Entry::Signature(signature(255))].into());
+        let planted = [Block { batch, ..blocks[0].clone() }];
+        let rests = [&blocks[at..], &[]].into_iter().chain(blocks.get(at + 1..));
+        for rest in rests {
+            let forged = [&blocks[..at], &planted, rest].concat();
+            assert_eq!(read(fresh(), &forged).prove().err(), Some(Rejection::BadSeal), "{at}");
+        }
+    }
+}
+
+#[test]
+fn nor_under_a_committee_of_the_intruders_own() {
+    // Its blocks all have sound seals but the first handover, and enough follow to fill a check.
+    let mut blocks = log(80);
+    blocks[4].certificate = blocks[3].certificate.clone();
+    for end in [5, 6, blocks.len()] {
+        assert_eq!(read(fresh(), &blocks[..end]).prove().err(), Some(Rejection::BadSeal));
+    }
+}
