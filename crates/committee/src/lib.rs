@@ -32,7 +32,7 @@ use cordon_ledger::{
 use serde::{Deserialize, Serialize};
 
 pub use choice::{is_led, leader};
-pub use member::Member;
+pub use member::{Member, Term};
 pub use pace::timeout;
 pub use spacing::Spacing;
 

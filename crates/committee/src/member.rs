@@ -32,23 +32,26 @@ pub struct Member {
     /// Orders to enrol a module that this member does not have yet.
     parked: VecDeque<(Digest, Entry)>,
     modules: BTreeSet<Digest>,
-    /// The last height at which it may have cast a first prevote that its disk does not show.
     forgetful_through: Height,
     beat_at: Time,
     now: Time,
 }
 
+/// What a member takes its seat with.
+pub struct Term {
+    pub seat: Seat,
+    pub key: SecretKey,
+    /// When the host saw the last whole draw.
+    pub drawn: Time,
+    /// The last height at which it may have cast a first prevote that its disk does not show.
+    pub forgetful_through: Height,
+    pub spacing: Spacing,
+}
+
 impl Member {
-    /// `notes` is what the disk holds for the next height. `drawn` is when the term began.
-    pub fn new(
-        cx: Context,
-        seat: Seat,
-        key: SecretKey,
-        drawn: Time,
-        forgetful_through: Height,
-        notes: Vec<Note>,
-        out: &mut Vec<Output>,
-    ) -> Self {
+    /// `notes` is what the disk holds for the next height.
+    pub fn new(cx: Context, term: Term, notes: Vec<Note>, out: &mut Vec<Output>) -> Self {
+        let Term { seat, key, drawn, forgetful_through, spacing } = term;
         let seats = cx.chain.committee().size();
         let mut member = Self {
             seat,
@@ -57,7 +60,7 @@ impl Member {
             pool: Pool::default(),
             peers: Peers::new(seats, cx.now),
             motions: Motions::new(cx.now, drawn),
-            spacing: Spacing::new(Time::ZERO),
+            spacing,
             ballots: vec![None; seats],
             syncs: VecDeque::new(),
             parked: VecDeque::new(),
@@ -68,10 +71,6 @@ impl Member {
         };
         member.recall(cx, notes, out);
         member
-    }
-
-    pub fn spaced(self, spacing: Spacing) -> Self {
-        Self { spacing, ..self }
     }
 
     fn recall(&mut self, cx: Context, mut notes: Vec<Note>, out: &mut Vec<Output>) {

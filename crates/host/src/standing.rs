@@ -1,6 +1,6 @@
 //! What follows from the roll call and the log: whether a host is ready, and whether it sits.
 
-use cordon_committee::Member;
+use cordon_committee::{Member, Term};
 use cordon_ledger::Height;
 
 use crate::catches::Catches;
@@ -44,11 +44,11 @@ impl Host {
         let notes = self.notes.remove(&self.chain.height().next()).unwrap_or_default();
         let convicts = std::mem::take(&mut self.convicts);
         self.member = self.keys.seat(cx).map(|(seat, key)| {
-            let forgetful =
+            let forgetful_through =
                 if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
-            let out = &mut self.out.committee;
-            let mut member =
-                Member::new(cx, seat, key, self.drawn, forgetful, notes, out).spaced(self.spacing);
+            let (drawn, spacing) = (self.drawn, self.spacing);
+            let term = Term { seat, key, drawn, forgetful_through, spacing };
+            let mut member = Member::new(cx, term, notes, &mut self.out.committee);
             // Or a liar would be pardoned whenever some other seat changed hands first.
             convicts.into_iter().for_each(|host| member.convict(cx, host));
             member
