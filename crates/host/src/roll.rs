@@ -4,6 +4,7 @@
 //! once this host's log is as long as the answer says, so no lie about a height can make it wait.
 //! A committee that restarts all at once answers its own roll call, and resumes. A member hears
 //! the others itself; an ordinary host hears them through one of them (`vouch.rs`).
+//! A nominee that will need a roll call for its seat makes it before the handover.
 //! `docs/safety.md` has the argument.
 
 use std::collections::BTreeSet;
@@ -182,7 +183,7 @@ impl RollCall {
 
     pub fn on_installed(&mut self, cx: Context, succession: Succession) {
         if self.needs_another(succession) {
-            (self.sure, self.doubt_ends, self.due) = (false, None, cx.now);
+            (self.sure, self.doubt_ends) = (false, None);
         }
         self.end_doubt(cx);
         if self.is_open(cx) {

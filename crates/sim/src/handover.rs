@@ -22,7 +22,6 @@ pub fn outbreak_at_handover(restarts: Restarts, seed: u64) -> Result<Time, Broke
     // With two, every quorum takes the whole round trip.
     let datacenters = [2, 4, 12][(seed % 3) as usize];
     let mut world = World::new(Plan { datacenters, eligible: 72, ..Plan::new(31, seed) });
-    if std::env::var_os("TRACE").is_some() { world.trace_to(Box::new(|line| println!("{line}"))); } //TMP
     world.start_all()?;
     world.expect("the first start", PATIENCE, |world| world.all_have(Height(0)))?;
     world.order_rotation();

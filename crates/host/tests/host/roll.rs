@@ -86,6 +86,43 @@ fn a_false_height_does_not_hold_a_member_up_again_at_a_handover() {
     assert_eq!(host.status().waiting, None);
 }
 
+/// A nominee that has restarted since making its key, and is ready. With it, the draw and the handover.
+fn restarted_nominee() -> (Host, Time, Vec<Block>) {
+    let mut later = genesis();
+    let blocks = rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let me = later.committee().hosts().find(|&host| !genesis().committee().has(host)).unwrap();
+    let (mut host, mut now) = (start(genesis(), me, Epoch(1)), Time::ZERO);
+    let (asked, nonce) = let_it_ask(&mut host, &mut now);
+    step(&mut host, now, first_blocks(asked, blocks[..1].to_vec()));
+    let voucher = vouch::Message::Voucher(voucher(&genesis(), nonce, [1; 3]));
+    step(&mut host, now, vouching(asked, voucher));
+    assert!(host.is_ready());
+    (host, now, blocks)
+}
+
+#[test]
+fn a_restarted_nominee_calls_the_roll_early_and_sits_at_once_whatever_a_liar_claims() {
+    let (mut host, mut now, blocks) = restarted_nominee();
+    let mut nominees = host.chain().nominees().iter().map(|nominee| nominee.host);
+    let liar = nominees.find(|&nominee| nominee != host.id()).unwrap();
+    now += Time::from_secs(1);
+    let mut actions = step(&mut host, now, Input::Tick);
+    for _ in 0..2 {
+        actions =
+            answer(&mut host, now, actions, |from| present(if from == liar { 99 } else { 1 }));
+    }
+    step(&mut host, now, first_blocks(liar, blocks));
+    assert!(host.status().round.is_some());
+}
+
+#[test]
+fn an_early_roll_call_does_not_seat_it_in_a_committee_that_has_gone_on() {
+    let (mut host, mut now, blocks) = restarted_nominee();
+    (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(3), 1));
+    step(&mut host, now, first_blocks(members::<1>()[0], blocks));
+    assert_eq!(host.status().waiting, Some(Waiting::RollCall));
+}
+
 #[test]
 fn one_lost_disk_does_not_wait_for_the_whole_fleet() {
     let ([me, from], [dead]) = (members(), ordinary());

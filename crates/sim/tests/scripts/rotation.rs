@@ -1,4 +1,5 @@
 use cordon_ledger::{Entry, Epoch, LogIndex, Order};
+use cordon_sim::handover::{Restarts, outbreak_at_handover};
 use cordon_sim::{Loss, Weather};
 
 use super::*;
@@ -52,6 +53,15 @@ fn an_outbreak_at_any_moment_of_a_handover_meets_its_deadlines() -> Verdict {
         outbreak(&mut world, bug)?;
         world.expect("a handover", PATIENCE, |w| w.chain().committee().epoch() > epoch)?;
         world.run_for(ms(200))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn so_does_one_among_traitors_when_the_nominees_have_restarted() -> Verdict {
+    for seed in 0..12 {
+        let confirmed = outbreak_at_handover(Restarts::Nominees, seed)?;
+        assert!(confirmed <= ms(1000), "seed {seed} took {confirmed:?}");
     }
     Ok(())
 }
