@@ -66,7 +66,7 @@ to a signature for a bug that does not exist.
 | A near liar that answers each pull with five true blocks sets the pace, since every far page is overtaken | 10,000 certificates took 17.4 s for 1.8, in virtual time | A distant challenger is asked for the whole window. Of 16 further patterns 14 take under 2.8 s, and **two still take 5.3 s** |
 | A draw reshuffles the witnesses, so a true case in flight ranks as junk | A test of one member. On real processes it broke no deadline in 125 tries, since liars soon rank lower still | The order no longer depends on draws |
 | A member that loses its seat while it shows `lost` shows it for good | 3 hosts, in the run with real power cuts | It clears |
-| A restart no longer checks seals, and `keygen --renew` keeps `disk.key`. So a block that an intruder planted outlives a change of keys | By hand: a block with seals of zeros was installed, where the build before refused it | **None.** After a break-in, empty `data` and make every key anew |
+| A restart no longer checks seals, and `keygen --renew` keeps `disk.key`. So a block that an intruder planted outlives a change of keys | By hand: a block with seals of zeros was installed, where the build before refused it | A restart now checks each handover and the last block ([restarts.md](restarts.md)) |
 
 **Can two hosts disagree about a certificate?** One may check it with unpacked keys and another in a run of blocks. The
 first library accepts only what ZIP-215 does: its coefficients bind every byte of the keys, the seals and the messages, and
