@@ -1,8 +1,9 @@
 //! Reads a host's own log back at a start, without believing it and without checking every seal.
 //!
 //! A certificate seals the hash of all the entries up to its own, so the last one proves the whole
-//! log, provided that its committee is the true one. The certificate of each handover proves that.
-//! So a restart costs one check for each term, however many blocks the terms had.
+//! log, provided that its committee is the true one. For that, f+1 seals on each handover are enough:
+//! one is a correct member's, who had the log before it and had checked each new member's key.
+//! So a restart costs half a certificate for each term, however many blocks the terms had.
 
 use crate::{Block, Certified, Chain, Claim, Digest, LogIndex, Rejection};
 
@@ -11,16 +12,16 @@ const CLAIMS_PER_CHECK: usize = 230;
 
 pub struct Recall {
     chain: Chain,
-    /// The seals of handovers, not yet checked.
-    handovers: Vec<Claim>,
-    /// The seals of the last block, unless it is a handover.
+    /// Seals that must be checked, and have not been yet.
+    owed: Vec<Claim>,
+    /// The rest of the last block's seals.
     last: Vec<Claim>,
     forged: bool,
 }
 
 impl Recall {
     pub fn new(chain: Chain) -> Self {
-        Self { chain, handovers: Vec::new(), last: Vec::new(), forged: false }
+        Self { chain, owed: Vec::new(), last: Vec::new(), forged: false }
     }
 
     pub fn unproved(&self) -> &Chain {
@@ -35,22 +36,22 @@ impl Recall {
         self.chain.install(Certified { block, previous: previous.1 });
         self.last = claims;
         if epoch != self.chain.committee().epoch() {
-            self.handovers.append(&mut self.last);
+            self.owed.extend(self.last.drain(..self.chain.committee().plurality()));
         }
-        if self.handovers.len() >= CLAIMS_PER_CHECK {
+        if self.owed.len() >= CLAIMS_PER_CHECK {
             self.check();
         }
         true
     }
 
     fn check(&mut self) {
-        self.forged |= !self.handovers.is_empty() && !self.chain.verify(&self.handovers);
-        self.handovers.clear();
+        self.forged |= !self.owed.is_empty() && !self.chain.verify(&self.owed);
+        self.owed.clear();
     }
 
     /// The log, if committees have certified every entry in it.
     pub fn prove(mut self) -> Result<Chain, Rejection> {
-        self.handovers.append(&mut self.last);
+        self.owed.append(&mut self.last);
         self.check();
         if self.forged { Err(Rejection::BadSeal) } else { Ok(self.chain) }
     }

@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::*;
 
-/// `terms` whole terms, and then three more signatures.
+/// `terms` whole terms, and then two more signatures.
 fn log(terms: u8) -> Vec<Block> {
     let (mut chain, mut blocks) = (chain(4, 1, 40, 0), Vec::new());
     for term in 0..=terms {
-        let entries = (0..3).map(|bug| [Entry::Signature(signature(3 * term + bug))]);
+        let entries = (0..2).map(|bug| [Entry::Signature(signature(2 * term + bug))]);
         blocks.extend(entries.map(|entry| append(&mut chain, &entry)));
         if term < terms {
             blocks.push(draw(&mut chain));
@@ -31,7 +31,7 @@ fn fresh() -> Recall {
 }
 
 #[test]
-fn it_costs_one_certificate_for_each_term() {
+fn it_costs_a_plurality_of_seals_for_each_term() {
     #[derive(Default)]
     struct Counter(AtomicUsize);
     impl Verifier for Counter {
@@ -40,10 +40,10 @@ fn it_costs_one_certificate_for_each_term() {
             Ed25519.verify(claims)
         }
     }
-    let (blocks, counter) = (log(80), Arc::new(Counter::default()));
+    let (blocks, counter) = (log(120), Arc::new(Counter::default()));
     let roster = Arc::new(chain(4, 1, 40, 0).fleet().roster().clone());
     let chain = read(Recall::new(Chain::new(roster, counter.clone())), &blocks).prove().unwrap();
-    assert_eq!((chain.height().0, counter.0.load(Relaxed)), (403, 81 * 3));
+    assert_eq!((chain.height().0, counter.0.load(Relaxed)), (482, 120 * 2 + 3));
 }
 
 #[test]
@@ -63,9 +63,19 @@ fn a_signature_cannot_be_planted_anywhere_in_it() {
 #[test]
 fn nor_under_a_committee_of_the_intruders_own() {
     // Its blocks all have sound seals but the first handover, and enough follow to fill a check.
-    let mut blocks = log(80);
-    blocks[4].certificate = blocks[3].certificate.clone();
-    for end in [5, 6, blocks.len()] {
+    let mut blocks = log(120);
+    // One of the seals is true, as a traitor's would be.
+    blocks[3].certificate.seals[1..].fill(Seal::default());
+    for end in [4, 5, blocks.len()] {
         assert_eq!(read(fresh(), &blocks[..end]).prove().err(), Some(Rejection::BadSeal));
+    }
+}
+
+#[test]
+fn the_last_block_needs_every_seal_even_if_it_is_a_handover() {
+    for end in [3, 4] {
+        let mut blocks = log(1)[..end].to_vec();
+        blocks[end - 1].certificate.seals[2] = blocks[0].certificate.seals[2];
+        assert_eq!(read(fresh(), &blocks).prove().err(), Some(Rejection::BadSeal));
     }
 }
