@@ -233,7 +233,11 @@ impl RollCall {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
-        self.early = self.needs_another(next);
+        let early = self.needs_another(next);
+        let was_early = std::mem::replace(&mut self.early, early);
+        if early && !was_early {
+            self.due = cx.now;
+        }
         if !self.is_open(cx) {
             self.answers.clear();
             self.asked.clear();

@@ -93,7 +93,9 @@ fn restarted_nominee() -> (Host, Time, Vec<Block>) {
     let me = later.committee().hosts().find(|&host| !genesis().committee().has(host)).unwrap();
     let (mut host, mut now) = (start(genesis(), me, Epoch(1)), Time::ZERO);
     let (asked, nonce) = let_it_ask(&mut host, &mut now);
-    step(&mut host, now, first_blocks(asked, blocks[..1].to_vec()));
+    let actions = step(&mut host, now, first_blocks(asked, blocks[..1].to_vec()));
+    let calls = |action| matches!(action, &Action::Send { message: Message::Roll { .. }, .. });
+    assert!(actions.iter().any(calls), "it calls as soon as it learns of the draw");
     let voucher = vouch::Message::Voucher(voucher(&genesis(), nonce, [1; 3]));
     step(&mut host, now, vouching(asked, voucher));
     assert!(host.is_ready());
