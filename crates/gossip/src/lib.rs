@@ -112,6 +112,7 @@ impl Gossip {
             Message::Pull { .. } => out.push(Output::Send(vec![from], Message::Have(height))),
             Message::Poll(theirs) => {
                 out.push(Output::Send(vec![from], Message::Have(height)));
+                self.poller.on_polled(cx, &mut self.rng, out);
                 self.on_height(cx, from, theirs, out);
             }
             Message::Have(theirs) => {
