@@ -1,30 +1,12 @@
 //! The overlay's shape, at sizes from one host a datacenter to thousands.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use cordon_gossip::Overlay;
-use cordon_ledger::{
-    Chain, Charter, Digest, Ed25519, HostId, HostRecord, Operator, PublicKey, Roster, Time,
-};
+use cordon_ledger::HostId;
 
 fn overlays(datacenters: u8, each: u32) -> Vec<Overlay> {
-    let key = PublicKey([0; 32]);
-    let record = |dc| HostRecord::new(key, key.0, key, ([127, 0, 0, 1], 1).into(), dc, true);
-    let hosts: Vec<_> =
-        (0..datacenters).flat_map(|dc| (0..each).map(move |_| record(dc))).collect();
-    let charter = Charter {
-        operators: vec![Operator { key, link: key.0 }],
-        operators_needed: 1,
-        committee: 4,
-        seed: Digest::default(),
-        round_trip: Time::ZERO,
-        rotate_every: Time::from_secs(60),
-        replace_after: Time::from_secs(60),
-        datacenters: (0..datacenters).map(|dc| dc.to_string()).collect(),
-        services: Vec::new(),
-    };
-    let chain = Chain::new(Arc::new(Roster::draft(charter, &hosts).unwrap()), Arc::new(Ed25519));
+    let chain = crate::chain(datacenters, each);
     chain.fleet().hosts().map(|host| Overlay::derive(&chain, host)).collect()
 }
 

@@ -1,0 +1,45 @@
+//! Whom a host polls, and how often.
+
+use cordon_gossip::{Gossip, Message, Output, PUSH_TIME};
+use cordon_ledger::{Context, Height, HostId, Time};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+/// The datacenter that each of a minute's polls goes to, from a host in the first of twelve.
+fn polls(answers: fn(u8) -> bool, is_polled: bool) -> Vec<u8> {
+    let chain = crate::chain(12, 300);
+    let at = |now| Context { chain: &chain, me: HostId(0), now };
+    let (mut out, mut polled) = (Vec::new(), Vec::new());
+    let mut gossip = Gossip::new(at(Time::ZERO), PUSH_TIME, StdRng::seed_from_u64(1), &mut out);
+    for cx in (0..6000).map(|tick| at(Time::from_millis(10 * tick))) {
+        gossip.on_tick(cx, &mut out);
+        if is_polled {
+            gossip.on_message(cx, HostId(1), Message::Poll(Height(0)), &mut out);
+        }
+        for output in std::mem::take(&mut out) {
+            let Output::Send(to, Message::Poll(_)) = output else { continue };
+            let datacenter = chain.fleet().datacenter_of(to[0]).unwrap();
+            polled.push(datacenter);
+            if answers(datacenter) {
+                gossip.on_message(cx, to[0], Message::Have(Height(0)), &mut out);
+            }
+        }
+    }
+    polled
+}
+
+#[test]
+fn a_host_polls_once_a_second_and_mostly_at_home_however_often_it_is_polled() {
+    for is_polled in [false, true] {
+        let polled = polls(|_| true, is_polled);
+        let abroad = polled.iter().filter(|&&datacenter| datacenter != 0).count();
+        assert!((58..=62).contains(&polled.len()), "{}", polled.len());
+        assert!((8..=16).contains(&abroad), "{abroad}");
+    }
+}
+
+#[test]
+fn a_host_whose_datacenter_is_cut_off_keeps_trying_the_others() {
+    let polled = polls(|datacenter| datacenter == 0, true);
+    assert!(polled.iter().filter(|&&datacenter| datacenter != 0).count() > 60);
+}
