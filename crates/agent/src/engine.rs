@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cordon_host::{Action, Input, LoggedBlock, Protocol, Query, Record, Reply, Ticket};
+use cordon_host::gossip::Message::Blocks;
+use cordon_host::{Action, Input, LoggedBlock, Message, Protocol, Query, Record, Reply, Ticket};
 use cordon_ledger::{Chain, Epoch, Installed, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
@@ -94,6 +95,9 @@ impl Engine {
                     break;
                 };
                 if let Some((from, message)) = received {
+                    if is_news(&message, protocol.host().chain()) {
+                        self.set_urgent(true);
+                    }
                     self.step(protocol, Input::Message { from, message });
                 }
             }
@@ -117,8 +121,9 @@ impl Engine {
         Ok(())
     }
 
-    /// The whole fleet waits for its members and for a host with a catch, so they go ahead of their
-    /// machines' other work where the system allows it. The threads that they borrow inherit that.
+    /// The whole fleet waits for its members, for a host with a catch, and for one that is checking
+    /// the newest block. So they go ahead of their machines' other work where the system allows it.
+    /// The threads that they borrow inherit that.
     fn set_urgent(&mut self, urgent: bool) {
         use rustix::process::{getpriority_process, setpriority_process};
         if std::mem::replace(&mut self.state.urgent, urgent) == urgent {
@@ -289,6 +294,12 @@ impl Engine {
         }
         Ok(syncs)
     }
+}
+
+/// Whether `message` claims to hold the next block, and is no page of a catch-up.
+fn is_news(message: &Message, chain: &Chain) -> bool {
+    matches!(message, Message::Gossip(Blocks { first, blocks, more: false })
+        if *first == chain.height().next() && blocks.len() == 1)
 }
 
 fn complain<T, E: std::fmt::Display>(what: &str, outcome: Result<T, E>) -> Option<T> {
