@@ -24,8 +24,8 @@ Each host now has its own log, and one that is killed gets the priority to leave
 
 The stragglers were now hosts that had restarted 3 s before, all in the last three minutes, and some on quick machines. A host checked every
 certificate in its own store again when it started: by the end of the run about 80 ms each (reasoned), for 83 hosts a machine every 6 s.
-It bought nothing, since the store's records are authenticated by the host's own secret and were checked before they were written.
-Now a stored block only has to follow the one before it. The slowest of 400,000 returns went from 5,301 ms to 2,577.
+With no check at all, the slowest of 400,000 returns went from 5,301 ms to 2,577. That let an intruder plant a block, so
+[a much smaller check](restarts.md#the-log-on-its-own-disk) came back later.
 
 ## 3. A storm of large inputs during a handover
 

@@ -15,6 +15,7 @@ takes a link down for one step of one round.
     cargo run --profile sim -p cordon-sim -- sweep --seats 7 --seeds 2000
     cargo run --profile sim -p cordon-sim -- trace --seats 7 --seed 206
     cargo run --profile sim -p cordon-sim -- pressure
+    cargo run --profile sim -p cordon-sim -- handover
     scripts/plant-bugs
     scripts/million-seeds
 

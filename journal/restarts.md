@@ -1,0 +1,67 @@
+# What a restart costs a handover, and what it believes
+
+## A nominee that has restarted
+
+**The problem.** One simulated run in a million (seed 19382, 31 seats) confirmed in 1,009 ms. A handover seated members
+that had restarted since making their keys. Each had to call the roll of the new committee, which took two round
+trips, and then gave a traitor's claim of a longer log 460 ms to come true. The case was answered busy meanwhile.
+
+One seed says little of a tail, so we wrote the case down: ten traitors in each committee, one of whom picks the moment of
+the handover, 1 to 21 correct nominees restarted, and a catch within 300 ms.
+
+    cargo run --profile sim -p cordon-sim -- handover --first 100000 --seeds 5000
+
+| Time to confirm, ms; 5,000 seeds that we had not tuned on | Median | 99th percentile | Worst |
+|---|---|---|---|
+| Nobody restarted | 89 | 204 | 332 |
+| Nominees restarted, before | 171 | 668 | 936 |
+| **They call the roll early, and wait for no claim** | 115 | 335 | 618 |
+
+**The choice.** A roll call needs only answers from the right hosts, given after the start. The nominees are known one block
+before they sit, so a restarted nominee calls them at once. And a host that is ready has had a quorum's word, so it no longer waits on
+claims, which are a defence beyond f only. At first the early call waited for the timer of the host's last question, up to 0.6 s, if
+it had lost the draw with its unsynced writes. The slowest seed showed that (99th percentile 423 against 344, on other seeds).
+
+Of the 618 ms, 450 are two lying marshals holding the detector. The rest of the tail is the round that abstaining costs.
+
+**Options not taken** (reasoned, not built).
+
+- *A mark beside the key, written before its first vote.* Keys and data can be rolled back together.
+- *Let the old committee's voucher do.* It may be long retired, and `spec/handover.pml` refutes that.
+- *No abstaining in a new term if the old committee was idle.* It would save such a catch one round, but rests on that same committee.
+
+## Abstaining costs a round
+
+With ten dead leaders, agreement had gone from 16 to 48 ms. That benchmark restarts ten members before each outbreak but the first, and the
+quorum needs them all. A restarted member [prevotes for nothing](../docs/safety.md#4-beyond-f) in round 0 of its next block.
+To be sure of the cause we switched that off: 200 hosts, a busy machine, two runs of four such outbreaks each.
+
+| | Rounds | Time to confirm, ms |
+|---|---|---|
+| It abstains | 2 | 49 to 73 |
+| It does not | 1 | 22 to 32 |
+
+It stays. Without it, f traitors and one forgotten prevote can stop the log for good, and a member cannot tell that it has forgotten.
+
+## The log on its own disk
+
+**The problem.** Checking every certificate at each start [made 40,000 hosts late](hundred-outbreaks.md), so for a while a host checked none.
+Then whoever had held its `disk.key` could plant a signature that no committee had certified.
+
+A certificate seals the hash of the whole log before it, so only the committees have to be proved, and the last block.
+CPU from `exec` to "started", for a log of 319 blocks with 55 whole rotations of 31 seats: medians of 60 hosts, twice, on a busy machine.
+
+| What is checked | ms |
+|---|---|
+| Nothing | 15, 15 |
+| Each handover's 2f+1 seals, and the last block's ("Prove the log at a restart...") | 36, 35 |
+| **f+1 of each handover's, and all of the last block's** ("Check f+1 seals...") | 27, 26 |
+
+That is 0.2 ms for each handover, and it still grows: a year of daily rotations would cost 75 ms (reasoned).
+
+**Why the roll call cannot do it for nothing.** Its answers carry heights, and a hash could be added. But whom to believe follows from
+the log in question: an intruder writes draws until its own hosts sit, with its own keys. And the guard enforces before the roll call ends.
+
+**A forged log stops the agent,** with a message. Accident cannot make one, since records are authenticated, so it means a break-in,
+and the host's votes cannot be believed either. An intruder can still spoil a certificate in the middle of a term. The entries are true
+then, but peers refuse that page and ask elsewhere.
