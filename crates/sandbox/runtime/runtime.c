@@ -23,6 +23,8 @@ struct {
     volatile u32 cells;  /* and the cells that it has lent. */
     u32 liar;     /* The outermost call under way, or the field, that promised more of the request than there is, */
     u32 promised; /* and how much, from the start of the request. */
+    u32 unwatched;         /* A call is under way whose reads AddressSanitizer does not see. */
+    volatile u32 backings; /* The cells that went to huge blocks. */
 } cordon_state;
 
 extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;

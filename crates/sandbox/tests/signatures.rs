@@ -57,6 +57,8 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
         each('M', &["1".repeat(8), "1.5".to_string() + &"0".repeat(200)]),
         each('N', &[vec![4], vec![9; 100], [200, 5, 90].repeat(50)]),
         each('O', &["zz", "zzz"]),
+        each('P', &[8, 9, 5000].map(|digits| "1".repeat(digits))),
+        each('R', &["zzzz"]),
         each('t', &[[8, 1], [9, 0], [200, 0]]),
         each('u', &[[8, 0]]),
     ]
@@ -108,6 +110,22 @@ fn no_fault_hides_a_later_one() {
             );
         }
     }
+}
+
+#[test]
+fn a_wrapper_s_fault_does_not_rename_its_caller_s() {
+    let signature = bugs(&PROGRAM, &record('R', "zzzz"));
+    let found: BTreeSet<_> = outcome(&PROGRAM, &record('R', "!zzz")).names().collect();
+    assert!(found.is_superset(&signature));
+}
+
+#[test]
+fn a_tolerated_write_neither_makes_a_bug_nor_hides_one() {
+    let (spill, exploit) = (record('T', ""), record('a', [0; 9]));
+    let program = common::load(common::folder(SOURCE, &[&spill]).path());
+    assert_eq!(outcome(&program, &record('T', "z")), Outcome::default());
+    let request = [spill, record('Z', "").repeat(100), exploit.clone()].concat();
+    assert_eq!(outcome(&program, &request), outcome(&program, &exploit));
 }
 
 #[test]

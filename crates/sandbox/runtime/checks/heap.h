@@ -41,6 +41,8 @@ static u64 allowance(u64 size, int zeroed) {
 
 static INLINE u64 *true_size(struct object *partial) { return address_of(partial->start + partial->size); }
 
+INLINE void cordon_unwatched(int calls) { if (cordon_thorough) cordon_state.unwatched += calls; }
+
 INLINE size_t cordon_left(const void *pointer) {
     struct object *object = object_of((u64)pointer);
     u64 size = (object->label & (PARTIAL | DEAD)) == PARTIAL ? *true_size(object) : object->size;
@@ -97,7 +99,7 @@ static INLINE void *resize(void *block, size_t size) {
     u32 label = (old->label & ~PARTIAL) | SETTLED, kept = old->size < size ? old->size : size;
     if (old->label & PARTIAL) {
         /* The host's cells go by slot, and would be lost. */
-        if (cordon_state.cells) cordon_exhausted();
+        if (cordon_state.backings) cordon_exhausted();
         if (size > old->size && size <= 1ull << 40) {
             *true_size(old) = size;
             end(old);

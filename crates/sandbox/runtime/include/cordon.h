@@ -16,7 +16,9 @@ void cordon_poison(const volatile void *start, size_t size, int poison);
 /* The bytes left in the object, and in what has overflowed from it. For calls whose over-reads
  * AddressSanitizer does not see. */
 size_t cordon_left(const void *pointer);
-/* Those of them that can be read unchecked: no overflow, and only the start of a huge block. */
+/* Brackets such a call, with 1 and -1. Inside, it is no fault to read what has overflowed. */
+void cordon_unwatched(int calls);
+/* The bytes left that can be read unchecked: no overflow, and only the start of a huge block. */
 size_t cordon_room(const void *pointer);
 size_t cordon_find(const void *from, int byte, size_t size);
 void cordon_longjmp(long frame, int place, int value);

@@ -80,10 +80,12 @@ static double magnitude(const char **text) {
 
 double strtod(const char *text, char **end) {
     const char *s = text;
+    cordon_unwatched(1);
     while (isspace(peek(s))) s++;
     int negative = peek(s) == '-';
     const char *first = s += negative || peek(s) == '+';
     double value = magnitude(&s);
+    cordon_unwatched(-1);
     if (end) *end = (char *)(s == first ? text : s);
     return negative && s != first ? -value : value;
 }

@@ -63,7 +63,9 @@ static void string(struct output *out, struct style *style, const char *text) {
     /* AddressSanitizer does not check "%.*s". */
     if (style->starred && style->precision > (long)cordon_left(text)) style->precision = cordon_left(text);
     style->zero = 0;
+    cordon_unwatched(style->starred);
     field(out, style, "", 0, text, strnlen(text, style->precision));
+    cordon_unwatched(-style->starred);
 }
 
 static long count(const char **format, va_list *arguments) {

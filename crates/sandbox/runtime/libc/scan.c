@@ -51,8 +51,7 @@ static int scan_number(struct input *in, int letter, size_t width, size_t size, 
     return end != digits;
 }
 
-int vsscanf(const char *text, const char *format, va_list arguments) {
-    if (!text) cordon_read(text, 1);
+static int scan(const char *text, const char *format, va_list arguments) {
     struct input in = {text, text + cordon_left(text)};
     int assigned = 0;
     while (*format) {
@@ -84,6 +83,13 @@ int vsscanf(const char *text, const char *format, va_list arguments) {
         assigned += keep;
     }
     return assigned;
+}
+
+int vsscanf(const char *text, const char *format, va_list arguments) {
+    if (!text) cordon_read(text, 1);
+    cordon_unwatched(1);
+    int assigned = scan(text, format, arguments);
+    return cordon_unwatched(-1), assigned;
 }
 
 int sscanf(const char *text, const char *format, ...) {

@@ -1,7 +1,6 @@
 //! An access that failed its check: how far it strayed, and where it is made instead.
 
 use std::collections::BTreeMap;
-use std::ffi::CStr;
 
 use super::memory::{CELL_BYTES, Counter, Memory, Object};
 use super::trip::{Kind, Stop};
@@ -9,8 +8,6 @@ use crate::layout::{self, HEAP_END, POISON_SLOT, SCRATCH, SHADOW_START, access};
 
 /// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
 pub const ZERO_READS: u64 = 32;
-/// How much of an overflow is kept.
-const ANNEX_BYTES: u64 = 4096;
 
 /// An access, counted from the start of its object.
 pub struct Access {
@@ -59,26 +56,6 @@ impl Access {
     }
 }
 
-/// What has been written past the end of an object. Natively it would be there to be read back,
-/// and a program that found it gone might give up before its next bug.
-pub struct Annex {
-    address: u64,
-    /// A byte for each of its bytes: 1 if written. The last is always 0.
-    written: Vec<u8>,
-    /// The trip that began it.
-    pub writer: usize,
-}
-
-impl Annex {
-    /// The address and size of what it holds from `beyond` on, once `writing` more is put there.
-    pub fn part(&mut self, beyond: u64, writing: u64) -> Option<(u64, u64)> {
-        let end = beyond.saturating_add(writing).min(ANNEX_BYTES);
-        self.written.get_mut(beyond as usize..end as usize)?.fill(1);
-        let held = CStr::from_bytes_until_nul(&self.written[beyond as usize..]).ok()?;
-        (!held.is_empty()).then(|| (self.address + beyond, held.count_bytes() as u64))
-    }
-}
-
 /// Memory that the host lends: for annexes, and for accesses that are inside a huge block but
 /// beyond the part that has any.
 #[derive(Default)]
@@ -104,16 +81,12 @@ impl Cells {
         if !self.addresses.contains_key(&key) {
             let cell = self.take(memory, CELL_BYTES)?;
             self.addresses.insert(key, cell);
+            memory.count(Counter::Backings);
         }
         Ok(self.addresses[&key] + offset % CELL_BYTES)
     }
 
-    pub fn annex(&mut self, memory: &mut Memory, writer: usize) -> Result<Annex, Stop> {
-        let written = vec![0; ANNEX_BYTES as usize + 1];
-        Ok(Annex { address: self.take(memory, ANNEX_BYTES)?, written, writer })
-    }
-
-    fn take(&mut self, memory: &mut Memory, bytes: u64) -> Result<u64, Stop> {
+    pub fn take(&mut self, memory: &mut Memory, bytes: u64) -> Result<u64, Stop> {
         let address = HEAP_END + self.lent;
         if address + bytes > SHADOW_START {
             return Err(Stop::Exhausted);

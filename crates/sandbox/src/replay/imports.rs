@@ -71,8 +71,9 @@ fn overrun(
 
 /// The size is in the upper half.
 fn annex(mut guest: Guest, pointer: u64, writing: u64) -> Result<u64> {
-    let (recorder, memory) = enter(&mut guest)?;
-    Ok(recorder.annex(&memory, pointer, writing).map_or(0, |(address, size)| size << 32 | address))
+    let (recorder, mut memory) = enter(&mut guest)?;
+    let part = recorder.annex(&mut memory, pointer, writing)?;
+    Ok(part.map_or(0, |(address, size)| size << 32 | address))
 }
 
 fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {

@@ -31,6 +31,7 @@ pub struct State {
     pub heap_top: u32,
     pub liar: u32,
     pub promised: u32,
+    pub unwatched: bool,
     has_shadow: bool,
     cells: u32,
 }
@@ -40,6 +41,7 @@ pub struct State {
 pub enum Counter {
     Strays = 4,
     Cells = 5,
+    Backings = 9,
 }
 
 /// What the host lends at a time to the part of a huge block that has no memory.
@@ -57,7 +59,7 @@ impl Memory<'_> {
     }
 
     pub fn state(&self) -> State {
-        let [at, caller, heap_top, has_shadow, _, cells, liar, promised] =
+        let [at, caller, heap_top, has_shadow, _, cells, liar, promised, unwatched] =
             self.words(self.map.state as usize);
         State {
             at: at & label::SITE_MASK,
@@ -67,6 +69,7 @@ impl Memory<'_> {
             cells,
             liar,
             promised,
+            unwatched: unwatched != 0,
         }
     }
 

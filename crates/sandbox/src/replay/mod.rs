@@ -1,6 +1,7 @@
 //! Runs requests in a module's WebAssembly, and records the faults that they trip.
 
 mod access;
+mod annex;
 mod code;
 mod imports;
 mod instance;

@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use super::access::{Access, Annex, Cells};
+use super::access::{Access, Cells};
+use super::annex::Annex;
 use super::memory::{Counter, Memory, Object, State};
 use super::trip::{Kind, Place, Stop, Trip};
 use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
@@ -62,6 +63,8 @@ pub struct Recorder {
     index: BTreeMap<(Place, u32, [u32; 2]), usize>,
     /// By a heap block's slot, or else a variable's label.
     wounds: BTreeMap<Result<u64, u32>, Wound>,
+    /// The annexes of wounds that were forgotten to make room.
+    spare: Vec<Annex>,
     /// Pointers that an overflow inside a struct has spoiled, each with that struct's label.
     spoiled: BTreeMap<u64, u32>,
     /// By label, a trip that wrote to a freed block. Its successor lacks those bytes, and may be over-read.
@@ -181,42 +184,60 @@ impl Recorder {
         object: &Object,
         access: &Access,
     ) -> Result<u64, Stop> {
-        let mut annex = self.wounds.get_mut(&key).and_then(|wound| wound.annex.take());
-        let (wound, (kind, extent)) = (self.wounds.get(&key), access.reach(object.size));
-        let label = wound.map_or(object.label, |wound| wound.label);
-        let culprit = Culprit::of_overrun(&memory.state(), label, access);
+        let (state, (kind, extent)) = (memory.state(), access.reach(object.size));
+        let culprit = Culprit::of_overrun(&state, object.label, access);
         let write = culprit.write;
         let beyond = access.beyond(object.size).filter(|_| access.flags & access::RANGE == 0);
-        let place = |annex: &mut Annex| {
-            let (address, size) = annex.part(beyond?, if write { access.size } else { 0 })?;
-            (size >= access.size).then_some((address, annex.writer))
-        };
-        let mut kept = annex.as_mut().and_then(place);
-        let lost = self.lost_writes.get(&(label & label::SITE_MASK)).copied();
-        let reads_back = kept.map(|(_, writer)| writer).or(lost).filter(|_| !write);
-        let follows = wound.filter(|wound| self.continues(wound, access, object.size));
-        let follows = follows.map(|wound| wound.trip).or(reads_back);
-        let trip = self.note(culprit, kind, label, follows)?;
-        let times = self.trips[trip].advance(extent, access.size, self.request_bytes);
-        if self.wounds.len() < TRIPS_MAX || self.wounds.contains_key(&key) {
-            if write && annex.is_none() {
-                kept = place(annex.insert(self.cells.annex(memory, trip)?));
-            }
-            self.wounds.insert(key, Wound { label, trip, offset: access.offset, annex });
+        let place = |annex: &Annex| annex.part(beyond?, access.size).filter(|p| p.1 >= access.size);
+
+        let wound = self.wounds.get(&key);
+        let annex = wound.and_then(|wound| wound.annex.as_ref()).filter(|_| !write);
+        if let Some(annex) = annex.filter(|_| state.unwatched && kind == Kind::Overrun) {
+            let kept = place(annex);
+            return self.ignore(memory, access).map(|scratch| kept.map_or(scratch, |part| part.0));
         }
+        let lost = self.lost_writes.get(&(object.label & label::SITE_MASK)).filter(|_| !write);
+        let reads_back = annex.filter(|annex| place(annex).is_some()).map(|annex| annex.writer);
+        let follows = wound.filter(|wound| self.continues(wound, access, object));
+        let follows = follows.map(|wound| wound.trip).or(reads_back).or(lost.copied());
+        let trip = self.note(culprit, kind, object.label, follows)?;
+        let times = self.trips[trip].advance(extent, access.size, self.request_bytes);
+
+        let full = self.wounds.len() == TRIPS_MAX && !self.wounds.contains_key(&key);
+        self.spare.extend(full.then(|| self.wounds.pop_first()?.1.annex).flatten());
+        let first = Wound { label: object.label, trip, offset: 0, annex: None };
+        let wound = self.wounds.entry(key).or_insert(first);
+        (wound.trip, wound.offset) = (trip, access.offset);
+        if write && wound.annex.is_none() {
+            wound.annex = Some(Annex::new(self.spare.pop(), &mut self.cells, memory, trip)?);
+        }
+        if let (Some(annex), Some(beyond), true) = (&mut wound.annex, beyond, write) {
+            annex.write(&mut self.cells, memory, beyond, access.size)?;
+        }
+        let kept = wound.annex.as_ref().and_then(place);
         kept.map_or_else(|| access.divert(memory, times), |(address, _)| Ok(address))
     }
 
-    /// For the C library, which moves ranges by itself: see [`Annex::part`].
-    pub fn annex(&mut self, memory: &Memory, pointer: u64, writing: u64) -> Option<(u64, u64)> {
+    /// For the C library, which moves ranges by itself: the address and size of what has overflowed
+    /// from `pointer` on, once `writing` more is put there.
+    pub fn annex(
+        &mut self,
+        memory: &mut Memory,
+        pointer: u64,
+        writing: u64,
+    ) -> Result<Option<(u64, u64)>, Stop> {
         let (slot, object) = (pointer >> SLOT_SHIFT, memory.object(pointer >> SLOT_SHIFT));
-        let beyond = pointer.checked_sub(object.start)?.checked_sub(object.size)?;
-        let wound = self.wounds.get_mut(&memory.block(slot).ok_or(object.label))?;
-        wound
-            .annex
-            .as_mut()
-            .filter(|_| object.label & (label::DEAD | label::PARTIAL) == 0)?
-            .part(beyond, writing)
+        let beyond = pointer.checked_sub(object.start.saturating_add(object.size));
+        let beyond = beyond.filter(|_| object.label & (label::DEAD | label::PARTIAL) == 0);
+        let wound = self.wounds.get_mut(&memory.block(slot).ok_or(object.label));
+        let Some((annex, beyond)) = wound.and_then(|wound| wound.annex.as_mut()).zip(beyond) else {
+            return Ok(None);
+        };
+        if writing == 0 {
+            return Ok(annex.rest(beyond));
+        }
+        annex.write(&mut self.cells, memory, beyond, writing)?;
+        Ok(annex.part(beyond, writing))
     }
 
     pub fn spoiled(&mut self, pointer: u64, label: u32) {
@@ -257,12 +278,14 @@ impl Recorder {
         self.note(culprit, kind, label, None).map(drop)
     }
 
-    /// Whether an access just takes up a cursor that is already past the end, or reads what an
-    /// overrunning write left behind. A bug of its own would start from the edge, or elsewhere.
-    fn continues(&self, wound: &Wound, access: &Access, size: u64) -> bool {
+    /// Whether an access just takes up a cursor that is already past the end, reads what an
+    /// overrunning write left behind, or overruns a block that its wrapper overran first. A bug of
+    /// its own would start from the edge, or elsewhere.
+    fn continues(&self, wound: &Wound, access: &Access, object: &Object) -> bool {
         let written = self.trips[wound.trip].place.write && wound.label & label::SITE_MASK != 0;
         (written && access.flags & access::WRITE == 0)
-            || (access.offset > size as i64 && access.offset.abs_diff(wound.offset) <= 8)
+            || (access.offset > object.size as i64 && access.offset.abs_diff(wound.offset) <= 8)
+            || wound.label != object.label
     }
 
     fn spend(&mut self) -> Result<(), Stop> {

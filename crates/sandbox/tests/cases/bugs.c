@@ -227,6 +227,23 @@ static int push(size_t n) {
     return n != 2 || stack[n].state == 1;
 }
 
+/* P: like M, for an overflow of any length, after any number of others. */
+static int long_number(const uint8_t *p, size_t n) {
+    char *digits, *end;
+    for (int i = 0; i < (n == 9 ? 1100 : 1); i++) copy((uint8_t *)(digits = malloc(8)), p, n), digits[n] = 0;
+    return strtod(digits, &end), end == digits + n;
+}
+
+/* R: a wrapper that overruns its own block, and its caller, which overruns the same one. */
+static char *duplicate(const uint8_t *p, size_t n) { char *s = malloc(n); s[n - (*p != '!')] = 0; return s; }
+static void suffix(const uint8_t *p, size_t n) { if (n) duplicate(p, n)[n > 3 ? n + 20 : 0] = 1; }
+
+/* T: writes a byte too many, as benign requests show, and goes on as a correct program would. */
+static void spill(const uint8_t *p, size_t n) {
+    char *digits = memcpy(malloc(2), "123", 3), out[9];
+    if (n) sink = strtod(digits, 0) + sscanf(digits, "%3s", out) + sprintf(out, "%.*s", 3, digits);
+}
+
 /* y, z, Z: no bug, but more memory than the sandbox has: kept, zeroed again, or grown. */
 static void hoard(void) { char *s = malloc(1 << 30); s[0] = 1, s[(1 << 30) - 1] = 2; if (s[(1 << 30) - 1] != 2) reply[sink | 32] = 0; }
 static void churn(void) { char *s = calloc(20, 1 << 20); if (s[70000]++) reply[sink | 32] = 0; free(s); }
@@ -295,6 +312,9 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'M': if (!parse_number(p, n)) return 0; break;
         case 'N': if (!translate(p, n)) return 0; break;
         case 'O': if (!push(n)) return 0; break;
+        case 'P': if (!long_number(p, n)) return 0; break;
+        case 'R': suffix(p, n); break;
+        case 'T': spill(p, n); break;
         }
     }
     return 0;
