@@ -148,10 +148,10 @@ impl Guard {
                 return Verdict::CatchingUp;
             }
         };
-        let entries = self.entries(target.build, outcome.names());
-        let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
-        // This is asked only when no entry blocks, so a signature in force has been overridden.
+        // This matters only when no bug's own entry blocks, so one in force has been overridden.
         let is_lifted = |bug: &BugId| self.is_in_the_log(target.build, bug);
+        let entries = self.entries(target.build, outcome.names(is_lifted));
+        let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
         match (entries.iter().filter(blocks).min(), entries.iter().min()) {
             (Some(&entry), _) => Verdict::Block(entry),
             (None, Some(&entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),

@@ -1,5 +1,6 @@
 //! `cordon log` and `cordon explain`. Neither ever shows a captured input.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Context, Result};
@@ -133,7 +134,8 @@ impl Session {
         let entry = |bug| build.enforced.get(&bug).or(build.revoked.get(&bug)).copied();
         let outcome = program.screen(request)?;
         let mut entries = Vec::new();
-        for index in outcome.names().filter_map(entry) {
+        let names: BTreeSet<_> = outcome.names(|bug| entry(*bug).is_some()).collect();
+        for index in names.into_iter().filter_map(entry) {
             // Where this request trips it, which may not be where the captured one did.
             let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
             entries.push(Explained { faults, ..self.explained(index)? });

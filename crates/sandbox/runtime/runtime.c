@@ -25,6 +25,7 @@ struct {
     u32 promised; /* and how much, from the start of the request. */
     u32 unwatched;         /* A call is under way whose reads AddressSanitizer does not see. */
     volatile u32 backings; /* The cells that went to huge blocks. */
+    u32 moved, given;      /* How many clues of each sort there are. */
 } cordon_state;
 
 extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;
@@ -64,6 +65,7 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 #include "checks/poison.h"
 #include "checks/access.h"
 #include "checks/blame.h"
+#include "checks/clues.h"
 #include "checks/stack.h"
 #include "checks/heap.h"
 #include "checks/aftermath.h"

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::label;
 use crate::replay::{Kind, Place, Trip};
-use crate::sites::Sites;
+use crate::sites::{Relation, Sites};
 
 /// Names a bug within one module.
 pub type BugId = [u8; 16];
@@ -40,12 +40,18 @@ fn as_hex<S: serde::Serializer>(bug: &BugId, serializer: S) -> Result<S::Ok, S::
     serializer.serialize_str(&hex::encode(bug))
 }
 
-fn name(class: &str, subjects: &[u32]) -> BugId {
-    let (mut bug, mut hasher) = (BugId::default(), blake3::Hasher::new());
-    hasher.update(class.as_bytes());
-    subjects.iter().for_each(|subject| _ = hasher.update(&subject.to_le_bytes()));
-    hasher.finalize_xof().fill(&mut bug);
-    bug
+/// A class of bug, and the one or two things that a bug of that class is named after.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(pub &'static str, pub u32, pub u32);
+
+impl Name {
+    pub fn id(self) -> BugId {
+        let (Name(class, first, second), mut bug) = (self, BugId::default());
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(class.as_bytes()).update(&first.to_le_bytes()).update(&second.to_le_bytes());
+        hasher.finalize_xof().fill(&mut bug);
+        bug
+    }
 }
 
 pub struct Judge<'a> {
@@ -58,17 +64,17 @@ impl Judge<'_> {
     pub fn tolerance<'t>(&self, trips: impl IntoIterator<Item = &'t Trip>) -> Vec<Tolerated> {
         let mut extents = BTreeMap::new();
         for trip in trips {
-            let extent = extents.entry((self.identify(trip), trip.place)).or_insert(0);
+            let extent = extents.entry((self.identify(trip).id(), trip.place)).or_insert(0);
             *extent = trip.extent.max(*extent);
         }
         extents.into_iter().map(|((bug, place), extent)| Tolerated { bug, place, extent }).collect()
     }
 
-    fn tolerates(&self, trip: &Trip) -> bool {
+    pub fn tolerates(&self, trip: &Trip) -> bool {
         self.tolerated.iter().any(|known| {
             known.place == trip.place
                 && trip.extent <= known.extent
-                && known.bug == self.identify(trip)
+                && known.bug == self.identify(trip).id()
         })
     }
 
@@ -77,7 +83,7 @@ impl Judge<'_> {
         let mut bugs: Vec<BugId> = Vec::with_capacity(trips.len());
         for trip in trips {
             let cause = trip.follows.filter(|earlier| !self.tolerates(&trips[*earlier]));
-            bugs.push(cause.map_or_else(|| self.identify(trip), |earlier| bugs[earlier]));
+            bugs.push(cause.map_or_else(|| self.refine(trip).id(), |earlier| bugs[earlier]));
         }
         bugs
     }
@@ -88,39 +94,37 @@ impl Judge<'_> {
         for (trip, bug) in trips.iter().zip(self.bugs_of(trips)) {
             if !self.tolerates(trip) {
                 bugs.insert(bug);
-                names.extend(self.guises(trip).map(|guise| self.identify(&guise)));
+                names.extend(self.names(trip).map(Name::id));
             }
         }
         let echoes = names.difference(&bugs).copied().collect();
         (bugs.into_iter().collect(), echoes)
     }
 
-    /// A trip as it might be in another variant of its bug: a copy of the whole request may be a
+    /// What a trip would be named in another variant of its bug: a copy of the whole request may be a
     /// copy of a part (or the other way round) or the request itself, and a field may not lie.
-    fn guises(&self, trip: &Trip) -> impl Iterator<Item = Trip> {
+    pub fn names(&self, trip: &Trip) -> impl Iterator<Item = Name> {
         let blamed = if self.sites.is_field(trip.blamed) { trip.reader } else { trip.blamed };
-        let is_request = trip.label & label::SITE_MASK == 0;
-        let label = if is_request { trip.label } else { trip.label ^ label::REQUEST };
-        let reads_request = trip.label & label::REQUEST != 0 && !trip.place.write;
-        let original = if reads_request { label::REQUEST } else { trip.label };
+        let label = if trip.object() == 0 { trip.label } else { trip.label ^ label::REQUEST };
+        let original = if trip.reads_request() { label::REQUEST } else { trip.label };
         let relabelled = [trip.label, label, original].map(|label| Trip { label, ..*trip });
-        relabelled.into_iter().chain([Trip { blamed, ..*trip }])
+        let guises = relabelled.into_iter().chain([Trip { blamed, ..*trip }]);
+        guises.map(|guise| self.identify(&guise)).chain([self.refine(trip)])
     }
 
     /// A bug is named after the object that it misuses, whichever instruction does so. Where the
     /// object says nothing (there is none, it is the request, which all the code reads, or it was
     /// handed over with its true size), the bug is named after the function that is to blame.
-    fn identify(&self, trip: &Trip) -> BugId {
-        let object = trip.label & label::SITE_MASK;
+    pub fn identify(&self, trip: &Trip) -> Name {
+        let object = trip.object();
         let function = self.sites.get(trip.blamed).function_id;
-        let reads_request = trip.label & label::REQUEST != 0 && !trip.place.write;
         let accessor = self.sites.get(trip.place.site).function_id;
         let entrusted =
             [accessor, function].into_iter().find(|id| self.sites.is_entrusted(*id, object));
         let (class, subject) = match trip.place.kind {
             Kind::Overrun | Kind::Underrun if object == 0 => ("request", function),
-            Kind::Overrun | Kind::Underrun if reads_request => {
-                return name("copy", &[function, self.sites.family(object)]);
+            Kind::Overrun | Kind::Underrun if trip.reads_request() => {
+                return Name("copy", function, self.sites.family(object));
             }
             Kind::Overrun | Kind::Underrun if let Some(routine) = entrusted => {
                 ("entrusted", routine)
@@ -141,13 +145,28 @@ impl Judge<'_> {
                 family.map_or(("wild", function), |family| ("bounds", family))
             }
         };
-        name(class, &[subject])
+        Name(class, subject, 0)
+    }
+
+    /// Two names that are finer, and that `suspects.rs` keeps from letting a variant through.
+    pub fn refine(&self, trip: &Trip) -> Name {
+        let [blamed, mover, maker] = [trip.blamed, trip.clues.mover, trip.object()]
+            .map(|site| self.sites.get(site).function_id);
+        let owns = |family| self.sites.functions(Relation::Owners, family).any(|it| it == maker);
+        match self.identify(trip) {
+            Name("request" | "copy", ..) if trip.first && mover != 0 && mover != blamed => {
+                Name("moved", mover, blamed)
+            }
+            Name("bounds", family, _) if maker == blamed && owns(family) => {
+                Name("owned", family, maker)
+            }
+            name => name,
+        }
     }
 
     pub fn explain(&self, trips: &[Trip]) -> Vec<Fault> {
         let explained = trips.iter().zip(self.bugs_of(trips)).map(|(trip, bug)| {
-            let (site, object) =
-                (self.sites.get(trip.place.site), self.sites.get(trip.label & label::SITE_MASK));
+            let (site, object) = (self.sites.get(trip.place.site), self.sites.get(trip.object()));
             let (overrun, object) = match (object.variable, object.function) {
                 _ if trip.label == 0 => ("", None),
                 ("", "") => ("heap-buffer-overflow", Some("the request".to_string())),

@@ -7,7 +7,7 @@
 //! ```text
 //! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
 //! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
-//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | cells | shadow
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | cells | shadow | clues
 //! ```
 
 pub const SLOT_SHIFT: u64 = 42;
@@ -32,7 +32,11 @@ pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
 pub const HEAP_END: u64 = 384 << 20;
 /// From the end of the heap to here, the host lends cells to huge blocks.
 pub const SHADOW_START: u64 = HEAP_END + (16 << 20);
-pub const MEMORY_BYTES: u64 = SHADOW_START + HEAP_END / 8;
+/// Two rings, of this many clues each: see `clues.h`.
+pub const CLUES_START: u64 = SHADOW_START + HEAP_END / 8;
+pub const MOVES: u64 = 8;
+pub const BUFFERS: u64 = 1 << 16;
+pub const MEMORY_BYTES: u64 = CLUES_START + (2 << 20);
 /// The stack that Linux gives a program by default.
 pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
 
@@ -69,6 +73,15 @@ pub mod access {
     pub const SITE_SHIFT: u32 = 6;
 }
 
+/// A buffer that a routine was given is described by the parameter's site and these flags.
+pub mod given {
+    /// It came with no length.
+    pub const STRING: u32 = 1 << 31;
+    pub const OBEDIENT: u32 = 1 << 30;
+    /// The routine is obedient, and has no loop.
+    pub const SIMPLE: u32 = 1 << 29;
+}
+
 /// Faults that are not accesses.
 pub mod misuse {
     pub const BAD_FREE: u32 = 0;
@@ -90,6 +103,9 @@ pub fn defines() -> Vec<String> {
         ("DATA_START", DATA_START),
         ("HEAP_END", HEAP_END),
         ("SHADOW_START", SHADOW_START),
+        ("CLUES_START", CLUES_START),
+        ("MOVES", MOVES),
+        ("BUFFERS", BUFFERS),
         ("NATIVE_STACK_BYTES", NATIVE_STACK_BYTES),
     ];
     let narrow = [

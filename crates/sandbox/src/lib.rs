@@ -14,6 +14,7 @@ mod module;
 mod program;
 mod replay;
 mod sites;
+mod suspects;
 
 pub use bug::{BugId, Fault};
 pub use build::{Built, Config, build};

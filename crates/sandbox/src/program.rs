@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use memmap2::Mmap;
 
 use crate::Error;
-use crate::bug::{BugId, Fault, Judge};
+use crate::bug::{BugId, Fault, Judge, Name};
 use crate::module::{Manifest, Module};
 use crate::replay::{self, Run, Runner};
 
@@ -17,14 +17,19 @@ pub struct Outcome {
     /// What its faults would be named in other circumstances, such as alone. These need no
     /// signature; but one that has a signature blocks, or a decoy could lend a bug another name.
     pub echoes: Vec<BugId>,
+    /// What other variants of its bugs may have been caught as, and what it trips if its stray
+    /// reads find something else. These are guesses, and only [`Program::screen`] makes them.
+    pub suspects: Vec<BugId>,
     /// The replay could not be finished. That is never an exploit, but `bugs` found before are.
     pub over_budget: bool,
 }
 
 impl Outcome {
-    /// A signature for any of these blocks the request.
-    pub fn names(&self) -> impl Iterator<Item = BugId> {
-        self.bugs.iter().chain(&self.echoes).copied()
+    /// A signature for any of these blocks the request. No guess counts against one whose bugs an
+    /// operator has all lifted.
+    pub fn names(&self, is_lifted: impl Fn(&BugId) -> bool) -> impl Iterator<Item = BugId> {
+        let suspects = if self.bugs.iter().all(is_lifted) { &[][..] } else { &self.suspects };
+        self.bugs.iter().chain(&self.echoes).chain(suspects).copied()
     }
 
     /// The request tripped a real fault and then could not be finished. What it would have tripped
@@ -104,19 +109,34 @@ impl Program {
 
     /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
-        self.outcome(self.replay(input)?)
+        self.outcome(&self.replay(input)?)
     }
 
     /// Like `run`, for the guard: faster for a clean request, and slower for an exploit. The two
-    /// can differ only for a request that comes close to its budget.
+    /// find different bugs only for a request that comes close to its budget.
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
-        self.outcome(self.runner.screen(request, self.budget(request)?)?)
+        let steps = self.budget(request)?;
+        let run = self.runner.screen(request, steps)?;
+        let outcome = self.outcome(&run)?;
+        if outcome.bugs.is_empty() {
+            return Ok(outcome);
+        }
+        let (judge, mut trips) = (self.judge()?, run.trips);
+        // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
+        // request could hide a certified bug behind a stray read, so the other answer is tried too.
+        if run.guessed {
+            trips.extend(self.runner.run_guessing(request, steps, 1)?.trips);
+        }
+        Ok(Outcome {
+            suspects: judge.suspects(&trips).into_iter().map(Name::id).collect(),
+            ..outcome
+        })
     }
 
-    fn outcome(&self, Run { trips, finished, .. }: Run) -> Result<Outcome, Error> {
+    fn outcome(&self, Run { trips, finished, .. }: &Run) -> Result<Outcome, Error> {
         let (bugs, echoes) =
-            if trips.is_empty() { Default::default() } else { self.judge()?.bugs(&trips) };
-        Ok(Outcome { bugs, echoes, over_budget: !finished })
+            if trips.is_empty() { Default::default() } else { self.judge()?.bugs(trips) };
+        Ok(Outcome { bugs, echoes, suspects: Vec::new(), over_budget: !finished })
     }
 
     /// The faults that a request trips, tolerated ones included, in the order of their first trip.

@@ -3,10 +3,12 @@
 //! They are stored as fixed-size records and a pool of strings, so a host reads the few that it
 //! needs straight from the mapped module.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::CStr;
 
 use serde::{Deserialize, Serialize};
+
+use crate::layout::label;
 
 const RECORD_BYTES: usize = 20;
 
@@ -22,6 +24,39 @@ pub struct Sites<'a> {
     kin: &'a [u8],
     /// Sorted pairs of a site (doubled, plus one for a write) and the family that it accesses.
     expected: &'a [u8],
+    /// Sorted pairs of a relation with its site, and where in `lists` its relatives are.
+    relations: &'a [u8],
+    /// Words: a count, and then that many relatives.
+    lists: &'a [u8],
+    functions: u32,
+}
+
+/// A way in which one bug can get several names: see `relations.rs`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Relation {
+    /// For a line, the other users of its pointers.
+    Pointer,
+    /// For a line, the other arrays of its indexes, and the other callers of its helpers.
+    Line,
+    /// For a parameter, what can be passed as it, and who answers for that.
+    Given,
+    /// For site 0, the functions that move a cursor.
+    Movers,
+    /// For a family, the functions that have a constructor make one, if there are several.
+    Owners,
+}
+
+impl Relation {
+    fn key(self, site: u32) -> u32 {
+        (self as u32) << label::SITE_MASK.count_ones() | site
+    }
+}
+
+/// What a bug can be named after.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Relative {
+    Function(u32),
+    Family(u32),
 }
 
 #[derive(Default)]
@@ -62,6 +97,31 @@ impl<'a> Sites<'a> {
         look_up(self.expected, site << 1 | u32::from(write))
     }
 
+    pub fn relatives(&self, relation: Relation, site: u32) -> impl Iterator<Item = Relative> {
+        let at = look_up(self.relations, relation.key(site));
+        let list =
+            at.and_then(|at| self.lists.as_chunks().0.get(at as usize..)).unwrap_or_default();
+        let mut words = list.iter().map(|word| u32::from_le_bytes(*word));
+        let count = words.next().unwrap_or(0) as usize;
+        let kinds = [Relative::Function, Relative::Family];
+        words.take(count).map(move |word| kinds[word as usize % 2](word / 2))
+    }
+
+    pub fn functions(&self, relation: Relation, site: u32) -> impl Iterator<Item = u32> {
+        let function = |it| if let Relative::Function(id) = it { Some(id) } else { None };
+        self.relatives(relation, site).filter_map(function)
+    }
+
+    pub fn families(&self, relation: Relation, site: u32) -> impl Iterator<Item = u32> {
+        let family = |it| if let Relative::Family(label) = it { Some(label) } else { None };
+        self.relatives(relation, site).filter_map(family)
+    }
+
+    pub fn function_ids(&self) -> impl Iterator<Item = u32> {
+        // Each has a name, so a module cannot claim more of them than it has bytes.
+        (1..=self.functions).take(self.strings.len())
+    }
+
     pub fn is_field(&self, site: u32) -> bool {
         site != 0 && self.get(site).file.is_empty()
     }
@@ -95,6 +155,8 @@ pub struct SiteTable {
     families: Vec<u8>,
     kin: Vec<u8>,
     expected: Vec<u8>,
+    relations: Vec<u8>,
+    lists: Vec<u8>,
     interned: HashMap<String, u32>,
     functions: HashMap<String, [u32; 4]>,
     numbers: HashMap<[u32; 5], u32>,
@@ -109,6 +171,9 @@ impl SiteTable {
             families: &self.families,
             kin: &self.kin,
             expected: &self.expected,
+            relations: &self.relations,
+            lists: &self.lists,
+            functions: self.functions.len() as u32,
         }
     }
 
@@ -122,6 +187,10 @@ impl SiteTable {
         self.variable(symbol, line, "")
     }
 
+    pub fn function_id(&self, symbol: &str) -> Option<u32> {
+        self.functions.get(symbol).map(|[id, ..]| *id)
+    }
+
     pub fn entrance(&mut self, symbol: &str) -> u32 {
         self.code(symbol, self.functions[symbol][3])
     }
@@ -131,6 +200,17 @@ impl SiteTable {
         let record = [id, function, file, line, name];
         let site = self.numbers.get(&record).copied().unwrap_or_else(|| self.add(record));
         self.numbers.insert(record, site);
+        site
+    }
+
+    /// Stands for the blocks that a line has this constructor make.
+    pub fn made(&mut self, symbol: &str, line: u32, constructor: &str) -> u32 {
+        let ([id, function, file, _], [maker, ..]) =
+            (self.functions[symbol], self.functions[constructor]);
+        let (key, record) =
+            ([id, function, file, line, !maker], [id, function, file, line, self.intern("")]);
+        let site = self.numbers.get(&key).copied().unwrap_or_else(|| self.add(record));
+        self.numbers.insert(key, site);
         site
     }
 
@@ -155,6 +235,24 @@ impl SiteTable {
     pub fn relate(&mut self, families: Vec<(u32, u32)>, kin: Vec<(u32, u32)>) {
         [self.families, self.kin] = [families, kin]
             .map(|pairs| pairs.into_iter().flat_map(|(object, head)| pair(object, head)).collect());
+    }
+
+    /// Many sites have the same relatives, so each list is kept once.
+    pub fn list(&mut self, all: BTreeMap<(Relation, u32), BTreeSet<Relative>>) {
+        let mut kept = HashMap::new();
+        for ((relation, site), relatives) in all.iter().filter(|(_, it)| !it.is_empty()) {
+            let words = relatives.iter().map(|relative| match relative {
+                Relative::Function(id) => 2 * id,
+                Relative::Family(label) => 2 * label + 1,
+            });
+            let words = [relatives.len() as u32].into_iter().chain(words);
+            let list: Vec<_> = words.flat_map(u32::to_le_bytes).collect();
+            let at = *kept.entry(list).or_insert_with_key(|list| {
+                self.lists.extend(list);
+                (self.lists.len() - list.len()) as u32 / 4
+            });
+            self.relations.extend(pair(relation.key(*site), at));
+        }
     }
 
     pub fn global(&mut self, file: &str, name: &str) -> u32 {

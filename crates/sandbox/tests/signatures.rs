@@ -87,11 +87,24 @@ fn every_variant_of_a_bug_has_the_same_signature_and_no_other_bug_has_it() {
 }
 
 #[test]
+fn the_guard_s_guesses_mistake_no_bug_for_another() {
+    let (all, mut mistaken) = (variants(), BTreeSet::new());
+    for (bug, catch) in all.iter().map(|variants| &variants[0]).enumerate() {
+        let others = [&all[..bug], &all[bug + 1..]].concat().concat();
+        let blocked = others.iter().filter(|other| common::blocks(&PROGRAM, catch, other));
+        mistaken.extend(blocked.map(|other| [catch[0], other[0]].map(char::from)));
+    }
+    assert!(mistaken.is_empty(), "{mistaken:?}");
+}
+
+#[test]
 fn a_copy_of_the_whole_request_and_a_copy_of_a_part_block_each_other() {
     let whole = outcome(&PROGRAM, &record('K', "text"));
     let part = outcome(&PROGRAM, &[record('.', ""), record('K', "text")].concat());
     for (catch, variant) in [(&whole, &part), (&part, &whole)] {
-        assert!(catch.bugs.len() == 1 && variant.names().any(|name| name == catch.bugs[0]));
+        assert!(
+            catch.bugs.len() == 1 && variant.names(|_| false).any(|name| name == catch.bugs[0])
+        );
     }
 }
 
@@ -101,7 +114,7 @@ fn no_fault_hides_a_later_one() {
     for earlier in all.iter().map(Vec::as_slice).chain([ONE_BYTE_TOO_MANY]) {
         for later in &all {
             let found: BTreeSet<_> =
-                outcome(&PROGRAM, &[earlier, later].concat()).names().collect();
+                outcome(&PROGRAM, &[earlier, later].concat()).names(|_| false).collect();
             assert!(
                 found.is_superset(&bugs(&PROGRAM, later)),
                 "{:?} hides {:?}",
@@ -115,7 +128,7 @@ fn no_fault_hides_a_later_one() {
 #[test]
 fn a_wrapper_s_fault_does_not_rename_its_caller_s() {
     let signature = bugs(&PROGRAM, &record('R', "zzzz"));
-    let found: BTreeSet<_> = outcome(&PROGRAM, &record('R', "!zzz")).names().collect();
+    let found: BTreeSet<_> = outcome(&PROGRAM, &record('R', "!zzz")).names(|_| false).collect();
     assert!(found.is_superset(&signature));
 }
 

@@ -137,3 +137,9 @@ INLINE void cordon_hand_over(void *block, u64 origin) {
     if (!cordon_thorough || slot < origin >> 32 || slot >= heap_slot || in_slot(slot)->label & SETTLED) return;
     in_slot(slot)->label = (in_slot(slot)->label & ~(SITE_MASK | FIXED)) | (u32)origin;
 }
+
+/* The block that a constructor has made since `origin` is labelled with its caller too. */
+INLINE void cordon_own(u64 origin, u32 site) {
+    struct object *made = in_slot(origin >> 32);
+    if (cordon_thorough && origin >> 32 < heap_slot && !(made->label & SETTLED)) made->label = (made->label & ~SITE_MASK) | site;
+}

@@ -38,7 +38,7 @@ struct Graph {
 pub fn record(context: &Context, sites: &mut SiteTable) {
     let mut graph = Graph::default();
     for function in context.linked.functions.values().filter(|f| f.origin == Origin::Service) {
-        let values = function.body.iter().filter_map(|i| Some((i.result.as_deref()?, i))).collect();
+        let values = function.values();
         Walk { function, context, frame: Frame::new(function), values, graph: &mut graph, sites }
             .run();
     }
@@ -114,6 +114,7 @@ impl<'a> Walk<'a> {
             if let Op::Call(call) = op {
                 self.note_capacity(call);
                 self.note_lent(call);
+                self.note_made(call, *line);
             }
             let (holder, assigned) = match (op, result) {
                 (Op::Access { ty, address, stored: Some(value), .. }, _) if ty == "ptr" => (
@@ -169,6 +170,16 @@ impl<'a> Walk<'a> {
             {
                 self.sites.entrust(&call.callee, label);
             }
+        }
+    }
+
+    /// A constructor's blocks are labelled with its caller, and are still one family.
+    fn note_made(&mut self, call: &Call, line: u32) {
+        if let Some(&inner) = self.context.roles.constructors.get(&*call.callee) {
+            let outer = self.sites.made(&self.function.name, line, &call.callee);
+            let labels = [outer, self.sites.code(&call.callee, inner)];
+            let pair = labels.map(|label| self.graph.node(Node::Object(label)));
+            self.graph.assignments.push(pair);
         }
     }
 
@@ -270,6 +281,6 @@ fn constants(call: &Call) -> impl Iterator<Item = u64> {
     call.arguments.iter().filter_map(|argument| argument.value.parse().ok())
 }
 
-fn is_merge(text: &str) -> bool {
+pub fn is_merge(text: &str) -> bool {
     text.starts_with("phi ptr") || (text.starts_with("select ") && text.contains(", ptr "))
 }

@@ -3,12 +3,15 @@
 //! The checks go in before any optimization, so no fault is optimized away and a bug's name does
 //! not depend on what was inlined.
 
+mod cursors;
 mod exposed;
 mod families;
+mod flows;
 mod frame;
 mod jumps;
 mod link;
 mod promises;
+mod relations;
 mod rewrite;
 mod roles;
 mod syntax;
@@ -24,7 +27,7 @@ use crate::sites::SiteTable;
 use crate::{Error, replay};
 use link::Linked;
 use roles::Roles;
-use syntax::{Function, Global, Instruction, Op};
+use syntax::{Function, Global, Instruction, Op, Operand};
 
 /// A checked access cannot touch the table of objects. Saying so lets bounds stay in registers.
 const PROGRAM_MEMORY: &str = "!tbaa !3";
@@ -65,6 +68,15 @@ impl Context<'_> {
     fn alignment<'t>(&self, asked: &'t str) -> &'t str {
         let small = ["align 1", "align 2", "align 4"].contains(&asked);
         if small && self.poisons { "align 8" } else { asked }
+    }
+
+    /// See [`cursors::moves`]. What an obedient routine is handed is its caller's affair already.
+    fn moves(&self, function: &Function) -> Vec<Vec<Operand>> {
+        cursors::moves(function, |call, index| match self.linked.functions.get(&call.callee) {
+            _ if self.roles.obedient.contains(&*call.callee) => None,
+            Some(callee) => Some(cursors::is_position(&callee.parameters.get(index)?.value)),
+            None => (!call.callee.starts_with('@')).then_some(false),
+        })
     }
 
     /// Gives every mention of a global the tag of its object.
@@ -111,13 +123,15 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     let context = Context { linked: &linked, roles, objects, setjmp, poisons };
 
     families::record(&context, &mut sites);
+    relations::record(&context, &mut sites);
 
     let mut ir = vec![PREAMBLE.to_string()];
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
     ir.push(object_table(&globals, &context));
     ir.push(constant("poisons", poisons.into()));
     // The engine numbers the functions whose address is taken, and the host's may be among them.
-    ir.push(constant("callees", context.roles.indirect_callees + linked.declarations.len()));
+    let callees = context.roles.indirect_callees().count() + linked.declarations.len();
+    ir.push(constant("callees", callees));
     ir.extend(linked.globals.values().map(|global| define_global(global, &context)));
     // Each recursion counts its own depth, so the one that is too deep is the one that is named.
     let recursions = context.roles.cycles.iter().filter(|(function, first)| function == first);

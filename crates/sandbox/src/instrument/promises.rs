@@ -67,7 +67,7 @@ pub fn of(function: &Function) -> Vec<[&Operand; 2]> {
     if function.origin == Origin::Service && bounds == pairs.len() { pairs } else { Vec::new() }
 }
 
-fn is_bound(parameter: &Operand) -> bool {
+pub fn is_bound(parameter: &Operand) -> bool {
     if parameter.value.is_empty() {
         return false;
     }

@@ -22,12 +22,14 @@ pub struct Roles<'a> {
     pub obedient: BTreeSet<&'a str>,
     /// Routines such as `xmalloc(n)`, which return a new block of a size that they were told.
     pub allocators: BTreeSet<&'a str>,
+    /// Routines such as `new_line()` or `reserve(buffer, n)`, which make one block and have no say
+    /// in its size. Each has the line that allocates.
+    pub constructors: BTreeMap<&'a str, u32>,
     /// Routines such as `remaining(reader)`, which consult a bound for their caller.
     pub consultants: BTreeSet<&'a str>,
     /// For a recursive function, the first of those that recurse with it.
     pub cycles: BTreeMap<&'a str, &'a str>,
-    /// How many functions have their address taken.
-    pub indirect_callees: usize,
+    graph: DiGraphMap<&'a str, ()>,
     jumping: BTreeSet<&'a str>,
 }
 
@@ -63,12 +65,61 @@ impl<'a> Roles<'a> {
                 }
                 if flow.is_allocator() {
                     roles.allocators.insert(name);
+                } else if !graph.contains_edge(INDIRECT, name) {
+                    roles.constructors.extend(roles.constructs(function).map(|line| (name, line)));
                 }
             }
         }
-        roles.indirect_callees = graph.neighbors(INDIRECT).count();
         roles.jumping = Dfs::new(&graph, "@cordon_longjmp").iter(Reversed(&graph)).collect();
-        roles
+        Roles { graph, ..roles }
+    }
+
+    fn constructs(&self, function: &Function) -> Option<u32> {
+        let calls = function.body.iter().filter_map(|it| Some((it.call()?, it.line)));
+        let (allocations, others): (Vec<_>, Vec<_>) = calls.partition(|it| self.allocates(it.0));
+        let [(call, line)] = allocations[..] else { return None };
+        let values = function.values();
+        let stores = |variable: &str| {
+            let writes = |op: &Op| matches!(op, Op::Access { address, stored: Some(_), .. } if address == variable);
+            function.body.iter().filter(|it| writes(&it.op)).count()
+        };
+        let is_told = |size: &str| match values.get(size).map(|value| &value.op) {
+            Some(Op::Access { address, .. }) => address.ends_with(".addr") && stores(address) == 1,
+            _ => !size.starts_with('%'),
+        };
+        let mut sizes = call.arguments.iter().filter(|it| it.ty != "ptr").peekable();
+        let is_plain =
+            |call: &Call| call.callee.starts_with("@llvm.") || self.obedient.contains(target(call));
+        let compares = |text: &str| text.starts_with("icmp ") && !text.contains(" ptr ");
+        let decides = has_loop(function) || function.body.iter().any(|it| compares(&it.text));
+        (sizes.peek().is_some()
+            && sizes.all(|size| is_told(&size.value))
+            && !decides
+            && others.iter().all(|it| is_plain(it.0)))
+        .then_some(line)
+    }
+
+    /// The functions whose address is taken.
+    pub fn indirect_callees(&self) -> impl Iterator<Item = &'a str> {
+        self.graph.neighbors(INDIRECT)
+    }
+
+    pub fn callees<'c>(&'c self, call: &'c Call) -> impl Iterator<Item = &'c str> {
+        let indirect = self.indirect_callees().take_while(|_| target(call) == INDIRECT);
+        indirect.map(|name| name as &str).chain([call.callee.as_str()])
+    }
+
+    /// A function, or if it is obedient, those whose orders it follows.
+    pub fn answerable<'c>(&'c self, function: &'c str) -> impl Iterator<Item = &'c str> {
+        let (mut found, mut queue) = (BTreeSet::new(), vec![function]);
+        while let Some(name) = queue.pop() {
+            let obedient =
+                self.obedient.get(name).copied().or((name == INDIRECT).then_some(INDIRECT));
+            if let (true, Some(name)) = (found.insert(name), obedient) {
+                queue.extend(self.graph.neighbors_directed(name, petgraph::Incoming));
+            }
+        }
+        found.into_iter().filter(|name| !self.obedient.contains(name))
     }
 
     pub fn allocates(&self, call: &Call) -> bool {
@@ -89,6 +140,10 @@ fn allocates(call: &Call, allocators: &BTreeSet<&str>) -> bool {
 
 fn target(call: &Call) -> &str {
     if call.callee.starts_with('@') { &call.callee } else { INDIRECT }
+}
+
+pub fn has_loop(function: &Function) -> bool {
+    function.body.iter().any(|it| matches!(it.op, Op::Branch) && is_loop(&it.text))
 }
 
 fn is_loop(branch: &str) -> bool {

@@ -1,5 +1,7 @@
 //! Functions and globals, parsed as far as the instrumenter needs. The rest stays as text.
 
+use std::collections::HashMap;
+
 use super::text::{self, split, words};
 
 /// Whose code this is.
@@ -231,6 +233,19 @@ impl Function {
 
     pub fn calls(&self) -> impl Iterator<Item = &Call> {
         self.body.iter().filter_map(Instruction::call)
+    }
+
+    /// Each value's instruction.
+    pub fn values(&self) -> HashMap<&str, &Instruction> {
+        self.body.iter().filter_map(|it| Some((it.result.as_deref()?, it))).collect()
+    }
+
+    /// The structs whose fields it uses, by a name that is the same in every file.
+    pub fn records(&self) -> impl Iterator<Item = &str> {
+        self.body.iter().filter_map(|instruction| match &instruction.op {
+            Op::Offset { ty, .. } if ty.starts_with('%') => text::bare(ty).split(':').next(),
+            _ => None,
+        })
     }
 
     pub fn signature(&self) -> String {

@@ -30,6 +30,10 @@ impl Access {
         u64::try_from(self.offset).ok()?.checked_sub(room)
     }
 
+    pub fn reads_a_number(&self) -> bool {
+        self.flags & (access::WRITE | access::RANGE | access::LOADS_POINTER) == 0
+    }
+
     /// AddressSanitizer skips exempt functions, and looks only at the first 8-byte granule of a
     /// load that ought to be aligned.
     pub fn escapes_sanitizer(&self, room: u64) -> bool {

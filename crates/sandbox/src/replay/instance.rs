@@ -17,6 +17,8 @@ pub struct Run {
     pub trips: Vec<Trip>,
     pub steps: u64,
     pub finished: bool,
+    /// A stray read was given a number that we made up.
+    pub guessed: bool,
 }
 
 /// Why a request must be run again.
@@ -63,7 +65,12 @@ impl Instance {
         })
     }
 
-    pub fn run(&mut self, request: &[u8], steps: i64) -> Result<Result<Run, Undecided>, Error> {
+    pub fn run(
+        &mut self,
+        request: &[u8],
+        steps: i64,
+        guess: u8,
+    ) -> Result<Result<Run, Undecided>, Error> {
         let top = STACK_TOP as i64;
         for (global, value) in [(self.stack, top), (self.lowest_stack, top), (self.steps, steps)] {
             global.set(&mut self.store, value.into()).map_err(Error::engine)?;
@@ -71,7 +78,7 @@ impl Instance {
         let map = self.store.data().map;
         let start = u64::from(map.heap) + REQUEST_OFFSET;
         self.memory.write(&mut self.store, start as usize, request).map_err(Error::engine)?;
-        self.store.data_mut().recorder = Recorder::new(request.len());
+        self.store.data_mut().recorder = Recorder::new(request.len(), guess);
 
         let result = self.entry.call(&mut self.store, request.len() as u32);
 
@@ -98,7 +105,7 @@ impl Instance {
                 (None, None) => return Err(Error::engine(error)),
             },
         };
-        let trips = std::mem::take(&mut host.recorder).trips;
-        Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished }))
+        let Recorder { trips, guessed, .. } = std::mem::take(&mut host.recorder);
+        Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished, guessed }))
     }
 }

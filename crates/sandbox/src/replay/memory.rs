@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    DATA_START, FIRST_STACK_SLOT, HEAP_END, OBJECT_BYTES, SHADOW_START, SLOTS, STACK_TOP, label,
+    CLUES_START, DATA_START, FIRST_STACK_SLOT, HEAP_END, OBJECT_BYTES, SHADOW_START, SLOTS,
+    STACK_TOP, label,
 };
 use crate::module::MemoryMap;
 
@@ -24,6 +25,13 @@ pub struct Object {
     pub label: u32,
 }
 
+/// `struct clue` in `clues.h`.
+pub struct Clue {
+    pub value: u64,
+    pub length: u32,
+    pub site: u32,
+}
+
 /// `cordon_state` in `runtime.c`.
 pub struct State {
     pub at: u32,
@@ -32,6 +40,8 @@ pub struct State {
     pub liar: u32,
     pub promised: u32,
     pub unwatched: bool,
+    pub moved: u32,
+    pub given: u32,
     has_shadow: bool,
     cells: u32,
 }
@@ -59,8 +69,20 @@ impl Memory<'_> {
     }
 
     pub fn state(&self) -> State {
-        let [at, caller, heap_top, has_shadow, _, cells, liar, promised, unwatched] =
-            self.words(self.map.state as usize);
+        let [
+            at,
+            caller,
+            heap_top,
+            has_shadow,
+            _,
+            cells,
+            liar,
+            promised,
+            unwatched,
+            _,
+            moved,
+            given,
+        ] = self.words(self.map.state as usize);
         State {
             at: at & label::SITE_MASK,
             caller,
@@ -70,6 +92,8 @@ impl Memory<'_> {
             liar,
             promised,
             unwatched: unwatched != 0,
+            moved,
+            given,
         }
     }
 
@@ -96,6 +120,11 @@ impl Memory<'_> {
     pub fn object(&self, slot: u64) -> Object {
         let [low, high, size, label] = self.words(self.address_of(slot));
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
+    }
+
+    pub fn clue(&self, index: u64) -> Clue {
+        let [low, high, length, site] = self.words((CLUES_START + 16 * index) as usize);
+        Clue { value: u64::from(high) << 32 | u64::from(low), length, site }
     }
 
     /// The slot, if it is one of the heap's.

@@ -2,6 +2,7 @@
 
 mod access;
 mod annex;
+mod clues;
 mod code;
 mod imports;
 mod instance;

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use super::access::{Access, Cells};
+use super::access::{Access, Cells, ZERO_READS};
 use super::annex::Annex;
+use super::clues::Clues;
 use super::memory::{Counter, Memory, Object, State};
 use super::trip::{Kind, Place, Stop, Trip};
 use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
@@ -25,18 +26,20 @@ struct Culprit {
     blamed: u32,
     reader: u32,
     write: bool,
+    clues: Clues,
 }
 
 impl Culprit {
     fn of(state: &State, flags: u32) -> Culprit {
         let site = Some(flags >> access::SITE_SHIFT).filter(|site| *site != 0).unwrap_or(state.at);
         let blamed = if flags & access::OBEDIENT != 0 { state.caller } else { site };
-        Culprit { site, blamed, reader: blamed, write: flags & access::WRITE != 0 }
+        let write = flags & access::WRITE != 0;
+        Culprit { site, blamed, reader: blamed, write, clues: Clues::default() }
     }
 
     /// A caller that promised more of the request than there is answers for reads of that much.
-    fn of_overrun(state: &State, label: u32, access: &Access) -> Culprit {
-        let culprit = Culprit::of(state, access.flags);
+    fn of_overrun(state: &State, label: u32, access: &Access, clues: Clues) -> Culprit {
+        let culprit = Culprit { clues, ..Culprit::of(state, access.flags) };
         let promised = state.liar != 0 && (0..state.promised.into()).contains(&access.offset);
         match promised && label & label::REQUEST != 0 && !culprit.write {
             true => Culprit { blamed: state.liar, ..culprit },
@@ -57,10 +60,13 @@ struct Wound {
 #[derive(Default)]
 pub struct Recorder {
     pub trips: Vec<Trip>,
+    /// What a stray read gets, and whether one has.
+    guess: u8,
+    pub guessed: bool,
     request_bytes: u64,
     faults_left: u64,
     ignored: u64,
-    index: BTreeMap<(Place, u32, [u32; 2]), usize>,
+    index: BTreeMap<(Place, [u32; 3], Clues), usize>,
     /// By a heap block's slot, or else a variable's label.
     wounds: BTreeMap<Result<u64, u32>, Wound>,
     /// The annexes of wounds that were forgotten to make room.
@@ -73,9 +79,10 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(request_bytes: usize) -> Recorder {
+    pub fn new(request_bytes: usize, guess: u8) -> Recorder {
         let request_bytes = request_bytes as u64;
         Recorder {
+            guess,
             request_bytes,
             faults_left: FAULTS_MIN + 16 * request_bytes,
             ..Recorder::default()
@@ -116,7 +123,7 @@ impl Recorder {
             _ if base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
             _ if access.reach(object.size).1 == 0 => (Kind::WildPointer, 0),
-            _ => return self.overrun(memory, memory.block(slot), object, access),
+            _ => return self.overrun(memory, Some(base), object, access),
         };
         if flags & access::EXEMPT != 0 && kind != Kind::WildPointer {
             return self.ignore(memory, &access);
@@ -138,11 +145,11 @@ impl Recorder {
         access.divert(memory, self.trips[trip].checks)
     }
 
-    /// An access left a live object: the heap block in this slot, or else a variable.
+    /// An access left a live object: the one that `base` points to, or else a variable that it names.
     pub fn overrun(
         &mut self,
         memory: &mut Memory,
-        block: Option<u64>,
+        base: Option<u64>,
         mut object: Object,
         access: Access,
     ) -> Result<u64, Stop> {
@@ -161,7 +168,7 @@ impl Recorder {
             if extent > FAR_BYTES {
                 memory.count(Counter::Strays);
             }
-            self.wound(memory, block.ok_or(object.label), &object, &access)?
+            self.wound(memory, base, &object, &access)?
         };
         // A word that straddles the end still reads its own bytes: the caller may mask off the rest.
         let inside = access.size.saturating_sub(extent) as usize;
@@ -180,12 +187,14 @@ impl Recorder {
     fn wound(
         &mut self,
         memory: &mut Memory,
-        key: Result<u64, u32>,
+        base: Option<u64>,
         object: &Object,
         access: &Access,
     ) -> Result<u64, Stop> {
         let (state, (kind, extent)) = (memory.state(), access.reach(object.size));
-        let culprit = Culprit::of_overrun(&state, object.label, access);
+        let key = base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label);
+        let clues = base.map(|base| Clues::find(memory, base, object, access)).unwrap_or_default();
+        let culprit = Culprit::of_overrun(&state, object.label, access, clues);
         let write = culprit.write;
         let beyond = access.beyond(object.size).filter(|_| access.flags & access::RANGE == 0);
         let place = |annex: &Annex| annex.part(beyond?, access.size).filter(|p| p.1 >= access.size);
@@ -200,13 +209,16 @@ impl Recorder {
         let reads_back = annex.filter(|annex| place(annex).is_some()).map(|annex| annex.writer);
         let follows = wound.filter(|wound| self.continues(wound, access, object));
         let follows = follows.map(|wound| wound.trip).or(reads_back).or(lost.copied());
+        let first = wound.is_none();
+        let walks = wound.is_some_and(|wound| wound.offset.abs_diff(access.offset) == access.size);
         let trip = self.note(culprit, kind, object.label, follows)?;
+        self.trips[trip].first |= first;
         let times = self.trips[trip].advance(extent, access.size, self.request_bytes);
 
         let full = self.wounds.len() == TRIPS_MAX && !self.wounds.contains_key(&key);
         self.spare.extend(full.then(|| self.wounds.pop_first()?.1.annex).flatten());
-        let first = Wound { label: object.label, trip, offset: 0, annex: None };
-        let wound = self.wounds.entry(key).or_insert(first);
+        let fresh = Wound { label: object.label, trip, offset: 0, annex: None };
+        let wound = self.wounds.entry(key).or_insert(fresh);
         (wound.trip, wound.offset) = (trip, access.offset);
         if write && wound.annex.is_none() {
             wound.annex = Some(Annex::new(self.spare.pop(), &mut self.cells, memory, trip)?);
@@ -214,8 +226,16 @@ impl Recorder {
         if let (Some(annex), Some(beyond), true) = (&mut wound.annex, beyond, write) {
             annex.write(&mut self.cells, memory, beyond, access.size)?;
         }
-        let kept = wound.annex.as_ref().and_then(place);
-        kept.map_or_else(|| access.divert(memory, times), |(address, _)| Ok(address))
+        if let Some((address, _)) = wound.annex.as_ref().and_then(place) {
+            return Ok(address);
+        }
+        let scratch = access.divert(memory, times)?;
+        // A string that has gone on for one byte ends at the next.
+        if access.reads_a_number() && times <= ZERO_READS && !walks {
+            self.guessed = true;
+            memory.bytes[SCRATCH.start] = self.guess;
+        }
+        Ok(scratch)
     }
 
     /// For the C library, which moves ranges by itself: the address and size of what has overflowed
@@ -301,9 +321,10 @@ impl Recorder {
         follows: Option<usize>,
     ) -> Result<usize, Stop> {
         self.spend()?;
-        let Culprit { site, blamed, reader, write } = culprit;
+        let Culprit { site, blamed, reader, write, clues } = culprit;
         let place = Place { site, kind, write };
-        let index = *self.index.entry((place, label, [blamed, reader])).or_insert(self.trips.len());
+        let index =
+            *self.index.entry((place, [label, blamed, reader], clues)).or_insert(self.trips.len());
         if index == TRIPS_MAX {
             return Err(Stop::Exhausted);
         }
@@ -313,6 +334,8 @@ impl Recorder {
                 label,
                 blamed,
                 reader,
+                clues,
+                first: false,
                 extent: 0,
                 follows,
                 checks: 0,

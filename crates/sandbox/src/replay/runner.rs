@@ -21,14 +21,19 @@ impl Runner {
     }
 
     pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
-        match self.quick.run(request, steps)? {
+        match self.quick.run(request, steps, 0)? {
             Some(run) => Ok(run),
             None => self.run(request, steps),
         }
     }
 
     pub fn run(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
-        let run = self.thorough.run(request, steps)?;
+        self.run_guessing(request, steps, 0)
+    }
+
+    /// Stray reads get `guess`.
+    pub fn run_guessing(&self, request: &[u8], steps: i64, guess: u8) -> Result<Run, Error> {
+        let run = self.thorough.run(request, steps, guess)?;
         run.ok_or_else(|| Error::engine("the request recurses too deeply"))
     }
 }
@@ -46,27 +51,27 @@ impl Pool {
     }
 
     /// Returns `None` if this copy cannot tell.
-    fn run(&self, request: &[u8], steps: i64) -> Result<Option<Run>, Error> {
+    fn run(&self, request: &[u8], steps: i64, guess: u8) -> Result<Option<Run>, Error> {
         let idle = self.idle().pop();
         let mut instance = idle.map_or_else(|| self.instantiate(Stack::Callers), Ok)?;
-        let run = instance.run(request, steps)?;
+        let run = instance.run(request, steps, guess)?;
         let mut idle = self.idle();
         if idle.len() < IDLE_INSTANCES_MAX {
             idle.push(instance);
         }
         drop(idle);
         match run {
-            Err(Undecided::TooDeep) => self.run_deep(request, steps),
+            Err(Undecided::TooDeep) => self.run_deep(request, steps, guess),
             run => Ok(run.ok()),
         }
     }
 
     /// How soon the machine's stack runs out depends on the machine, so it must never decide a
     /// verdict. The rare deep request gets a stack on which the module's own count ends it first.
-    fn run_deep(&self, request: &[u8], steps: i64) -> Result<Option<Run>, Error> {
+    fn run_deep(&self, request: &[u8], steps: i64, guess: u8) -> Result<Option<Run>, Error> {
         let thread = std::thread::Builder::new().stack_size(Stack::Deep.bytes() + (1 << 20));
         std::thread::scope(|scope| {
-            let deep = || Ok(self.instantiate(Stack::Deep)?.run(request, steps)?.ok());
+            let deep = || Ok(self.instantiate(Stack::Deep)?.run(request, steps, guess)?.ok());
             let thread = thread.spawn_scoped(scope, deep).map_err(Error::engine)?;
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::access::ZERO_READS;
+use super::clues::Clues;
+use crate::layout::label;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -35,6 +37,9 @@ pub struct Trip {
     pub blamed: u32,
     /// The same, had nobody promised too much of the request.
     pub reader: u32,
+    pub clues: Clues,
+    /// Nothing had overrun its object before.
+    pub first: bool,
     pub extent: u64,
     /// An earlier trip that these checks only ever continued.
     pub follows: Option<usize>,
@@ -45,6 +50,15 @@ pub struct Trip {
 }
 
 impl Trip {
+    /// The site that made the object.
+    pub fn object(&self) -> u32 {
+        self.label & label::SITE_MASK
+    }
+
+    pub fn reads_request(&self) -> bool {
+        self.label & label::REQUEST != 0 && !self.place.write
+    }
+
     /// Takes in an overrun, and says how far a search has got with it. Scattered reads are no
     /// search, and get zeros however many there are, unless they outnumber the request's bytes.
     pub(super) fn advance(&mut self, extent: u64, size: u64, request_bytes: u64) -> u64 {

@@ -41,10 +41,17 @@ pub fn bugs(program: &Program, request: &[u8]) -> BTreeSet<BugId> {
     outcome(program, request).bugs.into_iter().collect()
 }
 
+/// Whether the guard blocks a request, once the bugs of `catch` have signatures.
+pub fn blocks(program: &Program, catch: &[u8], request: &[u8]) -> bool {
+    let signatures = bugs(program, catch);
+    program.screen(request).unwrap().names(|_| false).any(|name| signatures.contains(&name))
+}
+
 /// The guard and a replay must agree.
 pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
     let outcome = program.run(request).unwrap();
-    assert_eq!(program.screen(request).unwrap(), outcome, "{}", request.escape_ascii());
+    let screened = Outcome { suspects: Vec::new(), ..program.screen(request).unwrap() };
+    assert_eq!(screened, outcome, "{}", request.escape_ascii());
     outcome
 }
 

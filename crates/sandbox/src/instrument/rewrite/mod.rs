@@ -2,6 +2,7 @@
 
 mod blame;
 mod calls;
+mod clues;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -22,6 +23,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         exposed: exposed::addresses(function, &context.linked.types),
         bounds: promises::bounds(function, &context.linked.types),
         keeps_blame: false,
+        has_buffers: false,
         jumps: Jumps::default(),
         bases: HashMap::new(),
         lines: Vec::new(),
@@ -29,8 +31,9 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
     };
     rewriter.lines.push("entry:".to_string());
     rewriter.prologue();
-    for instruction in &function.body[1..] {
+    for (instruction, moves) in function.body.iter().zip(context.moves(function)).skip(1) {
         rewriter.line = if instruction.line == 0 { function.line } else { instruction.line };
+        moves.iter().for_each(|cursor| rewriter.note_move(cursor));
         rewriter.instruction(instruction);
     }
     let epilogue = rewriter.epilogue();
@@ -55,6 +58,7 @@ struct Rewriter<'a> {
     bounds: HashMap<&'a str, promises::Bound<'a>>,
     /// Blame that is laid while this function runs ends when it returns.
     keeps_blame: bool,
+    has_buffers: bool,
     jumps: Jumps,
     /// For each value that was loaded from a cursor, what was loaded from its twin.
     bases: HashMap<&'a str, String>,
@@ -120,6 +124,7 @@ impl<'a> Rewriter<'a> {
             self.lines.push("%\":mark\" = call i32 @cordon_mark()".to_string());
         }
         self.take_promises();
+        self.take_buffers();
         if self.is_allocator() {
             self.lines.push("%\":origin\" = call i64 @cordon_origin()".to_string());
         }
@@ -138,8 +143,9 @@ impl<'a> Rewriter<'a> {
         });
         let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
         let absolve = || "call void @cordon_absolve(i32 %\":liar\")".to_string();
+        let give_back = || "call void @cordon_give_back(i32 %\":buffers\")".to_string();
         let all = [self.has_objects().then(pop), leave, self.keeps_blame.then(absolve)];
-        all.into_iter().flatten().collect()
+        all.into_iter().flatten().chain(self.has_buffers.then(give_back)).collect()
     }
 
     fn instruction(&mut self, instruction: &'a Instruction) {

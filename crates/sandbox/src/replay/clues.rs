@@ -1,0 +1,67 @@
+//! Reads what `runtime/checks/clues.h` has noted, to find who else could answer for an overrun.
+
+use super::access::Access;
+use super::memory::{Clue, Memory, Object};
+use crate::layout::{BUFFERS, MOVES, SLOT_SHIFT, access, given, label};
+
+/// How many of the innermost buffers are looked at.
+const BUFFERS_SEEN: u32 = 32;
+/// How far a reader may look beyond its cursor, and how far from its end a string may stop.
+const NEAR_BYTES: u64 = 256;
+
+/// Sites, or 0 for none.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Clues {
+    /// The innermost parameter that was this object, in a routine that could tell where it ends.
+    pub given: u32,
+    /// That routine does as it is told, so it is not the one that is blamed.
+    pub obedient: bool,
+    /// What moved a cursor past the end of the request, before this read through it.
+    pub mover: u32,
+}
+
+impl Clues {
+    pub fn find(memory: &mut Memory, base: u64, object: &Object, access: &Access) -> Clues {
+        let (state, write) = (memory.state(), access.flags & access::WRITE != 0);
+        let mut clues = Clues::default();
+        for depth in (0..state.given).rev().take(BUFFERS_SEEN as usize) {
+            let buffer = memory.clue(MOVES + u64::from(depth) % BUFFERS);
+            if buffer.value >> SLOT_SHIFT == base >> SLOT_SHIFT
+                && knew_the_end(memory, &buffer, object, write && access.offset >= 0)
+            {
+                clues.given = buffer.site & label::SITE_MASK;
+                clues.obedient = buffer.site & given::OBEDIENT != 0;
+                break;
+            }
+        }
+        if object.label & label::REQUEST != 0 && !write {
+            let moves = (0..state.moved).rev().take(MOVES as usize);
+            let moves = moves.map(|count| memory.clue(u64::from(count) % MOVES));
+            // A position counts from the request's start, or from the pointer that it indexes.
+            let led_here = |cursor: &Clue| {
+                let origins = [object.start.wrapping_neg(), 0, base.wrapping_sub(object.start)];
+                origins.map(|origin| cursor.value.wrapping_add(origin)).into_iter().any(|at| {
+                    at > object.size && (access.offset as u64).wrapping_sub(at) < NEAR_BYTES
+                })
+            };
+            let first = moves.skip_while(|cursor| !led_here(cursor)).take_while(led_here).last();
+            clues.mover = first.map_or(0, |cursor| cursor.site);
+        }
+        clues
+    }
+}
+
+/// A length that falls short may count something larger than bytes, unless there is no loop. A
+/// string's terminator says nothing of how much room there is to write.
+fn knew_the_end(memory: &mut Memory, buffer: &Clue, object: &Object, overflows: bool) -> bool {
+    let Some(room) = object.size.checked_sub(buffer.value.wrapping_sub(object.start)) else {
+        return false;
+    };
+    if buffer.site & given::STRING != 0 {
+        let tail = room.min(NEAR_BYTES);
+        let tail = memory.at(buffer.value.wrapping_add(room - tail), tail);
+        return !overflows && tail.is_some_and(|bytes| bytes.contains(&0));
+    }
+    let simple = buffer.site & given::SIMPLE != 0 && !overflows;
+    room.checked_sub(buffer.length.into()).is_some_and(|spare| spare <= 1 || simple)
+}
