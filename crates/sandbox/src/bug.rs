@@ -152,7 +152,11 @@ impl Judge<'_> {
     pub fn refine(&self, trip: &Trip) -> Name {
         let [blamed, mover, maker] = [trip.blamed, trip.clues.mover, trip.object()]
             .map(|site| self.sites.get(site).function_id);
-        let owns = |family| self.sites.functions(Relation::Owners, family).any(|it| it == maker);
+        let owns = |family| {
+            let owners =
+                [Relation::Owners, Relation::Lenders].map(|it| self.sites.functions(it, family));
+            owners.into_iter().flatten().any(|owner| owner == maker)
+        };
         match self.identify(trip) {
             Name("request" | "copy", ..) if trip.first && mover != 0 && mover != blamed => {
                 Name("moved", mover, blamed)

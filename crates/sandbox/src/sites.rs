@@ -38,12 +38,20 @@ pub enum Relation {
     Pointer,
     /// For a line, the other arrays of its indexes, and the other callers of its helpers.
     Line,
+    /// For a line, what can be in the buffers that it finds in structs.
+    Carried,
     /// For a parameter, what can be passed as it, and who answers for that.
     Given,
     /// For site 0, the functions that move a cursor.
     Movers,
     /// For a family, the functions that have a constructor make one, if there are several.
     Owners,
+    /// The same, for those that make one themselves and lend it to be grown.
+    Lenders,
+    /// For a block, the others from a wrapper that works out their size,
+    Sized,
+    /// or that fills them.
+    Filled,
 }
 
 impl Relation {

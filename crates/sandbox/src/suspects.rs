@@ -20,7 +20,9 @@ impl Judge<'_> {
             match trip.place.kind {
                 Kind::Overrun | Kind::Underrun => {
                     self.on_the_same_line(trip, &mut names);
+                    self.in_the_same_struct(trip, &mut names);
                     self.in_the_same_routine(trip, &mut names);
+                    self.by_the_same_wrapper(trip, &mut names);
                 }
                 Kind::UseAfterFree => _ = names.insert(Name("freed twice", name.1, 0)),
                 Kind::DoubleFree => _ = names.insert(Name("freed", name.1, 0)),
@@ -29,9 +31,13 @@ impl Judge<'_> {
                 Kind::BadFree => self.with_the_same_pointer("bad free", trip, &mut names),
                 Kind::Overlap | Kind::StackExhausted | Kind::Division => {}
             }
-            if let (Name("bounds", family, _), true) = (name, self.refine(trip) == name) {
+            // An owner that overruns its own block suspects no other. A lender does, since they
+            // may share a faulty macro, or a routine that grows too little.
+            if let Name("bounds", family, _) = name {
                 let owners = self.sites.functions(Relation::Owners, family);
-                names.extend(owners.map(|owner| Name("owned", family, owner)));
+                let owners = owners.filter(|_| self.refine(trip) == name);
+                let all = owners.chain(self.sites.functions(Relation::Lenders, family));
+                names.extend(all.map(|owner| Name("owned", family, owner)));
             }
         }
         self.with_the_same_cursor(&real, &mut names);
@@ -57,6 +63,18 @@ impl Judge<'_> {
         }
     }
 
+    fn in_the_same_struct(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
+        let function = |site| self.sites.get(site).function_id;
+        for site in [trip.place.site, trip.blamed] {
+            let buffers: Vec<_> = self.sites.families(Relation::Carried, site).collect();
+            if function(site) != function(trip.object())
+                && buffers.contains(&self.sites.family(trip.object()))
+            {
+                names.extend(buffers.into_iter().map(|family| Name("bounds", family, 0)));
+            }
+        }
+    }
+
     /// Every function above a read of the request knew where that ends, so there only the reader counts.
     fn in_the_same_routine(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
         let given = trip.clues.given;
@@ -72,6 +90,13 @@ impl Judge<'_> {
         for caller in self.sites.functions(Relation::Given, given).filter(|_| !trip.place.write) {
             names.extend(self.as_read_by(caller, trip));
         }
+    }
+
+    fn by_the_same_wrapper(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
+        let [sized, filled] =
+            [Relation::Sized, Relation::Filled].map(|it| self.sites.families(it, trip.object()));
+        let filled = filled.filter(|_| trip.clues.unterminated && trip.follows.is_none());
+        names.extend(sized.chain(filled).map(|family| Name("bounds", family, 0)));
     }
 
     /// A read through a cursor that was moved past the end may be the mover's bug or the reader's.

@@ -19,14 +19,15 @@ fn request(letter: char, way: u8) -> Vec<u8> {
 }
 
 fn variants(letter: char) -> impl Iterator<Item = Vec<u8>> {
-    let ways = if letter == 'x' { 1 } else { 3 };
+    let ways = if letter == 'z' { 1 } else { 3 };
     (0..ways).map(move |way| request(letter, way))
 }
 
 #[test]
 fn any_catch_blocks_every_variant_of_its_bug_and_no_other() {
     let mut wrong = Vec::new();
-    for (caught, sent) in ('a'..='x').flat_map(|caught| ('a'..='x').map(move |it| (caught, it))) {
+    let bugs = || ('a'..='z').chain('B'..='C');
+    for (caught, sent) in bugs().flat_map(|caught| bugs().map(move |it| (caught, it))) {
         for (catch, variant) in
             variants(caught).flat_map(|c| variants(sent).map(move |v| (c.clone(), v)))
         {
@@ -41,11 +42,18 @@ fn any_catch_blocks_every_variant_of_its_bug_and_no_other() {
 
 #[test]
 fn a_stray_read_that_ends_the_parse_hides_nothing_unless_its_bug_is_lifted() {
-    let (signature, hidden) = (common::bugs(&PROGRAM, &request('x', 0)), request('x', 1));
+    let (signature, hidden) = (common::bugs(&PROGRAM, &request('z', 0)), request('z', 1));
     assert!(common::bugs(&PROGRAM, &hidden).is_disjoint(&signature));
     let outcome = PROGRAM.screen(&hidden).unwrap();
     for lifted in [false, true] {
         assert_eq!(outcome.names(|_| lifted).any(|name| signature.contains(&name)), !lifted);
     }
-    assert!(!common::blocks(&PROGRAM, &request('x', 0), &hidden[..9]));
+    assert!(!common::blocks(&PROGRAM, &request('z', 0), &hidden[..9]));
+}
+
+#[test]
+fn what_may_be_one_bug_or_two_is_reported_as_two_and_blocked_as_one() {
+    let [first, second] = ['A', 'B'].map(|letter| request(letter, 0));
+    assert!(common::bugs(&PROGRAM, &first).is_disjoint(&common::bugs(&PROGRAM, &second)));
+    assert!(common::blocks(&PROGRAM, &first, &second) && common::blocks(&PROGRAM, &second, &first));
 }

@@ -21,6 +21,12 @@ fn only_bug(program: &Program, request: &[u8]) -> BugId {
     }
 }
 
+/// How many of these signatures would make the guard block a request.
+fn blockers(program: &Program, request: &[u8], signatures: &BTreeSet<BugId>) -> usize {
+    let names: BTreeSet<_> = program.screen(request).unwrap().names(|_| false).collect();
+    names.intersection(signatures).count()
+}
+
 #[test]
 fn each_named_bug_has_one_signature_of_its_own() {
     for service in SERVICES {
@@ -34,6 +40,10 @@ fn each_named_bug_has_one_signature_of_its_own() {
             signatures.extend(found);
         }
         assert_eq!(signatures.len(), service.bugs.len());
+        for (bug, seed) in service.bugs.iter().flat_map(|bug| (0..50).map(move |seed| (bug, seed)))
+        {
+            assert_eq!(blockers(&program, &service.attack(bug, seed), &signatures), 1, "{bug}");
+        }
         for seed in 0..1000 {
             assert_eq!(
                 program.run(&service.legit(seed)).unwrap(),
@@ -51,6 +61,10 @@ fn check_supply(program: &Program, bugs: u32, variant: fn(u32, u64) -> Vec<u8>) 
         let [first, second] =
             [0, 1].map(|n| only_bug(program, &variant(bug, u64::from(bug) * 2 + n)));
         assert!(first == second && signatures.insert(first), "{bug}");
+    }
+    // Or the lab would see a host immune before its outbreak.
+    for bug in 0..bugs {
+        assert_eq!(blockers(program, &variant(bug, 0), &signatures), 1, "{bug}");
     }
 }
 

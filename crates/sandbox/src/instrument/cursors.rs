@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::promises::{LENGTHS, is_bound};
 use super::syntax::{Call, Function, Instruction, Op, Operand, Origin};
+use super::text::bare;
 
 /// A buffer among a function's parameters.
 pub struct Given<'a> {
@@ -42,6 +43,18 @@ fn is_size(parameter: &Operand) -> bool {
         "ptr" => any("end limit"),
         ty => LENGTHS.contains(&ty) && (is_bound(parameter) || any("max cap room len size sz")),
     }
+}
+
+/// The structs in which this function finds a buffer's capacity.
+pub fn sized_records(function: &Function) -> impl Iterator<Item = &str> {
+    function.body.iter().filter_map(|Instruction { result, op, .. }| {
+        let (Op::Offset { ty, .. }, name) = (op, result.as_ref()?.to_lowercase()) else {
+            return None;
+        };
+        let sized =
+            "cap max limit end room size avail left remain".split(' ').any(|it| name.contains(it));
+        (sized && ty.starts_with('%')).then(|| bare(ty).split(':').next())?
+    })
 }
 
 /// Whether an integer's name says that it is a position.

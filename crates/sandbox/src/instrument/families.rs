@@ -107,7 +107,7 @@ struct Walk<'a> {
 impl<'a> Walk<'a> {
     fn run(&mut self) {
         let roles = &self.context.roles;
-        let manages = !roles.obedient.contains(self.function.name.as_str())
+        let manages = !roles.constructors.contains_key(self.function.name.as_str())
             && self.function.calls().any(|call| roles.allocates(call));
         for Instruction { result, op, text, line } in &self.function.body {
             self.note_buffers(op, *line);

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::Context;
 use super::frame::Frame;
-use super::syntax::{Call, Function, Instruction, Op, Origin};
-use super::text::{bare, names};
+use super::syntax::{Call, Function, Global, Instruction, Op, Origin};
+use super::text::{bare, names, split};
 use crate::sites::SiteTable;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +22,7 @@ pub enum Node {
 pub struct Flows {
     /// What is assigned to each node.
     from: BTreeMap<Node, BTreeSet<Node>>,
-    /// For each site that answers for its pointers, those that it follows.
+    /// For each site, the pointers that it follows.
     pub followed: BTreeMap<u32, BTreeSet<Node>>,
     /// For each variable or field that is used as an index, the sites and the arrays.
     pub indexed: BTreeMap<Node, BTreeSet<(u32, Node)>>,
@@ -34,6 +34,16 @@ impl Flows {
         for function in context.linked.functions.values().filter(|f| f.origin == Origin::Service) {
             let (frame, values) = (Frame::new(function), function.values());
             Walk { function, context, frame, values, flows: &mut flows, sites }.run();
+        }
+        // A struct whose fields are all constant starts as a copy of a global.
+        for Global { ty, value, .. } in
+            context.linked.globals.values().filter(|it| it.ty.starts_with('%'))
+        {
+            for (index, value) in split(value.trim_matches(['{', '}']), b',').iter().enumerate() {
+                let object = names(value).find_map(|(_, name)| context.objects.get(name));
+                let object = object.map(|object| Node::Object(object.label));
+                flows.assign(field(ty, &format!(", i32 0, i32 {index}")), object);
+            }
         }
         flows
     }
@@ -58,6 +68,10 @@ impl Flows {
 
 pub fn local(function: &Function, name: &str) -> Node {
     Node::Local(format!("{}{name}", function.name))
+}
+
+fn field(ty: &str, indices: &str) -> Option<Node> {
+    Some(Node::Source(bare(ty).split(':').next()?.to_string() + indices))
 }
 
 /// What the pointer in a variable or field points to.
@@ -145,7 +159,6 @@ impl<'a> Walk<'a> {
     fn follow(&mut self, pointer: &'a str, line: u32) {
         let root = self.values.get(self.frame.root(pointer));
         if root.is_some_and(|root| !matches!(root.op, Op::Alloca { .. }))
-            && !self.context.roles.obedient.contains(&*self.function.name)
             && let Some(pointer) = self.value(pointer)
         {
             let site = self.sites.code(&self.function.name, line);
@@ -182,7 +195,7 @@ impl<'a> Walk<'a> {
             Some(Op::Offset { ty, indices, .. })
                 if ty.starts_with('%') && !indices.contains('%') =>
             {
-                Some(Node::Source(bare(ty).split(':').next()?.to_string() + indices))
+                field(ty, indices)
             }
             Some(Op::Offset { base, .. }) => self.cell(base),
             Some(_) => pointee(&self.value(address)?),

@@ -10,6 +10,7 @@ mod flows;
 mod frame;
 mod jumps;
 mod link;
+mod makers;
 mod promises;
 mod relations;
 mod rewrite;

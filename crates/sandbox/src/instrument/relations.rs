@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::flows::{self, Flows, Node};
-use super::syntax::{Function, Origin};
+use super::frame::Frame;
+use super::syntax::{Function, Op, Origin};
 use super::text::bare;
-use super::{Context, cursors, promises};
+use super::{Context, cursors, makers, promises};
 use crate::sites::{Relation, Relative, SiteTable};
 
 type Relatives = BTreeSet<Relative>;
@@ -15,10 +16,13 @@ pub fn record(context: &Context, sites: &mut SiteTable) {
     let functions = context.linked.functions.values().filter(|f| f.origin == Origin::Service);
     let functions: Vec<_> = functions.collect();
     let mut found = Finder { context, flows: &flows, sites, all: BTreeMap::new() };
-    found.pointers();
+    found.pointers(&functions);
+    found.carried(&functions);
     found.indexes();
     found.helpers(&functions);
     found.owners(&functions);
+    found.lenders(&functions);
+    found.wrappers(&functions);
     for function in functions {
         found.routine(function);
     }
@@ -54,10 +58,17 @@ impl Finder<'_> {
     }
 
     /// A null or stale pointer is one bug in all the functions that get it from the same place.
-    fn pointers(&mut self) {
+    fn pointers(&mut self, functions: &[&Function]) {
         let (flows, sites) = (self.flows, self.sites.sites());
+        let answering =
+            functions.iter().filter(|it| !self.context.roles.obedient.contains(&*it.name));
+        let answering: BTreeSet<_> =
+            answering.flat_map(|it| self.sites.function_id(&it.name)).collect();
+        let followed =
+            flows.followed.iter().filter(|it| answering.contains(&sites.get(*it.0).function_id));
+        let followed: Vec<_> = followed.collect();
         let (mut sources, mut users) = (BTreeMap::new(), BTreeMap::<_, Relatives>::new());
-        for (&site, pointers) in &flows.followed {
+        for &(&site, pointers) in &followed {
             let expected = [false, true].map(|write| sites.expected_family(site, write));
             let names = expected.into_iter().flatten().map(Relative::Family);
             let names = names.chain([Relative::Function(sites.get(site).function_id)]);
@@ -74,9 +85,28 @@ impl Finder<'_> {
             (*pointer, sources.iter().flat_map(|source| users[source].iter().copied()).collect())
         });
         let gathered: BTreeMap<_, Relatives> = gathered.collect();
-        for (&site, pointers) in &flows.followed {
+        for (&site, pointers) in followed {
             let all = pointers.iter().flat_map(|pointer| &gathered[pointer]);
             self.add(Relation::Pointer, site, all.copied());
+        }
+    }
+
+    /// A routine that finds a buffer in a struct, beside its capacity, could tell where it ends.
+    fn carried(&mut self, functions: &[&Function]) {
+        let records: BTreeSet<_> =
+            functions.iter().flat_map(|it| cursors::sized_records(it)).collect();
+        let is_variable =
+            |node: &Node| matches!(node, Node::Local(name) if !name.ends_with(".addr"));
+        let mut families = BTreeMap::new();
+        for (&site, pointers) in &self.flows.followed {
+            for node in pointers.iter().flat_map(|it| self.flows.upstream(it, is_variable)) {
+                if let Node::Source(name) = node
+                    && name.split_once(", ").is_some_and(|(record, _)| records.contains(record))
+                {
+                    let all = families.entry(node).or_insert_with(|| self.families(node)).clone();
+                    self.add(Relation::Carried, site, all);
+                }
+            }
         }
     }
 
@@ -118,10 +148,8 @@ impl Finder<'_> {
                 continue;
             }
             for caller in callers {
-                for call in
-                    caller.body.iter().filter(|i| i.call().is_some_and(|c| c.callee == name))
-                {
-                    let site = self.sites.code(&caller.name, call.line);
+                for line in caller.lines_calling(name) {
+                    let site = self.sites.code(&caller.name, line);
                     self.add(Relation::Line, site, movers.iter().copied());
                 }
             }
@@ -140,8 +168,57 @@ impl Finder<'_> {
                 }
             }
         }
-        for (family, owners) in owners.into_iter().filter(|(_, owners)| owners.len() > 1) {
-            self.add(Relation::Owners, family, owners);
+        self.add_several(Relation::Owners, owners);
+    }
+
+    /// So, most likely, have two that each keep a buffer in a variable and have one routine grow it.
+    fn lenders(&mut self, functions: &[&Function]) {
+        let mut lenders = BTreeMap::<_, Relatives>::new();
+        for function in functions {
+            let (frame, values) = (Frame::new(function), function.values());
+            for instruction in &function.body {
+                if let Op::Access { address, stored: Some(value), .. } = &instruction.op
+                    && frame.escaping.contains(frame.root(address))
+                    && let Some(block) = values.get(&**value)
+                    && block.call().is_some_and(|call| self.context.roles.allocates(call))
+                {
+                    let block = self.sites.code(&function.name, block.line);
+                    let lender = self.sites.function_id(&function.name).map(Relative::Function);
+                    lenders.entry(self.sites.sites().family(block)).or_default().extend(lender);
+                }
+            }
+        }
+        self.add_several(Relation::Lenders, lenders);
+    }
+
+    fn add_several(&mut self, relation: Relation, functions: BTreeMap<u32, Relatives>) {
+        for (family, functions) in functions.into_iter().filter(|(_, all)| all.len() > 1) {
+            self.add(relation, family, functions);
+        }
+    }
+
+    /// A wrapper's blocks are named after its callers, but the bug may be its own.
+    fn wrappers(&mut self, functions: &[&Function]) {
+        let roles = &self.context.roles;
+        let is_wrapper = |function: &Function| roles.allocators.contains(&*function.name);
+        for wrapper in functions.iter().filter(|function| is_wrapper(function)) {
+            let relation = match makers::computes_size(wrapper, roles) {
+                true => Relation::Sized,
+                false if makers::fills(wrapper, roles) => Relation::Filled,
+                false => continue,
+            };
+            let (mut blocks, mut queue) = (BTreeSet::new(), vec![*wrapper]);
+            while let Some(wrapper) = queue.pop() {
+                for caller in functions {
+                    for line in caller.lines_calling(&wrapper.name) {
+                        let new = blocks.insert(self.sites.code(&caller.name, line));
+                        queue.extend((new && is_wrapper(caller)).then_some(*caller));
+                    }
+                }
+            }
+            let family = |block: &u32| Relative::Family(self.sites.sites().family(*block));
+            let families: Relatives = blocks.iter().map(family).collect();
+            blocks.into_iter().for_each(|block| self.add(relation, block, families.clone()));
         }
     }
 

@@ -9,9 +9,9 @@ use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::{Dfs, Reversed, Walker};
 
 use super::link::Linked;
-use super::promises;
 use super::syntax::{Call, Function, Op, Origin};
 use super::text::names;
+use super::{makers, promises};
 
 /// Stands for every function whose address is taken.
 const INDIRECT: &str = "*";
@@ -66,37 +66,13 @@ impl<'a> Roles<'a> {
                 if flow.is_allocator() {
                     roles.allocators.insert(name);
                 } else if !graph.contains_edge(INDIRECT, name) {
-                    roles.constructors.extend(roles.constructs(function).map(|line| (name, line)));
+                    let line = makers::constructs(function, &roles);
+                    roles.constructors.extend(line.map(|line| (name, line)));
                 }
             }
         }
         roles.jumping = Dfs::new(&graph, "@cordon_longjmp").iter(Reversed(&graph)).collect();
         Roles { graph, ..roles }
-    }
-
-    fn constructs(&self, function: &Function) -> Option<u32> {
-        let calls = function.body.iter().filter_map(|it| Some((it.call()?, it.line)));
-        let (allocations, others): (Vec<_>, Vec<_>) = calls.partition(|it| self.allocates(it.0));
-        let [(call, line)] = allocations[..] else { return None };
-        let values = function.values();
-        let stores = |variable: &str| {
-            let writes = |op: &Op| matches!(op, Op::Access { address, stored: Some(_), .. } if address == variable);
-            function.body.iter().filter(|it| writes(&it.op)).count()
-        };
-        let is_told = |size: &str| match values.get(size).map(|value| &value.op) {
-            Some(Op::Access { address, .. }) => address.ends_with(".addr") && stores(address) == 1,
-            _ => !size.starts_with('%'),
-        };
-        let mut sizes = call.arguments.iter().filter(|it| it.ty != "ptr").peekable();
-        let is_plain =
-            |call: &Call| call.callee.starts_with("@llvm.") || self.obedient.contains(target(call));
-        let compares = |text: &str| text.starts_with("icmp ") && !text.contains(" ptr ");
-        let decides = has_loop(function) || function.body.iter().any(|it| compares(&it.text));
-        (sizes.peek().is_some()
-            && sizes.all(|size| is_told(&size.value))
-            && !decides
-            && others.iter().all(|it| is_plain(it.0)))
-        .then_some(line)
     }
 
     /// The functions whose address is taken.

@@ -235,6 +235,12 @@ impl Function {
         self.body.iter().filter_map(Instruction::call)
     }
 
+    pub fn lines_calling(&self, callee: &str) -> impl Iterator<Item = u32> {
+        let calls =
+            self.body.iter().filter(move |it| it.call().is_some_and(|it| it.callee == callee));
+        calls.map(|call| call.line)
+    }
+
     /// Each value's instruction.
     pub fn values(&self) -> HashMap<&str, &Instruction> {
         self.body.iter().filter_map(|it| Some((it.result.as_deref()?, it))).collect()

@@ -2,6 +2,7 @@
 
 use super::access::Access;
 use super::memory::{Clue, Memory, Object};
+use super::trip::Kind;
 use crate::layout::{BUFFERS, MOVES, SLOT_SHIFT, access, given, label};
 
 /// How many of the innermost buffers are looked at.
@@ -9,7 +10,7 @@ const BUFFERS_SEEN: u32 = 32;
 /// How far a reader may look beyond its cursor, and how far from its end a string may stop.
 const NEAR_BYTES: u64 = 256;
 
-/// Sites, or 0 for none.
+/// A site of 0 is none.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Clues {
     /// The innermost parameter that was this object, in a routine that could tell where it ends.
@@ -18,12 +19,17 @@ pub struct Clues {
     pub obedient: bool,
     /// What moved a cursor past the end of the request, before this read through it.
     pub mover: u32,
+    /// It reads one byte past a block that does not end as a string would.
+    pub unterminated: bool,
 }
 
 impl Clues {
     pub fn find(memory: &mut Memory, base: u64, object: &Object, access: &Access) -> Clues {
         let (state, write) = (memory.state(), access.flags & access::WRITE != 0);
-        let mut clues = Clues::default();
+        let unterminated = !write
+            && access.reach(object.size) == (Kind::Overrun, 1)
+            && !is_terminated(memory, object.start, object.size);
+        let mut clues = Clues { unterminated, ..Clues::default() };
         for depth in (0..state.given).rev().take(BUFFERS_SEEN as usize) {
             let buffer = memory.clue(MOVES + u64::from(depth) % BUFFERS);
             if buffer.value >> SLOT_SHIFT == base >> SLOT_SHIFT
@@ -51,6 +57,11 @@ impl Clues {
     }
 }
 
+fn is_terminated(memory: &mut Memory, start: u64, size: u64) -> bool {
+    let tail = size.min(NEAR_BYTES);
+    memory.at(start.wrapping_add(size - tail), tail).is_some_and(|bytes| bytes.contains(&0))
+}
+
 /// A length that falls short may count something larger than bytes, unless there is no loop. A
 /// string's terminator says nothing of how much room there is to write.
 fn knew_the_end(memory: &mut Memory, buffer: &Clue, object: &Object, overflows: bool) -> bool {
@@ -58,9 +69,7 @@ fn knew_the_end(memory: &mut Memory, buffer: &Clue, object: &Object, overflows: 
         return false;
     };
     if buffer.site & given::STRING != 0 {
-        let tail = room.min(NEAR_BYTES);
-        let tail = memory.at(buffer.value.wrapping_add(room - tail), tail);
-        return !overflows && tail.is_some_and(|bytes| bytes.contains(&0));
+        return !overflows && is_terminated(memory, buffer.value, room);
     }
     let simple = buffer.site & given::SIMPLE != 0 && !overflows;
     room.checked_sub(buffer.length.into()).is_some_and(|spare| spare <= 1 || simple)

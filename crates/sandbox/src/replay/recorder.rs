@@ -75,6 +75,8 @@ pub struct Recorder {
     spoiled: BTreeMap<u64, u32>,
     /// By label, a trip that wrote to a freed block. Its successor lacks those bytes, and may be over-read.
     lost_writes: BTreeMap<u32, usize>,
+    /// By slot, the first misuse of a freed block. Using it and freeing it again are one bug.
+    dangling: BTreeMap<u64, usize>,
     cells: Cells,
 }
 
@@ -128,7 +130,7 @@ impl Recorder {
         if flags & access::EXEMPT != 0 && kind != Kind::WildPointer {
             return self.ignore(memory, &access);
         }
-        let trip = self.note(Culprit::of(&memory.state(), flags), kind, label, None)?;
+        let trip = self.note_pointer(Culprit::of(&memory.state(), flags), kind, label, slot)?;
         if access.reach(object.size).1 > FAR_BYTES {
             memory.count(Counter::Strays);
         }
@@ -295,7 +297,7 @@ impl Recorder {
         };
         let obedient = if kind == Kind::Division { 0 } else { access::OBEDIENT };
         let culprit = Culprit::of(&memory.state(), site << access::SITE_SHIFT | obedient);
-        self.note(culprit, kind, label, None).map(drop)
+        self.note_pointer(culprit, kind, label, slot).map(drop)
     }
 
     /// Whether an access just takes up a cursor that is already past the end, reads what an
@@ -311,6 +313,22 @@ impl Recorder {
     fn spend(&mut self) -> Result<(), Stop> {
         self.faults_left = self.faults_left.checked_sub(1).ok_or(Stop::Exhausted)?;
         Ok(())
+    }
+
+    fn note_pointer(
+        &mut self,
+        culprit: Culprit,
+        kind: Kind,
+        label: u32,
+        slot: u64,
+    ) -> Result<usize, Stop> {
+        let freed = matches!(kind, Kind::UseAfterFree | Kind::DoubleFree);
+        let follows = self.dangling.get(&slot).copied().filter(|_| freed);
+        let trip = self.note(culprit, kind, label, follows)?;
+        if freed && self.dangling.len() < TRIPS_MAX {
+            self.dangling.entry(slot).or_insert(trip);
+        }
+        Ok(trip)
     }
 
     fn note(

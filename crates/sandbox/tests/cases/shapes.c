@@ -51,8 +51,8 @@ static void trim_title(const uint8_t *p, size_t n) { trim(text(p, n)); }
 /* k: one index into two arrays. */
 static void count(int index, int sent) { static int in[8], out[12]; if (sent) out[index]++; else in[index]++; }
 
-/* l: a freed block that is used, or freed again. */
-static void expire(int again) { char *lease = malloc(8); free(lease); if (again) free(lease); else sink = *lease; }
+/* l: a freed block that is used, or freed again, or both. */
+static void expire(int way) { char *lease = malloc(8); free(lease); if (way != 1) sink = *lease; if (way) free(lease); }
 
 /* m, n: helpers that know where the request ends, with a wrong check and with none. */
 static int word_at(const uint8_t *data, size_t size, size_t pos) { if (pos + 1 > size) return -1; return data[pos] << 8 | data[pos + 1]; }
@@ -83,10 +83,30 @@ static void copy_word(char *to, const uint8_t *p, size_t n) { while (n-- && *p !
 static void user(const uint8_t *p, size_t n) { char name[8]; copy_word(name, p, n); }
 static void host(const uint8_t *p, size_t n) { char name[8]; copy_word(name, p, n); }
 static void spell(const char *s) { while (*s) sink += *s++; }
-static void city(const uint8_t *p, size_t n) { spell(strncpy(malloc(8), text(p, n), 8)); }
-static void street(const uint8_t *p, size_t n) { spell(strncpy(malloc(8), text(p, n), 8)); }
+static void city(const uint8_t *p, size_t n) { spell(memcpy(malloc(8), p, n < 8 ? n : 8)); }
+static void street(const uint8_t *p, size_t n) { spell(memcpy(malloc(8), p, n < 8 ? n : 8)); }
 
-/* x: a bug that may follow a stray read, where a zero ends the parse. */
+/* x: a wrapper whose size wraps round. y: one that leaves out the terminator. */
+static char *new_items(uint32_t count) { return malloc((uint8_t)(count * 4)); }
+static void rows(unsigned count) { memset(new_items(count), 0, count * 4); }
+static void columns(unsigned count) { memset(new_items(count), 0, count * 4); }
+static void spell_again(const char *s) { while (*s) sink ^= *s++; }
+static char *span(const uint8_t *p, size_t n) { char *s = malloc(n); memcpy(s, p, n); return s; }
+static void scheme(const uint8_t *p, size_t n) { sink = strlen(span(p, n)); }
+static void fragment(const uint8_t *p, size_t n) { spell_again(span(p, n)); }
+
+/* C: a routine that is off by one, for any buffer that comes in a struct with its size. */
+struct writer { char *bytes; size_t used, capacity; };
+static void emit(struct writer *w, size_t n) { for (char *to = w->bytes; n-- && w->used <= w->capacity;) to[w->used++] = 1; }
+static void status(size_t n) { char line[8]; struct writer w = {line, 0, sizeof line}; emit(&w, n); }
+static void banner(size_t n) { static char line[12]; struct writer w = {line, 0, sizeof line}; emit(&w, n); }
+
+/* A, B: overruns of two buffers that one routine grows. They may be one bug or two. */
+static void grow(char **bytes, size_t room) { if (room > 99) *bytes = realloc(*bytes, room / 2); }
+static void anchor(const uint8_t *p, size_t n) { char *bytes = malloc(8); grow(&bytes, n); memcpy(bytes, p, n); }
+static void scalar(const uint8_t *p, size_t n) { char *bytes = malloc(8); grow(&bytes, n); memcpy(bytes, p, n); }
+
+/* z: a bug that may follow a stray read, where a zero ends the parse. */
 static void token(const uint8_t *p, size_t n, int first) {
     static const char allowed[4] = {1, 1, 1, 1};
     char name[8];
@@ -123,7 +143,12 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'u': host(p, n); break;
     case 'v': city(p, n); break;
     case 'w': street(p, n); break;
-    case 'x': token(p, n, way * 4); break;
+    case 'x': if (way) rows(data[2]); else columns(data[2]); break;
+    case 'y': if (way) scheme(p, n); else fragment(p, n); break;
+    case 'z': token(p, n, way * 4); break;
+    case 'C': if (way) status(n); else banner(n); break;
+    case 'A': anchor(p, n); break;
+    case 'B': scalar(p, n); break;
     }
     return 0;
 }
