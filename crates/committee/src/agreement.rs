@@ -104,6 +104,11 @@ impl Agreement {
         self.voice.has_voted()
     }
 
+    /// The batch that it last precommitted.
+    pub fn locked(&self) -> Option<&Batch> {
+        self.batches.get(self.rules.lock()?.1)
+    }
+
     pub fn take_equivocations(&mut self) -> Vec<Equivocation> {
         std::mem::take(&mut self.equivocations)
     }

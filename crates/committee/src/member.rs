@@ -119,6 +119,15 @@ impl Member {
         self.agreement.has_voted()
     }
 
+    /// Whether it has precommitted a block that fills the last seat. That may have been certified
+    /// out of its hearing, and the next committee be at work already.
+    pub fn may_have_handed_over(&self, cx: Context) -> bool {
+        let Some(batch) = self.agreement.locked() else { return false };
+        let accepts = |host| batch.entries().iter().any(|entry| is_acceptance(entry, host));
+        let nominees = cx.chain.nominees();
+        !nominees.is_empty() && nominees.iter().all(|n| n.key.is_some() || accepts(n.host))
+    }
+
     /// Whether 2f+1 members, this one included, have been heard from lately.
     pub fn sees_quorum(&self, cx: Context) -> bool {
         let committee = cx.chain.committee();
@@ -372,7 +381,11 @@ impl Member {
 }
 
 fn has_accepted(pool: &Pool, host: HostId) -> bool {
-    pool.entries().any(|entry| matches!(entry, Entry::Accept(accept) if accept.host == host))
+    pool.entries().any(|entry| is_acceptance(entry, host))
+}
+
+fn is_acceptance(entry: &Entry, host: HostId) -> bool {
+    matches!(entry, Entry::Accept(accept) if accept.host == host)
 }
 
 fn nominates(entry: &Entry) -> bool {

@@ -106,6 +106,8 @@ pub struct Host {
     pub(crate) convicts: Vec<HostId>,
     /// When the host saw the last whole draw.
     pub(crate) drawn: Time,
+    /// It has been sure of its log, with every module that the log names.
+    pub(crate) may_sit: bool,
     pub(crate) ready: bool,
     pub(crate) forged_blocks: u64,
     overridden: bool,
@@ -157,6 +159,7 @@ impl Host {
             seated_for: None,
             convicts: Vec::new(),
             drawn: now,
+            may_sit: false,
             ready: false,
             overridden: false,
             forged_blocks: 0,

@@ -76,7 +76,8 @@ pub(crate) struct RollCall {
     early: bool,
     high_water: Height,
     surveying: Option<Time>,
-    /// It may answer clients: it has been sure once.
+    pub has_been_sure: bool,
+    /// It may answer clients: it has been sure, of a committee that had not handed over.
     pub ready: bool,
     /// 2f+1 members have confirmed its log. Only then may it vote.
     sure: bool,
@@ -111,6 +112,7 @@ impl RollCall {
             early: false,
             high_water,
             surveying: None,
+            has_been_sure: false,
             ready: false,
             sure: false,
             doubt_ends: None,
@@ -182,13 +184,14 @@ impl RollCall {
     }
 
     pub fn on_installed(&mut self, cx: Context, succession: Succession) {
-        if self.needs_another(succession) {
+        let handover = succession != Succession::SameCommittee;
+        if self.needs_another(succession) || (handover && !self.ready) {
             (self.sure, self.doubt_ends) = (false, None);
         }
         self.end_doubt(cx);
         if self.is_open(cx) {
             self.extend_grace(cx);
-            if succession != Succession::SameCommittee {
+            if handover {
                 (self.due, self.calls) = (self.due.min(cx.now + CALL_FIRST / 4), 0);
             }
         }
@@ -250,12 +253,15 @@ impl RollCall {
         let vouched = self.vouched.is_some_and(|enough| height >= enough.max(self.high_water));
         let was_sure = self.sure;
         self.sure = self.sure || if seated { self.member_is_current(cx) } else { vouched };
-        self.ready |= self.sure;
+        self.has_been_sure |= self.sure;
         // What a member forgot can matter only up to the next height, and only if that had begun.
         let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
         if !seated || self.quorum_says(cx, idle) {
             self.end_doubt(cx);
         }
+        // If the block under way is a handover, a later committee may have saved more. A member
+        // votes meanwhile, or a committee that restarted at that moment could never find out.
+        self.ready |= self.sure && (self.doubt_ends.is_some() || cx.chain.nominees().is_empty());
         // A fleet's first start must not cost its first outbreak a round.
         if self.sure && !was_sure && (height > Height(0) || self.restarted) {
             self.forgetful_through =
@@ -308,8 +314,8 @@ impl RollCall {
             return false;
         }
         let borne_out = self.answers.iter().filter(|answer| answer.height <= height).count();
-        // Once ready, it has a quorum's word. A liar's claim must not hold up a new committee.
-        borne_out >= enough && (borne_out == answers || self.ready || cx.now >= self.grace)
+        // Once sure, it has had a quorum's word. A liar's claim must not hold up a new committee.
+        borne_out >= enough && (borne_out == answers || self.has_been_sure || cx.now >= self.grace)
     }
 
     /// A member needs to hear the others more than once, so it never stops asking them.

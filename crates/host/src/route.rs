@@ -94,7 +94,10 @@ impl Host {
             }
             vouch::Message::Call(callers) => {
                 // Ready is not enough: a retired committee may have said so.
-                let gives_word = self.roll.is_sure() && self.chain.committee().has(from);
+                let gives_word = self.roll.is_sure()
+                    && self.chain.committee().has(from)
+                    && (self.chain.nominees().is_empty()
+                        || self.member.as_ref().is_some_and(|m| !m.may_have_handed_over(cx)));
                 if let Some((_, key)) = gives_word.then(|| self.keys.seat(cx)).flatten() {
                     let word = vouch::give_word(cx.chain, &key, callers);
                     self.out.send(vec![from], Message::Vouch(word));

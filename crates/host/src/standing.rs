@@ -15,14 +15,17 @@ impl Host {
         if self.saved_lost.replace(self.roll.lost) != Some(self.roll.lost) {
             self.out.actions.push(Action::Save(Record::Lost(self.roll.lost)));
         }
+        self.may_sit = self.may_sit || (self.roll.has_been_sure && self.modules.has_all(cx));
         if !self.ready && self.roll.ready && self.modules.has_all(cx) {
             self.ready = true;
             self.resume_catches();
         }
-        if !self.ready {
+        if self.ready {
+            self.keys.accept(cx!(self), &self.identity, &mut self.out.actions);
+        }
+        if !self.may_sit {
             return;
         }
-        self.keys.accept(cx!(self), &self.identity, &mut self.out.actions);
         let (epoch, seated) = (self.chain.committee().epoch(), self.chain.committee().has(self.me));
         if (self.roll.is_sure() || !seated) && self.seated_for.replace(epoch) != Some(epoch) {
             self.begin_term();

@@ -142,7 +142,8 @@ fn one_lost_disk_does_not_wait_for_the_whole_fleet() {
 #[test]
 fn a_member_that_is_unseated_before_it_has_recovered_stops_showing_the_loss() {
     let mut later = genesis();
-    let blocks = rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let mut blocks = vec![certify(&mut later, &[Entry::Signature(signature(1))])];
+    blocks.extend(rotate(&mut later, |host| term_key(Epoch(1), host).public()));
     let me = members::<4>().into_iter().find(|&host| !later.committee().has(host)).unwrap();
     let from = members::<4>().into_iter().find(|&host| host != me).unwrap();
     let setup = Setup { high_water: Height(1), ..setup(me, Epoch(0)) };
@@ -155,4 +156,25 @@ fn a_member_that_is_unseated_before_it_has_recovered_stops_showing_the_loss() {
     assert!(host.is_ready() && host.status().presence.lost);
     step(&mut host, now, first_blocks(from, blocks));
     assert!(!host.status().presence.lost);
+}
+
+#[test]
+fn a_member_that_restarts_during_a_handover_votes_but_is_ready_only_on_the_new_committees_word() {
+    let mut later = genesis();
+    let blocks = rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let me = members::<4>().into_iter().find(|&host| !later.committee().has(host)).unwrap();
+    let from = members::<4>().into_iter().find(|&host| host != me).unwrap();
+    let setup = Setup { high_water: Height(1), ..setup(me, Epoch(0)) };
+    let (mut host, mut now) = (start_with(genesis(), setup), Time::from_secs(1));
+    let mut actions = step(&mut host, now, first_blocks(from, blocks[..1].to_vec()));
+    for _ in 0..2 {
+        actions =
+            answer(&mut host, now, actions, |_| Some(Presence { voting: true, ..present(1)? }));
+    }
+    assert!(host.status().round.is_some() && !host.is_ready());
+    step(&mut host, now, first_blocks(from, blocks));
+    assert!(!host.is_ready());
+    let (asked, nonce) = let_it_ask(&mut host, &mut now);
+    step(&mut host, now, vouching(asked, vouch::Message::Voucher(voucher(&later, nonce, [2; 3]))));
+    assert!(host.is_ready() && !host.status().presence.lost);
 }

@@ -258,3 +258,49 @@ fn a_proved_liar_is_not_forgiven_at_another_seats_handover() -> Verdict {
     assert!(world.members().contains(&before[1]), "it is too early in the term to unseat it");
     world.expect("the liar goes", PATIENCE, |world| !world.members().contains(&before[1]))
 }
+
+#[test]
+fn no_host_is_ready_on_the_word_of_a_committee_that_has_not_seen_its_handover_through() -> Verdict {
+    let mut stranded = 0;
+    for delay in (0..200).step_by(5) {
+        let mut world = fleet(Plan { eligible: 40, datacenters: 4, ..Plan::new(4, 12) })?;
+        let old = world.members();
+        world.order_rotation();
+        world.expect("a draw", PATIENCE, |world| world.chain().draws() > 0)?;
+        world.run_for(ms(delay))?;
+        // Three precommit the handover, and only the fourth hears them.
+        world.cut(&world.hosts(), &old[1..]);
+        world.run_for(ms(1000))?;
+        let is_behind = |&host: &HostId| world.host(host).unwrap().chain().height() == Height(1);
+        if world.chain().height() != Height(2) || !old[1..].iter().all(is_behind) {
+            continue;
+        }
+        stranded += 1;
+        let (host, member) = (*world.ordinary().last().unwrap(), world.members()[0]);
+        assert!(![host, member].iter().any(|host| old.contains(host)));
+        world.catch(host, 1);
+        world.expect("the new committee works", PATIENCE, |world| world.is_certified(1))?;
+        world.run_for(ms(1000))?;
+
+        // They can talk again but hear no vote, as if one were a traitor that keeps its own back.
+        world.heal();
+        world.set_weather(Weather { blind_spots: 1.0, ..Weather::default() });
+        let bystanders = world.ordinary().into_iter().filter(|host| !old.contains(host));
+        let wiped: Vec<_> = bystanders.take(8).chain([host, member, old[0]]).collect();
+        world.isolate(&[&old[1..], &wiped].concat());
+        wiped.iter().for_each(|&host| world.lose_disk(host, Loss::Empty, true));
+        // Every other time, they must also remember their precommits through a power cut.
+        if stranded % 2 == 0 {
+            old[1..].iter().for_each(|&host| world.cut_power(host));
+        }
+        world.run_for(ms(100))?;
+        world.start_all()?;
+        world.run_for(ms(5000))?;
+        assert!(wiped.iter().all(|&host| !world.is_ready(host)));
+        world.heal();
+        world.set_weather(Weather::default());
+        catch_up(&mut world, ms(5000))?;
+    }
+    assert!(stranded > 1, "too few cuts fell between the prevotes and the precommits");
+    Ok(())
+}
