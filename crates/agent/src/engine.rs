@@ -176,7 +176,7 @@ impl Engine {
         let (agent, keys) = (&self.agent, &self.keys);
         match action {
             Action::Send { to, message } => self.net.send(self.now(), chain.fleet(), &to, &message),
-            Action::Warm(peers) => self.net.warming.name(self.started.elapsed(), peers),
+            Action::Warm(peers) => self.net.warm(self.now(), peers),
             Action::Install(installed) => self.install(chain, &installed),
             Action::Save(record) => self.save(&record),
             Action::Sync => {

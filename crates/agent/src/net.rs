@@ -59,7 +59,7 @@ pub(crate) struct Net {
     bulk_frames: usize,
     /// What the socket had no room for.
     blocked: VecDeque<Datagram>,
-    pub warming: Warming,
+    warming: Warming,
     operators: Visitors,
     strangers: Budget,
     traffic: Arc<Traffic>,
@@ -120,6 +120,11 @@ impl Net {
             registry.reregister(&mut inlet.socket, Token(token), Interest::READABLE).ok();
             inlet.readable = true;
         }
+    }
+
+    pub fn warm(&mut self, now: Time, mut peers: Vec<HostId>) {
+        peers.retain(|&peer| !self.link.is_warm(peer));
+        self.warming.name(now, peers);
     }
 
     pub fn on_readable(&mut self, Token(inlet): Token) {

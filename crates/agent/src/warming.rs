@@ -35,7 +35,7 @@ impl Warming {
     }
 
     pub fn take(&mut self, now: Time) -> Vec<HostId> {
-        if self.next_tick().is_none_or(|due| now < due) {
+        if now < self.due {
             return Vec::new();
         }
         if self.named.is_empty() {
@@ -46,7 +46,8 @@ impl Warming {
         self.named.drain(..self.named.len().min(PER_TURN)).collect()
     }
 
+    /// The few new peers of a handover are not worth being woken for: a poll will do that soon.
     pub fn next_tick(&self) -> Option<Time> {
-        (!self.named.is_empty() || !self.roster.is_empty()).then_some(self.due)
+        (self.named.len() > PER_TURN || !self.roster.is_empty()).then_some(self.due)
     }
 }

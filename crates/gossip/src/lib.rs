@@ -16,7 +16,7 @@ mod pull;
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Block, Context, Epoch, Height, HostId, Time};
+use cordon_ledger::{Block, Context, Epoch, Height, HostId, Order, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -217,6 +217,10 @@ impl Gossip {
         out.push(Output::Send(to, message));
         // In the middle of a catch-up a host is too busy to serve those whom it would tell.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
+        // A change of seats has no deadline, so polls will do for any that the flood misses.
+        if blocks.len() > PUSH_BLOCKS_MAX || !blocks.iter().all(only_changes_seats) {
+            self.announcer.on_installed(cx.now, &mut self.rng);
+        }
         self.flood
             .on_installed(cx.now + if busy { self.puller.pace() } else { Time::ZERO }, blocks);
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
@@ -227,7 +231,6 @@ impl Gossip {
             self.flood.on_overlay(&self.overlay);
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
-        self.announcer.on_installed(cx.now, &mut self.rng);
         if paging {
             self.poller.poll_near(cx, &self.overlay, out);
         }
@@ -271,4 +274,9 @@ impl Gossip {
         let others = [self.flood.next_tick(), self.announcer.next_tick(), self.puller.next_tick()];
         others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
     }
+}
+
+fn only_changes_seats(block: &Block) -> bool {
+    block.batch.signatures().next().is_none()
+        && matches!(block.batch.order(), None | Some(Order::Rotate { .. }))
 }

@@ -164,7 +164,9 @@ impl Pursuit {
             Message::Held(_) if committee.has(from) && self.attempts > 0 => {
                 self.holding.insert(from);
             }
-            Message::Want(_) if committee.has(from) && self.attempts > 0 && self.wanting.insert(from) => {
+            Message::Want(_)
+                if committee.has(from) && self.attempts > 0 && self.wanting.insert(from) =>
+            {
                 match self.case(cx) {
                     Some(case) => out.push(Output::Send(vec![from], Message::Case(case))),
                     None if self.members(cx, &self.wanting) == committee.plurality() => {
