@@ -30,6 +30,24 @@ Of the 618 ms, 450 are two lying marshals holding the detector. The rest of the 
 - *Let the old committee's voucher do.* It may be long retired, and `spec/handover.pml` refutes that.
 - *No abstaining in a new term if the old committee was idle.* It would save such a catch one round, but rests on that same committee.
 
+## Ready on the word of a committee that had been replaced
+
+To see whether the simulator would notice a mistake in the early call, we planted one: no roll call at all for a new seat. It did not, and
+asking what it would take led to a real bug. A handover is certified once a quorum has precommitted it, and they need not have heard so.
+Cut off like that, they still vouched for their log while the new committee saved further blocks. A host that restarted among them was ready,
+and allowed what the fleet had blocked. That takes one traitor or an unlucky loss of votes, so it is within f. No vote was at risk.
+
+| Who was ready too early | Now |
+|---|---|
+| An ordinary host, by a voucher | A member gives no word once it has precommitted a block that fills the last seat |
+| A member of the old committee, by its roll call | It votes, but answers no client until it can rule the handover out, or the new committee vouches for it |
+
+Giving no word while *any* block is under way is simpler, but under load that is always, and nominees must be ready to accept (reasoned).
+
+Over three million seeds had missed it, so there is now a kind of fault for it, `Overtaken`. Random seeds find the first row with it, and
+only a script finds the second. The planted mistake that started this is not kept: within f, no voucher can now mislead a nominee.
+`crates/host/tests/host/roll.rs` tests that roll call against a retired committee that lies.
+
 ## Abstaining costs a round
 
 With ten dead leaders, agreement had gone from 16 to 48 ms. That benchmark restarts ten members before each outbreak but the first, and the

@@ -8,7 +8,7 @@ sealed everything. It fails a run as soon as a second certificate *could* be put
 still, when one member votes twice, against its lock, without a replay, or before the vote's own bytes
 are on the fake platter. No planted bug below had to get as far as a fork.
 
-Each seed picks only a few of the 13 kinds of fault, and strikes after a random number of *events*, so
+Each seed picks only a few of the 14 kinds of fault, and strikes after a random number of *events*, so
 that faults land inside a commit. Ballots are repeated, which hides plain loss, so one kind of weather
 takes a link down for one step of one round.
 
@@ -37,6 +37,7 @@ A seed replays on the code that it ran on. Any change to the protocol deals the 
 | A record torn one byte short was completed by the next one's first byte | The store's test at every byte | An end mark |
 | A power cut tore a proof and kept the prevote after it, at two members. Both sealed it on restarting, and with a traitor made a polka that nobody could prove | The log stopped for good, in 1 seed of 469,800 | A prevote counts only if its proofs come before it on the disk |
 | A lock was damaged, and its copy from a later start was read after later votes. They were sealed again out of order, and by our reading an older lock could have been taken for the last | 1 of those 469,800 | Sort the notes |
+| A quorum that had precommitted a handover, and not heard its certificate, made restarted hosts ready | By script. Three million seeds had missed it | [restarts.md](restarts.md) |
 
 Dropping the unproved prevote when the member takes its seat was our first fix, and unsafe: it stays on the disk, and
 comes back if the proof is written later. What is left out must be left out at every start.

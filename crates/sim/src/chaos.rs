@@ -33,9 +33,11 @@ enum Fault {
     Roster,
     /// Some hosts stay cut off, with the liars for company, while the committee moves on.
     Stranded,
+    /// A quorum goes deaf in the middle of its handover, and later hosts restart within its reach alone.
+    Overtaken,
 }
 
-const FAULTS: [Fault; 13] = [
+const FAULTS: [Fault; 14] = [
     Fault::Crash,
     Fault::PowerCut,
     Fault::Blackout,
@@ -49,6 +51,7 @@ const FAULTS: [Fault; 13] = [
     Fault::BlindSpots,
     Fault::Roster,
     Fault::Stranded,
+    Fault::Overtaken,
 ];
 
 pub struct Chaos {
@@ -214,6 +217,7 @@ impl Chaos {
             }),
             Fault::Roster => self.change_roster(victims[0]),
             Fault::Stranded => return self.strand(victims),
+            Fault::Overtaken => return self.overtake(victims, some),
             Fault::Blackout => {
                 victims = if dice.random() { world.hosts() } else { world.members() };
                 victims.retain(|&host| world.chain().fleet().get(host).is_some());
@@ -258,6 +262,38 @@ impl Chaos {
         self.world.order_rotation();
         let epoch = self.world.chain().committee().epoch();
         self.world.run_until(ms(3000), |world| world.chain().committee().epoch() > epoch).map(drop)
+    }
+
+    fn overtake(&mut self, victims: Vec<HostId>, mut island: Vec<HostId>) -> Verdict {
+        self.calm()?;
+        let (draws, trip) = (self.world.chain().draws(), self.world.plan.round_trip + ms(10));
+        self.world.order_rotation();
+        self.world.run_until(ms(1000), |world| world.chain().draws() > draws)?;
+        self.world.run_for(up_to(2 * trip, &mut self.dice))?;
+        let mut deaf = self.world.members();
+        deaf.shuffle(&mut self.dice);
+        // Those that are not nominees first, so that the next committee can work without them.
+        deaf.sort_by_key(|&host| self.world.chain().nominees().iter().any(|n| n.host == host));
+        deaf.truncate(self.world.chain().committee().quorum());
+        self.world.cut(&self.world.hosts(), &deaf);
+        self.bugs += 1;
+        let detector = self.any_host();
+        self.world.catch(detector, self.bugs);
+        self.world.run_for(8 * trip)?;
+
+        self.world.heal();
+        self.world.set_weather(Weather { blind_spots: 1.0, ..Weather::default() });
+        island.extend(deaf.iter().chain(&victims));
+        self.world.isolate(&island);
+        for host in victims {
+            if self.world.chain().fleet().get(host).is_some() {
+                self.strike(host, Fault::LostDisk);
+                self.world.start(host)?;
+            }
+        }
+        self.world.run_for(up_to(ms(2000), &mut self.dice))?;
+        self.world.set_weather(Weather::default());
+        Ok(())
     }
 
     /// Once in a run: the fleet has only one host to spare.
