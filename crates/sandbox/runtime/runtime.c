@@ -55,7 +55,12 @@ static u64 request, request_size;
 static INLINE struct object *in_slot(u64 slot) {
     return (struct object *)(DATA_START + 16 * (u64)(cordon_static_slots - 1)) - slot;
 }
-static INLINE struct object *object_of(u64 pointer) { return in_slot(pointer >> SLOT_SHIFT); }
+/* The same for a pointer's slot, as a sum whose constant part costs a load nothing. */
+static INLINE void *field_of(u64 pointer, u64 field) {
+    return (void *)((u64)in_slot(UINT64_MAX >> SLOT_SHIFT) + field + (~pointer >> SLOT_SHIFT << 4));
+}
+static INLINE struct object *object_of(u64 pointer) { return field_of(pointer, 0); }
+static INLINE u32 size_of(u64 pointer) { return *(u32 *)field_of(pointer, offsetof(struct object, size)); }
 static INLINE void *address_of(u64 pointer) { return (void *)(u64)(u32)pointer; }
 static INLINE u64 tag(u64 slot, u64 address) { return slot << SLOT_SHIFT | BIAS | address; }
 static INLINE int writable(u64 pointer) { return pointer >= (u64)cordon_read_only_slots << SLOT_SHIFT; }

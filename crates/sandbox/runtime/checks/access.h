@@ -4,7 +4,7 @@
  * that it changes the slot, and a loop over an array need look the object up only once. */
 INLINE void *cordon_check(void *base, void *pointer, u64 size, u32 access) {
     struct object *object = object_of((u64)base);
-    if (LIKELY(fits((u64)pointer - object->start, size, object->size) && (!(access & WRITE) || writable((u64)base))))
+    if (LIKELY(fits((u64)pointer - object->start, size, size_of((u64)base)) && (!(access & WRITE) || writable((u64)base))))
         return unpoisoned((u64)pointer, size) == size ? address_of((u64)pointer) : touch_poison((u64)pointer, size, access);
     return cordon_fault((u64)base, (u64)pointer, size, access);
 }

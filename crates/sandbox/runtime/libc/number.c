@@ -64,7 +64,14 @@ static double magnitude(const char **text) {
     int hex = peek(s) == '0' && (peek(s + 1) | 32) == 'x' && isxdigit(peek(s + 2 + (peek(s + 2) == '.')));
     int digits = 0, point = 0, places = 0;
     double value = 0;
-    for (s += 2 * hex; digit(peek(s)) < (hex ? 16 : 10) || (peek(s) == '.' && !point); s++)
+    /* Most numbers are short and whole, and need no floating point. */
+    for (unsigned long whole = 0; s - first < 16; whole = whole * 10 + *s++ - '0') {
+        int next = peek(s);
+        if (isdigit(next)) continue;
+        if (next != '.' && !isalpha(next)) return *text = s, whole;
+        break;
+    }
+    for (s = first + 2 * hex; digit(peek(s)) < (hex ? 16 : 10) || (peek(s) == '.' && !point); s++)
         if (*s == '.') point = 1;
         else digits++, places += point, value = value * (hex ? 16 : 10) + digit(*s);
     if (!digits) return 0;

@@ -10,6 +10,7 @@ use memmap2::Mmap;
 use wasmtime::{Config, Engine, Module};
 
 use crate::Error;
+use crate::layout::MEMORY_BYTES;
 
 #[derive(Clone, Copy)]
 pub enum Stack {
@@ -32,7 +33,9 @@ impl Stack {
         let engine = ENGINES[self as usize].get_or_init(|| {
             let mut config = Config::new();
             config.max_wasm_stack(self.bytes()).async_stack_size(self.bytes());
-            config.cranelift_nan_canonicalization(true);
+            config.cranelift_nan_canonicalization(true).table_lazy_init(false);
+            // A load's constant offset needs no check if it is less than this, as any global's is.
+            config.memory_guard_size(MEMORY_BYTES);
             config
                 .wasm_backtrace_max_frames(None)
                 .generate_address_map(false)
