@@ -30,8 +30,14 @@ fn steady(label: &str, name: &str, requests: Vec<Vec<u8>>) {
     let native = percentile(&mut native.iter().map(|ns| *ns as f64 / 1e3).collect::<Vec<_>>(), 50);
     let time = |request: &Vec<u8>| microseconds(|| program.screen(request).unwrap()).0;
     let mut times: Vec<_> = requests.iter().map(time).collect();
+    // The native figure is each request's best of five, since a shared core can run at half speed.
+    let mut best = times.clone();
+    for _ in 1..5 {
+        best.iter_mut().zip(&requests).for_each(|(best, request)| *best = best.min(time(request)));
+    }
     let (p50, p99) = (percentile(&mut times, 50), percentile(&mut times, 99));
-    println!("| {label} | {native:.1} | {p50:.1} | {p99:.1} | {:.1} |", 3.0 * native + 15.0);
+    let (best, aim) = (percentile(&mut best, 50), 3.0 * native + 15.0);
+    println!("| {label} | {native:.1} | {best:.1} | {aim:.1} | {p50:.1} | {p99:.1} |");
 }
 
 /// Private, anonymous memory and page tables, in KB.
@@ -95,7 +101,9 @@ fn main() {
     if let [_, name, module, cache] = &arguments[..] {
         return host(name, module.as_ref(), cache.as_ref());
     }
-    println!("| µs a request | native | p50 | p99 | aim |\n|---|---|---|---|---|");
+    println!(
+        "| µs a request | native | sandbox | aim | first try: p50 | p99 |\n|---|---|---|---|---|---|"
+    );
     for service in cordon_stock::SERVICES {
         steady(
             &format!("{}, 1 KB", service.name),
