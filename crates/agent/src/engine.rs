@@ -88,7 +88,7 @@ impl Engine {
             self.on_event(protocol, event)?;
         }
         // Members' own sockets come after the first, and are read before it.
-        let (inlets, mut real_time) = (self.net.inlets(), false);
+        let inlets = self.net.inlets();
         for inlet in (0..inlets).rev() {
             for _ in 0..if inlets == 1 { DATAGRAMS_PER_ORDINARY_TURN } else { DATAGRAMS_PER_TURN } {
                 let Some(received) = self.net.receive(self.now(), inlet, protocol.host()) else {
@@ -96,13 +96,7 @@ impl Engine {
                 };
                 if let Some((from, message)) = received {
                     if is_news(&message, protocol.host().chain()) {
-                        match *HURRY {
-                            Hurry::Nice => self.set_urgent(true),
-                            Hurry::RealTime if !self.state.urgent && !real_time => {
-                                real_time = set_real_time(true);
-                            }
-                            _ => {}
-                        }
+                        self.set_urgent(true);
                     }
                     self.step(protocol, Input::Message { from, message });
                 }
@@ -118,9 +112,6 @@ impl Engine {
         if std::mem::replace(&mut self.state.followed, version) != version {
             self.net.follow_committee(host.chain(), host.id(), self.poll.registry());
             self.members_keys.follow(host.chain().committee());
-        }
-        if real_time {
-            set_real_time(false);
         }
         self.set_urgent(host.chain().committee().has(host.id()) || host.is_pursuing());
         if host.is_ready() && !self.agent.is_ready() {
@@ -303,28 +294,6 @@ impl Engine {
         }
         Ok(syncs)
     }
-}
-
-#[derive(Clone, Copy)]
-enum Hurry {
-    Not,
-    Nice,
-    RealTime,
-}
-
-static HURRY: std::sync::LazyLock<Hurry> =
-    std::sync::LazyLock::new(|| match std::env::var("CORDON_HURRY").as_deref() {
-        Ok("not") => Hurry::Not,
-        Ok("real-time") => Hurry::RealTime,
-        _ => Hurry::Nice,
-    });
-
-#[expect(unsafe_code)]
-fn set_real_time(on: bool) -> bool {
-    let policy = if on { libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK } else { libc::SCHED_OTHER };
-    let param = libc::sched_param { sched_priority: on.into() };
-    // SAFETY: `param` outlives the call, which only reads it.
-    unsafe { libc::sched_setscheduler(0, policy, &param) == 0 }
 }
 
 /// Whether `message` claims to hold the next block, and is no page of a catch-up.
