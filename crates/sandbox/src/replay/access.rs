@@ -38,11 +38,7 @@ impl Access {
     /// load that ought to be aligned.
     pub fn escapes_sanitizer(&self, room: u64) -> bool {
         let starts_in_whole_granule = (self.offset as u64) < room / 8 * 8;
-        // It also misses most accesses that start past the 32 bytes of redzone, but in mapped memory.
-        let distance =
-            self.beyond(room).unwrap_or(self.offset.min(0).unsigned_abs().saturating_sub(1));
-        (32..1 << 16).contains(&distance)
-            || self.flags & access::EXEMPT != 0
+        self.flags & access::EXEMPT != 0
             || (self.flags & access::ALIGNED_LOAD != 0 && starts_in_whole_granule)
     }
 
