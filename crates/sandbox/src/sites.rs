@@ -42,6 +42,10 @@ pub enum Relation {
     Carried,
     /// For a parameter, what can be passed as it, and who answers for that.
     Given,
+    /// For a function, those that rely on the same caller to check the request's length.
+    Unaware,
+    /// For the head of a kin, its families.
+    Kin,
     /// For site 0, the functions that move a cursor.
     Movers,
     /// For a family, the functions that have a constructor make one, if there are several.
@@ -99,6 +103,11 @@ impl<'a> Sites<'a> {
 
     pub fn kin(&self, object: u32) -> u32 {
         look_up(self.kin, object).unwrap_or(object)
+    }
+
+    /// The objects that are named after another when they are freed.
+    pub fn with_kin(&self) -> impl Iterator<Item = u32> {
+        self.kin.as_chunks().0.iter().map(|pair| (u64::from_be_bytes(*pair) >> 32) as u32)
     }
 
     pub fn expected_family(&self, site: u32, write: bool) -> Option<u32> {

@@ -22,7 +22,7 @@ impl Judge<'_> {
                     self.on_the_same_line(trip, &mut names);
                     self.in_the_same_struct(trip, &mut names);
                     self.in_the_same_routine(trip, &mut names);
-                    self.by_the_same_wrapper(trip, &mut names);
+                    self.by_a_related_maker(trip, &mut names);
                 }
                 Kind::UseAfterFree => _ = names.insert(Name("freed twice", name.1, 0)),
                 Kind::DoubleFree => _ = names.insert(Name("freed", name.1, 0)),
@@ -56,7 +56,9 @@ impl Judge<'_> {
     fn on_the_same_line(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
         let arrays: Vec<_> = self.sites.families(Relation::Line, trip.blamed).collect();
         if trip.reads_request() {
+            let reader = self.sites.get(trip.reader).function_id;
             let callers = self.sites.functions(Relation::Line, trip.reader);
+            let callers = callers.chain(self.sites.functions(Relation::Unaware, reader));
             callers.for_each(|caller| names.extend(self.as_read_by(caller, trip)));
         } else if arrays.contains(&self.sites.family(trip.object())) {
             names.extend(arrays.into_iter().map(|family| Name("bounds", family, 0)));
@@ -92,11 +94,12 @@ impl Judge<'_> {
         }
     }
 
-    fn by_the_same_wrapper(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
+    fn by_a_related_maker(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
         let [sized, filled] =
             [Relation::Sized, Relation::Filled].map(|it| self.sites.families(it, trip.object()));
         let filled = filled.filter(|_| trip.clues.unterminated && trip.follows.is_none());
-        names.extend(sized.chain(filled).map(|family| Name("bounds", family, 0)));
+        let kin = self.sites.families(Relation::Kin, self.sites.kin(trip.object()));
+        names.extend(sized.chain(filled).chain(kin).map(|family| Name("bounds", family, 0)));
     }
 
     /// A read through a cursor that was moved past the end may be the mover's bug or the reader's.

@@ -26,7 +26,7 @@ fn variants(letter: char) -> impl Iterator<Item = Vec<u8>> {
 #[test]
 fn any_catch_blocks_every_variant_of_its_bug_and_no_other() {
     let mut wrong = Vec::new();
-    let bugs = || ('a'..='z').chain('B'..='C');
+    let bugs = || ('a'..='z').chain('B'..='E');
     for (caught, sent) in bugs().flat_map(|caught| bugs().map(move |it| (caught, it))) {
         for (catch, variant) in
             variants(caught).flat_map(|c| variants(sent).map(move |v| (c.clone(), v)))

@@ -12,7 +12,8 @@ pub struct Given<'a> {
     pub pointer: &'a str,
     /// Its length, capacity or end. Without one it is taken for a string.
     pub bound: Option<&'a Operand>,
-    pub element: &'a str,
+    /// Unknown if it is only passed on.
+    pub element: Option<&'a str>,
 }
 
 pub fn given(function: &Function) -> Vec<Given<'_>> {
@@ -28,10 +29,10 @@ pub fn given(function: &Function) -> Vec<Given<'_>> {
     let elements: HashMap<_, _> = elements.collect();
     let all = function.parameters.iter().enumerate().filter_map(|(index, pointer)| {
         let bound = function.parameters.get(index + 1).filter(|next| is_size(next));
-        let element = elements.get(&*pointer.value).copied().unwrap_or("i8");
+        let element = elements.get(&*pointer.value).copied();
         let is_buffer = pointer.ty == "ptr" && !is_bound(pointer);
         let given = Given { pointer: &pointer.value, bound, element };
-        (is_buffer && (bound.is_some() || element == "i8")).then_some(given)
+        (is_buffer && (bound.is_some() || element.is_none_or(|ty| ty == "i8"))).then_some(given)
     });
     all.filter(|_| function.origin == Origin::Service).collect()
 }

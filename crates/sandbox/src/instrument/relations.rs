@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::flows::{self, Flows, Node};
 use super::frame::Frame;
+use super::roles::has_loop;
 use super::syntax::{Function, Op, Origin};
 use super::text::bare;
 use super::{Context, cursors, makers, promises};
@@ -19,6 +20,8 @@ pub fn record(context: &Context, sites: &mut SiteTable) {
     found.pointers(&functions);
     found.carried(&functions);
     found.indexes();
+    found.kin();
+    found.unaware(&functions);
     found.helpers(&functions);
     found.owners(&functions);
     found.lenders(&functions);
@@ -104,7 +107,10 @@ impl Finder<'_> {
                     && name.split_once(", ").is_some_and(|(record, _)| records.contains(record))
                 {
                     let all = families.entry(node).or_insert_with(|| self.families(node)).clone();
-                    self.add(Relation::Carried, site, all);
+                    // Or a line that uses two fields would relate them for nothing.
+                    if all.len() > 1 {
+                        self.add(Relation::Carried, site, all);
+                    }
                 }
             }
         }
@@ -117,6 +123,39 @@ impl Finder<'_> {
             if arrays.len() > 1 {
                 let all: Relatives = arrays.iter().flat_map(|array| self.families(array)).collect();
                 uses.iter().for_each(|(site, _)| self.add(Relation::Line, *site, all.clone()));
+            }
+        }
+    }
+
+    /// One variable can hold the blocks of several constructors, and one bug overrun any of them.
+    fn kin(&mut self) {
+        let (sites, mut kin) = (self.sites.sites(), BTreeMap::<_, Relatives>::new());
+        for object in sites.with_kin() {
+            let families = [object, sites.kin(object)].map(|it| Relative::Family(sites.family(it)));
+            kin.entry(sites.kin(object)).or_default().extend(families);
+        }
+        self.add_several(Relation::Kin, kin);
+    }
+
+    /// Handlers that read a header and are not told its size all rely on one check, in their caller.
+    fn unaware(&mut self, functions: &[&Function]) {
+        let Context { linked, roles, .. } = self.context;
+        let is_unaware = |function: &&Function| {
+            !roles.obedient.contains(&*function.name)
+                && !has_loop(function)
+                && function.parameters.iter().all(|it| it.ty == "ptr" && !promises::is_bound(it))
+                && cursors::given(function).iter().any(|it| it.element == Some("i8"))
+                && promises::bounds(function, &linked.types).is_empty()
+        };
+        let unaware = functions.iter().copied().filter(is_unaware).map(|it| &*it.name);
+        let unaware: BTreeSet<_> = unaware.collect();
+        for caller in functions {
+            let handlers =
+                caller.calls().map(|call| &*call.callee).filter(|it| unaware.contains(it));
+            let all = handlers.chain([&*caller.name]).flat_map(|name| self.sites.function_id(name));
+            let all: BTreeSet<_> = all.collect();
+            for &function in all.iter().filter(|_| all.len() > 1) {
+                self.add(Relation::Unaware, function, all.iter().copied().map(Relative::Function));
             }
         }
     }

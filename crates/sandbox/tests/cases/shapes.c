@@ -101,6 +101,18 @@ static void emit(struct writer *w, size_t n) { for (char *to = w->bytes; n-- && 
 static void status(size_t n) { char line[8]; struct writer w = {line, 0, sizeof line}; emit(&w, n); }
 static void banner(size_t n) { static char line[12]; struct writer w = {line, 0, sizeof line}; emit(&w, n); }
 
+/* D: a value that is taken for a larger type, whichever it was made as. */
+struct value { int type; long length; };
+static struct value *new_null(void) { return calloc(1, 4); }
+static struct value *new_flag(void) { return calloc(1, 8); }
+static void measure(struct value *value) { if (value->length) sink++; }
+static void convert(int way) { struct value *value = way ? new_null() : new_flag(); measure(value); }
+
+/* E: one missing check of a header's size, for handlers that are not told it. */
+static void ping(const uint8_t *header) { if (header[7]) sink++; }
+static void pong(const uint8_t *header) { if (header[6]) sink++; }
+static void route(const uint8_t *header, int way) { if (way) ping(header); else pong(header); }
+
 /* A, B: overruns of two buffers that one routine grows. They may be one bug or two. */
 static void grow(char **bytes, size_t room) { if (room > 99) *bytes = realloc(*bytes, room / 2); }
 static void anchor(const uint8_t *p, size_t n) { char *bytes = malloc(8); grow(&bytes, n); memcpy(bytes, p, n); }
@@ -147,6 +159,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'y': if (way) scheme(p, n); else fragment(p, n); break;
     case 'z': token(p, n, way * 4); break;
     case 'C': if (way) status(n); else banner(n); break;
+    case 'D': convert(way); break;
+    case 'E': route(data + size - 2, way); break;
     case 'A': anchor(p, n); break;
     case 'B': scalar(p, n); break;
     }

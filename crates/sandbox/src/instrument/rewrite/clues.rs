@@ -19,7 +19,9 @@ impl Rewriter<'_> {
         let flags = (u32::from(obedient) * given::OBEDIENT) | (u32::from(simple) * given::SIMPLE);
         for Given { pointer, bound, element } in buffers {
             let end = match bound {
-                Some(Operand { ty, value }) => self.end_of(pointer, element, ty, value),
+                Some(Operand { ty, value }) => {
+                    self.end_of(pointer, element.unwrap_or("i8"), ty, value)
+                }
                 None => pointer.to_string(),
             };
             let string = if bound.is_none() { given::STRING } else { 0 };
