@@ -286,7 +286,13 @@ impl Pursuit {
 
     /// The new members have never heard of this, and a reporter may now be one of them.
     pub fn on_handover(&mut self, cx: Context) {
-        if matches!(self.stage, Stage::Members | Stage::Standby) && self.reports.len() > 1 {
+        let starts_over = match self.stage {
+            Stage::Members | Stage::Standby => self.reports.len() > 1,
+            // Or it has left its seat, and there may be no other witness whose report would show that.
+            Stage::Witnesses { .. } => self.case(cx).is_some(),
+            Stage::Marshals { .. } | Stage::HandedOver => false,
+        };
+        if starts_over {
             (self.stage, self.due) = (Stage::HandedOver, cx.now);
         }
     }

@@ -1,5 +1,6 @@
 //! One host, driven by hand.
 
+mod handover;
 mod hostile;
 mod paging;
 mod patience;
@@ -63,9 +64,10 @@ fn certify(chain: &mut Chain, entries: &[Entry]) -> Block {
 
 /// `key_of` gives the key that each nominee accepts with.
 fn rotate(chain: &mut Chain, key_of: impl Fn(HostId) -> PublicKey) -> Vec<Block> {
-    let draw = certify(chain, &[Entry::Draw { epoch: Epoch(0), draw: 0 }]);
+    let epoch = chain.committee().epoch();
+    let draw = certify(chain, &[Entry::Draw { epoch, draw: chain.draws() }]);
     let accept = |host| {
-        let (epoch, key) = (Epoch(1), key_of(host));
+        let (epoch, key) = (epoch.next(), key_of(host));
         let seal = identity(host).seal(chain.fleet().id(), &Statement::Accept { epoch, key });
         Entry::Accept(Box::new(Accept { host, epoch, key, seal }))
     };
