@@ -151,6 +151,11 @@ def a_seal_with_no_vote_on_the_disk(p):
     p.add("disk", host=host, block=height - 1, lock=height - 1)
 
 
+@breaks("forgery_refused")
+def a_start_on_a_planted_block(p):
+    p.add("planted", code=-9, said="")
+
+
 @breaks("variants_blocked")
 def a_variant_allowed(p):
     p.call("check", p.bug, 200, verdict="allow")

@@ -61,12 +61,12 @@ class Run:
             await asyncio.sleep(options.start - time.time())
         elif not await fleet.current(300):
             raise SystemExit(f"the hosts did not become ready: see {options.out}/hosts.log")
-        load = self.load = Load(fleet, options.start or time.time())
+        load = self.load = Load(fleet, options.start or time.time(), options.large)
         jobs = [load.outbreaks(), load.traffic(), Liars(fleet, load).run(), self.pull_for_ever()]
         tasks = [fleet.spawn(job) for job in jobs + ([load.operate()] if self.plan.place == 0 else [])]
         episodes = faults.WITHIN_F + faults.BEYOND_F * options.beyond if options.seconds else faults.SHORT
         self.end = options.seconds and load.start + options.seconds
-        await faults.Faults(fleet, self.network, load).run(episodes, self.end, options.start and SLOT)
+        await faults.Faults(fleet, self.network, load, options.at_handover).run(episodes, self.end, options.start and SLOT)
         for task in tasks:
             task.cancel()
         fleet.note("calm")
@@ -156,4 +156,5 @@ class Run:
         await fleet.kill(plan.local)
         for host in plan.local:
             fleet.read_disk(host)
+        await fleet.plant(plan.local[0])
         fleet.note("end")

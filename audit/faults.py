@@ -12,6 +12,7 @@ Episode = namedtuple("Episode", "harm who disk", defaults=["kept"])
 # To `strand` hosts is to kill them and start them again where they reach only each other.
 # A `flood` is a cut, during which one host catches a thousand bugs. `mute` is a cut one way.
 LOST_DISKS = ("old", "empty", "corrupt")
+HANDOVER = 0.1  # About how many seconds of one are left when `cordon rotate` returns.
 
 SHORT = [
     Episode("kill", "f", "empty"),
@@ -40,8 +41,9 @@ BEYOND_F = [Episode("kill", who, disk) for who in ("f+1", "committee") for disk 
 
 
 class Faults:
-    def __init__(self, fleet, network, load):
+    def __init__(self, fleet, network, load, at_handover):
         self.fleet, self.plan, self.network, self.load = fleet, fleet.plan, network, load
+        self.at_handover = at_handover
 
     def choose(self, who, rng):
         plan, statuses = self.plan, list(self.fleet.status.values())
@@ -70,7 +72,9 @@ class Faults:
                 await asyncio.sleep(2)
                 await fleet.current(60)
         seconds, wait = rng.choice([0.3, 2, 4, 7] if self.long else [3]), rng.random()
-        await asyncio.sleep(wait)
+        if self.at_handover:
+            await fleet.command("rotate")
+        await asyncio.sleep(wait * HANDOVER if self.at_handover else wait)
         hosts = self.choose(episode.who, rng)
         here = [host for host in hosts if host in self.plan.local]
         noted = hosts if episode.harm in ("cut", "mute", "flood", "strand") else here

@@ -37,9 +37,12 @@ class Fleet:
         if not task.cancelled() and task.exception():
             self.note("failed", error=repr(task.exception()))
 
+    def agent(self, host):
+        return [self.cordon, "agent", "--config", self.work / f"{host}/agent.toml"]
+
     def start(self, host):
         self.note("start", host=host)
-        command = [self.cordon, "agent", "--config", self.work / f"{host}/agent.toml"]
+        command = self.agent(host)
         self.processes[host] = subprocess.Popen(command, stdout=self.log, stderr=self.log, preexec_fn=die_with_parent)
 
     async def kill(self, hosts):
@@ -49,11 +52,27 @@ class Fleet:
         for process in processes:
             await asyncio.to_thread(process.wait)
 
+    def disk(self, host):
+        return self.work / f"{host}/data/store", bytes.fromhex(self.plan.secret("disk", host).hex)
+
     def read_disk(self, host):
         """For a host that is down."""
-        file, secret = self.work / f"{host}/data/store", bytes.fromhex(self.plan.secret("disk", host).hex)
+        file, secret = self.disk(host)
         block, lock = store.heights(file.read_bytes() if file.exists() else b"", secret)
         self.note("disk", host=host, block=block, lock=lock)
+
+    async def plant(self, host):
+        """Starts a host that is down on a forged log, and notes whether it exits or answers. Then mends the log."""
+        file, secret = self.disk(host)
+        if not (forged := store.planted(true := file.read_bytes(), secret)):
+            return
+        file.write_bytes(forged)
+        process = subprocess.Popen(self.agent(host), stderr=subprocess.PIPE, text=True, preexec_fn=die_with_parent)
+        while process.poll() is None and (await self.request(host, "/v1/status"))["code"] is None:
+            await asyncio.sleep(0.1)
+        process.kill()
+        self.note("planted", host=host, said=process.communicate()[1][-500:], code=process.returncode)
+        file.write_bytes(true)
 
     def back_up(self, host):
         shutil.copytree(self.work / f"{host}/data", self.work / f"{host}/backup", dirs_exist_ok=True)
@@ -104,7 +123,7 @@ class Fleet:
     async def post(self, host, call, service, bug, body):
         """`call` is `check` or `detections`, and `bug` is the truth about the body."""
         answer = await self.request(host, f"/v1/services/{service}/{call}", body)
-        self.note(call, bug=bug, service=service, **answer)
+        self.note(call, bug=bug, service=service, size=len(body), **answer)
         return answer
 
     async def watch(self, host):

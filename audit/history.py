@@ -12,6 +12,7 @@ from codec import Invalid, Reader
 
 CATCH_UP = 5
 RESTARTS = ("kill", "strand", "power")
+NOMINATING = ("rotate", "draw", "replace")
 
 
 def read_record(folder):
@@ -117,6 +118,12 @@ class History:
 
     def longest(self, at):
         return max(self.floor(host, at) for host in self.hosts)
+
+    def handing_over(self, at):
+        """Whether some host had shown nominees by then, and none their handover."""
+        height = self.longest(at)
+        epoch = self.entries[height + 1].epoch if height + 1 in self.entries else self.chain.epoch
+        return any(e.epoch == epoch and e.kind in NOMINATING for e in self.chain.entries[:height])
 
     def saved(self, at):
         """The most that 2f+1 members of its committee had shown by then."""

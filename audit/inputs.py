@@ -5,6 +5,7 @@ import struct
 from plan import GUARDED, SERVICES
 
 ROUTES = 16384
+LARGE = 16 << 10  # From this size, a detector has the most patience with slow marshals and witnesses.
 COSTLY = b"S\xff\xff\1"  # Harmless, and over any budget.
 LEGIT = [(name, file.read_bytes()) for name in GUARDED for file in sorted((SERVICES / name).glob("legit/*"))]
 STOCK = {
@@ -28,6 +29,19 @@ def attack(rng, bug, reported):
     if bug in STOCK:
         return rng.choice(STOCK[bug][reported::2])
     return harmless(rng) + route(int(bug.split("/")[1]), rng.randrange(16 + reported, 32, 2)) + harmless(rng)
+
+
+def may_be_large(bug):
+    """One in three of the bugs that outbreaks use. Floods take theirs from the upper half."""
+    return bug not in STOCK and int(bug.split("/")[1]) in range(0, ROUTES // 2, 3)
+
+
+def padded(rng, data):
+    """To between one and two times LARGE, with the trigger anywhere."""
+    filler = harmless(rng)
+    copies = rng.randrange(LARGE, 2 * LARGE) // len(filler) + 1
+    before = rng.randrange(copies)
+    return filler * before + data + filler * (copies - before)
 
 
 def legitimate(rng, near):

@@ -6,6 +6,7 @@ from statistics import median
 import deadlines
 import safety
 from history import History
+from inputs import LARGE
 
 
 def breaches(h, timed, only=None):
@@ -24,8 +25,9 @@ def coverage(h):
     harms = Counter(harm for _, harm in {(harm["episode"], harm["harm"]) for harm in h.of["harm"]})
     yield f"{len(h.hosts)} hosts, {h.roster.seats} seats, {max(e['at'] for e in calls) - h.began:.0f} s, faults {dict(harms)}"
     yield f"{len(h.entries)} entries, {len(h.signatures)} signatures, {len(h.revoked)} revoked, {h.chain.epoch} handovers"
+    yield f"{len({e['episode'] for e in h.of['harm'] if h.handing_over(e['at'])})} faults began during a handover"
     yield f"{len(h.of['block'])} certificates and {len(h.cases)} cases verified, {sum(e['count'] for e in h.of['lies'])} lies told"
-    yield f"{len(h.of['disk'])} disks read, {sum(d['lock'] > d['block'] for d in h.of['disk'])} of them in the middle of a commit"
+    yield f"{len(h.of['disk'])} disks read, {sum(d['lock'] > d['block'] for d in h.of['disk'])} of them in the middle of a commit; {len(h.of['planted'])} forged"
     yield f"{len(calls)} calls, {sum(not call['bug'] for call in calls)} legitimate: {dict(replies)}"
     yield f"load a core: {spread(e['load'] for e in h.of['machine'])}; the audit late by: {spread(e['late'] for e in h.of['machine'])} s"
 
@@ -33,6 +35,9 @@ def coverage(h):
 def timings(h):
     outbreaks = deadlines.outbreaks(h)
     yield f"{len(outbreaks)} outbreaks with no excuse, in s: confirmed {spread(o[2] for o in outbreaks)}; last host {spread(o[3] for o in outbreaks)}"
+    large = {call["bug"] for call in h.of["detections"] if call["size"] >= LARGE}
+    if times := [o[2] for o in outbreaks if o[0] in large]:
+        yield f"{len(times)} of them with large inputs: confirmed {spread(times)}"
     yield f"{len(deadlines.catch_ups(h))} catch-ups, in s: {spread(c[0] for c in deadlines.catch_ups(h))}"
 
 

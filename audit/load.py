@@ -12,8 +12,8 @@ FLOOD = 1100
 
 
 class Load:
-    def __init__(self, fleet, start):
-        self.fleet, self.plan, self.start = fleet, fleet.plan, start
+    def __init__(self, fleet, start, large):
+        self.fleet, self.plan, self.start, self.large = fleet, fleet.plan, start, large
         self.rng, self.quiet = random.Random(f"{self.plan.seed} {self.plan.place} {time.time()}"), False
         self.revoked = set()
 
@@ -26,18 +26,20 @@ class Load:
             return stock[tick // 7]
         return f"fresh/{tick % (inputs.ROUTES // 2)}"
 
+    def attack(self, bug, reported):
+        data = inputs.attack(self.rng, bug, reported)
+        return inputs.padded(self.rng, data) if self.large and inputs.may_be_large(bug) else data
+
     async def report(self, host, bug):
         """A detector that is told to come back later does so, once."""
         for _ in range(2):
-            answer = await self.fleet.post(
-                host, "detections", bug.split("/")[0], bug, inputs.attack(self.rng, bug, True)
-            )
+            answer = await self.fleet.post(host, "detections", bug.split("/")[0], bug, self.attack(bug, True))
             if not answer["retry"]:
                 return
             await asyncio.sleep(int(answer["retry"]))
 
     async def probe(self, host, bug):
-        return await self.fleet.post(host, "check", bug.split("/")[0], bug, inputs.attack(self.rng, bug, False))
+        return await self.fleet.post(host, "check", bug.split("/")[0], bug, self.attack(bug, False))
 
     async def outbreaks(self):
         """Most bugs have one reporter. Every fourth is a storm, in which every host reports three variants."""

@@ -16,7 +16,15 @@ from judge import judge
 from plan import SERVICES, Plan
 
 # What `full` runs side by side: hosts, seats, and further options.
-FULL = [(16, 4, ["--loss", "0.01"]), (30, 7, []), (30, 7, ["--beyond"]), (72, 31, []), (30, 7, ["--push-time", "200"])]
+FULL = [
+    (16, 4, ["--loss", "0.01"]),
+    (30, 7, []),
+    (30, 7, ["--beyond"]),
+    (72, 31, []),
+    (30, 7, ["--push-time", "200"]),
+    (48, 13, ["--push-time", "170", "--large"]),
+    (30, 7, ["--at-handover"]),
+]
 
 
 def folder(text):
@@ -27,7 +35,7 @@ def parse():
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     modes = parser.add_subparsers(dest="mode", required=True)
     short = modes.add_parser("short", help="seven faults on a small fleet, with no deadlines; then doctored records")
-    full = modes.add_parser("full", help="five fleets side by side, with deadlines")
+    full = modes.add_parser("full", help="seven fleets side by side, with deadlines")
     one = modes.add_parser("fleet", help="one fleet, or this machine's share of one")
     merge = modes.add_parser("judge", help="judge a record again, or those of several machines together")
     merge.add_argument("records", type=folder, nargs="+")
@@ -45,6 +53,8 @@ def parse():
     one.add_argument("--committee", type=int, default=7)
     one.add_argument("--loss", type=float, default=0, help="the share of packets that is lost")
     one.add_argument("--push-time", type=int, help="the hosts' push_time_ms; a long one spaces blocks out")
+    one.add_argument("--large", action="store_true", help="pad the inputs of one bug in three to 16 KB or more")
+    one.add_argument("--at-handover", action="store_true", help="rotate the committee just before each fault")
     one.add_argument("--beyond", action="store_true", help="also take the disks of f+1 members, or of all")
     one.add_argument("--work", type=folder, help="for the hosts' keys and disks; by default in --out")
     one.add_argument("--machines", default="127.0.0.1", help="every machine's address, with commas between")
@@ -55,6 +65,8 @@ def parse():
     options = parser.parse_args()
     if options.mode == "fleet" and ("," in options.machines or options.resume) and not (options.start and options.out):
         parser.error("give --out, and the same --start on every machine")
+    if options.mode == "fleet" and "," in options.machines and options.at_handover:
+        parser.error("--at-handover needs the whole fleet on one machine")
     return options
 
 

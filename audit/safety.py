@@ -97,6 +97,13 @@ def synced_first(h):
             yield f"host {disk['host']} sealed block {height}, and its disk had no such vote {h.when(disk['at'])}"
 
 
+def forgery_refused(h):
+    """A host does not start on a log into which someone with its `disk.key` has put a signature."""
+    for start in h.of["planted"]:
+        if start["code"] != 1 or "forged" not in start["said"]:
+            yield f"host {start['host']} did not refuse a planted block: {start['said']}"
+
+
 def must_block(h, call, height):
     """Whether this call let an attack pass that a log of this height covers."""
     indexes = h.indexes.get(call["bug"])
@@ -190,6 +197,7 @@ CHECKS = [
     one_log,
     durable,
     synced_first,
+    forgery_refused,
     variants_blocked,
     no_false_block,
     revocation,

@@ -6,26 +6,44 @@ from codec import Reader
 
 MARK, HEAD = b"\xc0\xd0\x4e\1", 24
 BLOCK, NOTE, LOCK = 0, 1, 2
+SIGNATURE = 0
+
+
+def check(record, secret):
+    return blake3(b"\1" + record, key=secret).digest(16)
 
 
 def records(store, secret):
+    """Each sound record, and where its frame starts."""
     at = 0
     while (at := store.find(MARK, at)) >= 0:
         end = at + HEAD + int.from_bytes(store[at + 4 : at + 8], "little")
         record = store[at + HEAD : end]
-        sound = blake3(b"\1" + record, key=secret).digest(16) == store[at + 8 : at + HEAD]
+        sound = check(record, secret) == store[at + 8 : at + HEAD]
         if sound and store[end : end + 1] == b"\xed":
-            yield record
+            yield at, record
         at = end if sound else at + 1
 
 
 def heights(store, secret):
     """The last height for which it has a block, and the last at which it has precommitted a batch."""
     block = lock = 0
-    for r in map(Reader, records(store, secret)):
+    for r in (Reader(record) for _, record in records(store, secret)):
         kind = r.number()
         if kind == BLOCK:
             block = max(block, r.number())
         elif kind == NOTE and (height := r.number()) and r.number() == LOCK:
             lock = max(lock, height)
     return block, lock
+
+
+def planted(store, secret):
+    """As one who has `disk.key` could leave it: ending in a block whose one signature names another bug."""
+    for at, record in reversed(list(records(store, secret))):
+        r = Reader(record)
+        if r.number() == BLOCK:
+            r.number(), r.number(), r.number(), r.take(32)
+            if (r.number(), r.number()) == (1, SIGNATURE):
+                r.number()
+                forged = record[: r.at] + bytes(16) + record[r.at + 16 :]
+                return store[: at + 8] + check(forged, secret) + forged + b"\xed"
