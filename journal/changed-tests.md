@@ -85,3 +85,20 @@ write them. They only add to what is checked: no limit, timing, seed or earlier 
 |---|---|
 | *Count a hold from the catch, and take only a marshal's word for one* | Accepted. It weakens no test, and its new one could not pass before, when the hold would have ended at 750 ms at the earliest. Its other two changes have **no test**. It left the same hole for `Want` that it closed for `Held`: traitors' unasked ones cost a detector its patience with marshals, which means load and no wrong answer |
 | `storm-at-handover.toml`: eight storms 0.40 to 0.89 s after a rotation, for five at 0.5 s | Accepted, though it was **retimed after a run had failed**. Size, load and limits are the same, 0.47 and 0.54 s bracket the old moment, and the code from before the cure broke the deadline on it in five runs of six. Only about three storms now begin as early as the old five did. The old timing's one late outbreak, at 40,000 hosts, stands until the new is run at that size |
+
+## Restarts, handovers and the guard's guesses
+
+No limit, timing or workload of a scenario changed, and no assertion was dropped but those below that asserted a hole.
+
+| Change | Verdict |
+|---|---|
+| `a_restart_checks_no_seal...` became `a_restart_takes_no_block_of_another_fleet_and_refuses_a_planted_one` | Accepted. Checking no seal was the hole. The other fleet's block is still refused, and the cost is still bounded, by an exact count of seals in `crates/ledger/tests/ledger/recall.rs` |
+| `a_member_that_is_unseated_before_it_has_recovered...` has a signature before its rotation | Accepted, though it was **changed after it failed**. It asserted that a member is ready while its handover may be certified, which was the bug. Its assertions are the same, and its old set-up is a new test that ends with the same one |
+| A fourteenth kind of random fault, `Overtaken` | Accepted. It only adds, but it **deals every seed anew**, the late seed 19382 included, so a sweep that passes no longer speaks for that seed. With the old thirteen kinds and the new protocol it confirms in 157 ms. That is not the same run either, since hosts now draw other numbers: the evidence is `cordon-sim handover`, which aims at the case |
+| `Chain::extend` became `certify` and `install` in the simulator's judge and in the tests; `rotate` takes the chain's epoch | Accepted: the same checks, and the same errors |
+| The sandbox's `outcome` leaves `suspects` out when it holds the guard against a replay | Accepted: a replay has none, and every older field is still compared. The new field has tests of its own, that it mistakes no bug for another |
+| The blind trial takes a set of services, and divides its requests among them | Accepted: the first set has the same counts as before |
+| The guard's benchmark sets each request's best of five tries against the aim | Accepted as like for like, since the native figure always was that. But it is **easier** than before, so it shows no gain over older figures. Those are to be compared with its `first try` columns |
+
+The audit gained two fleets, one with large inputs and one whose faults fall in handovers, and the check `forgery_refused`.
+The five older fleets have the same load, faults and seeds, but now share their machine with two more.
