@@ -1,13 +1,13 @@
 //! One running copy of a module. It is wiped after each request, which is much cheaper than a new one.
 
-use wasmtime::{Global, Module, Store, Trap, TypedFunc, format_err};
+use wasmtime::{Global, Module, Store, Trap, TypedFunc, ensure, format_err};
 
 use super::imports::{self, Host};
 use super::memory::Memory;
 use super::recorder::Recorder;
 use super::trip::{Stop, Trip};
 use crate::Error;
-use crate::layout::STACK_TOP;
+use crate::layout::{MEMORY_BYTES, STACK_TOP};
 use crate::module::MemoryMap;
 
 /// From the start of the heap to its first block.
@@ -52,6 +52,7 @@ impl Instance {
         let instance = wasmtime::Instance::new(&mut store, module, &imports)?;
         let missing = || format_err!("the module lacks an export");
         let memory = instance.get_memory(&mut store, "memory").ok_or_else(missing)?;
+        ensure!(memory.data_size(&store) as u64 == MEMORY_BYTES, "its memory has the wrong size");
         store.data_mut().memory = Some(memory);
         let variables = memory.data(&store).get(map.variables as usize..map.zeroed as usize);
         Ok(Instance {
