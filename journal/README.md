@@ -27,7 +27,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Finding out that we were wrong**
 - The lab: [measuring](lab-measuring.md), [many machines](lab-many-machines.md), [the first fleets](lab-first-runs.md)
-- [A hundred outbreaks](hundred-outbreaks.md) at 40,000 hosts
+- [A hundred outbreaks](hundred-outbreaks.md) at 40,000 hosts, and [the last few hosts](the-last-host.md)
 - [Liars](liars.md), [the simulator](simulator.md) and [fuzzing](fuzzing.md)
 - [The audit](independent-audit.md) and [the attacker's review](review.md)
 - [Reading it as a newcomer](read-through.md)

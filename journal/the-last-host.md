@@ -1,0 +1,44 @@
+# The last few hosts
+
+**The problem.** On a machine that was short of CPU, 99% of the hosts had a block at 1.4 s and the last at 3.3 s. We had put
+that down to too little CPU, but a queue that is merely long does not end like that. The late hosts had nothing in common: they
+were not detectors, or members, or just restarted.
+
+To see it cheaply we ran `all-at-once` with 10,000 hosts on six machines of 8 cores, and left the junk at its full rate. Each machine
+then has four times its share, like a slow one at 40,000. With the junk scaled down too there was no tail at all (worst 665 ms).
+
+## What the scheduler's trace showed
+
+Of twelve late hosts, eight had just run for 2.5 to 14 ms at a stretch, where a block takes one: the machine had stalled under them,
+and they were billed for it. Linux then made them wait, most of them in the middle of the check, until everyone
+else had had as much. On a core that stays busy, that took 280 to 950 ms.
+
+## What we tried
+
+| | Last host minus the 99th percentile, mean of 8 outbreaks, ms | Last host: mean | Worst |
+|---|---|---|---|
+| As it was | 567 / 325 | 1,512 / 989 | **2,236** / 1,419 |
+| **Check the newest block at a better niceness** | 129 / 196 | 912 / 1,023 | 1,106 / 1,263 |
+| Check it in the real-time class, where nothing is billed | 137 / 147 | 793 / 821 | 1,253 / 1,321 |
+
+That is `storm-at-handover` at 40,000 hosts, the three in turn, twice. The first run of the first row also had the worst machines
+(39% stolen, against 16 to 26), so it flatters the others. On the six machines, where the first two ran in turn twice, the gap
+between the 99th percentile and the last host of the slowest machine went from 185 ms to 119.
+
+Real time is about 15% better on average and no better at the worst, which is our number. It would also need a privilege that the
+service file takes away, from a daemon that reads the network. "Try checking the newest block in the real-time class" has it, and the
+next commit removes it.
+
+**It is no cure.** Six runs before that trial had the better niceness too, and their worst were 1,300, 1,391, 1,605, 1,605, 1,780 and
+**2,341, which is late**. That was on one machine, when the median machine had finished at 336. Nothing that a host does makes up for 208 hosts to a core on a machine that stalls.
+
+## Less to wait behind
+
+| Change | Why | Measured |
+|---|---|---|
+| Three polls in four stay in the datacenter, and a host that is polled sends its own poll early | Polls were most of an idle host's cost, and waking is most of a poll's | Idle CPU from 0.051% of a core to 0.043, on different machines; 0.070 to 0.063 on the same |
+| A block that only changes seats is not announced | It has no deadline, and its announcements fell in the next outbreak | Not apart from the noise |
+| A handover derives keys only for new neighbours, when the host is awake anyway | It woke each host three times to find that it had them all | The same |
+
+We expected the polls to get a third cheaper, and to meet the aim of 0.03%. They did not. Polling every 1.5 s would, and we did not take it: a host that
+was cut off too briefly to notice has only its polls, and with a fifth of its peers lying the chance that it misses its 5 s would grow thirtyfold (reasoned).
