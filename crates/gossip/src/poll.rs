@@ -1,7 +1,7 @@
 //! Anti-entropy: the backstop that needs no overlay, and no honest neighbour.
 //!
-//! Peers are chosen privately, and some from the whole fleet, so nobody can surround a host. They
-//! are not dropped for silence: a cut-off group would end up polling only itself.
+//! Peers are chosen privately from the whole fleet, so nobody can surround a host. They are not
+//! dropped for silence: a cut-off group would end up polling only itself.
 
 use cordon_ledger::{Context, HostId, Time};
 use rand::RngExt;
@@ -16,9 +16,6 @@ const PERIOD_MS: std::ops::Range<u64> = 900..1100;
 /// Being woken is most of what a poll costs. So a host that another's poll has woken sends its own,
 /// if that is due this soon, and the one after keeps its time.
 const EARLY: Time = Time::from_millis(800);
-/// While polls are answered, only one in this many leaves a datacenter of `HOME_MIN` hosts or more.
-const ANYWHERE_EVERY: usize = 4;
-const HOME_MIN: u32 = 256;
 /// Added to a round trip before a poll counts as unanswered and the next peer is tried.
 const PATIENCE: Time = Time::from_millis(200);
 /// A new peer costs both ends a key derivation, so only one poll in this many draws one.
@@ -26,60 +23,25 @@ const REDRAW_EVERY: usize = 17;
 /// After this many silences in a row, the host takes it that it was cut off.
 const MISSES_WHEN_CUT_OFF: u32 = 2;
 
-type Draw = fn(Context, &mut StdRng) -> HostId;
-
-/// Peers that are polled in turn.
-struct Rota {
-    peers: [HostId; PEERS],
-    turns: usize,
-    draw: Draw,
-}
-
-impl Rota {
-    fn new(cx: Context, rng: &mut StdRng, draw: Draw) -> Self {
-        Self { peers: [(); PEERS].map(|()| draw(cx, rng)), turns: 0, draw }
-    }
-
-    fn next(&mut self, cx: Context, rng: &mut StdRng) -> HostId {
-        self.turns += 1;
-        let peer = &mut self.peers[self.turns % PEERS];
-        if self.turns.is_multiple_of(REDRAW_EVERY) {
-            *peer = (self.draw)(cx, rng);
-        }
-        *peer
-    }
-
-    fn before(&self, turns: usize) -> HostId {
-        self.peers[(self.turns + PEERS - turns) % PEERS]
-    }
-}
-
 pub(crate) struct Poller {
-    home: Rota,
-    anywhere: Rota,
+    peers: [HostId; PEERS],
     polls: usize,
     due: Time,
-    /// Who had the last poll, and when it will count as unanswered.
-    awaited: Option<(HostId, Time)>,
+    /// When the last poll will count as unanswered.
+    awaited: Option<Time>,
     misses: u32,
     polled_neighbours: Option<Time>,
 }
 
 impl Poller {
     pub fn new(cx: Context, rng: &mut StdRng) -> Self {
-        Self {
-            home: Rota::new(cx, rng, draw_at_home),
-            anywhere: Rota::new(cx, rng, draw_anywhere),
-            polls: rng.random_range(0..ANYWHERE_EVERY),
-            due: cx.now + Time::from_millis(rng.random_range(0..PERIOD_MS.start)),
-            awaited: None,
-            misses: 0,
-            polled_neighbours: None,
-        }
+        let peers = [(); PEERS].map(|()| draw(cx, rng));
+        let due = cx.now + Time::from_millis(rng.random_range(0..PERIOD_MS.start));
+        Self { peers, polls: 0, due, awaited: None, misses: 0, polled_neighbours: None }
     }
 
     pub fn has(&self, peer: HostId) -> bool {
-        self.home.peers.contains(&peer) || self.anywhere.peers.contains(&peer)
+        self.peers.contains(&peer)
     }
 
     pub fn on_answer(
@@ -89,12 +51,13 @@ impl Poller {
         overlay: &Overlay,
         out: &mut Vec<Output>,
     ) {
-        if self.awaited.take_if(|(peer, _)| *peer == from).is_none() {
+        if from != self.peers[self.polls % PEERS] || self.awaited.take().is_none() {
             return;
         }
         // Back from a cut. The first to answer may be a liar, or as far behind: ask more.
         if std::mem::take(&mut self.misses) >= MISSES_WHEN_CUT_OFF {
-            let others = (1..=ASKED_ON_RETURN).map(|turns| self.anywhere.before(turns));
+            let others =
+                (1..=ASKED_ON_RETURN).map(|k| self.peers[(self.polls + PEERS - k) % PEERS]);
             out.push(Output::Send(others.collect(), Message::Poll(cx.chain.height())));
             self.poll_near(cx, overlay, out);
         }
@@ -130,29 +93,21 @@ impl Poller {
             None => 0,
         };
         self.polls += 1;
-        let anywhere = self.misses > 0 || self.polls.is_multiple_of(ANYWHERE_EVERY);
-        let peer = if anywhere { &mut self.anywhere } else { &mut self.home }.next(cx, rng);
-        out.push(Output::Send(vec![peer], Message::Poll(cx.chain.height())));
-        self.awaited = Some((peer, cx.now + cx.chain.fleet().charter().round_trip + PATIENCE));
+        let peer = &mut self.peers[self.polls % PEERS];
+        if self.polls.is_multiple_of(REDRAW_EVERY) {
+            *peer = draw(cx, rng);
+        }
+        out.push(Output::Send(vec![*peer], Message::Poll(cx.chain.height())));
+        self.awaited = Some(cx.now + cx.chain.fleet().charter().round_trip + PATIENCE);
         self.due = from + Time::from_millis(rng.random_range(PERIOD_MS));
     }
 
     pub fn next_tick(&self) -> Time {
-        self.awaited.map_or(self.due, |(_, awaited)| awaited.min(self.due))
+        self.awaited.map_or(self.due, |awaited| awaited.min(self.due))
     }
 }
 
-fn draw_anywhere(cx: Context, rng: &mut StdRng) -> HostId {
+fn draw(cx: Context, rng: &mut StdRng) -> HostId {
     let ids = cx.chain.fleet().ids();
     HostId((cx.me.0 % ids + rng.random_range(1..ids)) % ids)
-}
-
-fn draw_at_home(cx: Context, rng: &mut StdRng) -> HostId {
-    let fleet = cx.chain.fleet();
-    match fleet.place(cx.me).map(|(home, position)| (home, position, fleet.positions(home))) {
-        Some((home, position, hosts)) if hosts >= HOME_MIN => {
-            fleet.at(home, (position + rng.random_range(1..hosts)) % hosts)
-        }
-        _ => draw_anywhere(cx, rng),
-    }
 }

@@ -29,12 +29,12 @@ fn polls(answers: fn(u8) -> bool, is_polled: bool) -> Vec<u8> {
 }
 
 #[test]
-fn a_host_polls_once_a_second_and_mostly_at_home_however_often_it_is_polled() {
+fn a_host_polls_once_a_second_and_mostly_abroad_however_often_it_is_polled() {
     for is_polled in [false, true] {
         let polled = polls(|_| true, is_polled);
         let abroad = polled.iter().filter(|&&datacenter| datacenter != 0).count();
         assert!((58..=62).contains(&polled.len()), "{}", polled.len());
-        assert!((8..=16).contains(&abroad), "{abroad}");
+        assert!(abroad > 40, "{abroad}");
     }
 }
 
