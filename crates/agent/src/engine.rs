@@ -7,8 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cordon_host::gossip::Message::Blocks;
-use cordon_host::{Action, Input, LoggedBlock, Message, Protocol, Query, Record, Reply, Ticket};
+use cordon_host::{Action, Input, LoggedBlock, Protocol, Query, Record, Reply, Ticket};
 use cordon_ledger::{Chain, Epoch, Installed, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
@@ -95,7 +94,7 @@ impl Engine {
                     break;
                 };
                 if let Some((from, message)) = received {
-                    if is_news(&message, protocol.host().chain()) {
+                    if protocol.host().is_news(from, &message) {
                         self.set_urgent(true);
                     }
                     self.step(protocol, Input::Message { from, message });
@@ -294,12 +293,6 @@ impl Engine {
         }
         Ok(syncs)
     }
-}
-
-/// Whether `message` claims to hold the next block, and is no page of a catch-up.
-fn is_news(message: &Message, chain: &Chain) -> bool {
-    matches!(message, Message::Gossip(Blocks { first, blocks, more: false })
-        if *first == chain.height().next() && blocks.len() == 1)
 }
 
 fn complain<T, E: std::fmt::Display>(what: &str, outcome: Result<T, E>) -> Option<T> {

@@ -16,7 +16,7 @@ mod pull;
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Block, Context, Epoch, Height, HostId, Order, Time};
+use cordon_ledger::{Block, Context, Epoch, Height, HostId, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -146,6 +146,15 @@ impl Gossip {
         self.puller.ahead.take(cx)
     }
 
+    /// Whether `message` is a push of the next block that this host will check. A liar can have
+    /// that said of one forgery, and is then shunned.
+    pub fn is_news(&self, cx: Context, from: HostId, message: &Message) -> bool {
+        matches!(message, Message::Blocks { first, blocks, more: false }
+            if *first == cx.chain.height().next() && blocks.len() == 1)
+            && self.is_source(cx, from)
+            && !self.puller.shuns(cx, from)
+    }
+
     fn is_source(&self, cx: Context, peer: HostId) -> bool {
         self.is_near(peer) || cx.chain.committee().has(peer)
     }
@@ -217,10 +226,7 @@ impl Gossip {
         out.push(Output::Send(to, message));
         // In the middle of a catch-up a host is too busy to serve those whom it would tell.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
-        // A change of seats has no deadline, so polls will do for any that the flood misses.
-        if blocks.len() > PUSH_BLOCKS_MAX || !blocks.iter().all(only_changes_seats) {
-            self.announcer.on_installed(cx.now, &mut self.rng);
-        }
+        self.announcer.on_installed(cx.now, &blocks, &mut self.rng);
         self.flood
             .on_installed(cx.now + if busy { self.puller.pace() } else { Time::ZERO }, blocks);
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
@@ -274,9 +280,4 @@ impl Gossip {
         let others = [self.flood.next_tick(), self.announcer.next_tick(), self.puller.next_tick()];
         others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
     }
-}
-
-fn only_changes_seats(block: &Block) -> bool {
-    block.batch.signatures().next().is_none()
-        && matches!(block.batch.order(), None | Some(Order::Rotate { .. }))
 }

@@ -184,6 +184,11 @@ impl Host {
         self.ready
     }
 
+    /// Whether `message` brings the next block, from a peer that has not been caught forging one.
+    pub fn is_news(&self, from: HostId, message: &Message) -> bool {
+        matches!(message, Message::Gossip(push) if self.gossip.is_news(cx!(self), from, push))
+    }
+
     /// Whether it is working to get a signature into the log.
     pub fn is_pursuing(&self) -> bool {
         self.intake.pursuing() > 0

@@ -44,6 +44,19 @@ fn a_forged_page_costs_one_certificate() {
 }
 
 #[test]
+fn a_forger_can_hurry_a_host_once() {
+    let [me, traitor] = members();
+    let (mut host, now) = seated(genesis(), me);
+    let mut block = certify(&mut genesis(), &[Entry::Signature(signature(1))]);
+    block.round = Round(1);
+    let push = gossip::Message::Blocks { first: Height(1), blocks: vec![block], more: false };
+    let message = Message::Gossip(push);
+    assert!(host.is_news(traitor, &message) && !host.is_news(HostId(99), &message));
+    step(&mut host, now, Input::Message { from: traitor, message: message.clone() });
+    assert!(!host.is_news(traitor, &message));
+}
+
+#[test]
 fn a_traitor_gets_one_try_at_proving_a_motion() {
     let (meter, [me, traitor]) = (Arc::new(Meter::default()), members());
     let (mut host, now) = seated(genesis_with(meter.clone()), me);
