@@ -17,6 +17,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The sandbox**
 - [Finding faults](finding-faults.md): pointers that know their object
+- [Overruns that AddressSanitizer misses](far-overruns.md): why they are blocked
 - [Naming a bug](naming-bugs.md)
 - [The engine](engine.md): wasmi against wasmtime
 - [Upgrades](upgrades.md): each known bug is proved again

@@ -44,12 +44,12 @@ library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 
   get zeros. The first fix kept only what had no gaps, and hid 377 others behind a half-written struct.
 - Two additions made correct programs fault, until a reviewer tried them: small arrays shared a granule
   of poison, and `strtod` took the unbacked part of a huge block for an empty string.
-
-**Overruns that AddressSanitizer misses** are blocked here, and the trials count them against us: 8 to 10 in a
-million in one, and 0.5% in another, whose damaged requests often hit a planted negative index. To pass them
-we would have to copy a native layout, and there is no one layout: of that index's 128 values,
-`clang -O0` reports 101, `clang -O2` 53 and `gcc` 46. And an index that lands in another object is the very
-variant that an attacker wants. So we keep them blocked.
+- A second reader found four holes in the keeping of overflows, each now a test. One of over 4 KB, or one after 1,024
+  others, was dropped, and could hide a later bug. A wrapper's own overrun renamed its caller's. And after a
+  *tolerated* write, `strtod` could fault on reading it back, and growing a huge block used up the budget.
+- We held that a variant behind a stray read which ends the parse is none, since AddressSanitizer's redzone is zero
+  too. But a server has no redzone. The guard now tries 1 as well, which took the blind trial's 2,123 such variants to 0,
+  with the longer overflows. Only a request that has already tripped a real fault pays for it.
 
 **Speed.** Best of many runs, in µs, on a busy machine; two runs of the same code differ by 3%.
 
@@ -74,3 +74,10 @@ guard tries the quick copy. Later tries, on documents of 36 KB, best of 60:
 | Checking each bound that is loaded from a struct (see `naming-bugs.md`) | 489 | 1,221 | Yes |
 
 So a large exploit's replay is no faster than it was: the last row took what the single replay gave.
+Later still, on another machine, from 520 and 1,345:
+
+| cJSON | Quick copy | Thorough copy | Kept |
+|---|---|---|---|
+| Whole numbers read without floating point | 512 | 1,343 | Yes |
+| The table of objects addressed by a constant offset, alone | 558 | 1,414 | |
+| Both, and a guard region as large as that offset, so that the engine does not check it | 485 | 1,323 | Yes |

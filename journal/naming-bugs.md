@@ -48,13 +48,30 @@ are merged either way. They are one unterminated field, read by 17 library calls
 among the handlers that believed it. Now the blame goes to the caller that promised too much, or to the
 struct's field that did. C marks neither, so we go by names such as `len` and `end`. A field's lie can be
 harmless, and a decoy could use it to rename a certified bug; so a fault also answers to the name that it
-would have had without. A cursor that is moved past the end is not treated so: whether the bug is the
-move or the reader that did not check, the code looks the same.
+would have had without.
 
 **A second trial was blind** (`trials/blind`): 2,187 of 108,000 variants got through, all of one bug, in a
 routine that grows three buffers through `char **`. Families now follow such a parameter, if the routine
-allocates and decides for itself. Each new author has found a shape that the rules lacked, and we expect
-the next to find another. `docs/signatures.md` lists those that we know.
+allocates and decides for itself. The next blind author found the opposite: three bugs in libyaml had one name,
+because one routine grows all its strings.
+
+**So naming and blocking are now two questions.** A name is what gets reported, certified and revoked, and it stays one
+for each fault. But the guard also looks up the names that other variants could have (`suspects.rs`). That can only
+block more of the requests that already trip a real fault, and changes nothing in the protocol, so it is where a guess
+costs least. It also let names become finer: a constructor's callers, and libyaml's three, are now reported apart.
+
+| | Before | After |
+|---|---|---|
+| Of 31 awkward bugs (`tests/cases/shapes.c`, our own), those whose variants share no name | 18 | One catch blocks all |
+| Of the first trial's 114, blocked before their report | 21 | 18 |
+| Of libyaml's six, answered `covered` | 2 | 0, though still blocked early |
+
+Two guesses went too far on real parsers, and were narrowed. One index into two buffers of bytes joined zlib's `name`
+and `comment`, and a macro that uses two fields on one line joined two bugs in json-c.
+
+The 18 that remain each overrun the very buffer that an earlier bug does: 16 are library calls on one field. To the
+program that is one missing check with many faulting instructions, and the table above shows what splitting it costs.
+Each new author has found a shape that the rules lacked, and we expect the next to find another.
 
 **Tolerance** is keyed by the bug as well as the line. By line alone, a tolerated over-read in a
 shared `read_u16` excused a one-byte over-read of any buffer by any caller. The narrow key makes
