@@ -163,7 +163,7 @@ impl RollCall {
         presence: Presence,
     ) -> bool {
         let first = self.answers.get(from).is_none();
-        if !self.is_open(cx) || !self.answers.add(from, nonce, presence) {
+        if from == cx.me || !self.is_open(cx) || !self.answers.add(from, nonce, presence) {
             return false;
         }
         if first && presence.height > cx.chain.height() {
@@ -261,7 +261,8 @@ impl RollCall {
         }
         // If the block under way is a handover, a later committee may have saved more. A member
         // votes meanwhile, or a committee that restarted at that moment could never find out.
-        self.ready |= self.sure && (self.doubt_ends.is_some() || cx.chain.nominees().is_empty());
+        let no_handover = self.doubt_ends.is_some() || cx.chain.nominees().is_empty() || vouched;
+        self.ready |= self.sure && no_handover;
         // A fleet's first start must not cost its first outbreak a round.
         if self.sure && !was_sure && (height > Height(0) || self.restarted) {
             self.forgetful_through =
@@ -273,7 +274,8 @@ impl RollCall {
         if !self.is_open(cx) {
             return;
         }
-        let (asks, calls) = (!seated && !self.ready, seated || self.early);
+        // A block that only abstentions have begun may never end, so a member asks for a voucher too.
+        let (asks, calls) = (!self.ready && (!seated || self.sure), seated || self.early);
         if self.due <= cx.now {
             if asks {
                 self.ask(cx, out);
@@ -356,7 +358,7 @@ impl RollCall {
         out.push(Action::Send { to: to.into_iter().collect(), message });
     }
 
-    /// An ordinary host's call.
+    /// Asks a few members for a voucher.
     fn ask(&mut self, cx: Context, out: &mut Vec<Action>) {
         let members = cx.chain.committee().members();
         let count = (ASKED_PER_CALL.start() + self.calls).min(*ASKED_PER_CALL.end());

@@ -178,3 +178,20 @@ fn a_member_that_restarts_during_a_handover_votes_but_is_ready_only_on_the_new_c
     step(&mut host, now, vouching(asked, vouch::Message::Voucher(voucher(&later, nonce, [2; 3]))));
     assert!(host.is_ready() && !host.status().presence.lost);
 }
+
+#[test]
+fn a_voucher_makes_it_ready_if_the_block_under_way_never_ends() {
+    let [me, from] = members();
+    let draw = certify(&mut genesis(), &[Entry::Draw { epoch: Epoch(0), draw: 0 }]);
+    let (mut host, mut now) = (start(genesis(), me, Epoch(0)), Time::from_secs(1));
+    let mut actions = step(&mut host, now, first_blocks(from, vec![draw]));
+    for _ in 0..2 {
+        actions =
+            answer(&mut host, now, actions, |_| Some(Presence { voting: true, ..present(1)? }));
+    }
+    assert!(host.status().round.is_some() && !host.is_ready());
+    let (asked, nonce) = let_it_ask(&mut host, &mut now);
+    let voucher = vouch::Message::Voucher(voucher(&genesis(), nonce, [1; 3]));
+    step(&mut host, now, vouching(asked, voucher));
+    assert!(host.is_ready());
+}
