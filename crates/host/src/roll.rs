@@ -293,7 +293,10 @@ impl RollCall {
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let losses =
             committee.hosts().filter(|&m| self.answers.get(m).is_some_and(|a| a.lost)).count();
-        if losses + usize::from(self.lost) >= committee.plurality() {
+        // Once ready, it has all that was saved before it started, whatever others have lost.
+        if self.ready {
+            self.surveying = None;
+        } else if losses + usize::from(self.lost) >= committee.plurality() {
             self.surveying.get_or_insert(cx.now);
         }
         if height < self.high_water || !self.quorum_says(cx, |answer| answer.height <= height) {

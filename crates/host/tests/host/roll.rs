@@ -195,3 +195,19 @@ fn a_voucher_makes_it_ready_if_the_block_under_way_never_ends() {
     step(&mut host, now, vouching(asked, voucher));
     assert!(host.is_ready());
 }
+
+#[test]
+fn a_nominee_that_is_ready_surveys_nobody_for_losses_that_others_had() {
+    let (mut host, mut now, blocks) = restarted_nominee();
+    let is_nominee = |host: &Host, id| host.chain().nominees().iter().any(|n| n.host == id);
+    let dead = genesis().fleet().hosts().find(|&id| !is_nominee(&host, id)).unwrap();
+    now += Time::from_secs(1);
+    let mut actions = step(&mut host, now, Input::Tick);
+    for _ in 0..2 {
+        actions = answer(&mut host, now, actions, |from| {
+            Some(Presence { lost: true, ..present(1).filter(|_| from != dead)? })
+        });
+    }
+    step(&mut host, now, first_blocks(dead, blocks));
+    assert_eq!(host.status().waiting, None);
+}
