@@ -99,6 +99,7 @@ No limit, timing or workload of a scenario changed, and no assertion was dropped
 | The sandbox's `outcome` leaves `suspects` out when it holds the guard against a replay | Accepted: a replay has none, and every older field is still compared. The new field has tests of its own, that it mistakes no bug for another |
 | The blind trial takes a set of services, and divides its requests among them | Accepted: the first set has the same counts as before |
 | The guard's benchmark sets each request's best of five tries against the aim | Accepted as like for like, since the native figure always was that. But it is **easier** than before, so it shows no gain over older figures. Those are to be compared with its `first try` columns |
+| `a_host_polls_once_a_second...` wants most polls abroad, where it wanted most at home | Accepted: it follows the removal of polls at home, which [broke a deadline](review.md). Its bound on the rate is the same |
 
 The audit gained two fleets, one with large inputs and one whose faults fall in handovers, and the check `forgery_refused`.
 The five older fleets have the same load, faults and seeds, but now share their machine with two more.

@@ -62,4 +62,11 @@ Late confirmations there had been put down to empty disks or to the machine. One
 from a cut fetched 32 proofs a trip, and new catches waited up to 8.5 s on a quiet machine. They now fetch a batch at once.
 On the final code a quiet machine gave no miss in 1,487 outbreaks at 72 hosts, and shortly before it a machine with 5.5 threads a core gave 570 in 761.
 
+## What its load never met
+
+- **Large inputs.** All of its inputs were under 1.4 KB, so a detector's patience with slow marshals and witnesses was never tried.
+  In 200 s of `--large`, a build that counted them waited 200 times for marshals and 20 for witnesses, on an input of 16 KB or more.
+- **Handovers.** One takes a fraction of a second in every ten, and 1 fault in 45 began inside one. With `--at-handover`, 37 of 51 did.
+  Neither found anything. The one [wrong answer at a handover](restarts.md) needs finer timing than a relay that cannot read votes has.
+
 The latest results are in [`docs/promises.md`](../docs/promises.md).

@@ -77,3 +77,26 @@ turns on that library's `legacy_compatibility`, and a test now fails if one does
 *ready*, which a retired committee can bring about, and not once its own committee had answered. That is fixed and tested.
 
 Left open: the lab's traitors never lie in vouchers, and never craft a seal that costs both checks. The simulator's do the first.
+
+## A third review
+
+This read the restart's proof of its own log, the early roll call, readiness during a handover, and the savings in polls, announcements
+and priority. It found no wrong answer. Each of the three savings had a hole.
+
+| Found | Shown by | Change |
+|---|---|---|
+| Anyone who claimed to have the next block raised a host's priority for a whole turn | One liar's junk got 1.9 core-seconds in 5 s at niceness -15 | Only a push that will be checked does, and a forger is then shunned. Now 0 |
+| With three polls in four kept at home, a datacenter of liars could hide a block from a host that had missed it | The table below | Polls go to the whole fleet again |
+| Changes of seats that nobody announced could add up to a long gap, which is pulled late | Reasoned | The third is announced |
+
+One host's gossip in virtual time, in 12 datacenters of 300. It misses a block in a cut of 0.3 s, too short to notice, and liars answer
+with the old height. The worst time from the heal to its first pull, in ms, and how many of 2,000 took over 4.9 s:
+
+| Liars at home, and elsewhere | Before | Polls mostly at home, and early | Only early, as now |
+|---|---|---|---|
+| 20%, 20% | 2,600 | 2,670 | 3,050 |
+| 90%, none | 2,140 | **7,700; 13** | 3,020 |
+| All, 20% | 3,630 | **16,690; 142** | 3,440 |
+| Half, half | **6,490; 4** | **7,270; 9** | **6,490; 4** |
+
+The last row stays: each poll is a draw, and a host has only about ten in 5 s, its own and others'.
