@@ -10,11 +10,11 @@ use crate::{sandbox, trace};
 
 impl Judge {
     pub fn on_start(&mut self, host: HostId, chain: &Chain) -> Verdict {
-        let (height, saved) = (chain.height(), self.saved);
+        let (height, saved, open) = (chain.height(), self.saved, self.open_handovers.clone());
         let after = self.log.get(height.0 as usize);
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
         let watched = self.watched(host);
-        (watched.height, watched.must_reach) = (height, saved);
+        (watched.height, watched.must_reach, watched.may_finish) = (height, saved, open);
         Promise::OneLog.holds(chain.last() == last, || format!("h{host} read another log back"))
     }
 
@@ -86,7 +86,11 @@ impl Judge {
         self.chain.install(run?.remove(0));
         self.log.push(Logged { at: now, installed: new.clone() });
         self.tallies.push(Tally::default());
-        if new.committee != *self.chain.committee() { self.check_handover(new) } else { Ok(()) }
+        if new.committee == *self.chain.committee() {
+            return Ok(());
+        }
+        self.open_handovers.insert(new.height);
+        self.check_handover(new)
     }
 
     /// Whether enough correct members called for it that traitors could not have done it alone.

@@ -79,6 +79,8 @@ struct Watched {
     synced: Height,
     /// What had been saved when it last started.
     must_reach: Height,
+    /// The handovers that were open then.
+    may_finish: BTreeSet<Height>,
     /// It has lost its disk, and counts among the f until it has synced this much again.
     forgot_through: Height,
     replayed: BTreeSet<Signature>,
@@ -97,6 +99,9 @@ pub(crate) struct Judge {
     hosts: Vec<Watched>,
     /// The longest log that has been on the disks of 2f+1 members.
     pub saved: Height,
+    /// Certified, but never yet on the disks of 2f+1 of the outgoing members. To those who lack one
+    /// it looks like any unfinished block, so they must vote on it, whatever the next committee has saved.
+    open_handovers: BTreeSet<Height>,
     /// Who has been replaced or has left since the last handover. `None` after a whole draw.
     unseated: Option<BTreeSet<HostId>>,
 }
@@ -112,6 +117,7 @@ impl Judge {
             tallies: vec![Tally::default()],
             hosts: Vec::new(),
             saved: Height(0),
+            open_handovers: BTreeSet::new(),
             unseated: Some(BTreeSet::new()),
         }
     }
@@ -178,11 +184,17 @@ impl Judge {
 
     pub fn on_synced(&mut self, host: HostId, height: Height) {
         self.watched(host).synced = height;
-        let has =
-            |member: HostId| self.hosts.get(member.0 as usize).is_some_and(|m| m.synced >= height);
-        if height > self.saved && self.could_be_quorum(height, has) {
+        if height > self.saved && self.is_on_a_quorum(height) {
             self.saved = height;
         }
+        let open = self.open_handovers.iter().filter(|&&height| !self.is_on_a_quorum(height));
+        self.open_handovers = open.copied().collect();
+    }
+
+    fn is_on_a_quorum(&self, height: Height) -> bool {
+        self.could_be_quorum(height, |member| {
+            self.hosts.get(member.0 as usize).is_some_and(|member| member.synced >= height)
+        })
     }
 
     pub fn on_ready(&mut self, host: HostId, height: Height) -> Verdict {
