@@ -29,16 +29,34 @@ Real time is about 15% better on average and no better at the worst, which is ou
 service file takes away, from a daemon that reads the network. "Try checking the newest block in the real-time class" has it, and the
 next commit removes it.
 
-**It is no cure.** Six runs before that trial had the better niceness too, and their worst were 1,300, 1,391, 1,605, 1,605, 1,780 and
-**2,341, which is late**. That was on one machine, when the median machine had finished at 336. Nothing that a host does makes up for 208 hosts to a core on a machine that stalls.
+We tried the two again in turn, twice, on `storm` cut to 8 outbreaks and with one machine losing 40% of its time. The worst were 1,067 and 935 ms
+in real time, and 1,020 and 801 without.
+
+**It is no cure.** Six runs of `storm-at-handover` before that trial had the better niceness too. Their worst were 1,300, 1,391, 1,605, 1,605, 1,780 and
+**2,341, which is late**. That was on one machine, when the median machine had finished at 336. Nothing that we found makes up for 208 hosts to a core
+on a machine that loses more than half its time.
+
+**A hole.** At first any packet that claimed to hold the next block raised the priority. A review showed one liar making a host spend 1.9 of 5 s that way.
+Now it must come from a peer whose block will be checked, and a forger is shunned for a minute.
 
 ## Less to wait behind
 
 | Change | Why | Measured |
 |---|---|---|
-| Three polls in four stay in the datacenter, and a host that is polled sends its own poll early | Polls were most of an idle host's cost, and waking is most of a poll's | Idle CPU from 0.051% of a core to 0.043, on different machines; 0.070 to 0.063 on the same |
-| A block that only changes seats is not announced | It has no deadline, and its announcements fell in the next outbreak | Not apart from the noise |
+| A host that is polled sends its own poll early | Polls are most of an idle host's cost, and waking is most of a poll's | IDLE |
+| A block or two that only change seats are not announced | They have no deadline, and their announcements fell in the next outbreak | Not apart from the noise |
 | A handover derives keys only for new neighbours, when the host is awake anyway | It woke each host three times to find that it had them all | The same |
 
-We expected the polls to get a third cheaper, and to meet the aim of 0.03%. They did not. Polling every 1.5 s would, and we did not take it: a host that
-was cut off too briefly to notice has only its polls, and with a fifth of its peers lying the chance that it misses its 5 s would grow thirtyfold (reasoned).
+**Polls that stay at home** were a mistake. "Poll mostly at home..." kept three in four inside the datacenter, which with early polls took idle CPU
+from 0.070% of a core to 0.063 on six machines, and to 0.043 at 40,000. But a review cut a host off for 0.3 s in a datacenter of liars, in virtual time, with 2,000 seeds a row:
+
+| Liars at home, and elsewhere | Polls anywhere: worst ms, late | Mostly at home |
+|---|---|---|
+| 20%, 20% | 2,600, 0 | 2,670, 0 |
+| 90%, none | 2,140, 0 | 7,700, **13** |
+| All, 20% | 3,630, 0 | 16,690, **142** |
+| 50%, 50% | 6,490, **4** | 7,270, **9** |
+
+A worm that takes one datacenter makes just that case, so "Poll the whole fleet again..." removes it. For the same reason we do not poll every 1.5 s,
+which might meet the idle aim of 0.03%: a host that was cut off too briefly to notice has only its polls. The last row shows that with half the fleet
+lying, once a second is already too seldom.
