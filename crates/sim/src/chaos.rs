@@ -3,6 +3,7 @@
 //!
 //! Each seed leaves some kinds of fault out altogether, so that the rest go deeper.
 
+use cordon_host::Waiting;
 use cordon_ledger::{Epoch, Height, HostId, Order, Time};
 use cordon_liars::{BadRelay, Junk, JunkKind, Role, Treason};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -334,8 +335,13 @@ impl Chaos {
     }
 
     fn settle(&mut self) -> Verdict {
+        let what = "each catch that was taken is certified";
+        if let Err(broken) = self.world.expect(what, RECOVERY, World::owes_nothing) {
+            let host = self.paused_beyond_f().filter(|_| broken.promise == Promise::Progress);
+            self.world.delete_mark(host.ok_or(broken)?)?;
+            self.world.expect(what, RECOVERY, World::owes_nothing)?;
+        }
         let world = &mut self.world;
-        world.expect("each catch that was taken is certified", RECOVERY, World::owes_nothing)?;
         world.expect("each order is in the log", RECOVERY, |world| !world.has_orders())?;
         let rotated = |world: &World| world.chain().committee().epoch() > Epoch(0);
         // Hosts that were passed over while they were down are not drawn again until the next draw.
@@ -347,6 +353,17 @@ impl Chaos {
             self.outbreak()?;
         }
         Ok(())
+    }
+
+    /// A member that has left is one fault more than the f that are dealt. If another then loses the
+    /// only copy of a block, it must say so and wait for the operator. Returns that member.
+    fn paused_beyond_f(&self) -> Option<HostId> {
+        let world = &self.world;
+        let running = || world.hosts().into_iter().filter_map(|host| world.host(host));
+        let is_gone = running().all(|host| host.chain().height() < world.chain().height());
+        let paused = running().find(|host| host.status().waiting == Some(Waiting::LogLost))?;
+        let has_left = |member| world.chain().fleet().get(member).is_none();
+        (is_gone && paused.chain().committee().hosts().any(has_left)).then(|| paused.id())
     }
 
     /// Returns when it began, and the height at which it was certified.

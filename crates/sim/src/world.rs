@@ -296,6 +296,15 @@ impl World {
         self.judge.on_disk_lost(host);
     }
 
+    /// What an operator does for a member whose blocks no host has.
+    pub fn delete_mark(&mut self, host: HostId) -> Verdict {
+        note!(self, "THE OPERATOR deletes the mark of h{host}");
+        self.crash(host);
+        let home = self.home(host);
+        self.machines[home].high_water = Height(0);
+        self.start(host)
+    }
+
     pub fn set_disk(&mut self, host: HostId, ailment: Ailment, sync_takes: Time) {
         note!(self, "h{host} DISK: {ailment:?}, a sync takes up to {sync_takes:?}");
         let home = self.home(host);
