@@ -103,3 +103,15 @@ No limit, timing or workload of a scenario changed, and no assertion was dropped
 
 The audit gained two fleets, one with large inputs and one whose faults fall in handovers, and the check `forgery_refused`.
 The five older fleets have the same load, faults and seeds, but now share their machine with two more.
+
+## The simulator's judge, at a handover that is still open
+
+*A member may vote on a handover that its committee has not seen through* came after seed 234736 failed. Accepted, though it is **looser** in that one case.
+
+- **The judge was wrong.** It forbade any vote at or below what was saved when the voter started. In that seed the old quorum was cut off
+  before it heard its own handover, and the new committee saved more. A restarted old member cannot tell that from a handover that nobody
+  has certified, on which it must vote or the log stops. It voted for the batch that it was locked on, and was not ready.
+- **The exception is narrow**: that one height, and only if it had never been on the disks of 2f+1 outgoing members when the voter started. That is
+  *closed* as `docs/safety.md` defines it. Forks, second votes and readiness are judged as before.
+- **What it costs.** With a planted bug, that members vote before their roll call ends, the old judge fails 633 of 10,000 seeds and the
+  new one 617. It still fails 37 of them on a block of acceptances, against 55.
