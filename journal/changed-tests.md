@@ -104,7 +104,7 @@ No limit, timing or workload of a scenario changed, and no assertion was dropped
 The audit gained two fleets, one with large inputs and one whose faults fall in handovers, and the check `forgery_refused`.
 The five older fleets have the same load, faults and seeds, but now share their machine with two more.
 
-## The simulator's judge, at a handover that is still open
+## Two failed seeds, where the simulator was changed
 
 *A member may vote on a handover that its committee has not seen through* came after seed 234736 failed. Accepted, though it is **looser** in that one case.
 
@@ -115,3 +115,9 @@ The five older fleets have the same load, faults and seeds, but now share their 
   *closed* as `docs/safety.md` defines it. Forks, second votes and readiness are judged as before.
 - **What it costs.** With a planted bug, that members vote before their roll call ends, the old judge fails 633 of 10,000 seeds and the
   new one 617. It still fails 37 of them on a block of acceptances, against 55.
+
+*Play the operator when a member rightly pauses beyond f* came after seed 825207 stalled. Accepted, and it too is **looser** in one case.
+The script was wrong: of four members one had left and crashed, and it then spoiled the disk of the only one to install a block. That is two faults, for which
+no progress is promised. Its faults are the same now. The mark is deleted only after a stall, with `log_lost` showing, the block on no
+running host and a seat whose host has left; the same progress is then demanded, and the block must still be the one that was certified.
+It does not count that the faults really exceed f, which with more than four seats they need not.
