@@ -152,3 +152,16 @@ fn a_module_that_tolerates_more_than_its_benign_requests_trip_is_found_out() {
         Err(Error::Tolerance(_))
     ));
 }
+
+/// The fuzzer found this by turning a block into a loop.
+#[test]
+fn a_module_with_a_loop_that_is_not_counted_is_refused() {
+    let dir = common::folder(&format!("{HARNESS} {{ for (;;); }}"), &[]);
+    let mut bytes = fs::read(build(dir.path()).unwrap().path).unwrap();
+    let counted_loop = [0x03, 0x40, 0x42, 0x7f];
+    let at = bytes.windows(4).rposition(|window| window == counted_loop).unwrap();
+    bytes[at + 3] = 0;
+    fs::write(dir.path().join("damaged"), bytes).unwrap();
+    let refusal = Program::load(&dir.path().join("damaged"), dir.path()).err().unwrap();
+    assert!(refusal.to_string().contains("does not count its steps"), "{refusal}");
+}

@@ -67,6 +67,7 @@ impl Code {
         if let Some(code) = Code::open(&path) {
             return Ok(code);
         }
+        super::metering::check(wasm).map_err(Error::engine)?;
         let mut native = engine.precompile_module(wasm).map_err(Error::engine)?;
         native.extend(blake3::hash(&native).as_bytes());
         // Other hosts may have the old file mapped, so it is replaced and never overwritten.

@@ -7,6 +7,7 @@ mod code;
 mod imports;
 mod instance;
 mod memory;
+mod metering;
 mod numbers;
 mod recorder;
 mod runner;
