@@ -27,4 +27,6 @@ compiles its own, checks the file's hash on every load, and never takes one from
 **The engine is not a consensus parameter.** The module counts its own steps, so no engine's fuel is
 involved, and an upgrade of wasmtime cannot change a verdict. The machine's stack could, since frames
 differ between processors. So the module also counts its depth, and a request that overflows the
-caller's 256 KB is run again on a thread with room to reach that count.
+caller's 256 KB is run again on a thread with room to reach that count. We had trusted the module to do its counting,
+until the fuzzer turned a block into a loop and hung. A host now checks every loop before it compiles a module. That
+catches damage; an operator who signs a module can still give it any budget.
