@@ -355,7 +355,7 @@ impl Chaos {
         Ok(())
     }
 
-    /// A member that has left is one fault more than the f that are dealt. If another then loses the
+    /// Members that have left are dead. If there are f of those and another loses the
     /// only copy of a block, it must say so and wait for the operator. Returns that member.
     fn paused_beyond_f(&self) -> Option<HostId> {
         let world = &self.world;
@@ -363,7 +363,8 @@ impl Chaos {
         let is_gone = running().all(|host| host.chain().height() < world.chain().height());
         let paused = running().find(|host| host.status().waiting == Some(Waiting::LogLost))?;
         let has_left = |member| world.chain().fleet().get(member).is_none();
-        (is_gone && paused.chain().committee().hosts().any(has_left)).then(|| paused.id())
+        let left = paused.chain().committee().hosts().filter(|&member| has_left(member)).count();
+        (is_gone && left >= world.plan.f()).then(|| paused.id())
     }
 
     /// Returns when it began, and the height at which it was certified.

@@ -258,6 +258,9 @@ impl World {
             if let Input::Replayed { bugs: Some(bugs), .. } = &input {
                 self.judge.on_replayed(host, bugs);
             }
+            if let Input::Message { from, message: Message::Present { presence, .. } } = &input {
+                self.judge.on_answer(host, *from, presence.height);
+            }
             self.machines[at].process().protocol.step(shows, input, &mut actions);
             for action in actions.drain(..) {
                 answers.extend(self.act(at, action)?);

@@ -15,6 +15,7 @@ impl Judge {
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
         let watched = self.watched(host);
         (watched.height, watched.must_reach, watched.may_finish) = (height, saved, open);
+        watched.answers.clear();
         Promise::OneLog.holds(chain.last() == last, || format!("h{host} read another log back"))
     }
 

@@ -81,6 +81,8 @@ struct Watched {
     must_reach: Height,
     /// The handovers that were open then.
     may_finish: BTreeSet<Height>,
+    /// How often each host has answered its roll call since, and the shortest log that it showed.
+    answers: BTreeMap<HostId, (u32, Height)>,
     /// It has lost its disk, and counts among the f until it has synced this much again.
     forgot_through: Height,
     replayed: BTreeSet<Signature>,
@@ -195,6 +197,21 @@ impl Judge {
         self.could_be_quorum(height, |member| {
             self.hosts.get(member.0 as usize).is_some_and(|member| member.synced >= height)
         })
+    }
+
+    pub fn on_answer(&mut self, host: HostId, from: HostId, height: Height) {
+        let (count, lowest) = self.watched(host).answers.entry(from).or_insert((0, height));
+        (*count, *lowest) = (*count + 1, height.min(*lowest));
+    }
+
+    /// Whether `height` is an open handover, and 2f fellow members who lack it have answered `host` twice.
+    fn must_finish(&self, host: HostId, height: Height) -> bool {
+        let watched = &self.hosts[host.0 as usize];
+        let lacks = |member: &HostId| {
+            watched.answers.get(member).is_some_and(|&(count, has)| count > 1 && has < height)
+        };
+        watched.may_finish.contains(&height)
+            && self.committee(height).others(host).filter(lacks).count() >= 2 * self.f()
     }
 
     pub fn on_ready(&mut self, host: HostId, height: Height) -> Verdict {

@@ -121,7 +121,7 @@ impl Judge {
     fn check_vote(&self, host: HostId, height: Height, step: &Step, disk: &FakeDisk) -> Verdict {
         let watched = &self.hosts[host.0 as usize];
         let (voter, &(round, phase, ref batch)) = (&watched.voter, step);
-        let caught_up = height > watched.must_reach || watched.may_finish.contains(&height);
+        let caught_up = height > watched.must_reach || self.must_finish(host, height);
         Promise::CaughtUp.holds(caught_up, || "before it caught up".into())?;
         let record = voter.written.get(&(height, step.clone()));
         let durable = record.is_some_and(|record| disk.holds(record));
