@@ -16,7 +16,7 @@ debian() {
   "${apt[@]}" source --download-only "$1"
   tar xf "$1_$2".orig.tar.?z -C lib --strip-components=1
 }
-configure() { cmake -S lib -B lib/configured -DCMAKE_C_COMPILER=clang-19; }
+configure() { cmake -S lib -B lib/configured -DCMAKE_C_COMPILER=clang-19 "$@"; }
 mkdir -p lib
 """
 FETCH = {
@@ -26,6 +26,8 @@ FETCH = {
     "feeds": "debian mxml 3.3.1; cd lib; CC=clang-19 ./configure",
     "manifests": "debian libyaml 0.2.5; configure",
     "comments": "debian cmark 0.30.2; configure",
+    "orders": "debian jansson 2.14; configure -DJANSSON_BUILD_DOCS=OFF",
+    "proxy": "debian http-parser 2.9.4",
 }
 
 
