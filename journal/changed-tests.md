@@ -83,7 +83,7 @@ write them. They only add to what is checked: no limit, timing, seed or earlier 
 
 | Change | Verdict |
 |---|---|
-| *Count a hold from the catch, and take only a marshal's word for one* | Accepted. It weakens no test, and its new one could not pass before, when the hold would have ended at 750 ms at the earliest. Its other two changes have **no test**. It left the same hole for `Want` that it closed for `Held`: traitors' unasked ones cost a detector its patience with marshals, which means load and no wrong answer |
+| *Count a hold from the catch, and take only a marshal's word for one* | Accepted. It weakens no test, and its new one could not pass before, when the hold would have ended at 750 ms at the earliest. Its other two changes have **no test**. Until *Take no member's unasked word...* it left the same hole for `Want` that it closed for `Held`: traitors' unasked ones cost a detector its patience with marshals, which means load and no wrong answer |
 | `storm-at-handover.toml`: eight storms 0.40 to 0.89 s after a rotation, for five at 0.5 s | Accepted, though it was **retimed after a run had failed**. Size, load and limits are the same, 0.47 and 0.54 s bracket the old moment, and the code from before the cure broke the deadline on it in five runs of six. Only about three storms now begin as early as the old five did. The old timing's one late outbreak, at 40,000 hosts, stands until the new is run at that size |
 
 ## Restarts, handovers and the guard's guesses

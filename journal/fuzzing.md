@@ -28,7 +28,8 @@ inputs on one failing comparison.
 | `spoe` | HAProxy's frames | 5,000,000 | 395 |
 
 It was run twice more as the code changed, and found nothing: in full on "Fetch a whole batch's proofs in one trip...", and on
-"Recall a member's notes in order..." with all but `api` complete, which is 108,700,000 inputs.
+"Recall a member's notes in order..." with all but `api` complete, which is 108,700,000 inputs. The last run, in full on
+"Survey the fleet only before a host is ready...", found nothing either.
 
 The cheap decoders make most of the count. `host` is the deepest, and was still finding new paths at the end.
 

@@ -40,13 +40,16 @@ and allowed what the fleet had blocked. That takes one traitor or an unlucky los
 | Who was ready too early | Now |
 |---|---|
 | An ordinary host, by a voucher | A member gives no word once it has precommitted a block that fills the last seat |
-| A member of the old committee, by its roll call | It votes, but answers no client until it can rule the handover out, or the new committee vouches for it |
+| A member of the old committee, by its roll call | It votes, but answers no client until its roll call rules the handover out, or it has a voucher |
 
 Giving no word while *any* block is under way is simpler, but under load that is always, and nominees must be ready to accept (reasoned).
 
-Over three million seeds had missed it, so there is now a kind of fault for it, `Overtaken`. Random seeds find the first row with it, and
-only a script finds the second. The planted mistake that started this is not kept: within f, no voucher can now mislead a nominee.
+Over three million seeds had missed it, so there is now a kind of fault for it, `Overtaken`. It is still rare: on one commit random seeds found the first row, and on the next
+5,000 found neither. A script finds both. The planted mistake that started this is not kept: within f, no voucher can now mislead a nominee.
 `crates/host/tests/host/roll.rs` tests that roll call against a retired committee that lies.
+
+That fix and the early call each brought a stall of their own, which [the simulator](simulator.md) found within 560,000 seeds. With those
+mended, 5,000 more seeds of `handover` gave 117, 348 and 534 ms.
 
 ## Abstaining costs a round
 

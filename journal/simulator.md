@@ -38,6 +38,9 @@ A seed replays on the code that it ran on. Any change to the protocol deals the 
 | A power cut tore a proof and kept the prevote after it, at two members. Both sealed it on restarting, and with a traitor made a polka that nobody could prove | The log stopped for good, in 1 seed of 469,800 | A prevote counts only if its proofs come before it on the disk |
 | A lock was damaged, and its copy from a later start was read after later votes. They were sealed again out of order, and by our reading an older lock could have been taken for the last | 1 of those 469,800 | Sort the notes |
 | A quorum that had precommitted a handover, and not heard its certificate, made restarted hosts ready | By script. Three million seeds had missed it | [restarts.md](restarts.md) |
+| Witnesses reported while they sat, and nothing looked at their reports again when they left. In a small fleet the catch was never confirmed | 1 seed in 260,000 | Look at each handover |
+| After the fix to readiness, a member waited for ever on a block that only abstentions had begun | 1 in 560,000 | It asks for a voucher too |
+| Early answers showed losses that were already mended, and a new committee surveyed the fleet for 3 s | 1 of those 560,000 | No survey once ready |
 
 Dropping the unproved prevote when the member takes its seat was our first fix, and unsafe: it stays on the disk, and
 comes back if the proof is written later. What is left out must be left out at every start.
@@ -76,26 +79,39 @@ members, whose keys were from before they restarted, answered busy until they ha
 **The million again.** A run on later code was stopped at 469,800 seeds, for the last two bugs in the table above. The first
 million had missed both, so a clean million is no proof. With them fixed, on "Recall a member's notes in order...", the whole
 million ran: 4.6 billion steps, 10.0 million faults, 1.18 million handovers and 8.5 million blocks. No safety promise broke, and no height
-stalled. **One seed failed, and is not fixed:** 19382 (31 seats) confirmed in 1,009 ms. A handover came just after the catch, and seated
-members who had restarted since they made their keys. Their roll calls took up to 0.7 s among ten traitors, who lied about heights.
+stalled. One seed failed: 19382 (31 seats) confirmed in 1,009 ms, at a handover. [restarts.md](restarts.md) has the cure.
 
-One later commit changed how a store is read, "Restart without checking the whole log's seals again". It passed 49,400 new seeds.
+**The last million** ran on "Survey the fleet only before a host is ready...", in 30 minutes of a busy machine: 5.5 billion steps, 10.0 million
+faults, 1.69 million handovers and 10.1 million blocks. Two runs before it were stopped for the last three bugs in the table. The slowest timed confirmation
+took 708 ms. **Two seeds failed, and for both we changed the simulator and not the protocol** ([a second reader](changed-tests.md) agreed):
+
+- 234736: a stranded member voted on its own committee's handover after the next committee had saved blocks. The judge forbade that, but the
+  member cannot tell it from a handover that nobody has certified, on which it must vote. It was not ready, and kept to its lock.
+- 825207: one of four members had left, and another lost the only copy of a block. That is beyond f. It said `log_lost`, and waited
+  for an operator that the script did not have.
+
+Neither change deals the seeds anew or can fail one that passed. The two slices were run again, and pass.
+
+**Found and left.** A member that abstains names no entry. If a traitor gives its acceptance to that member alone, it is neither
+proposed nor replaced until something else begins a block (reasoned). The sitting committee works on.
 
 ## Planted bugs
 
-All 18 are caught, at the commit of that last million. Seeds that fail, of the first 250 with 4 seats:
+All 21 are caught, at "Simulator: narrow both allowances...". Seeds that fail, of the first 250 with 4 seats:
 
 | Bug | Seeds | Bug | Seeds |
 |---|---|---|---|
 | A quorum of 2f | 250 | A vote before its sync | 250 |
-| Votes forgotten at a restart | 91 | A ballot never sent again | 55 |
-| A catch confirmed before its sync | 44 | A replay ignored | 22 |
-| A certificate of the last epoch | 17 | One reporter counted twice | 13 |
-| Members as reporters | 12 | A motion with no quorum | 10 |
-| A polka taken for a certificate | 6 | An order nobody signed | 6 |
-| Ready below the vouched height | 2 | One signer in several seats | 2 |
-| A lock forgotten at a restart | 1 | The page cache trusted | first at seed 615 |
-| A voucher with false seals | first at seed 3,539 | Only the highest notes recalled | none of 5,000; a script |
+| Votes forgotten at a restart | 99 | A ballot never sent again | 66 |
+| A catch confirmed before its sync | 43 | A replay ignored | 25 |
+| A certificate of the last epoch | 22 | One reporter counted twice | 20 |
+| Members as reporters | 19 | A vote before the roll call | 10 |
+| Ready below the vouched height | 7 | A polka taken for a certificate | 6 |
+| A motion with no quorum | 3 | An order nobody signed | 3 |
+| One signer in several seats | 1 | A lock forgotten at a restart | 1 |
+| The page cache trusted | first at seed 615 | A voucher with false seals | first at seed 1,902 |
+| A word after precommitting a handover | none of 5,000; a script | A member ready during a handover | none of 5,000; a script |
+| Only the highest notes recalled | none of 5,000; a script | | |
 
 That last script took seven tries to fail on the bug. Packets in flight, and then the peers' ballots, kept
 handing the member the block that it had torn.
