@@ -121,3 +121,14 @@ The script was wrong: of four members one had left and crashed, and it then spoi
 no progress is promised. Its faults are the same now. The mark is deleted only after a stall, with `log_lost` showing, the block on no
 running host and a seat whose host has left; the same progress is then demanded, and the block must still be the one that was certified.
 It does not count that the faults really exceed f, which with more than four seats they need not.
+
+## The sandbox's tests, read again
+
+All of `crates/sandbox/tests` and its benchmarks were compared with what they were before the guard had suspects. **The tests are as strict.**
+No case, limit or seed was removed or changed, and `parity.rs` and the accuracy benchmark were not touched.
+
+- `no_fault_hides_a_later_one` and the test of whole and partial copies now call `names(|_| false)`, which could let a suspect pass for a bug.
+  It does not: `outcome` returns the replay's result, which has none.
+- `outcome` and the guard's benchmark are as judged above: the first is as strict, and the second is easier.
+- The new `variants.rs` leaves `A` and the hidden form of `z` out of its table, and gives each a test of its own.
+- None of them holds suspects equal between two instances, or bounds the host's work for a fault. The [review](review.md) tried both by hand.

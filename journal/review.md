@@ -100,3 +100,36 @@ with the old height. The worst time from the heal to its first pull, in ms, and 
 | Half, half | **6,490; 4** | **7,270; 9** | **6,490; 4** |
 
 The last row stays: each poll is a draw, and a host has only about ten in 5 s, its own and others'.
+
+## A fourth review: the guard's guesses
+
+This read the sandbox's finer names, its suspects, the second try at a stray read, and overflows kept up to 1 MB.
+It found no wrong answer, and changed no code.
+
+| Question | Answer | Tried |
+|---|---|---|
+| Is a request blocked that trips no fault, or only tolerated ones? | None found. Suspects and the second try come only after a real bug | 300,000 requests with a tolerated write, read back by seven library functions: none got a name. Tolerance held across a constructor's callers |
+| Are the faults real? | In the sample, yes | Of 1,500 faulty requests to `shapes.c`, `clang -O0 -fsanitize=address,local-bounds` stopped all. AddressSanitizer alone at `-O1` passed 253. The same run for `bugs.c` did not finish natively |
+| Do hosts agree? | Yes, on one machine | 555,987 random requests to `shapes.c` and `bugs.c`, then shuffled on a second instance: the same outcomes, suspects included, and no panic |
+| Is the shortcut in `strtod` right? | Yes | 1,000,000 strings against glibc: 18 differ. The 8 that were looked at are long hexadecimal numbers, which do not take it |
+
+Left open:
+
+- **A fault can buy much more time than it did.** The host's work for a failed check is bounded, but is not counted in steps. It counts
+  an annex's bytes one at a time when there is a gap before them, and looks at up to 32 buffers for clues. The table has services
+  written to be slow; none of the real parsers was searched for such a request. Counting by words, or charging for it, should mend most of it.
+- **Thirty overflows of 1 MB now use up the 16 MB that the host lends**, where before the replay finished. That request is blocked,
+  unless the overflow's signature was revoked or overridden. Then it is a cheap way to hide a certified bug that comes later.
+- **Revoking a finer name may not let its request through.** An over-read by a block's owner is named apart from another function's overflow
+  of that constructor's blocks, but still answers to the other's signature. The two used to be one entry; now both must be revoked.
+- The clues' memory is never wiped, and the look for a terminator at the end of a huge block can land in it. To change an outcome
+  it would have to hold 256 bytes in a row with no zero, and we saw no way to that.
+
+| The guard's time for 64 KB, in ms (one run, busy machine) | Before | Now |
+|---|---|---|
+| A loop with no fault | 29 | 17 |
+| One byte written past the end, for ever | 86 | 203 |
+| Stray reads, 40 calls deep | 83 | 2,272 |
+| `memset` of 1 MB past a gap, again and again | 23 | 3,641 |
+| `memcpy` from such an overflow | 388 | 5,125 |
+| `sscanf` of such an overflow | 551 | **7,330** |
