@@ -149,7 +149,9 @@ class History:
         """Each time that it was killed, and when it next answered."""
         for at, _, _, harm in self.spans[host]:
             if harm["harm"] in RESTARTS:
-                starts = [s["at"] for s in self.starts[host] if s["at"] > at]
+                # A power cut is dated a second early, and another fault may have started the host in that second.
+                after = at + 1 if harm["harm"] == "power" else at
+                starts = [s["at"] for s in self.starts[host] if s["at"] > after]
                 yield at, self.reached(host, 0, min(starts, default=inf), ready=False)
 
     def harmed(self, host, start, end):

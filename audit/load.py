@@ -32,6 +32,8 @@ class Load:
 
     async def report(self, host, bug):
         """A detector that is told to come back later does so, once."""
+        # A call is noted with its answer, which a power cut can come before.
+        self.fleet.note("catch", host=host, bug=bug)
         for _ in range(2):
             answer = await self.fleet.post(host, "detections", bug.split("/")[0], bug, self.attack(bug, True))
             if not answer["retry"]:

@@ -24,7 +24,7 @@ def certified(h):
 
 def verified(h):
     """Each signature is for a true bug that was caught, and has f+1 reports from outside the committee."""
-    caught = {call["bug"] for call in h.of["detections"]}
+    caught = {call["bug"] for call in h.of["catch"] + h.of["detections"]}
     for index, entry in h.signatures.items():
         if index in h.cases and not h.bugs[index] & caught:
             yield f"the input behind entry {index} trips no bug that was caught"
