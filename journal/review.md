@@ -115,9 +115,8 @@ It found no wrong answer, and changed no code.
 
 Left open:
 
-- **A fault can buy much more time than it did.** The host's work for a failed check is bounded, but is not counted in steps. It counts
-  an annex's bytes one at a time when there is a gap before them, and looks at up to 32 buffers for clues. The table has services
-  written to be slow; none of the real parsers was searched for such a request. Counting by words, or charging for it, should mend most of it.
+- **A fault could buy much more time than it did.** The host's work for a failed check is bounded, but is not counted in steps.
+  The table has services written to be slow; none of the real parsers was searched for such a request. It is [mostly mended](#what-a-fault-costs).
 - **Thirty overflows of 1 MB now use up the 16 MB that the host lends**, where before the replay finished. That request is blocked,
   unless the overflow's signature was revoked or overridden. Then it is a cheap way to hide a certified bug that comes later.
 - **Revoking a finer name may not let its request through.** An over-read by a block's owner is named apart from another function's overflow
@@ -133,3 +132,24 @@ Left open:
 | `memset` of 1 MB past a gap, again and again | 23 | 3,641 |
 | `memcpy` from such an overflow | 388 | 5,125 |
 | `sscanf` of such an overflow | 551 | **7,330** |
+
+### What a fault costs
+
+The review's slow services were not kept, so these are new ones of the same kinds; their `sscanf` never came near 7 s.
+A profile put 31% of the samples in counting an annex's bytes one at a time, and 25% in finding clues, which searched the same
+256 bytes for a terminator once for each of 32 calls. Now an annex has a bit for each byte and is counted by words, and an
+object's end is searched once for each fault. Charging steps for the work was not needed, and would have changed verdicts.
+Reading each clue in one load was also tried, and gained no more than the noise.
+
+| The guard's time for 64 KB, in ms (median of three, busy machine) | Before the guesses | With them | Mended | Its worst |
+|---|---|---|---|---|
+| One byte written past the end, for ever | 135 | 132 | 124 | 221 |
+| Stray reads, 40 calls deep, each given a length | 147 | 305 | **324** | 464 |
+| The same, each given a string | 151 | 2,090 | **555** | 811 |
+| `memset` of 1 MB past a gap, again and again | 30 | 1,566 | **140** | 218 |
+| `memcpy` from an overflow past a gap | 520 | 2,671 | 214 | 362 |
+| `sscanf` of such an overflow | 626 | 784 | 184 | 290 |
+
+Three rows still cost two to five times what they did. A stray read has the request run a second time, and still looks at 32 buffers.
+The `memset` now really fills 1 MB, where it filled 4 KB. The outcomes, suspects included, are the same before and after for these
+requests and for 90,000 random ones (72,806 faulty) to `shapes.c`, `bugs.c` and a service that reads back scattered overflows.

@@ -26,14 +26,15 @@ pub struct Clues {
 impl Clues {
     pub fn find(memory: &mut Memory, base: u64, object: &Object, access: &Access) -> Clues {
         let (state, write) = (memory.state(), access.flags & access::WRITE != 0);
+        let mut end = End { pointer: object.start.wrapping_add(object.size), searched: 0 };
         let unterminated = !write
             && access.reach(object.size) == (Kind::Overrun, 1)
-            && !is_terminated(memory, object.start, object.size);
+            && !end.terminates(memory, object.size);
         let mut clues = Clues { unterminated, ..Clues::default() };
         for depth in (0..state.given).rev().take(BUFFERS_SEEN as usize) {
             let buffer = memory.clue(MOVES + u64::from(depth) % BUFFERS);
             if buffer.value >> SLOT_SHIFT == base >> SLOT_SHIFT
-                && knew_the_end(memory, &buffer, object, write && access.offset >= 0)
+                && knew_the_end(memory, &buffer, object, &mut end, write && access.offset >= 0)
             {
                 clues.given = buffer.site & label::SITE_MASK;
                 clues.obedient = buffer.site & given::OBEDIENT != 0;
@@ -57,19 +58,43 @@ impl Clues {
     }
 }
 
-fn is_terminated(memory: &mut Memory, start: u64, size: u64) -> bool {
-    let tail = size.min(NEAR_BYTES);
-    memory.at(start.wrapping_add(size - tail), tail).is_some_and(|bytes| bytes.contains(&0))
+/// The end of an object. Every call under way may hold a string that runs to it.
+struct End {
+    pointer: u64,
+    /// This many bytes before it hold no zero, and are not searched again.
+    searched: u64,
+}
+
+impl End {
+    /// Whether the last `size` bytes end as a string would.
+    fn terminates(&mut self, memory: &mut Memory, size: u64) -> bool {
+        let tail = size.min(NEAR_BYTES);
+        if tail <= self.searched {
+            return false;
+        }
+        let Some(bytes) = memory.at(self.pointer.wrapping_sub(tail), tail) else { return false };
+        let found = bytes[..(tail - self.searched) as usize].contains(&0);
+        if !found {
+            self.searched = tail;
+        }
+        found
+    }
 }
 
 /// A length that falls short may count something larger than bytes, unless there is no loop. A
 /// string's terminator says nothing of how much room there is to write.
-fn knew_the_end(memory: &mut Memory, buffer: &Clue, object: &Object, overflows: bool) -> bool {
+fn knew_the_end(
+    memory: &mut Memory,
+    buffer: &Clue,
+    object: &Object,
+    end: &mut End,
+    overflows: bool,
+) -> bool {
     let Some(room) = object.size.checked_sub(buffer.value.wrapping_sub(object.start)) else {
         return false;
     };
     if buffer.site & given::STRING != 0 {
-        return !overflows && is_terminated(memory, buffer.value, room);
+        return !overflows && end.terminates(memory, room);
     }
     let simple = buffer.site & given::SIMPLE != 0 && !overflows;
     room.checked_sub(buffer.length.into()).is_some_and(|spare| spare <= 1 || simple)
