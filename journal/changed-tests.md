@@ -114,13 +114,13 @@ The five older fleets have the same load, faults and seeds, but now share their 
 - **The exception is narrow**: that one height, and only if it had never been on the disks of 2f+1 outgoing members when the voter started. That is
   *closed* as `docs/safety.md` defines it. Forks, second votes and readiness are judged as before.
 - **What it costs.** With a planted bug, that members vote before their roll call ends, the old judge fails 633 of 10,000 seeds and the
-  new one 617. It still fails 37 of them on a block of acceptances, against 55.
+  new one 617. So it was narrowed, and that was read too: 2f fellow members who lack the block must also have answered the voter twice. Its author then counted 632.
 
 *Play the operator when a member rightly pauses beyond f* came after seed 825207 stalled. Accepted, and it too is **looser** in one case.
 The script was wrong: of four members one had left and crashed, and it then spoiled the disk of the only one to install a block. That is two faults, for which
 no progress is promised. Its faults are the same now. The mark is deleted only after a stall, with `log_lost` showing, the block on no
 running host and a seat whose host has left; the same progress is then demanded, and the block must still be the one that was certified.
-It does not count that the faults really exceed f, which with more than four seats they need not.
+That did not show more than f faults among more than four seats, so it now takes f seats whose hosts have left.
 
 ## The sandbox's tests, read again
 
@@ -132,3 +132,12 @@ No case, limit or seed was removed or changed, and `parity.rs` and the accuracy 
 - `outcome` and the guard's benchmark are as judged above: the first is as strict, and the second is easier.
 - The new `variants.rs` leaves `A` and the hidden form of `z` out of its table, and gives each a test of its own.
 - None of them holds suspects equal between two instances, or bounds the host's work for a fault. The [review](review.md) tried both by hand.
+
+## The audit, after power cuts inside commits
+
+*A catch that a power cut interrupts is a catch, and a start just before one is no return* came after a run had failed. Its record was read again by the second reader.
+
+| Change | Verdict |
+|---|---|
+| `verified` counts a catch from when it is sent | Accepted, and as strict: a call that got no answer always counted. The one breach was bug 163, due at 81.5 s, and the power went at 81.50. That record has no such line, so it **still fails** when judged again |
+| A host that was started in the second before a power cut is down until its next start | Accepted. A cut is dated a second early, so that start had been taken for the return. The 43 refused connections that it excuses were to hosts without power |

@@ -67,6 +67,11 @@ On the final code a quiet machine gave no miss in 1,487 outbreaks at 72 hosts, a
 - **Large inputs.** All of its inputs were under 1.4 KB, so a detector's patience with slow marshals and witnesses was never tried.
   In 200 s of `--large`, a build that counted them waited 200 times for marshals and 20 for witnesses, on an input of 16 KB or more.
 - **Handovers.** One takes a fraction of a second in every ten, and 1 fault in 45 began inside one. With `--at-handover`, 37 of 51 did.
-  Neither found anything. The one [wrong answer at a handover](restarts.md) needs finer timing than a relay that cannot read votes has.
+  The one [wrong answer at a handover](restarts.md) needs finer timing than a relay that cannot read votes has.
+
+**The fleet that is harmed at handovers failed `cordon audit`**, for one signature of 3,017, whose case the checker did get from some host.
+The record was not kept, so the cause is inferred. The store forgets a case that lies before the last handover in the file, and blocks that are fetched
+again after damage put a handover behind every case. The archive still counts those as held, and never asks for them. With one byte of block 1
+flipped, a seated member had 10 of its 30 cases 8 s after a restart; with an empty disk it had all 30. The check asks only for one copy, so it seldom sees this.
 
 The latest results are in [`docs/promises.md`](../docs/promises.md).
