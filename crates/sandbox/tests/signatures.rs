@@ -58,7 +58,9 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
         each('N', &[vec![4], vec![9; 100], [200, 5, 90].repeat(50)]),
         each('O', &["zz", "zzz"]),
         each('P', &[8, 9, 5000].map(|digits| "1".repeat(digits))),
+        each('Q', &[17, 24, 30, 259].map(|length| long("", length))),
         each('R', &["zzzz"]),
+        each('S', &[long("", 9), long("", 300)]),
         each('t', &[[8, 1], [9, 0], [200, 0]]),
         each('u', &[[8, 0]]),
     ]
@@ -139,6 +141,15 @@ fn a_tolerated_write_neither_makes_a_bug_nor_hides_one() {
     assert_eq!(outcome(&program, &record('T', "z")), Outcome::default());
     let request = [spill, record('Z', "").repeat(100), exploit.clone()].concat();
     assert_eq!(outcome(&program, &request), outcome(&program, &exploit));
+}
+
+#[test]
+fn reading_back_a_tolerated_overflow_makes_no_bug() {
+    let benign = [record('Q', "z".repeat(30)), record('S', "z".repeat(30))];
+    let program = common::load(common::folder(SOURCE, &[&benign[0], &benign[1]]).path());
+    for request in [record('Q', "y".repeat(30)), record('S', "y".repeat(20))] {
+        assert_eq!(outcome(&program, &request), Outcome::default());
+    }
 }
 
 #[test]

@@ -17,11 +17,27 @@ void bcopy(const void *from, void *to, size_t n) { memmove(to, from, n); }
 void bzero(void *to, size_t n) { memset(to, 0, n); }
 void explicit_bzero(void *to, size_t n) { memset(to, 0, n); }
 
+/* How many of `n` bytes can be read, in the object or in what has overflowed from it. */
+static size_t kept(const void *s, size_t n) {
+    size_t left = cordon_left(s);
+    return n < left ? n : left;
+}
+
+/* For a range whose fault has been reported. */
+static int peek(const void *s, size_t index) {
+    cordon_unwatched(1);
+    int byte = ((bytes)s)[index];
+    return cordon_unwatched(-1), byte;
+}
+
 /* Both ranges must be whole, even if they differ early. */
 int memcmp(const void *a, const void *b, size_t n) {
     if (n > cordon_room(a) || n > cordon_room(b)) {
         cordon_read(a, n), cordon_read(b, n);
-        n = cordon_room(a) < cordon_room(b) ? cordon_room(a) : cordon_room(b);
+        int difference = 0;
+        n = kept(a, kept(b, n));
+        for (size_t i = 0; i < n && !difference; i++) difference = peek(a, i) - peek(b, i);
+        return difference;
     }
     cordon_read_inside(a, n), cordon_read_inside(b, n);
     for (bytes x = a, y = b; n--; x++, y++)
@@ -34,16 +50,19 @@ void *memchr(const void *s, int c, size_t n) {
     size_t room = cordon_room(s), inside = n < room ? n : room, found = cordon_find(s, c, inside);
     cordon_read_inside(s, found + (found < inside));
     if (found < inside) return (char *)s + found;
-    if (n > room) cordon_read(s, n);
+    if (n <= room) return 0;
+    cordon_read(s, n);
+    for (n = kept(s, n); found < n; found++)
+        if (peek(s, found) == (unsigned char)c) return (char *)s + found;
     return 0;
 }
 void *rawmemchr(const void *s, int c) { return memchr(s, c, cordon_room(s) + 1); }
 
 void *memrchr(const void *s, int c, size_t n) {
     cordon_read(s, n);
-    if (n > cordon_room(s)) n = cordon_room(s);
+    if (n > cordon_room(s)) n = kept(s, n);
     while (n--)
-        if (((bytes)s)[n] == (unsigned char)c) return (char *)s + n;
+        if (peek(s, n) == (unsigned char)c) return (char *)s + n;
     return 0;
 }
 

@@ -57,6 +57,13 @@ struct Wound {
     annex: Option<Annex>,
 }
 
+impl Wound {
+    /// A heap block's slot, or else a variable's label.
+    fn key(memory: &Memory, base: Option<u64>, object: &Object) -> Result<u64, u32> {
+        base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label)
+    }
+}
+
 #[derive(Default)]
 pub struct Recorder {
     pub trips: Vec<Trip>,
@@ -67,7 +74,6 @@ pub struct Recorder {
     faults_left: u64,
     ignored: u64,
     index: BTreeMap<(Place, [u32; 3], Clues), usize>,
-    /// By a heap block's slot, or else a variable's label.
     wounds: BTreeMap<Result<u64, u32>, Wound>,
     /// The annexes of wounds that were forgotten to make room.
     spare: Vec<Annex>,
@@ -181,6 +187,12 @@ impl Recorder {
             && start + inside <= memory.bytes.len()
         {
             memory.bytes.copy_within(start..start + inside, SCRATCH.start);
+            // The rest may be the start of an overflow, which is being read back a word at a time.
+            let wound = self.wounds.get(&Wound::key(memory, base, &object));
+            if let Some((rest, size)) = wound.and_then(|it| it.annex.as_ref()?.part(0, extent)) {
+                let rest = rest as usize..(rest + size.min(extent)) as usize;
+                memory.bytes.copy_within(rest, SCRATCH.start + inside);
+            }
         }
         Ok(scratch)
     }
@@ -194,7 +206,7 @@ impl Recorder {
         access: &Access,
     ) -> Result<u64, Stop> {
         let (state, (kind, extent)) = (memory.state(), access.reach(object.size));
-        let key = base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label);
+        let key = Wound::key(memory, base, object);
         let clues = base.map(|base| Clues::find(memory, base, object, access)).unwrap_or_default();
         let culprit = Culprit::of_overrun(&state, object.label, access, clues);
         let write = culprit.write;

@@ -234,6 +234,18 @@ static int long_number(const uint8_t *p, size_t n) {
     return strtod(digits, &end), end == digits + n;
 }
 
+/* Q: like M, for a key that is read back in words, one of which straddles the end. S: or by the library. */
+static uint32_t hash(const uint8_t *p, size_t n) { uint32_t sum = 0; for (; n >= 4; n -= 4, p += 4) sum = sum * 31 + *(uint32_t *)p; return sum; }
+static int same_hash(const uint8_t *p, size_t n) {
+    uint8_t *key = memcpy(malloc(n % 16), p, n);
+    return hash(key, n) == hash(p, n) && hash(key + 1, n - 1) == hash(p + 1, n - 1);
+}
+static int find_key(const uint8_t *p, size_t n) {
+    char *key = memcpy(malloc(8), p, n);
+    key[n - 1] = '=';
+    return memcmp(key, p, n) < 0 && memchr(key, '=', n) == key + n - 1 && memrchr(key, '=', n) == key + n - 1;
+}
+
 /* R: a wrapper that overruns its own block, and its caller, which overruns the same one. */
 static char *duplicate(const uint8_t *p, size_t n) { char *s = malloc(n); s[n - (*p != '!')] = 0; return s; }
 static void suffix(const uint8_t *p, size_t n) { if (n) duplicate(p, n)[n > 3 ? n + 20 : 0] = 1; }
@@ -313,6 +325,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'N': if (!translate(p, n)) return 0; break;
         case 'O': if (!push(n)) return 0; break;
         case 'P': if (!long_number(p, n)) return 0; break;
+        case 'Q': if (!same_hash(p, n)) abort(); break;
+        case 'S': if (!find_key(p, n)) abort(); break;
         case 'R': suffix(p, n); break;
         case 'T': spill(p, n); break;
         }
