@@ -50,6 +50,12 @@ library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 
 - We held that a variant behind a stray read which ends the parse is none, since AddressSanitizer's redzone is zero
   too. But a server has no redzone. The guard now tries 1 as well, which took the blind trial's 2,123 such variants to 0,
   with the longer overflows. Only a request that has already tripped a real fault pays for it.
+- A kept overflow was not read back whole. A word that straddled the end got its inside bytes, and zeros for the rest.
+  Jansson hashes a key by words, so it lost its own key and ended at an assertion, which hid 1,838 variants in the blind
+  trial's set `b`. The word now gets the rest from what was kept, and on fresh requests none hid. `memcmp`, `memchr` and
+  `memrchr` stopped at the end too, and now go on. We did not make `assert` carry on, or block whatever ends early after a
+  fault: the first runs code that no server would, and the second needs no certificate. Still lost: a *write* that straddles
+  the end, what `memmem` and `qsort` would find past it, and a copy from one overflow into another.
 
 **Speed.** Best of many runs, in µs, on a busy machine; two runs of the same code differ by 3%.
 
