@@ -1,7 +1,7 @@
 # A hundred outbreaks, with everything at once
 
 **The problem.** Runs of eight outbreaks at 40,000 hosts had kept every promise, and we expected a hundred to be more of the
-same. They were not. We ran the hundred three times, and changed neither the scenario nor the judge. Between runs we also
+same. They were not. We ran the hundred to its end five times, and changed neither the scenario nor the judge. Between runs we also
 swapped the machines that had been losing half their time to the hypervisor, so no gain below is a fix's alone.
 
 | Run | Late | Worst to confirm, ms | Worst last host, ms | Cores busy | Cause |
@@ -9,6 +9,9 @@ swapped the machines that had been losing half their time to the hypervisor, so 
 | 1 | 51 | 6,030 | 30,584 | 74 | The lab's log, on two slow machines |
 | 2 | 8 | 1,358 | 3,416 | 74 | Restarts, and handovers |
 | 3 | 6 | 1,036 | 3,600 | 62 | Handovers |
+| 4 | 2 | 456 | 3,350 | 54 | One machine that lost half its time |
+| 5 | | | | | Ended after 40 outbreaks, when a machine was taken away |
+| 6 | 0 | 551 | 1,927 | 57 | |
 
 ## 1. A queue for a lock, through the scheduler
 
@@ -28,6 +31,8 @@ With no check at all, the slowest of 400,000 returns went from 5,301 ms to 2,577
 [a much smaller check](restarts.md#the-log-on-its-own-disk) came back later.
 
 ## 3. A storm of large inputs during a handover
+
+![The third run: 94 outbreaks in time, and six late](hundred-outbreaks.png)
 
 Convicted traitors are replaced about every 11 s, which takes two blocks. When those came in the half second before a storm of 64 KB
 inputs, the storm found every core taken. Marshals have 40 ms to answer and witnesses about 45, and both took several times that. So detectors
@@ -58,4 +63,10 @@ The last row mends both.
 knows the signature can make marshals silent, by using up the two offers that each answers in a window. With half
 of the hosts dead, 20 such catches took at worst 170 ms against 175 before (the fourth row's code).
 
-**The cure has not been run at 40,000 hosts.** Until it has, the third run's six late outbreaks stand.
+At 40,000 hosts the cure held: no confirmation in the fourth or the sixth run took over 551 ms.
+
+## 4. A machine with three cores
+
+In the fourth run one machine had the last host in 80 outbreaks, and both late ones. In the worse, the median machine had finished at 664 ms. We looked
+for a lock or a disk, as in the first run, and found only the hypervisor, which by then took 70% of the time that the machine asked for.
+[The last few hosts](the-last-host.md) has what we tried on it. We swapped it, and that is why the sixth run held.

@@ -43,7 +43,7 @@ Now it must come from a peer whose block will be checked, and a forger is shunne
 
 | Change | Why | Measured |
 |---|---|---|
-| A host that is polled sends its own poll early | Polls are most of an idle host's cost, and waking is most of a poll's | IDLE |
+| A host that is polled sends its own poll early | Polls are most of an idle host's cost, and waking is most of a poll's | Idle CPU at 40,000 hosts is 0.039 to 0.050% of a core, where it was 0.051 to 0.056 on other machines |
 | A block or two that only change seats are not announced | They have no deadline, and their announcements fell in the next outbreak | Not apart from the noise |
 | A handover derives keys only for new neighbours, when the host is awake anyway | It woke each host three times to find that it had them all | The same |
 
