@@ -4,10 +4,10 @@
 //!
 //! That goes for every signature that the log has ever held, since an audit asks for them all.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use cordon_ledger::{BugId, Case, Context, HostId, Installed, Signature, Time};
+use cordon_ledger::{BugId, Case, Chain, Context, Epoch, HostId, Installed, Signature, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
@@ -30,8 +30,30 @@ const INSTALL_PAUSE: Time = Time::from_millis(300);
 const FIRST_PASS_AGAIN: Time = Time::from_millis(300);
 const PASS_AGAIN: Time = Time::from_secs(2);
 
+/// The cases on this host's disk, each with the epoch in which it was saved.
+#[derive(Default)]
+pub(crate) struct Held(BTreeMap<Signature, Epoch>);
+
+impl Held {
+    pub fn add(&mut self, chain: &Chain, signature: Signature) {
+        self.0.insert(signature, chain.committee().epoch());
+    }
+
+    /// A case made for an earlier committee may not be what the one of `epoch` certified. The
+    /// store may then forget it, so it must be copied again.
+    pub fn on_certified(&mut self, epoch: Epoch, signature: Signature) {
+        if self.0.get(&signature).is_some_and(|&saved| saved < epoch) {
+            self.0.remove(&signature);
+        }
+    }
+
+    fn contains(&self, signature: &Signature) -> bool {
+        self.0.contains_key(signature)
+    }
+}
+
 pub(crate) struct Archive {
-    held: BTreeSet<Signature>,
+    held: Held,
     /// What this host should keep, as a member or a custodian, and does not. With how often it
     /// has asked for each.
     missing: BTreeMap<Signature, u8>,
@@ -46,7 +68,7 @@ pub(crate) struct Archive {
 
 impl Archive {
     /// A custodian whose disk has lost a case, or never got it, fetches it again.
-    pub fn new(cx: Context, held: BTreeSet<Signature>) -> Self {
+    pub fn new(cx: Context, held: Held) -> Self {
         let lacks =
             |&signature: &Signature| is_custodian(cx, signature) && !held.contains(&signature);
         let missing = cx.chain.services().ever_certified().filter(lacks).map(|s| (s, 0)).collect();
@@ -60,9 +82,9 @@ impl Archive {
         }
     }
 
-    pub fn on_saved(&mut self, signature: Signature) {
+    pub fn on_saved(&mut self, chain: &Chain, signature: Signature) {
         self.missing.remove(&signature);
-        self.held.insert(signature);
+        self.held.add(chain, signature);
     }
 
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
@@ -77,6 +99,9 @@ impl Archive {
     pub fn on_installed(&mut self, cx: Context, installed: &Installed, seated: bool) {
         if self.missing.is_empty() {
             (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
+        }
+        for signature in installed.block.batch.signatures() {
+            self.held.on_certified(installed.committee.epoch(), signature);
         }
         let all = installed.block.batch.signatures();
         self.keep(all.filter(|&signature| seated || is_custodian(cx, signature)));
@@ -176,7 +201,7 @@ impl Archive {
         if let Some(case) =
             self.replaying.pop_front().filter(|case| bugs.contains(&case.signature.bug))
         {
-            self.on_saved(case.signature);
+            self.on_saved(cx.chain, case.signature);
             out.push(Action::Save(Record::Evidence(case)));
         }
         self.replay_next(cx, out);

@@ -1,10 +1,11 @@
 //! Rebuilds a host from its records, oldest first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cordon_committee::{Intent, Note};
-use cordon_ledger::{Chain, Entry, Height, HostId, Recall, Signature, Standing};
+use cordon_ledger::{Chain, Entry, Height, HostId, Recall, Standing};
 
+use crate::archive::Held;
 use crate::{Catch, LoggedBlock, Record};
 
 /// Bounds memory when the log has a gap. More heights than this are never left unsynced.
@@ -18,7 +19,7 @@ pub struct Recovery {
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) voted_through: Height,
     pub(crate) catches: Vec<Catch>,
-    pub(crate) evidence: BTreeSet<Signature>,
+    pub(crate) evidence: Held,
     pub(crate) lost: bool,
 }
 
@@ -30,13 +31,13 @@ impl Recovery {
             notes: BTreeMap::new(),
             voted_through: Height(0),
             catches: Vec::new(),
-            evidence: BTreeSet::new(),
+            evidence: Held::default(),
             lost: false,
         }
     }
 
     pub fn add(&mut self, record: Record) {
-        self.evidence.extend(record.evidence().map(|case| case.signature));
+        record.evidence().inspect(|case| self.evidence.add(self.log.unproved(), case.signature));
         match record {
             Record::Block(logged) if logged.height == self.chain().height().next() => {
                 self.install(logged)
@@ -67,6 +68,9 @@ impl Recovery {
     }
 
     fn install(&mut self, logged: LoggedBlock) {
+        for signature in logged.block.batch.signatures() {
+            self.evidence.on_certified(logged.epoch, signature);
+        }
         // A block that does not follow is of another fleet's log.
         if !self.log.add(logged.block, logged.previous) {
             self.lost = true;

@@ -251,7 +251,9 @@ impl Host {
                 committee::Output::Answer(..) => {}
                 committee::Output::Save(height, note) => {
                     let record = Record::Note(height, note);
-                    record.evidence().inspect(|case| self.archive.on_saved(case.signature));
+                    record
+                        .evidence()
+                        .inspect(|case| self.archive.on_saved(&self.chain, case.signature));
                     self.out.actions.push(Action::Save(record));
                 }
                 committee::Output::Sync => self.sync(AfterSync::Vote(epoch)),

@@ -32,6 +32,12 @@ struct Place {
     bytes: u32,
 }
 
+struct Evidence {
+    place: Place,
+    /// It is known to be a case that the certifying committee could take.
+    settled: bool,
+}
+
 pub struct Store<D> {
     disk: Arc<D>,
     key: Key,
@@ -41,7 +47,7 @@ pub struct Store<D> {
     unflushed: Vec<u8>,
     /// By height from 1, each with the index of the entry before it.
     blocks: Vec<(LogIndex, Place)>,
-    evidence: BTreeMap<Signature, Place>,
+    evidence: BTreeMap<Signature, Evidence>,
     /// The last block's epoch, and where in the file the handover to it is.
     epoch: (Epoch, u64),
 }
@@ -122,15 +128,23 @@ impl<D: Disk> Store<D> {
                 self.epoch.1 = self.blocks.last().map_or(0, |(_, handover)| handover.offset);
             }
             // A case made for an earlier committee is not what this one certified.
+            let is_stale = |case: &Evidence| !case.settled && case.place.offset < self.epoch.1;
             for signature in logged.block.batch.signatures() {
-                if self.evidence.get(&signature).is_some_and(|case| case.offset < self.epoch.1) {
+                if self.evidence.get(&signature).is_some_and(is_stale) {
                     self.evidence.remove(&signature);
                 }
             }
             self.blocks.push((logged.previous.0, place));
         }
+        // After damage the log is written again, and then every old case comes before a handover.
+        if let Record::Block(logged) = record {
+            for signature in logged.block.batch.signatures() {
+                self.evidence.entry(signature).and_modify(|case| case.settled = true);
+            }
+        }
         if let Some(case) = record.evidence() {
-            self.evidence.insert(case.signature, place);
+            let settled = matches!(record, Record::Evidence(_));
+            self.evidence.insert(case.signature, Evidence { place, settled });
         }
     }
 
@@ -175,7 +189,7 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn evidence(&self, signature: Signature) -> Option<Case> {
-        self.read(*self.evidence.get(&signature)?)?.evidence().cloned()
+        self.read(self.evidence.get(&signature)?.place)?.evidence().cloned()
     }
 
     /// The answer to a peer's query. Modules and timelines are not kept here.

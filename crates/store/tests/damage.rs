@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use cordon_host::{Catch, LoggedBlock, Record};
+use cordon_host::committee::{Note, Proof};
+use cordon_host::{Catch, LoggedBlock, Query, Record};
 use cordon_ledger::{
-    Batch, Block, BuildId, Digest, Entry, Epoch, Height, LogIndex, Quorum, Round, Signature,
+    Batch, Block, BuildId, Case, Digest, Entry, Epoch, Height, LogIndex, Quorum, Round, Signature,
 };
 use cordon_store::{Disk, Store};
 
@@ -130,6 +131,22 @@ fn a_captured_input_cannot_pass_itself_off_as_a_record() {
     let mut file = extended(&[], KEY, &[catch(extended(&[], [2; 32], &[block(1)])), block(2)]);
     file[0] ^= 1;
     assert_eq!(open(&file, KEY).2, [Record::Lost(true), block(2)]);
+}
+
+#[test]
+fn a_case_outlasts_the_log_being_written_again_unless_it_was_for_an_earlier_committee() {
+    let signature = Signature { build: BuildId(0), bug: [2; 16] };
+    let case = Case { signature, input: vec![1].into(), reports: Vec::new() };
+    let proof =
+        Record::Note(Height(2), Note::Proof(Entry::Signature(signature), Proof::Case(case)));
+    let Record::Block(second) = block(2) else { unreachable!() };
+    let second = Record::Block(LoggedBlock { epoch: Epoch(1), ..second });
+    let is_served = |file: &[u8]| open(file, KEY).0.serve(Query::Evidence(signature)).is_some();
+
+    assert!(!is_served(&extended(&[], KEY, &[proof.clone(), block(1), second.clone()])));
+    let mut file = extended(&[], KEY, &[block(1), proof, second.clone()]);
+    file[0] ^= 1;
+    assert!(is_served(&extended(&file, KEY, &[block(1), second])));
 }
 
 #[test]
