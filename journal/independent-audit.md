@@ -52,9 +52,12 @@ A kill keeps the page cache, and a vote that was lost shows from outside only if
 after a cut, before its host starts, and holds it against every certificate seen so far. It needs no help from the agent.
 
 - **The cuts missed the commits.** They were planned on whole seconds, the load ticks every half second, and so all ten
-  fell 0.2 s after a block. The count of disks caught in the middle of a commit, 0 of 448, showed it. No machines were left for another run.
+  fell 0.2 s after a block. The count of disks caught in the middle of a commit, 0 of 448, showed it. Later runs spread them over the tick, and caught 30 and 14.
 - **Ordinary hosts lost little**, 1.4 s of log at most, probably because the load has each save a catch every two seconds.
 - Three hosts reported a lost disk after a cut. They had been wiped 15 s earlier, and the mark had never cleared. That is fixed.
+- **A cut inside a call fooled the checker twice.** It noted a catch only with its answer, so one that a host had saved and later had certified looked as if nobody
+  had made it. And it dates a cut a second early, so a host that another fault had started in that second seemed to be back before the power went, and to refuse 43
+  calls. It now notes a catch before sending it, and dates the return from the cut itself. A second reader checked both against the record.
 
 ## Late at 72 hosts
 
