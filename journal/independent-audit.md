@@ -73,9 +73,9 @@ On the final code a quiet machine gave no miss in 1,487 outbreaks at 72 hosts, a
   The one [wrong answer at a handover](restarts.md) needs finer timing than a relay that cannot read votes has.
 
 **The fleet that is harmed at handovers failed `cordon audit`**, for one signature of 3,017, whose case the checker did get from some host.
-The record was not kept, so the cause is inferred. The store forgets a case that lies before the last handover in the file, and blocks that are fetched
-again after damage put a handover behind every case. The archive still counts those as held, and never asks for them. With one byte of block 1
+The record was not kept, so the cause is inferred. The store forgot a case that lay before the last handover in the file, and blocks that were fetched
+again after damage put a handover behind every case. The archive still counted those as held, and never asked for them. With one byte of block 1
 flipped, a seated member had 10 of its 30 cases 8 s after a restart; with an empty disk it had all 30. The check asks only for one copy, so it seldom sees this:
-four more runs of that fleet, of 400 s each, passed.
+four more runs of that fleet, of 400 s each, passed. Since *Keep a case when the log is written again* that member has all 30.
 
 The latest results are in [`docs/promises.md`](../docs/promises.md).
