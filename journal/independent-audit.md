@@ -78,4 +78,17 @@ again after damage put a handover behind every case. The archive still counted t
 flipped, a seated member had 10 of its 30 cases 8 s after a restart; with an empty disk it had all 30. The check asks only for one copy, so it seldom sees this:
 four more runs of that fleet, of 400 s each, passed. Since *Keep a case when the log is written again* that member has all 30.
 
+### After the fix
+
+The store now keeps a case for good once its certifying block has been written, or if the archive checked it. The archive notes the epoch in
+which each case was saved, and asks again if a later committee certifies the signature. `full --seconds 300 --seed 4` then ran once, and held every check,
+for 11,238 signatures. The miss was one in 18,317, so that run could well have passed without the fix: the bug is not proved to be its cause.
+
+A second reader found no way left for a restart or a handover to make the store forget a case that the archive counts as held. These gaps were found by reading, and not tried:
+
+- The store can keep a stale case: when the certifying block is first read behind a gap, and when a signature is revoked, allowed and certified again.
+  A member or custodian replaces it. Any other host serves it for good, and those who ask must check it, as they would a liar's.
+- A signer that loses the certifying block, and also a block up to the handover before it, forgets its sound case. It copies it again only as a member or custodian.
+- A case that rots while its host runs is not missed until the next start.
+
 The latest results are in [`docs/promises.md`](../docs/promises.md).
