@@ -10,7 +10,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cordon_host::gossip::Message::Blocks;
 use cordon_host::{Host, Message};
 use cordon_ledger::{Budget, Chain, Fleet, HostId, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
@@ -291,5 +290,5 @@ fn open(address: SocketAddr, peer: Option<SocketAddr>) -> io::Result<UdpSocket> 
 }
 
 fn is_push(message: &Message) -> bool {
-    matches!(message, Message::Gossip(Blocks { blocks, more: false, .. }) if blocks.len() == 1)
+    matches!(message, Message::Gossip(gossip) if gossip.pushed().is_some())
 }

@@ -52,6 +52,16 @@ pub enum Message {
     },
 }
 
+impl Message {
+    /// The height of the one block that this brings, if it is a push and no page of a catch-up.
+    pub fn pushed(&self) -> Option<Height> {
+        match self {
+            Self::Blocks { first, blocks, more: false } if blocks.len() == 1 => Some(*first),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub enum Output {
     Send(Vec<HostId>, Message),
@@ -149,8 +159,7 @@ impl Gossip {
     /// Whether `message` is a push of the next block that this host will check. A liar can have
     /// that said of one forgery, and is then shunned.
     pub fn is_news(&self, cx: Context, from: HostId, message: &Message) -> bool {
-        matches!(message, Message::Blocks { first, blocks, more: false }
-            if *first == cx.chain.height().next() && blocks.len() == 1)
+        message.pushed() == Some(cx.chain.height().next())
             && self.is_source(cx, from)
             && !self.puller.shuns(cx, from)
     }
