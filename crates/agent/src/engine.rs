@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use cordon_host::{Action, Input, LoggedBlock, Protocol, Query, Record, Reply, Ticket};
-use cordon_ledger::{Chain, Epoch, Installed, Time};
+use cordon_ledger::{Chain, Epoch, Installed, LogIndex, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
@@ -37,6 +37,7 @@ pub(crate) struct Engine {
     pub members_keys: Arc<MembersKeys>,
     /// Lends threads for whatever may block.
     pub workers: tokio::runtime::Handle,
+    pub enforced: Option<Box<dyn Fn(LogIndex)>>,
     pub started: Instant,
     pub state: State,
 }
@@ -247,6 +248,11 @@ impl Engine {
 
     fn install(&mut self, chain: &Chain, installed: &Installed) {
         self.agent.guard.add_signatures(chain, installed);
+        if let Some(enforced) = &self.enforced {
+            enforced(LogIndex(
+                installed.previous.0.0 + installed.block.batch.entries().len() as u64,
+            ));
+        }
         self.save(&Record::Block(LoggedBlock::new(installed, wall_clock_us())));
         let first = self.state.unlogged.map_or(installed.previous.0.0 + 1, |(first, _)| first);
         self.state.unlogged = Some((first, chain.last().0.0));

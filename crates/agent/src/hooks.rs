@@ -1,9 +1,9 @@
-//! Where the lab wraps an agent: around its sockets, its protocol and its syncs.
+//! Where the lab wraps an agent: around its sockets, its protocol, its syncs and its guard.
 
 use std::net::SocketAddr;
 
 use cordon_host::{Host, Protocol, Setup};
-use cordon_ledger::{HostId, Time};
+use cordon_ledger::{HostId, LogIndex, Time};
 
 pub struct Datagram {
     pub to: HostId,
@@ -30,4 +30,6 @@ pub struct Hooks {
     pub protocol: Option<Wrap>,
     /// Told the length of the data file after each sync, before anything relies on it.
     pub synced: Option<Box<dyn Fn(u64) + Send + Sync>>,
+    /// Told the last entry of each new block, once the guard enforces it.
+    pub enforced: Option<Box<dyn Fn(LogIndex)>>,
 }

@@ -100,6 +100,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         keys: Arc::new(keys),
         members_keys,
         workers,
+        enforced: hooks.enforced,
         started: Instant::now(),
         state: State::default(),
     };

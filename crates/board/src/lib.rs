@@ -67,6 +67,8 @@ pub enum Counter {
     Lies,
     /// The length of the data file at its last sync.
     SyncedBytes,
+    /// The last entry that the guard has taken in.
+    Enforced,
 }
 
 // The file, in words: a header, then one array for each per-host field, so that a host which

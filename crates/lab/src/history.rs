@@ -100,6 +100,11 @@ pub enum Record {
         entries: Vec<(u64, String)>,
     },
     Reading(Reading),
+    /// By `t`, the guards of these hosts had taken in the log up to `height`.
+    Enforcing {
+        hosts: Vec<HostId>,
+        height: u64,
+    },
     /// A host says that the signature at `index` reached `stage` at `t`.
     Milestone {
         host: HostId,

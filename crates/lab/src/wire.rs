@@ -34,12 +34,16 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
     let board = Arc::new(board);
     let wire = Wan { board: board.clone(), me, held: BTreeMap::new(), sent: 0 };
     let plot = Box::new(BoardPlot::new(board.clone(), me, config, dir));
+    let post = |counter| {
+        let board = board.clone();
+        move |value| board.counter(me, counter).store(value, SeqCst)
+    };
+    let enforced = post(Counter::Enforced);
     Ok(Hooks {
         wire: Some(Box::new(wire)),
         protocol: Some(Box::new(|host, setup| Box::new(Liar::new(host, setup, plot)))),
-        synced: Some(Box::new(move |bytes| {
-            board.counter(me, Counter::SyncedBytes).store(bytes, SeqCst)
-        })),
+        synced: Some(Box::new(post(Counter::SyncedBytes))),
+        enforced: Some(Box::new(move |index| enforced(index.0))),
     })
 }
 

@@ -34,7 +34,22 @@ impl<'a> Log<'a> {
                 _ => {}
             }
         }
+        for line in lines {
+            if let Record::Enforcing { hosts, height } = &line.record {
+                log.seen_enforcing(hosts, *height, line.t);
+            }
+        }
         log
+    }
+
+    /// A host that lost an entry in a power cut gives the time at which it fetched it again.
+    /// The lab may have seen it earlier, but that never stands in for showing the entry at all.
+    fn seen_enforcing(&mut self, hosts: &[HostId], height: u64, by: Micros) {
+        for (_, times) in self.enforced.iter_mut().filter(|(index, _)| **index <= height) {
+            for host in hosts {
+                times.entry(*host).and_modify(|at| *at = by.min(*at));
+            }
+        }
     }
 
     pub fn index_of(&self, service: &str, bug: &str) -> Option<u64> {

@@ -191,6 +191,22 @@ fn the_deadline_is_one_second_to_confirm_and_two_to_the_last_host() {
 }
 
 #[test]
+fn a_time_lost_in_a_power_cut_is_taken_from_when_the_lab_saw_the_guard_enforce() {
+    let refetched = |shown_ms, seen_ms, hosts: &[HostId], height| {
+        let mut story = Story::new();
+        let seen = Record::Enforcing { hosts: hosts.into(), height };
+        story.enforces(&[7], shown_ms).at(seen_ms, seen);
+        story
+    };
+    let outcome = refetched(Some(8000), 1300, &[7], 1).breaks(&[]);
+    assert_eq!(outcome.outbreaks[0].immunity_ms.max, Some(300.0));
+    refetched(Some(8000), 3001, &[7], 1).breaks(&[Deadline]);
+    refetched(Some(8000), 1300, &[6], 1).breaks(&[Deadline]);
+    refetched(Some(8000), 1300, &[7], 0).breaks(&[Deadline]);
+    refetched(None, 1300, &[7], 1).breaks(&[Deadline]);
+}
+
+#[test]
 fn a_certificate_at_a_traitor_does_not_stop_the_clock() {
     let mut story = Story::new();
     story.enforces(&EVERYONE[1..], Some(2500)).fault(0, None, lying(), &[0]).breaks(&[Deadline]);

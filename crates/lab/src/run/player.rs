@@ -95,8 +95,16 @@ impl Player {
         self.mark_disks();
         self.meter.weigh_idle();
         stage.record(Record::Ready { cores: crate::cores() as u32 });
-        tokio::spawn(async move { stage.watch().await });
+        self.keep_watch();
         Ok(())
+    }
+
+    fn keep_watch(&self) {
+        let (watching, glancing) = (self.stage.clone(), self.stage.clone());
+        tokio::spawn(async move { watching.watch().await });
+        if self.stage.outside_faults {
+            tokio::spawn(async move { glancing.glance().await });
+        }
     }
 
     /// Starts again what should be running, on the disks as they are, without waiting.
@@ -110,7 +118,7 @@ impl Player {
         for step in stage.world.lock().playing.clone() {
             self.stream(step);
         }
-        tokio::spawn(async move { stage.watch().await });
+        self.keep_watch();
         Ok(())
     }
 

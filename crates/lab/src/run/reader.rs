@@ -4,8 +4,11 @@
 //! when it began to enforce an entry, and the lab reads that afterwards, or just before it takes
 //! the host away.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use cordon_board::Counter;
 use futures_util::{StreamExt, stream};
 
 use super::stage::Stage;
@@ -20,6 +23,8 @@ const WHOLE_ENTRIES_MAX: u64 = 1_000_000;
 
 /// Calls in flight in a sweep: enough to keep the cores busy, and no more.
 const SWEEP_WIDTH: usize = 32;
+
+const GLANCE_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Depth {
@@ -105,6 +110,25 @@ impl Stage {
         if !seen.contains(&entry) {
             seen.insert(entry.clone());
             self.record(Record::Entry { host, entry });
+        }
+    }
+
+    /// Records how far the guards have got, as they go. Reading every host takes seconds, and a
+    /// power cut in that time takes the hosts' own notes with it.
+    pub async fn glance(&self) {
+        let mut known: Vec<_> = self.fleet.layout.local().map(|host| (host, 0)).collect();
+        loop {
+            tokio::time::sleep(GLANCE_EVERY).await;
+            let mut moved = BTreeMap::<u64, Vec<HostId>>::new();
+            for (host, known) in &mut known {
+                let height = self.board.counter(*host, Counter::Enforced).load(SeqCst);
+                if std::mem::replace(known, height) < height {
+                    moved.entry(height).or_default().push(*host);
+                }
+            }
+            for (height, hosts) in moved {
+                self.record(Record::Enforcing { hosts, height });
+            }
         }
     }
 
