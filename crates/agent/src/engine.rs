@@ -191,11 +191,9 @@ impl Engine {
                 };
                 return message.map(|message| Input::Served { to, message });
             }
-            Action::FindSigners { signature, index } => {
-                let store = lock(&agent.store);
-                return store
-                    .block(store.height_of(index))
-                    .map(|block| Input::Signers { signature, signers: block.signers });
+            Action::FindSigners { signature, height } => {
+                let block = lock(&agent.store).block(height);
+                return block.map(|block| Input::Signers { signature, signers: block.signers });
             }
             Action::Reply(ticket, reply) => {
                 // The client may have hung up.

@@ -151,12 +151,11 @@ fn add_block(
         logged.block.batch.hashed(logged.previous).filter(|entry| entry.0 >= from)
     {
         let signature = entry.signature().map(|signature| {
-            let reporters =
-                lock(&agent.store).evidence(signature).map(|case| case.reporters().collect());
+            let case = lock(&agent.store).evidence(logged.height, signature);
             SignatureEntry {
                 service: services.get(signature.build.0 as usize).cloned().unwrap_or_default(),
                 bug: hex::encode(signature.bug),
-                reporters,
+                reporters: case.map(|case| case.reporters().collect()),
                 timeline: lock(&agent.timeline).of(signature),
             }
         });
@@ -181,10 +180,11 @@ pub(crate) fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
     let (_, _, entry) =
         logged.block.batch.hashed(logged.previous).find(|entry| entry.0 == index)?;
     let signature = entry.signature()?;
+    let case = store.evidence(logged.height, signature);
     let timeline = Timeline {
         stages: lock(&agent.timeline).of(signature).unwrap_or_default(),
         enforced_at_us: logged.enforced_at_us,
-        reporters: store.evidence(signature).iter().flat_map(|case| case.reporters()).collect(),
+        reporters: case.iter().flat_map(|case| case.reporters()).collect(),
     };
     Some(Message::Timeline(index, timeline))
 }

@@ -413,7 +413,7 @@ impl Agreement {
         for Cast { round, phase, head } in self.rules.take_casts() {
             let batch = head
                 .map(|head| self.batches.get(head).expect("it was proposed in this round").clone());
-            batch.iter().for_each(|batch| pool.save_proofs(cx, batch, out));
+            batch.iter().for_each(|batch| pool.save_proofs(cx.chain.height().next(), batch, out));
             let intent = Intent { round, phase, batch };
             let note = match (phase, head) {
                 (Phase::Precommit, Some(head)) => Note::Lock(

@@ -312,14 +312,9 @@ impl Member {
         self.read_ballots(cx);
     }
 
-    /// `batch` has changed who may report. Returns the cases that are left, to be made again.
-    pub fn give_up_cases(
-        &mut self,
-        cx: Context,
-        batch: &Batch,
-        out: &mut Vec<Output>,
-    ) -> Vec<Case> {
-        self.pool.save_proofs(cx, batch, out);
+    /// The block has changed who may report. Returns the cases that are left, to be made again.
+    pub fn give_up_cases(&mut self, installed: &Installed, out: &mut Vec<Output>) -> Vec<Case> {
+        self.pool.save_proofs(installed.height, &installed.block.batch, out);
         self.pool.take_cases()
     }
 

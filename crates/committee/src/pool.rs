@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Batch, Case, Context, Entry, Replayed, Seat, Signature, Time};
+use cordon_ledger::{Batch, Case, Context, Entry, Height, Replayed, Seat, Signature, Time};
 
 use crate::{Message, Note, Output, Proof};
 
@@ -210,21 +210,22 @@ impl Pool {
         }
     }
 
-    pub fn save_proofs(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
+    /// `height` is the block's for which they were checked.
+    pub fn save_proofs(&mut self, height: Height, batch: &Batch, out: &mut Vec<Output>) {
         for entry in batch.entries() {
             if let Some(candidate) =
                 self.checked.get_mut(entry).filter(|candidate| !candidate.saved)
             {
                 candidate.saved = true;
                 let note = Note::Proof(entry.clone(), candidate.proof.clone());
-                out.push(Output::Save(cx.chain.height().next(), note));
+                out.push(Output::Save(height, note));
             }
         }
     }
 
     /// Keeps the evidence for what was just certified, and forgets what no longer applies.
     pub fn on_installed(&mut self, cx: Context, batch: &Batch, out: &mut Vec<Output>) {
-        self.save_proofs(cx, batch, out);
+        self.save_proofs(cx.chain.height(), batch, out);
         // An order may have changed a nominee's identity, and nobody else could check its old seal.
         let ordered = batch.order().is_some();
         self.checked.retain(|entry, _| match entry {

@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use cordon_ledger::{BugId, Case, Chain, Context, Epoch, HostId, Installed, Signature, Time};
+use cordon_ledger::{BugId, Case, Context, Height, HostId, Installed, Signature, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
 use crate::modules::Modules;
-use crate::{Action, Job, Message, Record};
+use crate::{Action, Cases, Job, Message, Record};
 
 /// Copying must outrun the loss of disks, and yet not trouble an outbreak: so many cases at a
 /// time, and a pause that grows with the bytes that come back.
@@ -30,30 +30,8 @@ const INSTALL_PAUSE: Time = Time::from_millis(300);
 const FIRST_PASS_AGAIN: Time = Time::from_millis(300);
 const PASS_AGAIN: Time = Time::from_secs(2);
 
-/// The cases on this host's disk, each with the epoch in which it was saved.
-#[derive(Default)]
-pub(crate) struct Held(BTreeMap<Signature, Epoch>);
-
-impl Held {
-    pub fn add(&mut self, chain: &Chain, signature: Signature) {
-        self.0.insert(signature, chain.committee().epoch());
-    }
-
-    /// A case made for an earlier committee may not be what the one of `epoch` certified. The
-    /// store may then forget it, so it must be copied again.
-    pub fn on_certified(&mut self, epoch: Epoch, signature: Signature) {
-        if self.0.get(&signature).is_some_and(|&saved| saved < epoch) {
-            self.0.remove(&signature);
-        }
-    }
-
-    fn contains(&self, signature: &Signature) -> bool {
-        self.0.contains_key(signature)
-    }
-}
-
 pub(crate) struct Archive {
-    held: Held,
+    held: Cases<()>,
     /// What this host should keep, as a member or a custodian, and does not. With how often it
     /// has asked for each.
     missing: BTreeMap<Signature, u8>,
@@ -61,36 +39,43 @@ pub(crate) struct Archive {
     last_asked: Option<Signature>,
     /// Newest first.
     asked: VecDeque<Signature>,
-    /// The first is in the sandbox.
-    replaying: VecDeque<Case>,
+    /// Each with the height for which it was checked. The first is in the sandbox.
+    replaying: VecDeque<(Height, Case)>,
     due: Time,
 }
 
 impl Archive {
     /// A custodian whose disk has lost a case, or never got it, fetches it again.
-    pub fn new(cx: Context, held: Held) -> Self {
-        let lacks =
-            |&signature: &Signature| is_custodian(cx, signature) && !held.contains(&signature);
-        let missing = cx.chain.services().ever_certified().filter(lacks).map(|s| (s, 0)).collect();
-        Self {
+    pub fn new(cx: Context, held: Cases<()>) -> Self {
+        let mut archive = Self {
             held,
-            missing,
+            missing: BTreeMap::new(),
             last_asked: None,
             asked: VecDeque::new(),
             replaying: VecDeque::new(),
             due: cx.now + START_AFTER,
-        }
+        };
+        archive.keep(cx, cx.chain.services().ever_certified().filter(|&s| is_custodian(cx, s)));
+        archive
     }
 
-    pub fn on_saved(&mut self, chain: &Chain, signature: Signature) {
-        self.missing.remove(&signature);
-        self.held.add(chain, signature);
+    /// Every record that may hold a case goes to the disk this way.
+    pub fn save(&mut self, cx: Context, record: Record, out: &mut Vec<Action>) {
+        self.held.add(&record, ());
+        if let Some((_, case)) = record.case().filter(|(_, case)| self.holds(cx, case.signature)) {
+            self.missing.remove(&case.signature);
+        }
+        out.push(Action::Save(record));
+    }
+
+    fn holds(&self, cx: Context, signature: Signature) -> bool {
+        cx.chain.certified_in(signature).and_then(|at| self.held.get(at, signature)).is_some()
     }
 
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
         self.missing.retain(|&signature, _| is_custodian(cx, signature));
         if seated {
-            self.keep(cx.chain.services().ever_certified());
+            self.keep(cx, cx.chain.services().ever_certified());
         }
         self.due = cx.now + START_AFTER;
     }
@@ -100,16 +85,17 @@ impl Archive {
         if self.missing.is_empty() {
             (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
         }
-        for signature in installed.block.batch.signatures() {
-            self.held.on_certified(installed.committee.epoch(), signature);
-        }
         let all = installed.block.batch.signatures();
-        self.keep(all.filter(|&signature| seated || is_custodian(cx, signature)));
+        self.keep(cx, all.filter(|&signature| seated || is_custodian(cx, signature)));
     }
 
-    fn keep(&mut self, signatures: impl Iterator<Item = Signature>) {
-        for signature in signatures.filter(|signature| !self.held.contains(signature)) {
-            self.missing.entry(signature).or_default();
+    fn keep(&mut self, cx: Context, signatures: impl Iterator<Item = Signature>) {
+        for signature in signatures {
+            if self.holds(cx, signature) {
+                self.missing.remove(&signature);
+            } else {
+                self.missing.entry(signature).or_default();
+            }
         }
     }
 
@@ -128,18 +114,17 @@ impl Archive {
         };
         self.due = cx.now + pause;
         for signature in window {
-            let services = cx.chain.services();
-            match services.certified_at(signature).zip(services.build(signature.build)) {
+            match cx.chain.certified_in(signature).zip(cx.chain.services().build(signature.build)) {
                 None => drop(self.missing.remove(&signature)),
                 // A retired build's module is fetched for this alone, and then kept for audits.
                 Some((_, build)) if !modules.has(build.module.digest) => {
                     modules.want(&build.module, None, out)
                 }
-                Some((index, _)) => {
+                Some((height, _)) => {
                     self.missing.entry(signature).and_modify(|asks| *asks = asks.saturating_add(1));
                     self.asked.truncate(ASKED_MAX - 1);
                     self.asked.push_front(signature);
-                    out.push(Action::FindSigners { signature, index });
+                    out.push(Action::FindSigners { signature, height });
                 }
             }
         }
@@ -175,10 +160,11 @@ impl Archive {
         self.due = (self.due + pause).min(self.due.max(cx.now + PAUSE_MAX));
         if self.missing.contains_key(&case.signature)
             && self.replaying.len() < 2 * WINDOW
-            && self.replaying.iter().all(|other| other.signature != case.signature)
+            && self.replaying.iter().all(|(_, other)| other.signature != case.signature)
             && case.backs_the_log(cx.chain)
+            && let Some(height) = cx.chain.certified_in(case.signature)
         {
-            self.replaying.push_back(case);
+            self.replaying.push_back((height, case));
             if self.replaying.len() == 1 {
                 self.replay_next(cx, out);
             }
@@ -186,7 +172,7 @@ impl Archive {
     }
 
     fn replay_next(&self, cx: Context, out: &mut Vec<Action>) {
-        if let Some(case) = self.replaying.front()
+        if let Some((_, case)) = self.replaying.front()
             && let Some(build) = cx.chain.services().build(case.signature.build)
         {
             out.push(Action::Replay {
@@ -198,11 +184,10 @@ impl Archive {
     }
 
     pub fn on_replayed(&mut self, cx: Context, bugs: &[BugId], out: &mut Vec<Action>) {
-        if let Some(case) =
-            self.replaying.pop_front().filter(|case| bugs.contains(&case.signature.bug))
+        if let Some((height, case)) = self.replaying.pop_front()
+            && bugs.contains(&case.signature.bug)
         {
-            self.on_saved(cx.chain, case.signature);
-            out.push(Action::Save(Record::Evidence(case)));
+            self.save(cx, Record::Case(height, case), out);
         }
         self.replay_next(cx, out);
     }

@@ -145,7 +145,7 @@ impl Host {
             keys: TermKeys::new(setup.term_keys),
             catches: Catches::default(),
             modules,
-            archive: Archive::new(cx, disk.evidence),
+            archive: Archive::new(cx, disk.cases),
             allowances: Allowances::default(),
             syncs: VecDeque::new(),
             out,

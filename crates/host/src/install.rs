@@ -70,9 +70,7 @@ impl Host {
         self.notes.remove(&installed.height);
         if let Some(member) = &mut self.member {
             if reporters_changed {
-                for case in
-                    member.give_up_cases(cx, &installed.block.batch, &mut self.out.committee)
-                {
+                for case in member.give_up_cases(&installed, &mut self.out.committee) {
                     self.intake.inherit(cx, case, &mut self.out.intake);
                 }
             }

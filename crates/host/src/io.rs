@@ -100,7 +100,7 @@ pub enum Action {
     },
     FindSigners {
         signature: Signature,
-        index: LogIndex,
+        height: Height,
     },
     /// Make a random key for this epoch's term, durably, beside the host's identity.
     MakeTermKey(Epoch),
@@ -126,7 +126,8 @@ pub enum Query {
         first: Height,
         last: Height,
     },
-    Evidence(Signature),
+    /// The case with which the block at this height certified the signature.
+    Evidence(Height, Signature),
     Module {
         digest: Digest,
         offset: u32,

@@ -8,12 +8,13 @@
 //! | `io`, `message`, `record` | what goes in and out: of the shell, the wire and the disk |
 //! | `host`, `route`, `install` | one step: who gets each message, and what a new block changes |
 //! | `recovery`, `roll`, `answers`, `vouch`, `standing` | from a start to being ready, and seated |
-//! | `catches`, `archive`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
+//! | `catches`, `archive`, `cases`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
 //! | `allowance` | how much it sends to those who ask |
 
 mod allowance;
 mod answers;
 mod archive;
+mod cases;
 mod catches;
 mod host;
 mod install;
@@ -32,6 +33,7 @@ pub use cordon_committee as committee;
 pub use cordon_gossip as gossip;
 pub use cordon_intake as intake;
 
+pub use cases::Cases;
 pub use host::{Host, Setup, Status};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
 pub use message::{Message, Presence, Timeline};

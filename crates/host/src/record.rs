@@ -12,21 +12,13 @@ pub enum Record {
     Block(LoggedBlock),
     /// A member's proofs, votes and locks for the block at this height.
     Note(Height, Note),
-    /// Evidence taken over from an earlier committee.
-    Evidence(Case),
+    /// A copy as earlier versions wrote it. It is still read, since it may be the last.
+    UndatedCase(Case),
     Catch(Catch),
     /// Whether this disk is known to have lost something that the host has not yet made good.
     Lost(bool),
-}
-
-impl Record {
-    pub fn evidence(&self) -> Option<&Case> {
-        match self {
-            Self::Evidence(case)
-            | Self::Note(_, Note::Proof(_, cordon_committee::Proof::Case(case))) => Some(case),
-            _ => None,
-        }
-    }
+    /// A copy of the evidence for a signature that the block at this height certified.
+    Case(Height, Case),
 }
 
 /// A block, with what it takes to show it without reading the log before it.

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use cordon_committee::{Intent, Note};
 use cordon_ledger::{Chain, Entry, Height, HostId, Recall, Standing};
 
-use crate::archive::Held;
-use crate::{Catch, LoggedBlock, Record};
+use crate::{Cases, Catch, LoggedBlock, Record};
 
 /// Bounds memory when the log has a gap. More heights than this are never left unsynced.
 const NOTED_HEIGHTS_MAX: usize = 16;
@@ -19,7 +18,7 @@ pub struct Recovery {
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) voted_through: Height,
     pub(crate) catches: Vec<Catch>,
-    pub(crate) evidence: Held,
+    pub(crate) cases: Cases<()>,
     pub(crate) lost: bool,
 }
 
@@ -31,19 +30,21 @@ impl Recovery {
             notes: BTreeMap::new(),
             voted_through: Height(0),
             catches: Vec::new(),
-            evidence: Held::default(),
+            cases: Cases::default(),
             lost: false,
         }
     }
 
     pub fn add(&mut self, record: Record) {
-        record.evidence().inspect(|case| self.evidence.add(self.log.unproved(), case.signature));
+        self.cases.add(&record, ());
         match record {
             Record::Block(logged) if logged.height == self.chain().height().next() => {
                 self.install(logged)
             }
             // Blocks after a gap are of no use; they will be fetched again.
             Record::Block(_) => {}
+            // Evidence from a member that had the block before it could vote.
+            Record::Note(height, Note::Proof(..)) if height <= self.chain().height() => {}
             Record::Note(height, note) => {
                 if !matches!(note, Note::Proof(..)) {
                     self.voted_through = self.voted_through.max(height);
@@ -58,7 +59,7 @@ impl Recovery {
             }
             Record::Catch(catch) => self.catches.push(catch),
             Record::Lost(lost) => self.lost = lost,
-            Record::Evidence(_) => {}
+            Record::Case(..) | Record::UndatedCase(_) => {}
         }
     }
 
@@ -68,9 +69,6 @@ impl Recovery {
     }
 
     fn install(&mut self, logged: LoggedBlock) {
-        for signature in logged.block.batch.signatures() {
-            self.evidence.on_certified(logged.epoch, signature);
-        }
         // A block that does not follow is of another fleet's log.
         if !self.log.add(logged.block, logged.previous) {
             self.lost = true;

@@ -56,10 +56,15 @@ impl Host {
                     member.submit(cx, from, entry, &mut self.out.committee);
                 }
             }
+            // An exploit is shown only once it has been certified.
             Message::WantEvidence(signature)
-                if operator || self.chain.committee().has(from) || self.keeps(from, signature) =>
+                if operator
+                    || self.chain.committee().has(from)
+                    || self.chain.fleet().custodians(signature).contains(&from) =>
             {
-                self.serve(from, Query::Evidence(signature));
+                if let Some(height) = self.chain.certified_in(signature) {
+                    self.serve(from, Query::Evidence(height, signature));
+                }
             }
             Message::Evidence(case) => self.archive.on_evidence(cx, case, &mut self.out.actions),
             Message::WantModule { digest, offset } => {
@@ -112,12 +117,6 @@ impl Host {
                 }
             }
         }
-    }
-
-    /// A custodian is shown an exploit only once it has been certified.
-    fn keeps(&self, host: HostId, signature: Signature) -> bool {
-        self.chain.services().certified_at(signature).is_some()
-            && self.chain.fleet().custodians(signature).contains(&host)
     }
 
     fn serve(&mut self, to: HostId, query: Query) {
@@ -250,11 +249,7 @@ impl Host {
                 }
                 committee::Output::Answer(..) => {}
                 committee::Output::Save(height, note) => {
-                    let record = Record::Note(height, note);
-                    record
-                        .evidence()
-                        .inspect(|case| self.archive.on_saved(&self.chain, case.signature));
-                    self.out.actions.push(Action::Save(record));
+                    self.archive.save(cx, Record::Note(height, note), &mut self.out.actions)
                 }
                 committee::Output::Sync => self.sync(AfterSync::Vote(epoch)),
                 committee::Output::Replay { from, case } => {

@@ -56,6 +56,8 @@ pub struct Chain {
     rotation: Rotation,
     /// The committees that have certified a signature, each by the index of its first.
     certifiers: BTreeMap<LogIndex, (Epoch, Arc<[HostId]>)>,
+    /// For each block, the index of the entry before it.
+    starts: Vec<LogIndex>,
     height: Height,
     last: (LogIndex, Digest),
     serial: u64,
@@ -75,6 +77,7 @@ impl Chain {
             services,
             rotation,
             certifiers: BTreeMap::new(),
+            starts: Vec::new(),
             height: Height(0),
             last,
             serial: 0,
@@ -101,6 +104,12 @@ impl Chain {
     /// Who sat when the signature at `index` was certified.
     pub fn certifiers(&self, index: LogIndex) -> &[HostId] {
         self.certifiers.range(..=index).next_back().map_or(&[], |(_, (_, hosts))| hosts)
+    }
+
+    /// The last block that certified `signature`, whatever has become of it since.
+    pub fn certified_in(&self, signature: Signature) -> Option<Height> {
+        let index = self.services.certified_at(signature)?;
+        Some(Height(self.starts.partition_point(|&before| before < index) as u64))
     }
 
     /// The next committee, while a handover is under way.
@@ -196,6 +205,7 @@ impl Chain {
     pub fn install(&mut self, certified: Certified) -> Installed {
         assert_eq!(certified.previous, self.last.1, "blocks are installed in log order");
         self.height = self.height.next();
+        self.starts.push(self.last.0);
         let installed = Installed {
             block: certified.block,
             height: self.height,

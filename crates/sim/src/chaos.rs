@@ -1,5 +1,6 @@
 //! One random script: a storm of faults around several outbreaks and a rotation, then a calm in
 //! which everything owed must be done, and a last outbreak that must meet its deadlines.
+//! At the end the evidence must be where it belongs.
 //!
 //! Each seed leaves some kinds of fault out altogether, so that the rest go deeper.
 
@@ -119,7 +120,8 @@ impl Chaos {
         self.stranded.clear();
         self.calm()?;
         self.settle()?;
-        self.timed_outbreak()
+        self.timed_outbreak()?;
+        self.world.expect_evidence(RECOVERY)
     }
 
     /// Up to f traitors among the eligible hosts, members first, and every other host.

@@ -84,6 +84,16 @@ impl FakeDisk {
         state.cache = state.platter.clone();
     }
 
+    /// Changes a byte wherever `bytes` have been written. Returns whether they were anywhere.
+    pub fn rot(&self, bytes: &[u8]) -> bool {
+        let state = &mut *self.state();
+        std::mem::take(&mut state.dirty).into_iter().for_each(|range| state.persist(range));
+        let places: Vec<_> = memchr::memmem::find_iter(&state.platter, bytes).collect();
+        places.iter().for_each(|&at| state.platter[at] ^= 1);
+        state.cache = state.platter.clone();
+        !places.is_empty()
+    }
+
     pub fn lose(&self, loss: Loss, dice: &mut impl Rng) {
         self.cut_power(dice);
         let state = &mut *self.state();

@@ -12,7 +12,7 @@
 //! | `network`, `disk`, `sandbox`, `seals` | the fakes |
 //! | `operator` | signed orders, sent until the log has them |
 //! | `cabal` | traitors and lying hosts, who see everything and act as one |
-//! | `judge` | the promises |
+//! | `judge`, `evidence` | the promises: at every step, and at the end |
 //! | `chaos`, `sweep` | one random script, and many |
 //! | `pressure` | how long confirmation takes when traitors keep members split |
 //! | `handover` | how long it takes when the committee changes under it |
@@ -20,6 +20,7 @@
 mod cabal;
 pub mod chaos;
 mod disk;
+mod evidence;
 pub mod handover;
 mod judge;
 mod network;

@@ -307,9 +307,8 @@ impl World {
                 let message = self.machines[at].process().store.serve(query);
                 return Ok(message.map(|message| Input::Served { to, message }));
             }
-            Action::FindSigners { signature, index } => {
-                let store = &self.machines[at].process().store;
-                let block = store.block(store.height_of(index));
+            Action::FindSigners { signature, height } => {
+                let block = self.machines[at].process().store.block(height);
                 return Ok(block.map(|block| Input::Signers { signature, signers: block.signers }));
             }
             Action::Replay { job, input, .. } => {

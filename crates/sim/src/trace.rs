@@ -88,7 +88,9 @@ pub(crate) fn record(record: &Record) -> String {
         Record::Note(height, Note::Proof(proved, _)) => {
             format!("#{height} proof {}", entry(proved))
         }
-        Record::Evidence(case) => format!("evidence bug {}", sandbox::number(case.signature)),
+        Record::Case(height, case) => {
+            format!("#{height} case of bug {}", sandbox::number(case.signature))
+        }
         Record::Catch(_) => "its catch".to_owned(),
         other => format!("{other:?}"),
     }

@@ -5,8 +5,8 @@ use std::collections::BinaryHeap;
 use std::fmt;
 use std::sync::Arc;
 
-use cordon_host::{Catch, Host, Input, Ticket};
-use cordon_ledger::{BuildId, Case, Chain, Height, HostId, Roster, Time, Verifier};
+use cordon_host::{Catch, Host, Input, LoggedBlock, Ticket};
+use cordon_ledger::{BuildId, Case, Chain, Height, HostId, Roster, Time, Verifier, encode};
 use rand::{RngExt, SeedableRng};
 
 use crate::cabal::Cabal;
@@ -230,8 +230,19 @@ impl World {
         self.judge.owed.iter().all(|&(_, bug)| self.is_certified(bug))
     }
 
+    /// What the host would give to someone who asked.
     pub fn evidence(&self, host: HostId, bug: u32) -> Option<Case> {
-        self.machine(host).process.as_ref()?.store.evidence(sandbox::signature(bug))
+        self.case_for(host, self.host(host)?.chain().certified_in(sandbox::signature(bug))?, bug)
+    }
+
+    /// Whether the host has saved a case for the bug, certified or not.
+    pub fn has_a_case(&self, host: HostId, bug: u32) -> bool {
+        (1..=self.chain().height().next().0)
+            .any(|at| self.case_for(host, Height(at), bug).is_some())
+    }
+
+    fn case_for(&self, host: HostId, height: Height, bug: u32) -> Option<Case> {
+        self.machine(host).process.as_ref()?.store.evidence(height, sandbox::signature(bug))
     }
 
     /// The epochs of the term keys that a break-in would find.
@@ -293,6 +304,16 @@ impl World {
         if mark_too {
             self.machines[home].high_water = Height(0);
         }
+        self.judge.on_disk_lost(host);
+    }
+
+    /// Stops the host, and spoils that one record of its store.
+    pub fn damage_block(&mut self, host: HostId, height: Height) {
+        note!(self, "h{host} LOSES BLOCK #{height}");
+        self.crash(host);
+        let logged = LoggedBlock::new(&self.log()[height.0 as usize - 1].installed, 0);
+        let start = encode(&(logged.height, logged.epoch, logged.previous));
+        assert!(self.machine(host).disk.rot(&start), "h{host} has not written #{height}");
         self.judge.on_disk_lost(host);
     }
 

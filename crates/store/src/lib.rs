@@ -6,12 +6,11 @@
 
 mod frame;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use cordon_host::{LoggedBlock, Message, Query, Record, gossip};
-use cordon_ledger::{Case, Epoch, Height, LogIndex, Signature};
+use cordon_host::{Cases, LoggedBlock, Message, Query, Record, gossip};
+use cordon_ledger::{Case, Height, LogIndex, Signature};
 
 use frame::{Frame, Key};
 
@@ -32,12 +31,6 @@ struct Place {
     bytes: u32,
 }
 
-struct Evidence {
-    place: Place,
-    /// It is known to be a case that the certifying committee could take.
-    settled: bool,
-}
-
 pub struct Store<D> {
     disk: Arc<D>,
     key: Key,
@@ -47,9 +40,7 @@ pub struct Store<D> {
     unflushed: Vec<u8>,
     /// By height from 1, each with the index of the entry before it.
     blocks: Vec<(LogIndex, Place)>,
-    evidence: BTreeMap<Signature, Evidence>,
-    /// The last block's epoch, and where in the file the handover to it is.
-    epoch: (Epoch, u64),
+    cases: Cases<Place>,
 }
 
 /// A write that needs no access to the store, so that nobody waits while the disk does.
@@ -86,8 +77,7 @@ impl<D: Disk> Store<D> {
             written: size,
             unflushed: Vec::new(),
             blocks: Vec::new(),
-            evidence: BTreeMap::new(),
-            epoch: (Epoch(0), 0),
+            cases: Cases::default(),
         };
         let (mut window, mut start, mut at) = (Vec::new(), 0, 0);
         let mut damaged = false;
@@ -124,28 +114,9 @@ impl<D: Disk> Store<D> {
                 (logged.height.0 as usize).checked_sub(1).filter(|&n| n <= self.blocks.len())
         {
             self.blocks.truncate(before);
-            if std::mem::replace(&mut self.epoch.0, logged.epoch) != logged.epoch {
-                self.epoch.1 = self.blocks.last().map_or(0, |(_, handover)| handover.offset);
-            }
-            // A case made for an earlier committee is not what this one certified.
-            let is_stale = |case: &Evidence| !case.settled && case.place.offset < self.epoch.1;
-            for signature in logged.block.batch.signatures() {
-                if self.evidence.get(&signature).is_some_and(is_stale) {
-                    self.evidence.remove(&signature);
-                }
-            }
             self.blocks.push((logged.previous.0, place));
         }
-        // After damage the log is written again, and then every old case comes before a handover.
-        if let Record::Block(logged) = record {
-            for signature in logged.block.batch.signatures() {
-                self.evidence.entry(signature).and_modify(|case| case.settled = true);
-            }
-        }
-        if let Some(case) = record.evidence() {
-            let settled = matches!(record, Record::Evidence(_));
-            self.evidence.insert(case.signature, Evidence { place, settled });
-        }
+        self.cases.add(record, place);
     }
 
     pub fn append(&mut self, record: &Record) {
@@ -188,8 +159,9 @@ impl<D: Disk> Store<D> {
         Height(self.blocks.partition_point(|(before, _)| *before < index) as u64)
     }
 
-    pub fn evidence(&self, signature: Signature) -> Option<Case> {
-        self.read(self.evidence.get(&signature)?.place)?.evidence().cloned()
+    /// The case with which the block at `height` certified `signature`.
+    pub fn evidence(&self, height: Height, signature: Signature) -> Option<Case> {
+        Some(self.read(*self.cases.get(height, signature)?)?.case()?.1.clone())
     }
 
     /// The answer to a peer's query. Modules and timelines are not kept here.
@@ -209,7 +181,9 @@ impl<D: Disk> Store<D> {
                 let page = gossip::Message::Blocks { first: first.max(Height(1)), blocks, more };
                 (bytes > 0).then_some(Message::Gossip(page))
             }
-            Query::Evidence(signature) => self.evidence(signature).map(Message::Evidence),
+            Query::Evidence(height, signature) => {
+                self.evidence(height, signature).map(Message::Evidence)
+            }
             Query::Module { .. } | Query::Timeline(_) => None,
         }
     }

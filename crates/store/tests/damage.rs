@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use cordon_host::committee::{Note, Proof};
-use cordon_host::{Catch, LoggedBlock, Query, Record};
+use cordon_host::{Catch, LoggedBlock, Message, Query, Record};
 use cordon_ledger::{
     Batch, Block, BuildId, Case, Digest, Entry, Epoch, Height, LogIndex, Quorum, Round, Signature,
 };
@@ -133,20 +133,45 @@ fn a_captured_input_cannot_pass_itself_off_as_a_record() {
     assert_eq!(open(&file, KEY).2, [Record::Lost(true), block(2)]);
 }
 
-#[test]
-fn a_case_outlasts_the_log_being_written_again_unless_it_was_for_an_earlier_committee() {
+fn case(variant: u8) -> Case {
     let signature = Signature { build: BuildId(0), bug: [2; 16] };
-    let case = Case { signature, input: vec![1].into(), reports: Vec::new() };
-    let proof =
-        Record::Note(Height(2), Note::Proof(Entry::Signature(signature), Proof::Case(case)));
-    let Record::Block(second) = block(2) else { unreachable!() };
-    let second = Record::Block(LoggedBlock { epoch: Epoch(1), ..second });
-    let is_served = |file: &[u8]| open(file, KEY).0.serve(Query::Evidence(signature)).is_some();
+    Case { signature, input: vec![variant].into(), reports: Vec::new() }
+}
 
-    assert!(!is_served(&extended(&[], KEY, &[proof.clone(), block(1), second.clone()])));
-    let mut file = extended(&[], KEY, &[block(1), proof, second.clone()]);
-    file[0] ^= 1;
-    assert!(is_served(&extended(&file, KEY, &[block(1), second])));
+fn proof(height: u64, case: Case) -> Record {
+    Record::Note(Height(height), Note::Proof(Entry::Signature(case.signature), Proof::Case(case)))
+}
+
+/// The evidence for block 2, once `records` have had each subset of their blocks damaged and
+/// fetched again. Block 1 is a handover.
+fn served_after_any_damage(records: &[Record]) -> Vec<Option<Message>> {
+    let blocks: Vec<_> =
+        records.iter().filter(|r| matches!(r, Record::Block(_))).cloned().collect();
+    let serve = |damaged: u32| {
+        let mut file = extended(&[], KEY, records);
+        for (_, block) in blocks.iter().enumerate().filter(|(nth, _)| damaged >> nth & 1 == 1) {
+            let before = records.iter().position(|record| record == block).unwrap();
+            file[extended(&[], KEY, &records[..before]).len()] ^= 1;
+        }
+        let store = open(&extended(&file, KEY, &blocks), KEY).0;
+        store.serve(Query::Evidence(Height(2), case(0).signature))
+    };
+    let mut answers: Vec<_> = (0..1 << blocks.len()).map(serve).collect();
+    answers.dedup();
+    answers
+}
+
+#[test]
+fn only_the_case_for_the_certifying_block_is_served_whatever_becomes_of_the_log() {
+    let Record::Block(second) = block(2) else { unreachable!() };
+    let second = || Record::Block(LoggedBlock { epoch: Epoch(1), ..second.clone() });
+    let (stale, later) = (proof(1, case(1)), proof(3, case(3)));
+    assert_eq!(served_after_any_damage(&[stale.clone(), block(1), second()]), [None]);
+    for good in [proof(2, case(2)), Record::Case(Height(2), case(2)), Record::UndatedCase(case(2))]
+    {
+        let records = [stale.clone(), block(1), good, second(), later.clone()];
+        assert_eq!(served_after_any_damage(&records), [Some(Message::Evidence(case(2)))]);
+    }
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub enum Promise {
     CaughtUp,
     /// Seats go to distinct, eligible hosts, and a replacement changes only the failed ones.
     Seats,
+    /// Signers, members and custodians keep each signature's case, and nobody offers a stale one.
+    Evidence,
     /// Once faults stop, all that is owed gets done.
     Progress,
     /// Confirmed in 1 s and installed everywhere in 2 s, unless the faults excuse it.
@@ -85,6 +87,7 @@ struct Watched {
     answers: BTreeMap<HostId, (u32, Height)>,
     /// It has lost its disk, and counts among the f until it has synced this much again.
     forgot_through: Height,
+    has_lost_a_disk: bool,
     replayed: BTreeSet<Signature>,
     voter: Voter,
 }
@@ -145,6 +148,10 @@ impl Judge {
         watched.lies || watched.synced < watched.forgot_through
     }
 
+    pub fn has_lost_a_disk(&self, host: HostId) -> bool {
+        self.hosts[host.0 as usize].has_lost_a_disk
+    }
+
     /// The committee that certifies the block at `height`, which may be the next.
     pub fn committee(&self, height: Height) -> &Arc<Committee> {
         let logged = self.log.get(height.0 as usize - 1);
@@ -180,6 +187,7 @@ impl Judge {
     pub fn on_disk_lost(&mut self, host: HostId) {
         self.excuse(host);
         let watched = self.watched(host);
+        watched.has_lost_a_disk = true;
         let held = std::mem::take(&mut watched.synced);
         watched.forgot_through = watched.forgot_through.max(held).max(watched.voter.forget());
     }

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod disks;
+mod evidence;
 mod partitions;
 mod planted;
 mod rotation;

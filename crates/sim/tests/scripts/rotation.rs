@@ -1,4 +1,4 @@
-use cordon_ledger::{Entry, Epoch, LogIndex, Order};
+use cordon_ledger::{Entry, Epoch, Order};
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
 use cordon_sim::{Loss, Weather};
 
@@ -81,7 +81,7 @@ fn a_candidate_survives_a_handover_though_nobody_but_the_old_members_holds_it() 
         world.run_until(ms(100), |world| world.chain().committee().epoch() > Epoch(0))?;
         let pending = |&host: &HostId| {
             let status = world.host(host).unwrap().status();
-            world.evidence(host, bug).is_some() || status.pursuing > 0
+            world.has_a_case(host, bug) || status.pursuing > 0
         };
         if old.iter().any(pending) && !world.is_certified(bug) {
             inherited += u32::from(world.chain().committee().epoch() > Epoch(0));
@@ -175,74 +175,6 @@ fn hosts_join_leave_and_change_keys() -> Verdict {
     })?;
     assert!(world.members().contains(&joiner));
     outbreak(&mut world, 3)
-}
-
-#[test]
-fn evidence_outlives_the_committee_that_signed_it() -> Verdict {
-    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 9) })?;
-    (1..=3).try_for_each(|bug| outbreak(&mut world, bug))?;
-    for _ in 0..3 {
-        let old = world.members();
-        rotate(&mut world)?;
-        world.run_for(PATIENCE)?;
-        for host in
-            old.into_iter().filter(|host| !world.members().contains(host)).collect::<Vec<_>>()
-        {
-            world.lose_disk(host, Loss::Empty, true);
-            world.start(host)?;
-        }
-    }
-    for (member, bug) in world.members().into_iter().flat_map(|m| (1..=3).map(move |bug| (m, bug)))
-    {
-        let case = world.evidence(member, bug).expect("each member has a copy");
-        assert!(case.is_sealed(world.chain()) && case.reports.len() == 2);
-        assert_eq!(cordon_sim::sandbox::replay(&case.input), [case.signature.bug]);
-    }
-    Ok(())
-}
-
-/// `then` follows one outbreak. After it, every host but the members loses its disk, three times.
-fn evidence_outlives(then: impl Fn(&mut World)) -> Verdict {
-    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 10) })?;
-    outbreak(&mut world, 1)?;
-    then(&mut world);
-    world.expect("the orders are in the log", PATIENCE, |world| !world.has_orders())?;
-    for _ in 0..3 {
-        rotate(&mut world)?;
-        world.run_for(PATIENCE)?;
-        for host in world.hosts() {
-            if !world.members().contains(&host) {
-                world.lose_disk(host, Loss::Empty, true);
-                world.start(host)?;
-            }
-        }
-    }
-    assert!(world.members().into_iter().all(|member| world.evidence(member, 1).is_some()));
-    Ok(())
-}
-
-#[test]
-fn evidence_outlives_its_build() -> Verdict {
-    evidence_outlives(|world| {
-        let service = world.chain().services().iter().next().unwrap().0.to_owned();
-        world.order(Order::Retire { service });
-    })
-}
-
-#[test]
-fn evidence_outlives_a_revocation_that_was_taken_back() -> Verdict {
-    evidence_outlives(|world| {
-        world.order(Order::Revoke(LogIndex(1)));
-        world.order(Order::Allow(LogIndex(1)));
-    })
-}
-
-#[test]
-fn evidence_outlives_its_reporters_keys() -> Verdict {
-    evidence_outlives(|world| {
-        let case = world.members().into_iter().find_map(|host| world.evidence(host, 1)).unwrap();
-        world.order_rekey(case.reports[0].host);
-    })
 }
 
 #[test]

@@ -1,0 +1,147 @@
+//! A captured input cannot be made again, so its copies must outlast everything.
+
+use cordon_ledger::{LogIndex, Order, Standing};
+use cordon_sim::{Loss, sandbox};
+
+use super::*;
+
+#[test]
+fn evidence_outlives_the_committee_that_signed_it() -> Verdict {
+    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 9) })?;
+    (1..=3).try_for_each(|bug| outbreak(&mut world, bug))?;
+    for _ in 0..3 {
+        let old = world.members();
+        rotate(&mut world)?;
+        world.run_for(PATIENCE)?;
+        for host in
+            old.into_iter().filter(|host| !world.members().contains(host)).collect::<Vec<_>>()
+        {
+            world.lose_disk(host, Loss::Empty, true);
+            world.start(host)?;
+        }
+    }
+    for (member, bug) in world.members().into_iter().flat_map(|m| (1..=3).map(move |bug| (m, bug)))
+    {
+        let case = world.evidence(member, bug).expect("each member has a copy");
+        assert!(case.is_sealed(world.chain()) && case.reports.len() == 2);
+        assert_eq!(cordon_sim::sandbox::replay(&case.input), [case.signature.bug]);
+    }
+    Ok(())
+}
+
+/// `then` follows one outbreak. After it, every host but the members loses its disk, three times.
+fn evidence_outlives(then: impl Fn(&mut World)) -> Verdict {
+    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 10) })?;
+    outbreak(&mut world, 1)?;
+    then(&mut world);
+    world.expect("the orders are in the log", PATIENCE, |world| !world.has_orders())?;
+    for _ in 0..3 {
+        rotate(&mut world)?;
+        world.run_for(PATIENCE)?;
+        for host in world.hosts() {
+            if !world.members().contains(&host) {
+                world.lose_disk(host, Loss::Empty, true);
+                world.start(host)?;
+            }
+        }
+    }
+    assert!(world.members().into_iter().all(|member| world.evidence(member, 1).is_some()));
+    Ok(())
+}
+
+#[test]
+fn evidence_outlives_its_build() -> Verdict {
+    evidence_outlives(|world| {
+        let service = world.chain().services().iter().next().unwrap().0.to_owned();
+        world.order(Order::Retire { service });
+    })
+}
+
+#[test]
+fn evidence_outlives_a_revocation_that_was_taken_back() -> Verdict {
+    evidence_outlives(|world| {
+        world.order(Order::Revoke(LogIndex(1)));
+        world.order(Order::Allow(LogIndex(1)));
+    })
+}
+
+#[test]
+fn evidence_outlives_its_reporters_keys() -> Verdict {
+    evidence_outlives(|world| {
+        let case = world.members().into_iter().find_map(|host| world.evidence(host, 1)).unwrap();
+        world.order_rekey(case.reports[0].host);
+    })
+}
+
+fn holders(world: &World, bug: u32) -> Vec<HostId> {
+    world.hosts().into_iter().filter(|&host| world.evidence(host, bug).is_some()).collect()
+}
+
+/// Whichever blocks rot, at every host that has the case: nobody is left to copy it from.
+#[test]
+fn evidence_outlives_any_damage_to_the_log() -> Verdict {
+    for damaged in 1..1 << 5 {
+        let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 12) })?;
+        rotate(&mut world)?;
+        outbreak(&mut world, 1)?;
+        rotate(&mut world)?;
+        world.run_for(ms(10_000))?;
+        let before = holders(&world, 1);
+        assert_eq!(world.chain().height(), Height(5));
+        for &host in &before {
+            let heights = (1..=5).filter(|height| damaged >> (height - 1) & 1 == 1);
+            heights.for_each(|height| world.damage_block(host, Height(height)));
+        }
+        for _ in 0..2 {
+            world.start_all()?;
+            catch_up(&mut world, PATIENCE)?;
+            assert_eq!(holders(&world, 1), before, "blocks {damaged:05b}");
+            world.run_for(ms(10_000))?;
+            before.iter().for_each(|&host| world.cut_power(host));
+        }
+    }
+    Ok(())
+}
+
+/// Revokes and allows bug 1, changes the key of one of its reporters, and has it certified again.
+fn certified_twice(seed: u64) -> Result<World, Broken> {
+    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, seed) })?;
+    outbreak(&mut world, 1)?;
+    world.run_for(ms(5000))?;
+    let case = world.evidence(world.members()[0], 1).expect("a member has it");
+    world.order(Order::Revoke(LogIndex(1)));
+    world.order(Order::Allow(LogIndex(1)));
+    world.order_rekey(case.reports[0].host);
+    world.expect("the orders are in the log", PATIENCE, |world| !world.has_orders())?;
+    rotate(&mut world)?;
+    catch_up(&mut world, PATIENCE)?;
+    world.catch(detector(&world), 1);
+    world.expect("it is certified again", PATIENCE, |world| {
+        matches!(world.chain().standing(sandbox::signature(1)), Standing::Enforced(_))
+    })?;
+    assert!(!case.backs_the_log(world.chain()));
+    world.run_for(ms(10_000))?;
+    Ok(world)
+}
+
+fn assert_only_the_new_case_is_kept(world: &World) {
+    let holders = holders(world, 1);
+    for &host in &holders {
+        assert!(world.evidence(host, 1).unwrap().backs_the_log(world.chain()), "h{host}");
+    }
+    let custodians = world.chain().fleet().custodians(sandbox::signature(1));
+    assert!(world.members().iter().chain(&custodians).all(|host| holders.contains(host)));
+}
+
+#[test]
+fn a_signature_that_is_certified_again_gets_a_new_case_which_outlasts_the_old_log() -> Verdict {
+    for seed in 0..8 {
+        let mut world = certified_twice(seed)?;
+        assert_only_the_new_case_is_kept(&world);
+        holders(&world, 1).into_iter().for_each(|host| world.damage_block(host, Height(1)));
+        world.start_all()?;
+        catch_up(&mut world, PATIENCE)?;
+        assert_only_the_new_case_is_kept(&world);
+    }
+    Ok(())
+}
