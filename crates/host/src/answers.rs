@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use cordon_ledger::HostId;
+use cordon_ledger::{Context, HostId};
 
 use crate::Presence;
 
@@ -56,6 +56,11 @@ impl Answers {
 
     pub fn get(&self, host: HostId) -> Option<&Presence> {
         self.latest.get(&host).map(|answer| &answer.presence)
+    }
+
+    /// Whether `host` has given an answer that this host's log bears out.
+    pub fn is_borne_out(&self, cx: Context, host: HostId) -> bool {
+        self.get(host).is_some_and(|answer| answer.height <= cx.chain.height())
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Presence> {

@@ -6,7 +6,7 @@ use cordon_committee::{self as committee, Member, Note, Spacing};
 use cordon_gossip::Gossip;
 use cordon_intake::{self as intake, Intake};
 use cordon_ledger::{
-    Chain, Context, Epoch, Height, HostId, PublicKey, Rejection, Round, SecretKey, Signature, Time,
+    Chain, Context, Epoch, Height, HostId, PublicKey, Rejection, SecretKey, Signature, Time,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -18,10 +18,7 @@ use crate::modules::Modules;
 use crate::roll::RollCall;
 use crate::term::TermKeys;
 use crate::vouch::Collector;
-use crate::{
-    Action, Catch, Input, Job, Message, Presence, Protocol, Record, Recovery, Reply, Stage, Ticket,
-    Waiting,
-};
+use crate::{Action, Catch, Input, Job, Message, Protocol, Record, Recovery, Reply, Stage, Ticket};
 
 /// Past this many unanswered syncs the disk is stuck, and detectors are told that the host is busy.
 pub(crate) const SYNCS_MAX: usize = 1024;
@@ -40,21 +37,6 @@ pub struct Setup {
     pub push_time: Time,
     /// Fresh at each start, and secret.
     pub seed: [u8; 32],
-}
-
-#[derive(Clone, Debug)]
-pub struct Status {
-    pub presence: Presence,
-    /// For a member that cannot confirm anything: why.
-    pub waiting: Option<Waiting>,
-    /// For a member: the round that it is in.
-    pub round: Option<Round>,
-    /// Entries that this member has checked and that are not in the log yet.
-    pub pending: usize,
-    pub queued: usize,
-    pub pursuing: usize,
-    pub counts: intake::Counts,
-    pub forged_blocks: u64,
 }
 
 /// Why a sync was asked for.
@@ -98,7 +80,7 @@ pub struct Host {
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) old_catches: Vec<Catch>,
     pub(crate) voted_through: Height,
-    /// What the disk says of `roll.lost`.
+    /// What the disk says of `roll.is_lost()`.
     pub(crate) saved_lost: Option<bool>,
     /// The epoch for which the host last looked for its seat.
     pub(crate) seated_for: Option<Epoch>,
@@ -110,7 +92,7 @@ pub struct Host {
     pub(crate) may_sit: bool,
     pub(crate) ready: bool,
     pub(crate) forged_blocks: u64,
-    overridden: bool,
+    pub(crate) overridden: bool,
 }
 
 /// Borrows only the chain, so that a part can be changed while it is told the context.
@@ -192,38 +174,6 @@ impl Host {
     /// Whether it is working to get a signature into the log.
     pub fn is_pursuing(&self) -> bool {
         self.intake.pursuing() > 0
-    }
-
-    pub fn status(&self) -> Status {
-        let cx = cx!(self);
-        let waiting = match &self.member {
-            _ if !self.chain.committee().has(self.me) => None,
-            Some(member) => (!member.sees_quorum(cx)).then_some(Waiting::NoQuorum),
-            None => self.roll.waiting(cx).or(Some(Waiting::NoKey)),
-        };
-        let presence = Presence {
-            height: self.chain.height(),
-            entries: self.chain.last().0,
-            epoch: self.chain.committee().epoch(),
-            ready: self.ready,
-            lost: self.roll.lost,
-            voting: self.voted_through > self.chain.height()
-                || self.member.as_ref().is_some_and(Member::has_voted),
-            paused: waiting.is_some(),
-            overridden: self.overridden,
-            fetching: !self.modules.has_all(cx),
-            run: self.roll.run,
-        };
-        Status {
-            presence,
-            waiting,
-            round: self.member.as_ref().map(Member::round),
-            pending: self.member.as_ref().map_or(0, Member::pending),
-            queued: self.intake.queued(),
-            pursuing: self.intake.pursuing(),
-            counts: self.intake.counts(),
-            forged_blocks: self.forged_blocks,
-        }
     }
 
     fn on_input(&mut self, input: Input) {

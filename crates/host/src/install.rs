@@ -55,12 +55,8 @@ impl Host {
     /// Returns whether the block changed who may report.
     fn on_installed(&mut self, installed: Installed) -> bool {
         let cx = cx!(self);
-        // This host's seal on a block that its disk has no vote for.
-        if !self.roll.is_sure()
-            && installed.height > self.voted_through
-            && installed.signers().any(|s| s == self.me)
-        {
-            self.roll.lost = true;
+        if installed.height > self.voted_through && installed.signers().any(|s| s == self.me) {
+            self.roll.on_forgotten_seal();
         }
         let handover = installed.committee.epoch() != self.chain.committee().epoch();
         let changes_hosts =

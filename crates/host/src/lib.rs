@@ -7,13 +7,15 @@
 //! |---|---|
 //! | `io`, `message`, `record` | what goes in and out: of the shell, the wire and the disk |
 //! | `host`, `route`, `install` | one step: who gets each message, and what a new block changes |
-//! | `recovery`, `roll`, `answers`, `vouch`, `standing` | from a start to being ready, and seated |
+//! | `recovery`, `roll`, `standing`, `status` | from a start to being ready, and seated |
+//! | `calls`, `answers`, `search`, `vouch` | the roll call's parts: whom it asks, and what counts |
 //! | `catches`, `archive`, `cases`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
 //! | `allowance` | how much it sends to those who ask |
 
 mod allowance;
 mod answers;
 mod archive;
+mod calls;
 mod cases;
 mod catches;
 mod host;
@@ -25,7 +27,9 @@ mod record;
 mod recovery;
 mod roll;
 mod route;
+mod search;
 mod standing;
+mod status;
 mod term;
 pub mod vouch;
 
@@ -34,10 +38,10 @@ pub use cordon_gossip as gossip;
 pub use cordon_intake as intake;
 
 pub use cases::Cases;
-pub use host::{Host, Setup, Status};
+pub use host::{Host, Setup};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
 pub use message::{Message, Presence, Timeline};
 pub use modules::CHUNK_BYTES;
 pub use record::{Catch, LoggedBlock, Record};
 pub use recovery::Recovery;
-pub use roll::Waiting;
+pub use status::{Status, Waiting};

@@ -12,11 +12,11 @@ impl Host {
         let cx = cx!(self);
         self.roll.advance(cx, self.keys.next_succession(cx), &mut self.rng, &mut self.out.actions);
         self.collector.advance(cx, &mut self.out.actions);
-        if self.saved_lost.replace(self.roll.lost) != Some(self.roll.lost) {
-            self.out.actions.push(Action::Save(Record::Lost(self.roll.lost)));
+        if self.saved_lost.replace(self.roll.is_lost()) != Some(self.roll.is_lost()) {
+            self.out.actions.push(Action::Save(Record::Lost(self.roll.is_lost())));
         }
-        self.may_sit = self.may_sit || (self.roll.has_been_sure && self.modules.has_all(cx));
-        if !self.ready && self.roll.ready && self.modules.has_all(cx) {
+        self.may_sit = self.may_sit || (self.roll.has_been_sure() && self.modules.has_all(cx));
+        if !self.ready && self.roll.is_ready() && self.modules.has_all(cx) {
             self.ready = true;
             self.resume_catches();
         }

@@ -1,0 +1,74 @@
+//! What a host says of itself.
+
+use cordon_committee::Member;
+use cordon_intake as intake;
+use cordon_ledger::Round;
+use serde::Serialize;
+
+use crate::Presence;
+use crate::host::{Host, cx};
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub presence: Presence,
+    /// For a member that cannot confirm anything: why.
+    pub waiting: Option<Waiting>,
+    /// For a member: the round that it is in.
+    pub round: Option<Round>,
+    /// Entries that this member has checked and that are not in the log yet.
+    pub pending: usize,
+    pub queued: usize,
+    pub pursuing: usize,
+    pub counts: intake::Counts,
+    pub forged_blocks: u64,
+}
+
+/// Why a member is not voting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    /// It has started, and too few peers have confirmed that its log is whole.
+    RollCall,
+    /// Its log was once longer, and no host that it can reach has the rest.
+    LogLost,
+    /// More than f members have lost their disks, so it is asking every host for the log.
+    Survey,
+    /// The key for its term is missing.
+    NoKey,
+    /// Fewer than 2f+1 members are in touch.
+    NoQuorum,
+}
+
+impl Host {
+    pub fn status(&self) -> Status {
+        let cx = cx!(self);
+        let waiting = match &self.member {
+            _ if !self.chain.committee().has(self.me) => None,
+            Some(member) => (!member.sees_quorum(cx)).then_some(Waiting::NoQuorum),
+            None => self.roll.waiting(cx).or(Some(Waiting::NoKey)),
+        };
+        let presence = Presence {
+            height: self.chain.height(),
+            entries: self.chain.last().0,
+            epoch: self.chain.committee().epoch(),
+            ready: self.ready,
+            lost: self.roll.is_lost(),
+            voting: self.voted_through > self.chain.height()
+                || self.member.as_ref().is_some_and(Member::has_voted),
+            paused: waiting.is_some(),
+            overridden: self.overridden,
+            fetching: !self.modules.has_all(cx),
+            run: self.roll.run,
+        };
+        Status {
+            presence,
+            waiting,
+            round: self.member.as_ref().map(Member::round),
+            pending: self.member.as_ref().map_or(0, Member::pending),
+            queued: self.intake.queued(),
+            pursuing: self.intake.pursuing(),
+            counts: self.intake.counts(),
+            forged_blocks: self.forged_blocks,
+        }
+    }
+}
