@@ -180,4 +180,4 @@ components:
         round: { type: integer }
         pending: { type: integer }
         paused: { type: boolean }
-        paused_because: { enum: [roll_call, log_lost, survey, no_key, no_quorum] }
+        paused_because: { enum: [roll_call, log_lost, survey, no_module, no_key, no_quorum] }

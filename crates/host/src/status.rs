@@ -33,6 +33,8 @@ pub enum Waiting {
     LogLost,
     /// More than f members have lost their disks, so it is asking every host for the log.
     Survey,
+    /// It has yet to fetch a module that the log names, or cannot load one.
+    NoModule,
     /// The key for its term is missing.
     NoKey,
     /// Fewer than 2f+1 members are in touch.
@@ -45,7 +47,8 @@ impl Host {
         let waiting = match &self.member {
             _ if !self.chain.committee().has(self.me) => None,
             Some(member) => (!member.sees_quorum(cx)).then_some(Waiting::NoQuorum),
-            None => self.roll.waiting(cx).or(Some(Waiting::NoKey)),
+            None if self.may_sit => self.roll.waiting(cx).or(Some(Waiting::NoKey)),
+            None => self.roll.waiting(cx).or(Some(Waiting::NoModule)),
         };
         let presence = Presence {
             height: self.chain.height(),
