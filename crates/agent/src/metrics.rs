@@ -116,6 +116,7 @@ fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
             "Entries that this member has checked and the log lacks",
             status.pending as u64,
         ),
+        ("cases_missing", "Evidence that this host has yet to copy", status.cases_missing as u64),
         ("replay_queue", "Replays waiting", status.queued as u64),
         (
             "pursuits",

@@ -192,6 +192,10 @@ impl Archive {
         self.replay_next(cx, out);
     }
 
+    pub fn missing(&self) -> usize {
+        self.missing.len()
+    }
+
     pub fn next_tick(&self) -> Option<Time> {
         (!self.missing.is_empty()).then_some(self.due)
     }

@@ -19,6 +19,8 @@ pub struct Status {
     pub pending: usize,
     pub queued: usize,
     pub pursuing: usize,
+    /// Cases that it should keep, as a member or a custodian, and has yet to copy.
+    pub cases_missing: usize,
     pub counts: intake::Counts,
     pub forged_blocks: u64,
 }
@@ -70,6 +72,7 @@ impl Host {
             pending: self.member.as_ref().map_or(0, Member::pending),
             queued: self.intake.queued(),
             pursuing: self.intake.pursuing(),
+            cases_missing: self.archive.missing(),
             counts: self.intake.counts(),
             forged_blocks: self.forged_blocks,
         }

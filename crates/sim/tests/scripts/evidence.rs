@@ -145,3 +145,22 @@ fn a_signature_that_is_certified_again_gets_a_new_case_which_outlasts_the_old_lo
     }
     Ok(())
 }
+
+/// As `docs/operating.md` says to do it, while the custodians lose theirs each time.
+#[test]
+fn evidence_outlives_every_members_disk_if_each_waits_for_the_last_to_copy() -> Verdict {
+    let mut world = fleet(Plan::new(4, 13))?;
+    (1..=40).try_for_each(|bug| outbreak(&mut world, bug))?;
+    for member in world.members() {
+        for host in world.ordinary().into_iter().chain([member]) {
+            world.lose_disk(host, Loss::Empty, true);
+        }
+        world.start_all()?;
+        world.expect("it has copied all", PATIENCE, |world| {
+            let status = world.host(member).unwrap().status();
+            status.presence.ready && status.cases_missing == 0
+        })?;
+    }
+    assert!((1..=40).all(|bug| world.members().iter().all(|m| holders(&world, bug).contains(m))));
+    Ok(())
+}
