@@ -51,6 +51,16 @@ Over three million seeds had missed it, so there is now a kind of fault for it, 
 That fix and the early call each brought a stall of their own, which [the simulator](simulator.md) found within 560,000 seeds. With those
 mended, 5,000 more seeds of `handover` gave 117, 348 and 534 ms.
 
+### A third way, which the model found
+
+`spec/ready.pml` came last, to check the two fixes above. Writing down whom a roll call counts showed a third way to be ready too early.
+A member rules a handover out when a quorum has not voted on the next block, and it counted itself in that quorum whatever it had done. So one
+that had precommitted the handover, and restarted with a whole disk, was ready on the word of f members that had missed the votes and f traitors.
+It allowed what the next committee had blocked. No vote was at risk, since it had forgotten nothing.
+
+Spin refutes the old rule in 82 states, and a test in `crates/host/tests/host/roll.rs` did the same to the code. No random seed had. The member now
+counts itself only if its disk has no precommit beyond its log. A prevote does not count against it: no certificate holds one, and a block that only abstentions began may never end.
+
 ## Abstaining costs a round
 
 With ten dead leaders, agreement had gone from 16 to 48 ms. That benchmark restarts ten members before each outbreak but the first, and the

@@ -15,7 +15,7 @@ use crate::allowance::Allowances;
 use crate::archive::Archive;
 use crate::catches::Catches;
 use crate::modules::Modules;
-use crate::roll::RollCall;
+use crate::roll::{Past, RollCall};
 use crate::term::TermKeys;
 use crate::vouch::Collector;
 use crate::{Action, Catch, Input, Job, Message, Protocol, Record, Recovery, Reply, Stage, Ticket};
@@ -116,13 +116,19 @@ impl Host {
             .retain(|(epoch, _)| *epoch > Epoch(0) || disk.first_committee.contains(&cx.me));
         let mut modules = Modules::default();
         modules.follow_log(cx, &mut out.actions);
+        let past = Past {
+            restarted: setup.restarted,
+            high_water: setup.high_water,
+            locked_through: disk.locked_through,
+            lost: disk.lost,
+        };
         Ok(Self {
             me: setup.me,
             now,
             gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
             intake: Intake::new(setup.identity.clone(), lag, StdRng::from_rng(&mut rng)),
             member: None,
-            roll: RollCall::new(cx, &mut rng, setup.high_water, disk.lost, setup.restarted),
+            roll: RollCall::new(cx, &mut rng, past),
             collector: Collector::default(),
             keys: TermKeys::new(setup.term_keys),
             catches: Catches::default(),

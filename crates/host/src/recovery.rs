@@ -17,6 +17,7 @@ pub struct Recovery {
     /// tear the block before it, and then the earlier height's votes are needed again.
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) voted_through: Height,
+    pub(crate) locked_through: Height,
     pub(crate) catches: Vec<Catch>,
     pub(crate) cases: Cases<()>,
     pub(crate) lost: bool,
@@ -29,6 +30,7 @@ impl Recovery {
             log: Recall::new(chain),
             notes: BTreeMap::new(),
             voted_through: Height(0),
+            locked_through: Height(0),
             catches: Vec::new(),
             cases: Cases::default(),
             lost: false,
@@ -48,6 +50,9 @@ impl Recovery {
             Record::Note(height, note) => {
                 if !matches!(note, Note::Proof(..)) {
                     self.voted_through = self.voted_through.max(height);
+                }
+                if matches!(note, Note::Lock(_)) {
+                    self.locked_through = self.locked_through.max(height);
                 }
                 let notes = self.notes.entry(height).or_default();
                 if !notes.contains(&note) && !lacks_a_proof(&note, notes) {

@@ -41,11 +41,19 @@ enum Progress {
     Ready,
 }
 
+/// What the host finds of its earlier runs, on its disk and beside its keys.
+pub(crate) struct Past {
+    pub restarted: bool,
+    pub high_water: Height,
+    /// The last height at which it has precommitted a batch.
+    pub locked_through: Height,
+    pub lost: bool,
+}
+
 pub(crate) struct RollCall {
     /// Names this start of the host.
     pub run: u64,
-    restarted: bool,
-    high_water: Height,
+    past: Past,
 
     calls: Calls,
     /// The handover that is under way will need a roll call, so it is calling the nominees already.
@@ -66,17 +74,9 @@ pub(crate) struct RollCall {
 
 /// What the host learns.
 impl RollCall {
-    pub fn new(
-        cx: Context,
-        rng: &mut StdRng,
-        high_water: Height,
-        lost: bool,
-        restarted: bool,
-    ) -> Self {
+    pub fn new(cx: Context, rng: &mut StdRng, past: Past) -> Self {
         Self {
             run: rng.random(),
-            restarted,
-            high_water,
             answers: Answers::new(rng.random()),
             calls: Calls::new(cx.now, Digest(rng.random())),
             early: false,
@@ -86,7 +86,8 @@ impl RollCall {
             knowledge: Knowledge::Unsure,
             progress: Progress::Started,
             forgetful_through: Height(0),
-            lost: lost || cx.chain.height() < high_water,
+            lost: past.lost || cx.chain.height() < past.high_water,
+            past,
         }
     }
 
@@ -118,7 +119,7 @@ impl RollCall {
     pub fn waiting(&self, cx: Context) -> Option<Waiting> {
         match self.is_sure() {
             true => None,
-            false if cx.chain.height() < self.high_water => Some(Waiting::LogLost),
+            false if cx.chain.height() < self.past.high_water => Some(Waiting::LogLost),
             false if self.search.is_survey() => Some(Waiting::Survey),
             false => Some(Waiting::RollCall),
         }
@@ -221,7 +222,7 @@ impl RollCall {
     /// Makes what it can of the answers so far.
     fn conclude(&mut self, cx: Context) {
         let (height, seated) = (cx.chain.height(), is_seated(cx));
-        let vouched = self.vouched.is_some_and(|enough| height >= enough.max(self.high_water));
+        let vouched = self.vouched.is_some_and(|enough| height >= enough.max(self.past.high_water));
         let becomes_sure =
             !self.is_sure() && if seated { self.member_is_current(cx) } else { vouched };
         if becomes_sure {
@@ -229,8 +230,7 @@ impl RollCall {
             self.progress = self.progress.max(Progress::HasBeenSure);
         }
         // What a member forgot can matter only up to the next height, and only if that had begun.
-        let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
-        if !seated || self.quorum_says(cx, idle) {
+        if !seated || self.quorum_is_idle(cx) {
             self.settle(cx);
         }
         // If the block under way is a handover, a later committee may have saved more. A member
@@ -240,7 +240,7 @@ impl RollCall {
             self.progress = Progress::Ready;
         }
         // A fleet's first start must not cost its first outbreak a round.
-        if becomes_sure && (height > Height(0) || self.restarted) {
+        if becomes_sure && (height > Height(0) || self.past.restarted) {
             self.forgetful_through =
                 if self.is_settled() { height.next() } else { height.next().next() };
         }
@@ -260,11 +260,20 @@ impl RollCall {
             self.search.count_losses(cx, &self.answers, self.lost);
         }
         let height = cx.chain.height();
-        height >= self.high_water
+        height >= self.past.high_water
             && self.quorum_says(cx, |answer| answer.height <= height)
             && self.search.is_wide_enough(cx, &self.answers)
             // Once sure, it has had a quorum's word. A liar's claim must not hold up a new committee.
             && (self.has_been_sure() || !self.search.awaits_a_claim(cx, &self.answers))
+    }
+
+    /// Whether the next block cannot have been certified. A quorum and that block's signers
+    /// may have only f traitors and this member in common, so its own precommit counts too.
+    fn quorum_is_idle(&self, cx: Context) -> bool {
+        let (committee, height) = (cx.chain.committee(), cx.chain.height());
+        let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
+        let itself = usize::from(self.past.locked_through <= height);
+        itself + self.answers.at_once(committee.hosts(), idle) >= committee.quorum()
     }
 
     /// Whether 2f+1 members, this one included, gave answers that pass `test` and hold together.
@@ -298,7 +307,7 @@ impl RollCall {
 
     fn reach(&self, cx: Context) -> Reach {
         // One lost disk is soon filled from the first to be asked, and needs no survey.
-        let log_lost = cx.chain.height() < self.high_water && self.calls.has_widened_fully();
+        let log_lost = cx.chain.height() < self.past.high_water && self.calls.has_widened_fully();
         match self.is_sure() {
             true if self.early => Reach::Few,
             true => Reach::Nobody,

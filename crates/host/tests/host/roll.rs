@@ -1,6 +1,7 @@
 //! A member's way back to its seat.
 
-use cordon_host::Waiting;
+use cordon_host::committee::{Note, Polka};
+use cordon_host::{LoggedBlock, Record, Waiting};
 
 use super::*;
 
@@ -224,4 +225,31 @@ fn a_member_that_cannot_sit_says_whether_it_lacks_a_module_or_its_key() {
         step(&mut host, now, module(true));
         assert_eq!(host.status().waiting, then);
     }
+}
+
+/// Its precommit, another's and a traitor's may have certified the handover. The fourth member has
+/// heard nothing, and the traitor says the same.
+#[test]
+fn a_member_that_has_precommitted_the_handover_does_not_count_itself_as_idle() {
+    let ([me, signer], mut later, mut chain) = (members(), genesis(), genesis());
+    let blocks = rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let draw = chain.install(chain.certify(&blocks).unwrap().remove(0));
+    let batch = blocks[1].batch.clone();
+    let prevote = chain.vote(Round(0), Phase::Prevote, Some(later.last().1));
+    let seal = |host| term_key(Epoch(0), host).seal(chain.fleet().id(), &prevote);
+    let committee = chain.committee();
+    let prevotes = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
+    let mut disk = Recovery::new(genesis());
+    disk.add(Record::Block(LoggedBlock::new(&draw, 0)));
+    disk.add(Record::Note(Height(2), Note::Lock(Polka { round: Round(0), batch, prevotes })));
+
+    let now = Time::from_secs(1);
+    let mut host = Host::new(now, setup(me, Epoch(0)), disk).unwrap();
+    let mut actions =
+        step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+    for _ in 0..2 {
+        actions = answer(&mut host, now, actions, |from| present(1).filter(|_| from != signer));
+    }
+    assert!(host.status().round.is_some(), "it must vote, in case nothing was certified");
+    assert!(!host.is_ready());
 }
