@@ -91,4 +91,6 @@ A second reader found no way left for a restart or a handover to make the store 
 - A signer that loses the certifying block, and also a block up to the handover before it, forgets its sound case. It copies it again only as a member or custodian.
 - A case that rots while its host runs is not missed until the next start.
 
+The first two were then reproduced and mended: see [keeping evidence](evidence.md).
+
 The latest results are in [`docs/promises.md`](../docs/promises.md).
