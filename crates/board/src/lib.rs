@@ -4,6 +4,7 @@
 //! fleet, so a change costs the lab a few stores however many hosts it touches, and a host pays
 //! no system call to look. Hosts write back only their own counters.
 
+mod cell;
 mod role;
 pub mod wan;
 
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 pub use role::{BadRelay, Junk, JunkKind, Role, Treason};
 
@@ -83,7 +84,7 @@ const CASTING: usize = 12;
 const TIPS: usize = 16;
 const HEADER_WORDS: usize = 64;
 const FLEET_WORDS: usize = 6;
-const TIP_WORDS: usize = 10;
+const TIP_WORDS: usize = cell::WORDS_MAX;
 const ROLE_WORDS: usize = 6;
 const COUNTER_WORDS: usize = 8;
 
@@ -107,7 +108,7 @@ impl Board {
             .open(dir.join(Self::FILE))?;
         file.set_len(Self::length(fleet.hosts) as u64)?;
         let board = Self { map: MmapRaw::map_raw(&file)?, fleet };
-        write_cell(&board.words()[FLEET..][..FLEET_WORDS], &fleet);
+        cell::write(&board.words()[FLEET..][..FLEET_WORDS], &fleet);
         board.words()[0].store(MAGIC, SeqCst);
         Ok(board)
     }
@@ -116,7 +117,7 @@ impl Board {
         let file = OpenOptions::new().read(true).write(true).open(dir.join(Self::FILE))?;
         let mut board = Self { map: MmapRaw::map_raw(&file)?, fleet: Fleet::default() };
         if board.words().len() >= HEADER_WORDS && board.words()[0].load(SeqCst) == MAGIC {
-            board.fleet = read_cell(&board.words()[FLEET..][..FLEET_WORDS]);
+            board.fleet = cell::read(&board.words()[FLEET..][..FLEET_WORDS]);
         }
         if board.fleet.hosts == 0 || board.map.len() != Self::length(board.fleet.hosts) {
             return Err(io::Error::other("not a board of this version: start the lab again"));
@@ -179,13 +180,13 @@ impl Board {
     }
 
     pub fn role(&self, host: u32) -> Role {
-        read_cell(self.role_cell(host))
+        cell::read(self.role_cell(host))
     }
 
     /// Gives hosts their roles, then moves [`Self::casting`] on.
     pub fn cast(&self, roles: impl IntoIterator<Item = (u32, Role)>) {
         for (host, role) in roles {
-            write_cell(self.role_cell(host), &role);
+            cell::write(self.role_cell(host), &role);
         }
         self.words()[CASTING].fetch_add(1, SeqCst);
     }
@@ -203,11 +204,11 @@ impl Board {
     }
 
     pub fn tip(&self, outbreak: Outbreak) -> Option<Tip> {
-        read_cell(self.tip_cell(outbreak))
+        cell::read(self.tip_cell(outbreak))
     }
 
     pub fn set_tip(&self, outbreak: Outbreak, tip: Option<&Tip>) {
-        write_cell(self.tip_cell(outbreak), &tip);
+        cell::write(self.tip_cell(outbreak), &tip);
     }
 
     pub fn counter(&self, host: u32, counter: Counter) -> &AtomicU64 {
@@ -237,35 +238,6 @@ impl Board {
         // SAFETY: the mapping is page-aligned and lives as long as `self`; any bytes are valid
         // atomics; every process touches the file only through these, and none truncates it.
         unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / 8) }
-    }
-}
-
-/// A cell is a sequence lock: its first word is odd while the one writer, the lab, is at work.
-fn write_cell<T: Serialize>(cell: &[AtomicU64], value: &T) {
-    let mut bytes = [0; 8 * TIP_WORDS];
-    postcard::to_slice(value, &mut bytes[..8 * (cell.len() - 1)]).expect("the value fits its cell");
-    cell[0].fetch_add(1, SeqCst);
-    for (word, bytes) in cell[1..].iter().zip(bytes.as_chunks().0) {
-        word.store(u64::from_le_bytes(*bytes), SeqCst);
-    }
-    cell[0].fetch_add(1, SeqCst);
-}
-
-/// A cell that was never written holds the default.
-fn read_cell<T: DeserializeOwned + Default>(cell: &[AtomicU64]) -> T {
-    loop {
-        let version = cell[0].load(SeqCst);
-        if version == 0 {
-            return T::default();
-        }
-        let mut bytes = [[0; 8]; TIP_WORDS];
-        for (word, bytes) in cell[1..].iter().zip(&mut bytes) {
-            *bytes = word.load(SeqCst).to_le_bytes();
-        }
-        if version.is_multiple_of(2) && cell[0].load(SeqCst) == version {
-            return postcard::from_bytes(bytes.as_flattened()).unwrap_or_default();
-        }
-        std::thread::yield_now();
     }
 }
 

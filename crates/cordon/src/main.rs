@@ -76,7 +76,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Agent(agent) => agent.run(),
-        Command::Operator(command) => cordon_operator::cli::run(command),
+        Command::Operator(command) => cordon_operator::run(command),
         Command::Override(command) => command.run(),
         Command::Front(command) => {
             cordon_agent::start_logging();

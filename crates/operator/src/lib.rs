@@ -5,9 +5,9 @@
 //!
 //! | Modules | Their part |
 //! |---|---|
-//! | `cli`, `config`, `file`, `founding` | the commands, and the files that they read and write |
+//! | `cli`, `run`, `config`, `file`, `founding` | the commands, and the files that they read and write |
 //! | `peer`, `session`, `history`, `evidence` | talking to hosts, and checking what they send |
-//! | `status`, `log`, `audit`, `dashboard` | seeing the fleet |
+//! | `status`, `log`, `explain`, `audit`, `dashboard` | seeing the fleet |
 //! | `orders`, `services`, `exploits`, `drill` | changing it |
 
 mod audit;
@@ -16,6 +16,7 @@ mod config;
 mod dashboard;
 mod drill;
 mod evidence;
+mod explain;
 mod exploits;
 mod file;
 mod founding;
@@ -23,11 +24,13 @@ mod history;
 mod log;
 mod orders;
 mod peer;
+mod run;
 mod services;
 mod session;
 mod status;
 
 pub use audit::{Audit, audit};
 pub use config::Config;
+pub use run::run;
 pub use session::Session;
 pub use status::Status;

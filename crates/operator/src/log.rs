@@ -1,11 +1,8 @@
-//! `cordon log` and `cordon explain`. Neither ever shows a captured input.
+//! `cordon log`, and the words for each entry.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
-use anyhow::{Context, Result};
-use cordon_ledger::{Backed, Entry, HostId, LogIndex, Order, Signature, Standing};
-use cordon_sandbox::Fault;
+use cordon_ledger::{Entry, HostId, LogIndex, Order, Signature, Standing};
 use serde::Serialize;
 
 use crate::Session;
@@ -16,34 +13,16 @@ pub(crate) struct Line {
     hash: String,
     pub kind: &'static str,
     summary: String,
-    signers: Vec<HostId>,
+    pub signers: Vec<HostId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     service: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    standing: Option<&'static str>,
+    pub standing: Option<&'static str>,
 }
 
 #[derive(Serialize)]
 pub(crate) struct Log {
     pub entries: Vec<Line>,
-}
-
-#[derive(Serialize)]
-pub(crate) struct Explanation {
-    /// For a request: what a current host with no override answers.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    verdict: Option<&'static str>,
-    entries: Vec<Explained>,
-    /// The request's faults that the log has no signature for.
-    uncertified: Vec<Fault>,
-}
-
-#[derive(Serialize)]
-struct Explained {
-    #[serde(flatten)]
-    line: Line,
-    faults: Vec<Fault>,
-    reporters: Vec<HostId>,
 }
 
 impl Session {
@@ -113,58 +92,6 @@ impl Session {
             Order::Leave(id) => format!("host {id}"),
         }
     }
-
-    pub(crate) fn explain_entry(&mut self, index: LogIndex) -> Result<Explanation> {
-        Ok(Explanation {
-            verdict: None,
-            entries: vec![self.explained(index)?],
-            uncertified: Vec::new(),
-        })
-    }
-
-    pub(crate) fn explain_request(&mut self, service: &str, request: &[u8]) -> Result<Explanation> {
-        let service = *self.chain().services().get(service).with_context(|| {
-            format!(
-                "no service named `{service}` is enrolled; `cordon status` lists those that are"
-            )
-        })?;
-        let program = self.program(service.active)?;
-        let mut faults = program.explain(request)?;
-        let build = self.chain().services().build(service.active).context("no such build")?.clone();
-        let entry = |bug| build.enforced.get(&bug).or(build.revoked.get(&bug)).copied();
-        let outcome = program.screen(request)?;
-        let mut entries = Vec::new();
-        let names: BTreeSet<_> = outcome.names(|bug| entry(*bug).is_some()).collect();
-        for index in names.into_iter().filter_map(entry) {
-            // Where this request trips it, which may not be where the captured one did.
-            let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
-            entries.push(Explained { faults, ..self.explained(index)? });
-        }
-        let unchecked = outcome.may_hide_a_bug(|bug| build.revoked.contains_key(bug))
-            || (outcome.over_budget && program.blocks_unchecked());
-        let blocks = entries.iter().any(|entry| entry.line.standing == Some("in_force"))
-            || (unchecked && !build.enforced.is_empty() && !service.observe_only);
-        let verdict = Some(if blocks { "block" } else { "allow" });
-        Ok(Explanation { verdict, entries, uncertified: faults })
-    }
-
-    fn explained(&mut self, index: LogIndex) -> Result<Explained> {
-        let last = self.chain().last().0;
-        let line = self.line(index).with_context(|| format!("give an entry from 1 to {last}"))?;
-        let (mut faults, mut reporters) = (Vec::new(), Vec::new());
-        if let Some(signature) = self.history.entry(index).and_then(|(_, entry)| entry.signature())
-        {
-            let (program, then) = (self.program(signature.build)?, self.history.before(index));
-            self.fetch_cases([(signature, index)], |case| {
-                let Ok(backed) = Backed::verify(case, &then) else { return false };
-                faults = program.explain(&backed.case().input).unwrap_or_default();
-                faults.retain(|fault| fault.bug == signature.bug);
-                reporters = backed.case().reporters().filter(|_| !faults.is_empty()).collect();
-                !faults.is_empty()
-            });
-        }
-        Ok(Explained { line, faults, reporters })
-    }
 }
 
 impl fmt::Display for Line {
@@ -178,26 +105,5 @@ impl fmt::Display for Line {
 impl fmt::Display for Log {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.entries.iter().try_for_each(|line| line.fmt(f))
-    }
-}
-
-impl fmt::Display for Explanation {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.verdict.map_or(Ok(()), |verdict| writeln!(f, "verdict: {verdict}"))?;
-        let all =
-            |hosts: &[HostId]| hosts.iter().map(|host| format!(" {host}")).collect::<String>();
-        for Explained { line, faults, reporters } in &self.entries {
-            writeln!(f, "entry {}", line.to_string().trim())?;
-            faults.iter().try_for_each(|fault| writeln!(f, "  fault      {fault}"))?;
-            match (line.standing, reporters.as_slice()) {
-                (None, _) => {}
-                (_, []) => writeln!(f, "  no host that answers has the evidence")?,
-                _ => writeln!(f, "  reporters {}", all(reporters))?,
-            }
-            writeln!(f, "  signers   {}", all(&line.signers))?;
-        }
-        self.uncertified.iter().try_for_each(|fault| {
-            writeln!(f, "{}: {fault}", if fault.tolerated { "tolerated" } else { "no signature" })
-        })
     }
 }

@@ -1,0 +1,148 @@
+//! Carries out each subcommand, and prints what came of it.
+
+use std::fmt::{self, Display};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cordon_ledger::{Fleet, HostId, LogIndex, Order};
+use serde::Serialize;
+
+use crate::audit::{Export, audit_export};
+use crate::cli::{Act, Command, FleetOptions, Host, Keygen, Roster, See, With};
+use crate::file::{self, Format};
+use crate::founding::{self, Listed};
+use crate::orders::Proposal;
+use crate::{Session, dashboard};
+
+pub fn run(command: Command) -> Result<()> {
+    let text = match command {
+        Command::Keygen(Keygen::Operator { file }) => founding::operator_key(&file)?,
+        Command::Keygen(Keygen::Host { dir, renew }) => founding::host_keys(&dir, renew)?,
+        Command::Roster(Roster::Create { inventory, key, out }) => {
+            founding::create(&inventory, &key, &out)?
+        }
+        Command::Roster(Roster::Sign { roster, key }) => founding::sign(&roster, &key)?,
+        Command::See(command) => return see(command),
+        Command::Act(command) => return act(command),
+    };
+    print(&text)
+}
+
+fn see(command: See) -> Result<()> {
+    match command {
+        See::Status { wait: None, fleet } => fleet.print(&Session::open(&fleet.config)?.status()),
+        See::Status { wait: Some(entries), fleet } => {
+            let (status, settled) = Session::open(&fleet.config)?.await_settled(LogIndex(entries));
+            fleet.print(&status)?;
+            ensure!(settled, "the fleet has not got there; the status above says what it lacks");
+            Ok(())
+        }
+        See::Log { from, fleet } => fleet.print(&fleet.connect()?.log(LogIndex(from))),
+        See::Explain { subject, request: Some(request), fleet } => {
+            let request = file::read(&request)?;
+            fleet.print(&fleet.connect()?.explain_request(&subject, &request)?)
+        }
+        See::Explain { subject, request: None, fleet } => {
+            let index =
+                subject.parse().ok().context("give an entry's index, or a service and a file")?;
+            fleet.print(&fleet.connect()?.explain_entry(LogIndex(index))?)
+        }
+        See::Audit { offline, export, fleet } => {
+            let audit = match offline {
+                Some(file) => audit_export(Export::load(&file)?)?,
+                None => crate::audit(&fleet.config, export.as_deref())?,
+            };
+            fleet.print(&audit)?;
+            ensure!(audit.ok, "the audit failed; see \"A failed audit\" in docs/operating.md");
+            Ok(())
+        }
+        See::Drill(fleet) => {
+            let drill = fleet.connect()?.drill()?;
+            fleet.print(&drill)?;
+            ensure!(drill.missing.is_empty(), "some hosts did not get it; see `cordon status`");
+            Ok(())
+        }
+        See::Dashboard { listen, config } => dashboard::serve(Session::open(&config)?, listen),
+    }
+}
+
+fn act(command: Act) -> Result<()> {
+    match command {
+        Act::Revoke(With { args, fleet }) => {
+            fleet.order(|_| Ok(Order::Revoke(LogIndex(args.index))))
+        }
+        Act::Allow(With { args, fleet }) => fleet.order(|_| Ok(Order::Allow(LogIndex(args.index)))),
+        Act::Observe { service, switch, fleet } => {
+            fleet.order(|_| Ok(Order::Observe { service, only: switch == "on" }))
+        }
+        Act::Enrol { dir, force, fleet } => fleet.print(&fleet.connect()?.enrol(&dir, force)?),
+        Act::Retire { service, fleet } => fleet.order(|_| Ok(Order::Retire { service })),
+        Act::Import { export, fleet } => {
+            let signatures = fleet.connect()?.import(Export::load(&export)?)?;
+            fleet.print(&Imported { signatures })
+        }
+        Act::Rotate(fleet) => fleet.saved(Session::rotate),
+        Act::Host(Host::Join(With { args, fleet })) => fleet.order(|hosts| {
+            let first = HostId(hosts.ids());
+            Ok(Order::Join { first, hosts: vec![record(hosts, first, &args)?] })
+        }),
+        Act::Host(Host::Update { id, host: With { args, fleet } }) => fleet.order(|hosts| {
+            Ok(Order::Update { host: HostId(id), record: record(hosts, HostId(id), &args)? })
+        }),
+        Act::Host(Host::Leave { id, fleet }) => fleet.order(|_| Ok(Order::Leave(HostId(id)))),
+        Act::Approve { order, show: true, fleet } => {
+            let order = Proposal::load(&order)?.signed.order;
+            print(&format!("{} {}\n", order.kind(), fleet.connect()?.describe(&order)))
+        }
+        Act::Approve { order, show: false, fleet } => {
+            fleet.saved(|session| session.approve(Proposal::load(&order)?, &order))
+        }
+    }
+}
+
+fn record(fleet: &Fleet, id: HostId, host: &Listed) -> Result<cordon_ledger::HostRecord> {
+    let record = host.record(Path::new(""), &fleet.charter().datacenters)?;
+    let others = fleet.hosts().filter(|&other| other != id).filter_map(|other| fleet.get(other));
+    founding::check_distinct(others.chain([&record])).map(|()| record)
+}
+
+impl FleetOptions {
+    fn connect(&self) -> Result<Session> {
+        Session::connect(&self.config)
+    }
+
+    fn order(&self, make: impl FnOnce(&Fleet) -> Result<Order>) -> Result<()> {
+        self.saved(|session| session.order(make(session.chain().fleet())?))
+    }
+
+    /// Prints the entry that `act` put in the log.
+    fn saved(&self, act: impl FnOnce(&mut Session) -> Result<LogIndex>) -> Result<()> {
+        let mut session = self.connect()?;
+        let index = act(&mut session)?;
+        self.print(&session.line(index).expect("its certificate was seen"))
+    }
+
+    fn print(&self, view: &(impl Serialize + Display)) -> Result<()> {
+        print(&if self.json { serde_json::to_string(view)? + "\n" } else { view.to_string() })
+    }
+}
+
+#[derive(Serialize)]
+struct Imported {
+    signatures: usize,
+}
+
+impl Display for Imported {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{} signatures from the export are in the log", self.signatures)
+    }
+}
+
+/// A reader that has seen enough, such as `head`, is no error.
+fn print(text: &str) -> Result<()> {
+    match std::io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
