@@ -31,6 +31,14 @@ const WORKER_LINGER: Duration = Duration::from_millis(150);
 
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     start_logging();
+    let outcome = assemble(config, hooks)?.run();
+    std::fs::remove_file(&config.api).ok();
+    tracing::info!("stopped");
+    outcome
+}
+
+/// The term keys that are read here end with it, and live on only in the host, which erases them.
+fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
     let secret = keys.identity()?;
     let roster = setup::load_roster(&config.roster, &config.fleet)?;
@@ -55,13 +63,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         push_time: config.push_time(),
         seed: rand::random(),
     };
-    let host = Host::new(Time::ZERO, setup.clone(), recovery).with_context(|| {
-        format!(
-            "the log in {} is forged, by someone who had this host's disk.key; \
-             remove the host with `cordon host leave`, empty its folders and have it join anew",
-            config.data.display()
-        )
-    })?;
+    let host = Host::new(Time::ZERO, setup.clone(), recovery).with_context(|| forged(config))?;
     members_keys.rehearse(host.chain());
     let guard = Guard::default();
     guard.rebuild(host.chain());
@@ -70,8 +72,6 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         Some(wrap) => wrap(host, &setup),
         None => Box::new(host),
     };
-    // Term keys are to live only where they can be erased.
-    drop(setup);
 
     let poll = Poll::new()?;
     let metrics = Metrics::default();
@@ -93,7 +93,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     agent.read_overrides()?;
     let workers = start_api(config, &agent)?;
     tracing::info!(host = me.0, %address, "started");
-    let engine = Engine {
+    Ok(Engine {
         agent,
         poll,
         net,
@@ -103,11 +103,15 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
         enforced: hooks.enforced,
         started: Instant::now(),
         state: State::default(),
-    };
-    let outcome = engine.run();
-    std::fs::remove_file(&config.api).ok();
-    tracing::info!("stopped");
-    outcome
+    })
+}
+
+fn forged(config: &Config) -> String {
+    format!(
+        "the log in {} is forged, by someone who had this host's disk.key; \
+         remove the host with `cordon host leave`, empty its folders and have it join anew",
+        config.data.display()
+    )
 }
 
 /// One line of JSON for each event, on standard error.
