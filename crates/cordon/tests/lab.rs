@@ -10,10 +10,10 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::Child;
 use std::time::{Duration, Instant};
 
-use common::{cordon, hosts_in, json, play_on, safe_and_live, scenario_on};
+use common::{Standing, cordon, hosts_in, play_on, safe_and_live, scenario_on, signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -34,11 +34,6 @@ fn eventually(what: &str, mut done: impl FnMut() -> bool) {
         assert!(since.elapsed() < Duration::from_secs(120), "never: {what}");
         std::thread::yield_now();
     }
-}
-
-fn signal(name: &str, pid: impl ToString) {
-    let script = format!("kill -{name} {}", pid.to_string());
-    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
 }
 
 /// One of three instances, on loopback addresses that no other test or process id has.
@@ -174,31 +169,18 @@ fn no_host_outlives_the_lab_even_if_paused() {
 
 #[test]
 fn down_ends_a_standing_fleet_with_its_restarted_hosts() {
-    struct Standing(TempDir, Option<Child>);
-    impl Drop for Standing {
-        fn drop(&mut self) {
-            cordon(self.0.path(), "lab down --dir fleet").output().unwrap();
-            self.1.take().map(|mut host| host.wait());
-        }
-    }
-    let mut standing = Standing(tempfile::tempdir().unwrap(), None);
-    let dir = standing.0.path().to_owned();
-    let up = || cordon(&dir, "lab up --dir fleet --hosts 8 --committee 4").output().unwrap();
-    let first = up();
-    assert!(first.status.success(), "{first:?}");
-    assert!(String::from_utf8_lossy(&up().stderr).contains("cordon lab down"));
+    let fleet = Standing::up(tempfile::tempdir().unwrap(), "--hosts 8");
+    let second = fleet.run("lab up --dir fleet --hosts 8 --committee 4");
+    assert!(String::from_utf8_lossy(&second.stderr).contains("cordon lab down"));
 
-    let host = &json(&dir.join("fleet/fleet.json"))["hosts"][7];
+    let (dir, host, api) = (fleet.dir(), fleet.host(7), fleet.api(7));
     signal("KILL", &host["pid"]);
-    eventually("the host is dead", || UnixStream::connect(host["api"].as_str().unwrap()).is_err());
+    eventually("the host is dead", || UnixStream::connect(&api).is_err());
     fs::remove_dir_all(host["data"].as_str().unwrap()).unwrap();
-    let argv: Vec<_> = host["command"].as_array().unwrap().iter().flat_map(Value::as_str).collect();
     let log = fs::File::create(dir.join("restarted.log")).unwrap();
-    let again =
-        standing.1.insert(Command::new(argv[0]).args(&argv[1..]).stderr(log).spawn().unwrap());
+    let mut again = fleet.command(7).stderr(log).spawn().unwrap();
     let status = || -> std::io::Result<String> {
-        let (mut api, mut reply) =
-            (UnixStream::connect(host["api"].as_str().unwrap())?, String::new());
+        let (mut api, mut reply) = (UnixStream::connect(&api)?, String::new());
         api.write_all(b"GET /v1/status HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")?;
         api.read_to_string(&mut reply).map(|_| reply)
     };
@@ -211,8 +193,9 @@ fn down_ends_a_standing_fleet_with_its_restarted_hosts() {
         status().is_ok_and(|reply| reply.contains("\"ready\":true"))
     });
 
-    assert!(cordon(&dir, "lab down --dir fleet").output().unwrap().status.success());
-    assert_eq!(hosts_in(&dir), 0);
+    assert!(fleet.run("lab down --dir fleet").status.success());
+    assert_eq!(hosts_in(dir), 0);
+    again.wait().unwrap();
 }
 
 #[test]

@@ -8,30 +8,23 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use common::{cordon, json};
+use common::Standing;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_agent::{Config, KeyFolder};
 use cordon_host::Message;
 use cordon_ledger::{HostId, LinkKey, Roster, encode};
 use cordon_link::{Frame, Link};
-use tempfile::TempDir;
 
 const TARGET: HostId = HostId(0);
 
 /// A standing fleet, and a socket that is in nobody's roster.
 struct Attack {
-    dir: TempDir,
+    fleet: Standing,
     roster: Roster,
     api: PathBuf,
     socket: UdpSocket,
     sent_bytes: usize,
     received_bytes: usize,
-}
-
-impl Drop for Attack {
-    fn drop(&mut self) {
-        cordon(self.dir.path(), "lab down --dir fleet").output().unwrap();
-    }
 }
 
 fn config(dir: &Path, host: u32) -> Config {
@@ -40,16 +33,13 @@ fn config(dir: &Path, host: u32) -> Config {
 
 impl Attack {
     fn new() -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let up = cordon(dir.path(), "lab up --dir fleet --hosts 6 --committee 4").output().unwrap();
-        assert!(up.status.success(), "{up:?}");
-        let Config { roster, fleet, .. } = config(dir.path(), TARGET.0);
-        let api = json(&dir.path().join("fleet/fleet.json"))["hosts"][0]["api"].clone();
+        let fleet = Standing::up(tempfile::tempdir().unwrap(), "--hosts 6");
+        let config = config(fleet.dir(), TARGET.0);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         // It only stops a failure from hanging.
         socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
-        let (roster, api) = (load_roster(&roster, &fleet).unwrap(), api.as_str().unwrap().into());
-        Self { dir, roster, api, socket, sent_bytes: 0, received_bytes: 0 }
+        let roster = load_roster(&config.roster, &config.fleet).unwrap();
+        Self { api: fleet.api(0), fleet, roster, socket, sent_bytes: 0, received_bytes: 0 }
     }
 
     fn target(&self) -> (SocketAddr, LinkKey) {
@@ -57,12 +47,12 @@ impl Attack {
     }
 
     fn as_host(&self, host: u32) -> Link {
-        let secret = KeyFolder::at(&config(self.dir.path(), host).keys).identity().unwrap();
+        let secret = KeyFolder::at(&config(self.fleet.dir(), host).keys).identity().unwrap();
         Link::new(HostId(host), secret.link(), 8)
     }
 
     fn as_operator(&self) -> Link {
-        let config = cordon_operator::Config::load(&self.dir.path().join("fleet/operator.toml"));
+        let config = cordon_operator::Config::load(&self.fleet.dir().join("fleet/operator.toml"));
         Link::new(HostId::of_operator(0), Secret::load(&config.unwrap().key).unwrap().link(), 8)
     }
 

@@ -2,7 +2,7 @@
 #![allow(dead_code, reason = "each test file uses its own share")]
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
@@ -57,4 +57,53 @@ pub fn hosts_in(dir: &Path) -> usize {
     commands
         .filter(|file| fs::read_to_string(file).is_ok_and(|text| text.contains(&wanted)))
         .count()
+}
+
+/// A fleet from `lab up`, in the folder `fleet` of its own directory. It ends when it is dropped.
+pub struct Standing(TempDir);
+
+impl Standing {
+    pub fn up(dir: TempDir, options: &str) -> Self {
+        let standing = Self(dir);
+        let up = standing.run(&format!("lab up --dir fleet --committee 4 {options}"));
+        assert!(up.status.success(), "{up:?}");
+        standing
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn run(&self, arguments: &str) -> Output {
+        cordon(self.dir(), arguments).output().unwrap()
+    }
+
+    /// What `fleet.json` says of a host.
+    pub fn host(&self, id: usize) -> Value {
+        json(&self.dir().join("fleet/fleet.json"))["hosts"][id].take()
+    }
+
+    pub fn api(&self, id: usize) -> PathBuf {
+        self.host(id)["api"].as_str().unwrap().into()
+    }
+
+    /// What starts a host again.
+    pub fn command(&self, id: usize) -> Command {
+        let host = self.host(id);
+        let mut argv = host["command"].as_array().unwrap().iter().flat_map(Value::as_str);
+        let mut command = Command::new(argv.next().unwrap());
+        command.args(argv);
+        command
+    }
+}
+
+impl Drop for Standing {
+    fn drop(&mut self) {
+        self.run("lab down --dir fleet");
+    }
+}
+
+pub fn signal(name: &str, pid: impl ToString) {
+    let script = format!("kill -{name} {}", pid.to_string());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
 }
