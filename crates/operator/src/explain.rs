@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Context, Result};
-use cordon_ledger::{Backed, HostId, LogIndex};
+use cordon_ledger::{HostId, LogIndex};
 use cordon_sandbox::Fault;
 use serde::Serialize;
 
@@ -70,12 +70,16 @@ impl Session {
         let (mut faults, mut reporters) = (Vec::new(), Vec::new());
         if let Some(signature) = self.history.entry(index).and_then(|(_, entry)| entry.signature())
         {
-            let (program, then) = (self.program(signature.build)?, self.history.before(index));
-            self.fetch_cases([(signature, index)], |case| {
-                let Ok(backed) = Backed::verify(case, &then) else { return false };
-                faults = program.explain(&backed.case().input).unwrap_or_default();
+            let (program, chain) = (self.program(signature.build)?, self.chain().clone());
+            // If it was certified again, hosts give the later case.
+            let latest = chain.services().certified_at(signature).unwrap_or(index);
+            self.fetch_cases([(signature, latest)], |case| {
+                if !case.backs_the_log(&chain) {
+                    return false;
+                }
+                faults = program.explain(&case.input).unwrap_or_default();
                 faults.retain(|fault| fault.bug == signature.bug);
-                reporters = backed.case().reporters().filter(|_| !faults.is_empty()).collect();
+                reporters = case.reporters().filter(|_| !faults.is_empty()).collect();
                 !faults.is_empty()
             });
         }

@@ -97,14 +97,6 @@ impl History {
         Ok(())
     }
 
-    /// The state that the block of this entry met.
-    pub fn before(&self, index: LogIndex) -> Chain {
-        let earlier = self.entry(index).map_or(0, |(block, _)| block.height.0 as usize - 1);
-        let mut then = Self::new(self.chain.fleet().roster().clone());
-        then.add(&self.bare_blocks()[..earlier], true, |_, _| ()).expect("they were added once");
-        then.chain
-    }
-
     pub fn entry(&self, index: LogIndex) -> Option<(&Installed, &Entry)> {
         let after = self.blocks.partition_point(|block| block.previous.0 < index);
         let block = &self.blocks[after.checked_sub(1)?];
