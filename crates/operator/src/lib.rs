@@ -28,6 +28,8 @@ mod run;
 mod services;
 mod session;
 mod status;
+#[cfg(test)]
+mod testing;
 
 pub use audit::{Audit, audit};
 pub use config::Config;

@@ -156,8 +156,8 @@ impl Session {
     }
 
     fn is_vouched_for(&self, answers: &BTreeMap<HostId, Presence>) -> bool {
-        let borne_out = |answer: &Presence| answer.ready && answer.height <= self.chain().height();
-        self.members_whose(answers, borne_out) >= self.chain().committee().quorum()
+        self.members_whose(answers, |answer| bears_out(self.chain(), answer))
+            >= self.chain().committee().quorum()
     }
 
     fn members_whose(
@@ -246,6 +246,35 @@ impl Session {
     }
 }
 
+/// A member that has voted on what may be a handover cannot say that the next committee has no more.
+fn bears_out(chain: &Chain, answer: &Presence) -> bool {
+    let may_have_handed_over =
+        answer.voting && answer.height == chain.height() && !chain.nominees().is_empty();
+    answer.ready && answer.height <= chain.height() && !may_have_handed_over
+}
+
 fn log_cache(config: &Config) -> PathBuf {
     config.cache.join("log")
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::{Digest, Entry, Epoch, Module};
+
+    use super::*;
+    use crate::testing::{certified, roster};
+
+    #[test]
+    fn a_member_that_is_voting_bears_the_log_out_unless_there_are_nominees() {
+        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
+        let mut history = History::new(roster(module));
+        let verdicts = |chain: &Chain| {
+            let idle = Presence { height: chain.height(), ready: true, ..Presence::default() };
+            [idle, Presence { voting: true, ..idle }].map(|answer| bears_out(chain, &answer))
+        };
+        assert_eq!(verdicts(&history.chain), [true, true]);
+        let draw = certified(&history.chain, Entry::Draw { epoch: Epoch(0), draw: 0 });
+        history.extend(&[draw]).unwrap();
+        assert_eq!(verdicts(&history.chain), [true, false]);
+    }
 }

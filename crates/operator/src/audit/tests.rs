@@ -1,40 +1,10 @@
 //! A committee that has been captured whole still cannot get a false entry past an audit.
 
-use cordon_agent::setup::{Card, Secret, sign_roster};
-use cordon_ledger::{
-    Batch, Charter, Digest, HostId, Phase, Report, Round, Seal, SecretKey, Statement, Time,
-};
+use cordon_agent::setup::Secret;
+use cordon_ledger::{Digest, HostId, Report, Seal, Statement};
 
 use super::*;
-
-/// Hosts 0 to 3 are the committee. Each host's keys come from its number.
-fn roster(module: cordon_ledger::Module) -> Roster {
-    let record =
-        |n: u8| Card::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n < 4);
-    let (operator, second) = (Secret::random(), Time::from_secs(1));
-    let charter = Charter {
-        operators: vec![operator.operator()],
-        operators_needed: 1,
-        committee: 4,
-        seed: Digest::default(),
-        round_trip: second,
-        rotate_every: second,
-        replace_after: second,
-        datacenters: vec!["here".into()],
-        services: vec![module],
-    };
-    sign_roster(charter, &Vec::from_iter((0..8).map(record)), &operator).unwrap()
-}
-
-fn certified(chain: &Chain, signature: Signature) -> Block {
-    let batch = Batch([Entry::Signature(signature)].into());
-    let vote = chain.vote(Round(0), Phase::Precommit, Some(batch.after(chain.last()).1));
-    let seal =
-        |host: HostId| SecretKey::from_seed([host.0 as u8; 32]).seal(chain.fleet().id(), &vote);
-    let committee = chain.committee();
-    let certificate = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
-    Block { batch, round: Round(0), certificate }
-}
+use crate::testing::{certified, roster};
 
 #[test]
 fn only_a_certified_reported_and_replayed_signature_passes() {
@@ -47,7 +17,7 @@ fn only_a_certified_reported_and_replayed_signature_passes() {
     let (attack, legit) = (mailgate.attack("long-header", 0), mailgate.legit(0));
     let bug = Program::load(&file, folder.path()).unwrap().run(&attack).unwrap().bugs[0];
     let (signature, roster) = (Signature { build: BuildId(0), bug }, roster(module));
-    let block = certified(&History::new(roster.clone()).chain, signature);
+    let block = certified(&History::new(roster.clone()).chain, Entry::Signature(signature));
 
     let case = |input: &[u8], reporters: &[u8]| {
         let word = Statement::Report { signature, input: Digest::of_bytes(input) };

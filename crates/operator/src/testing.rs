@@ -1,0 +1,36 @@
+//! A fleet on paper, whose keys the tests hold.
+
+use cordon_agent::setup::{Card, Secret, sign_roster};
+use cordon_ledger::{
+    Batch, Block, Chain, Charter, Digest, Entry, HostId, Module, Phase, Roster, Round, SecretKey,
+    Time,
+};
+
+/// Hosts 0 to 3 are the committee. Each host's keys come from its number.
+pub fn roster(module: Module) -> Roster {
+    let record =
+        |n: u8| Card::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n < 4);
+    let (operator, second) = (Secret::random(), Time::from_secs(1));
+    let charter = Charter {
+        operators: vec![operator.operator()],
+        operators_needed: 1,
+        committee: 4,
+        seed: Digest::default(),
+        round_trip: second,
+        rotate_every: second,
+        replace_after: second,
+        datacenters: vec!["here".into()],
+        services: vec![module],
+    };
+    sign_roster(charter, &Vec::from_iter((0..8).map(record)), &operator).unwrap()
+}
+
+pub fn certified(chain: &Chain, entry: Entry) -> Block {
+    let batch = Batch([entry].into());
+    let vote = chain.vote(Round(0), Phase::Precommit, Some(batch.after(chain.last()).1));
+    let seal =
+        |host: HostId| SecretKey::from_seed([host.0 as u8; 32]).seal(chain.fleet().id(), &vote);
+    let committee = chain.committee();
+    let certificate = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
+    Block { batch, round: Round(0), certificate }
+}
