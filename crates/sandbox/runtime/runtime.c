@@ -19,13 +19,13 @@ struct {
     u32 caller; /* Its latest call from a function that answers for its own pointers. */
     u32 heap_top;
     u32 has_shadow;
-    volatile u32 strays; /* The host counts accesses that are far outside their object, */
-    volatile u32 cells;  /* and the cells that it has lent. */
+    volatile u32 strays;  /* The host counts accesses that are far outside their object, */
+    volatile u32 detours; /* and all that it has sent elsewhere. */
     u32 liar;     /* The outermost call under way, or the field, that promised more of the request than there is, */
     u32 promised; /* and how much, from the start of the request. */
-    u32 unwatched;         /* A call is under way whose reads AddressSanitizer does not see. */
-    volatile u32 backings; /* The cells that went to huge blocks. */
-    u32 moved, given;      /* How many clues of each sort there are. */
+    u32 unwatched;    /* A call is under way whose reads AddressSanitizer does not see. */
+    u32 moved, given; /* How many clues of each sort there are. */
+    u32 cut_short;    /* A loop has been ended early. */
 } cordon_state;
 
 extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;
@@ -35,9 +35,12 @@ void cordon_main(const uint8_t *data, size_t size);
 /* The host notes the fault, and returns a harmless address to use in place of the bad one. */
 void *cordon_fault(u64 base, u64 pointer, u64 size, u32 access);
 void *cordon_overrun(char *variable, u64 room, u32 label, u64 offset, u64 size, u32 access);
-/* What an overflow has left from `pointer` on, once `writing` more is put there: its address, with
- * its size in the upper half. */
-u64 cordon_annex(u64 pointer, u64 writing);
+/* It keeps what has no memory here (annex.rs): a store that has been made at such an address, */
+void cordon_settle(void);
+/* or a range, of which `room` and `readable` bytes are ordinary. With no `from`, it is filled. */
+void cordon_transfer(u64 to, u64 room, u64 from, u64 readable, int byte, u64 size);
+u64 cordon_kept(u64 pointer);
+void cordon_reallocated(void *old, void *block);
 void cordon_misuse(u32 misuse, u64 subject);
 void cordon_spoiled(u64 pointer, u32 label);
 _Noreturn void cordon_give_up(void);
@@ -49,7 +52,7 @@ static INLINE void be_thorough(void) {
 #define cordon_overrun(...) (be_thorough(), cordon_overrun(__VA_ARGS__))
 #define cordon_misuse(...) (be_thorough(), cordon_misuse(__VA_ARGS__))
 
-static u32 heap_slot, stack_slots;
+static u32 heap_slot, stack_slots, spare_slots;
 static u64 request, request_size;
 
 static INLINE struct object *in_slot(u64 slot) {

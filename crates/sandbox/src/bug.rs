@@ -64,17 +64,20 @@ impl Judge<'_> {
     pub fn tolerance<'t>(&self, trips: impl IntoIterator<Item = &'t Trip>) -> Vec<Tolerated> {
         let mut extents = BTreeMap::new();
         for trip in trips {
-            let extent = extents.entry((self.identify(trip).id(), trip.place)).or_insert(0);
-            *extent = trip.extent.max(*extent);
+            for name in self.names(trip) {
+                let extent = extents.entry((name.id(), trip.place)).or_insert(0);
+                *extent = trip.extent.max(*extent);
+            }
         }
         extents.into_iter().map(|((bug, place), extent)| Tolerated { bug, place, extent }).collect()
     }
 
+    /// Under any of its names, or a harmless slip would be a bug whenever its block held the whole request.
     pub fn tolerates(&self, trip: &Trip) -> bool {
         self.tolerated.iter().any(|known| {
             known.place == trip.place
                 && trip.extent <= known.extent
-                && known.bug == self.identify(trip).id()
+                && self.names(trip).any(|name| name.id() == known.bug)
         })
     }
 
@@ -172,7 +175,8 @@ impl Judge<'_> {
         let explained = trips.iter().zip(self.bugs_of(trips)).map(|(trip, bug)| {
             let (site, object) = (self.sites.get(trip.place.site), self.sites.get(trip.object()));
             let (overrun, object) = match (object.variable, object.function) {
-                _ if trip.label == 0 => ("", None),
+                // Only the arguments of a variadic call can be overrun and have no label.
+                _ if trip.label == 0 => ("stack-buffer-overflow", None),
                 ("", "") => ("heap-buffer-overflow", Some("the request".to_string())),
                 ("", function) => {
                     let block =

@@ -7,7 +7,7 @@
 //! ```text
 //! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
 //! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
-//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | cells | shadow | clues
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | clues
 //! ```
 
 pub const SLOT_SHIFT: u64 = 42;
@@ -22,7 +22,9 @@ pub const VARARGS_SLOT: u64 = 2;
 /// Constants come first, then variables, then the heap's blocks.
 pub const FIRST_GLOBAL_SLOT: u64 = 3;
 pub const SLOTS: u64 = 1 << (64 - SLOT_SHIFT);
-pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 18);
+pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 19);
+/// These take over from stack slots whose generations are used up.
+pub const FIRST_SPARE_SLOT: u64 = SLOTS - (1 << 18);
 
 /// Where a faulting access is sent instead.
 pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
@@ -30,8 +32,7 @@ pub const STACK_TOP: u64 = 32 << 20;
 /// The objects of globals are the first constants, and the table grows down from them.
 pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
 pub const HEAP_END: u64 = 384 << 20;
-/// From the end of the heap to here, the host lends cells to huge blocks.
-pub const SHADOW_START: u64 = HEAP_END + (16 << 20);
+pub const SHADOW_START: u64 = HEAP_END;
 /// Two rings, of this many clues each: see `clues.h`.
 pub const CLUES_START: u64 = SHADOW_START + HEAP_END / 8;
 pub const MOVES: u64 = 8;
@@ -99,6 +100,7 @@ pub fn defines() -> Vec<String> {
         ("POISON_SLOT", POISON_SLOT),
         ("VARARGS_SLOT", VARARGS_SLOT),
         ("FIRST_STACK_SLOT", FIRST_STACK_SLOT),
+        ("FIRST_SPARE_SLOT", FIRST_SPARE_SLOT),
         ("STACK_TOP", STACK_TOP),
         ("DATA_START", DATA_START),
         ("HEAP_END", HEAP_END),

@@ -25,6 +25,15 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    fn faultless(run: &Run) -> Outcome {
+        Outcome { over_budget: !run.finished, ..Outcome::default() }
+    }
+
+    fn judged(run: &Run, judge: &Judge) -> Outcome {
+        let (bugs, echoes) = judge.bugs(&run.trips);
+        Outcome { bugs, echoes, ..Outcome::faultless(run) }
+    }
+
     /// A signature for any of these blocks the request. No guess counts against one whose bugs an
     /// operator has all lifted.
     pub fn names(&self, is_lifted: impl Fn(&BugId) -> bool) -> impl Iterator<Item = BugId> {
@@ -109,34 +118,34 @@ impl Program {
 
     /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
-        self.outcome(&self.replay(input)?)
+        let run = self.replay(input)?;
+        match run.trips.is_empty() {
+            true => Ok(Outcome::faultless(&run)),
+            false => Ok(Outcome::judged(&run, &self.judge()?)),
+        }
     }
 
     /// Like `run`, for the guard: faster for a clean request, and slower for an exploit. The two
     /// find different bugs only for a request that comes close to its budget.
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         let steps = self.budget(request)?;
-        let run = self.runner.screen(request, steps)?;
-        let outcome = self.outcome(&run)?;
+        let mut run = self.runner.screen(request, steps)?;
+        if run.trips.is_empty() {
+            return Ok(Outcome::faultless(&run));
+        }
+        let judge = self.judge()?;
+        let outcome = Outcome::judged(&run, &judge);
         if outcome.bugs.is_empty() {
             return Ok(outcome);
         }
-        let (judge, mut trips) = (self.judge()?, run.trips);
         // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
-        if run.guessed {
-            trips.extend(self.runner.run_guessing(request, steps, 1)?.trips);
+        // One that ran out is blocked already, unless its bugs are lifted, and then no guess counts.
+        if run.guessed && run.finished {
+            run.trips.extend(self.runner.run_guessing(request, steps, 1)?.trips);
         }
-        Ok(Outcome {
-            suspects: judge.suspects(&trips).into_iter().map(Name::id).collect(),
-            ..outcome
-        })
-    }
-
-    fn outcome(&self, Run { trips, finished, .. }: &Run) -> Result<Outcome, Error> {
-        let (bugs, echoes) =
-            if trips.is_empty() { Default::default() } else { self.judge()?.bugs(trips) };
-        Ok(Outcome { bugs, echoes, suspects: Vec::new(), over_budget: !finished })
+        let suspects = judge.suspects(&run.trips).into_iter().map(Name::id).collect();
+        Ok(Outcome { suspects, ..outcome })
     }
 
     /// The faults that a request trips, tolerated ones included, in the order of their first trip.

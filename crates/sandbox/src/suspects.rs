@@ -23,11 +23,17 @@ impl Judge<'_> {
                     self.in_the_same_struct(trip, &mut names);
                     self.in_the_same_routine(trip, &mut names);
                     self.by_a_related_maker(trip, &mut names);
+                    // An index that is far below a variable makes its pointer look stale.
+                    names.insert(Name("stale", self.sites.get(trip.blamed).function_id, 0));
                 }
                 Kind::UseAfterFree => _ = names.insert(Name("freed twice", name.1, 0)),
                 Kind::DoubleFree => _ = names.insert(Name("freed", name.1, 0)),
                 Kind::WildPointer => self.with_the_same_pointer("wild", trip, &mut names),
-                Kind::StaleVariable => self.with_the_same_pointer("stale", trip, &mut names),
+                Kind::StaleVariable => {
+                    self.with_the_same_pointer("stale", trip, &mut names);
+                    let occupant = Some(trip.clues.occupant).filter(|site| *site != 0);
+                    names.extend(occupant.map(|site| Name("bounds", self.sites.family(site), 0)));
+                }
                 Kind::BadFree => self.with_the_same_pointer("bad free", trip, &mut names),
                 Kind::Overlap | Kind::StackExhausted | Kind::Division => {}
             }

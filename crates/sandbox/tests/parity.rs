@@ -65,11 +65,11 @@ fn the_c_library_computes_what_glibc_does() {
         "\t",
     ];
     let mut rng = fastrand::Rng::with_seed(1);
-    let requests: Vec<_> = (0..5000)
+    let requests: Vec<_> = (0..7200)
         .map(|index: u32| {
             let text: String =
                 (0..rng.usize(..6)).map(|_| PIECES[rng.usize(..PIECES.len())]).collect();
-            [&[(index % 25) as u8], text.as_bytes()].concat()
+            [&[(index % 36) as u8], text.as_bytes()].concat()
         })
         .collect();
     let (differences, truth) =

@@ -113,16 +113,12 @@ fn a_copy_of_the_whole_request_and_a_copy_of_a_part_block_each_other() {
 #[test]
 fn no_fault_hides_a_later_one() {
     let all: Vec<_> = variants().concat();
-    for earlier in all.iter().map(Vec::as_slice).chain([ONE_BYTE_TOO_MANY]) {
-        for later in &all {
+    for later in &all {
+        let signature = bugs(&PROGRAM, later);
+        for earlier in all.iter().map(Vec::as_slice).chain([ONE_BYTE_TOO_MANY]) {
             let found: BTreeSet<_> =
                 outcome(&PROGRAM, &[earlier, later].concat()).names(|_| false).collect();
-            assert!(
-                found.is_superset(&bugs(&PROGRAM, later)),
-                "{:?} hides {:?}",
-                &earlier[..4],
-                &later[..4]
-            );
+            assert!(found.is_superset(&signature), "{:?} hides {:?}", &earlier[..4], &later[..4]);
         }
     }
 }

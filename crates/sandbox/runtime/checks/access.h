@@ -1,18 +1,32 @@
 /* Loads, stores and ranges. */
 
+/* `old[new - old]` goes from one object to another, and works natively. */
+static void *stray(u64 base, u64 pointer, u64 size, u32 access) {
+    int allowed = !(access & WRITE) || pointer >> SLOT_SHIFT >= cordon_static_slots;
+    if (allowed && (base ^ pointer) >> SLOT_SHIFT && fits(pointer - object_of(pointer)->start, size, size_of(pointer)))
+        return address_of(pointer);
+    return cordon_fault(base, pointer, size, access);
+}
+
 /* `base` is the pointer that was indexed. It names the object even when the index is so large
  * that it changes the slot, and a loop over an array need look the object up only once. */
-INLINE void *cordon_check(void *base, void *pointer, u64 size, u32 access) {
+INLINE void *cordon_check(void *base, void *pointer, u64 size, u32 access, char *diverted) {
     struct object *object = object_of((u64)base);
+    *diverted = 1;
     if (LIKELY(fits((u64)pointer - object->start, size, size_of((u64)base)) && (!(access & WRITE) || writable((u64)base))))
-        return unpoisoned((u64)pointer, size) == size ? address_of((u64)pointer) : touch_poison((u64)pointer, size, access);
-    return cordon_fault((u64)base, (u64)pointer, size, access);
+        return unpoisoned((u64)pointer, size) == size ? *diverted = 0, address_of((u64)pointer) : touch_poison((u64)pointer, size, access);
+    return be_thorough(), stray((u64)base, (u64)pointer, size, access);
 }
 
 /* For an access that names its variable. Most of these fold away. */
-INLINE void *cordon_within(char *variable, u64 room, u32 label, void *offset, u64 size, u32 access) {
-    if (LIKELY(fits((u64)offset, size, room))) return variable + (u64)offset;
-    return cordon_overrun(size > 1 ? variable : 0, room, label, (u64)offset, size, access);
+INLINE void *cordon_within(char *variable, u64 room, u32 label, void *offset, u64 size, u32 access, char *diverted) {
+    if (LIKELY(fits((u64)offset, size, room))) return *diverted = 0, variable + (u64)offset;
+    return *diverted = 1, cordon_overrun(variable, room, label, (u64)offset, size, access);
+}
+
+/* Follows each store. The optimizer moves it onto the path of the failed check. */
+INLINE void cordon_stored(char *diverted) {
+    if (cordon_thorough && !LIKELY(!*diverted)) cordon_settle();
 }
 
 INLINE void cordon_callee(void *function, u32 access) {
@@ -24,6 +38,11 @@ INLINE void cordon_callee(void *function, u32 access) {
 INLINE void cordon_divide(_Bool traps, u32 access) {
     if (!LIKELY(!traps)) cordon_misuse(DIVISION, access >> SITE_SHIFT);
 }
+
+/* A number that does not fit becomes what it would on x86-64, where WebAssembly would saturate. */
+INLINE int32_t cordon_to_i32(double x) { return __builtin_fabs(x) < 0x1p31 ? (int32_t)x : INT32_MIN; }
+INLINE int64_t cordon_to_i64(double x) { return __builtin_fabs(x) < 0x1p63 ? (int64_t)x : INT64_MIN; }
+INLINE int64_t cordon_to_u64(double x) { return cordon_to_i64(x) | (cordon_to_i64(x - 0x1p63) & cordon_to_i64(x) >> 63); }
 
 INLINE size_t cordon_room(const void *pointer) {
     struct object *object = object_of((u64)pointer);
@@ -68,51 +87,25 @@ INLINE size_t cordon_find(const void *from, int byte, size_t size) {
     return size;
 }
 
-/* Beyond what is backed, a huge block can only be reached through the host, a byte at a time. */
-static INLINE int is_unbacked(const void *pointer, u64 size) {
-    return cordon_thorough && object_of((u64)pointer)->label & PARTIAL && size > cordon_room(pointer) && size <= 1 << 16;
-}
-static char *byte_at(const void *pointer, u64 index, u32 access) {
-    return cordon_check((void *)pointer, (char *)pointer + index, 1, access | OBEDIENT);
-}
-static void copy_bytes(void *to, const void *from, u64 size) {
-    for (u64 done = 0; done < size; done++) {
-        u64 index = (u64)to < (u64)from ? done : size - 1 - done;
-        char byte = *byte_at(from, index, 0);
-        *byte_at(to, index, WRITE) = byte;
-    }
+void cordon_fill(void *to, int byte, size_t size) {
+    u64 room = span(to, size, WRITE);
+    if (cordon_thorough && room < size) cordon_transfer((u64)to, room, 0, 0, byte, size);
+    else if (size) fill(address_of((u64)to), byte, size);
 }
 
-void cordon_fill(void *to, int byte, size_t size) {
-    if (is_unbacked(to, size))
-        while (size) *byte_at(to, --size, WRITE) = byte;
-    u64 room = span(to, size, WRITE);
-    if (room) fill(address_of((u64)to), byte, room);
-    if (!cordon_thorough || room == size) return;
-    u64 annex = cordon_annex((u64)to + room, size - room);
-    if (annex) __builtin_memset(address_of(annex), byte, least(annex >> 32, size - room));
+void cordon_copy_unwatched(void *to, const void *from, size_t size) {
+    if (cordon_thorough) cordon_transfer((u64)to, cordon_room(to), (u64)from, cordon_room(from), 0, size);
 }
 
 void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
-    if (is_unbacked(to, size) || is_unbacked(from, size)) return copy_bytes(to, from, size);
     u64 target = (u64)to, source = (u64)from;
-    u64 readable = span(from, size, 0), room = span(to, size, WRITE);
-    if (cordon_thorough && readable > room) {
-        u64 annex = cordon_annex(target + room, readable - room);
-        if (annex) __builtin_memmove(address_of(annex), address_of(source + room), least(annex >> 32, readable - room));
-    }
-    if (!room) return;
-    if (readable > room) readable = room;
-    if (!may_overlap && target != source && (target - source < readable || source - target < readable))
+    u64 readable = span(from, size, 0), room = span(to, size, WRITE), both = least(readable, room);
+    if (!may_overlap && target != source && (target - source < both || source - target < both))
         cordon_misuse(OVERLAP, target);
-    if (readable) __builtin_memmove(address_of(target), address_of(source), readable);
-    if (cordon_thorough && readable < room) {
-        u64 annex = cordon_annex(source + readable, 0);
-        __builtin_memset(address_of(target + readable), 0, room - readable);
-        if (annex) __builtin_memmove(address_of(target + readable), address_of(annex), least(annex >> 32, room - readable));
-    }
+    if (cordon_thorough && both < size) cordon_transfer(target, room, source, readable, 0, size);
+    else if (size) __builtin_memmove(address_of(target), address_of(source), size);
     /* Many harnesses parse a private copy. It stands for the request when a bug is named. */
-    if (cordon_thorough && source == request && size == request_size) {
+    if (cordon_thorough && room && source == request && size == request_size) {
         struct object *object = object_of(target);
         u64 slot = target >> SLOT_SHIFT;
         int on_heap = slot >= cordon_static_slots && slot < FIRST_STACK_SLOT;

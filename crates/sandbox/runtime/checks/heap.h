@@ -43,11 +43,17 @@ static INLINE u64 *true_size(struct object *partial) { return address_of(partial
 
 INLINE void cordon_unwatched(int calls) { if (cordon_thorough) cordon_state.unwatched += calls; }
 
+INLINE size_t cordon_usable(const void *block) {
+    struct object *object = object_of((u64)block);
+    return (object->label & (PARTIAL | DEAD)) == PARTIAL ? *true_size(object) : cordon_room(block);
+}
+
 INLINE size_t cordon_left(const void *pointer) {
     struct object *object = object_of((u64)pointer);
-    u64 size = (object->label & (PARTIAL | DEAD)) == PARTIAL ? *true_size(object) : object->size;
-    u64 offset = (u64)pointer - object->start, left = offset < size ? size - offset : 0;
-    return cordon_thorough && cordon_state.cells ? left + (cordon_annex((u64)pointer + left, 0) >> 32) : left;
+    u64 offset = (u64)pointer - object->start;
+    int plain = offset <= object->size && !(object->label & (PARTIAL | DEAD));
+    if (LIKELY(plain && !(cordon_thorough && cordon_state.detours))) return object->size - offset;
+    return be_thorough(), cordon_kept((u64)pointer);
 }
 
 /* As under AddressSanitizer, an empty block has one byte and a new one starts as 0xbe. A block that
@@ -97,14 +103,10 @@ static INLINE void *resize(void *block, size_t size) {
     struct object *old = live_block((u64)block);
     if (!old) return cordon_allocate(size, 0);
     u32 label = (old->label & ~PARTIAL) | SETTLED, kept = old->size < size ? old->size : size;
-    if (old->label & PARTIAL) {
-        /* The host's cells go by slot, and would be lost. */
-        if (cordon_state.backings) cordon_exhausted();
-        if (size > old->size && size <= 1ull << 40) {
-            *true_size(old) = size;
-            end(old);
-            return enrol(old->start, kept, label | PARTIAL);
-        }
+    if (old->label & PARTIAL && size > old->size && size <= 1ull << 40) {
+        *true_size(old) = size;
+        end(old);
+        return enrol(old->start, kept, label | PARTIAL);
     }
     if (size <= BACKED_BYTES && class_of(size) == class_of(old->size)) {
         u64 filled = size < FILLED_BYTES ? size : FILLED_BYTES;
@@ -120,12 +122,11 @@ static INLINE void *resize(void *block, size_t size) {
     return moved;
 }
 
-/* What had overflowed goes with it. */
+/* What the host has kept goes with it. */
 void *cordon_resize(void *block, size_t size) {
-    u64 room = cordon_room(block), annex = cordon_thorough && cordon_state.cells ? cordon_annex((u64)block + room, 0) : 0;
+    int live = cordon_thorough && cordon_state.detours && cordon_room(block);
     void *moved = resize(block, size);
-    u64 larger = cordon_room(moved);
-    if (annex && larger > room) __builtin_memcpy(address_of((u64)moved + room), address_of(annex), least(annex >> 32, larger - room));
+    if (live && !cordon_room(block)) cordon_reallocated(block, moved);
     return moved;
 }
 

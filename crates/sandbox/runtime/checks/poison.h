@@ -46,6 +46,6 @@ static void *touch_poison(u64 pointer, u64 size, u32 access) {
     struct object *object = object_of(pointer);
     u64 edge = pointer + unpoisoned(pointer, size);
     while (edge > object->start && edge + 256 > pointer && is_poisoned(edge - 1)) edge--;
-    return cordon_overrun(address_of(object->start), edge - object->start, object->label & ~PARTIAL,
+    return cordon_overrun((char *)object->start, edge - object->start, object->label & ~PARTIAL,
                           pointer - object->start, size, access);
 }

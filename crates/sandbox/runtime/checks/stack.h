@@ -2,12 +2,23 @@
 
 INLINE u32 cordon_mark(void) { return stack_slots; }
 
-/* Slots are reused as frames are. A new generation tells a stale pointer from the current one. */
+/* The slot for a depth. One that has been replaced is SETTLED, and its label leads to the spare. */
+static INLINE u64 slot_at(u64 depth) {
+    u32 label = in_slot(FIRST_STACK_SLOT + depth)->label;
+    return label & SETTLED ? label & SITE_MASK : FIRST_STACK_SLOT + depth;
+}
+
+/* Slots are reused as frames are. A new generation tells a stale pointer from the current one, so a
+ * slot is replaced before they come round again, while there are spares. */
 INLINE void *cordon_push(void *variable, u64 size, u32 label) {
-    u64 slot = FIRST_STACK_SLOT + stack_slots++;
-    if (slot >> (64 - SLOT_SHIFT)) cordon_exhausted();
+    u64 depth = stack_slots++;
+    if (depth == FIRST_SPARE_SLOT - FIRST_STACK_SLOT) cordon_exhausted();
+    u64 slot = slot_at(depth), generation = (uint8_t)((in_slot(slot)->start >> GENERATION_SHIFT) + 1);
+    if (!LIKELY(generation) && !((FIRST_SPARE_SLOT + spare_slots) >> (64 - SLOT_SHIFT))) {
+        slot = FIRST_SPARE_SLOT + spare_slots++;
+        in_slot(FIRST_STACK_SLOT + depth)->label = DEAD | SETTLED | slot;
+    }
     struct object *object = in_slot(slot);
-    u64 generation = (uint8_t)((object->start >> GENERATION_SHIFT) + 1);
     object->start = slot << SLOT_SHIFT | (generation * 2 + 1) << (GENERATION_SHIFT - 1) | (u64)variable;
     object->size = size;
     object->label = label;
@@ -21,7 +32,7 @@ static INLINE void end(struct object *object) {
 }
 
 INLINE void cordon_pop(u32 mark) {
-    while (stack_slots > mark) end(in_slot(FIRST_STACK_SLOT + --stack_slots));
+    while (stack_slots > mark) end(in_slot(slot_at(--stack_slots)));
 }
 
 INLINE void cordon_close(void *variable) { end(object_of((u64)variable)); }

@@ -13,10 +13,12 @@ void cordon_fill(void *to, int byte, size_t size);
 void cordon_read(const void *from, size_t size);
 void cordon_read_inside(const void *from, size_t size);
 void cordon_poison(const volatile void *start, size_t size, int poison);
-/* The bytes left in the object, and in what has overflowed from it. For calls whose over-reads
- * AddressSanitizer does not see. */
+/* For ranges that have been reported already. */
+void cordon_copy_unwatched(void *to, const void *from, size_t size);
+size_t cordon_usable(const void *block);
+/* The bytes from here to the last that has a value: in the object, or kept by the host. */
 size_t cordon_left(const void *pointer);
-/* Brackets such a call, with 1 and -1. Inside, it is no fault to read what has overflowed. */
+/* With 1 and -1, brackets reads that AddressSanitizer does not see, or that have been reported. */
 void cordon_unwatched(int calls);
 /* The bytes left that can be read unchecked: no overflow, and only the start of a huge block. */
 size_t cordon_room(const void *pointer);

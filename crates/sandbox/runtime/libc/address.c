@@ -52,7 +52,21 @@ int inet_pton(int family, const char *text, void *to) {
     if (!(family == AF_INET ? read_v4(text, address) : read_v6(text, address))) return 0;
     return memcpy(to, address, family == AF_INET ? 4 : 16), 1;
 }
-int inet_aton(const char *text, struct in_addr *to) { return inet_pton(AF_INET, text, to); }
+
+/* The older form has one to four numbers in any base, of which the last fills what is left. */
+int inet_aton(const char *s, struct in_addr *to) {
+    for (uint32_t address = 0, left = 32; isdigit(*s); left -= 8, s++) {
+        unsigned long part = strtoul(s, (char **)&s, 0);
+        if (*s == '.' && left > 8 && part < 256) {
+            address |= part << (left - 8);
+            continue;
+        }
+        if (part >> left || (*s && !isspace(*s))) return 0;
+        if (to) to->s_addr = htonl(address | part);
+        return 1;
+    }
+    return 0;
+}
 in_addr_t inet_addr(const char *text) {
     struct in_addr address;
     return inet_aton(text, &address) ? address.s_addr : INADDR_NONE;

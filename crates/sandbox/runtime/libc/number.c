@@ -57,10 +57,18 @@ static const char *skip_exponent(const char *s, int letter) {
     return s;
 }
 
+static double not_a_number(const char **text) {
+    const char *s = *text;
+    if (peek(s) != '(') return NAN;
+    for (s++; isalnum(peek(s)) || peek(s) == '_';) s++;
+    if (peek(s) == ')') *text = s + 1;
+    return NAN;
+}
+
 static double magnitude(const char **text) {
     const char *first = *text, *s = first;
     if (isalpha(peek(s)))
-        return skip_word(text, "inf") ? (skip_word(text, "inity"), INFINITY) : skip_word(text, "nan") ? NAN : 0;
+        return skip_word(text, "inf") ? (skip_word(text, "inity"), INFINITY) : skip_word(text, "nan") ? not_a_number(text) : 0;
     int hex = peek(s) == '0' && (peek(s + 1) | 32) == 'x' && isxdigit(peek(s + 2 + (peek(s + 2) == '.')));
     int digits = 0, point = 0, places = 0;
     double value = 0;
@@ -77,7 +85,6 @@ static double magnitude(const char **text) {
     if (!digits) return 0;
     *text = skip_exponent(s, hex ? 'p' : 'e');
     if (!hex && *text == s && !places && digits < 16) return value;
-    cordon_read(first, *text - first);
     int nonzero = value != 0;
     if (hex) value = ldexp(value, (*text == s ? 0 : cordon_parse_double(s + 1, *text - s - 1)) - 4 * places);
     else value = cordon_parse_double(first, *text - first);
@@ -96,7 +103,12 @@ double strtod(const char *text, char **end) {
     if (end) *end = (char *)(s == first ? text : s);
     return negative && s != first ? -value : value;
 }
-float strtof(const char *text, char **end) { return strtod(text, end); }
+float strtof(const char *text, char **end) {
+    double value = strtod(text, end);
+    float narrow = value;
+    if (narrow != value && (isinf(narrow) || fabsf(narrow) < FLT_MIN)) errno = ERANGE;
+    return narrow;
+}
 long double strtold(const char *text, char **end) { return strtod(text, end); }
 double strtod_l(const char *text, char **end, locale_t locale) { return strtod(text, end); }
 double atof(const char *text) { return strtod(text, 0); }

@@ -34,21 +34,36 @@ static int scan_text(struct input *in, int letter, const char *accepted, size_t 
     return n != 0;
 }
 
+/* Unlike strtol and strtod, this cannot put back the start of a prefix or exponent that has no digits. */
+static char *skip_unfinished(const char *first, char *end, int real, int base) {
+    first += *first == '+' || *first == '-';
+    if (!real) return end + ((!base || base == 16) && end == first + 1 && *first == '0' && (*end | 32) == 'x');
+    if (isalpha(*first)) return end;
+    int mark = *first == '0' && (first[1] | 32) == 'x' ? 'p' : 'e';
+    if (mark == 'p' && end == first + 1) return first[2] == '.' ? end + 2 : 0;
+    for (; first < end; first++)
+        if ((*first | 32) == mark) return end;
+    return (*end | 32) == mark ? end + 1 + (end[1] == '+' || end[1] == '-') : end;
+}
+
 static int scan_number(struct input *in, int letter, size_t width, size_t size, void *to) {
-    char digits[512], *end;
-    size_t n = 0;
-    for (; n < width && n < sizeof digits - 1 && in->at + n < in->end; n++)
-        if (!isalnum(digits[n] = in->at[n]) && (!digits[n] || !strchr("+-.", digits[n]))) break;
-    digits[n] = 0;
+    char few[32], *end;
+    size_t n = width == SIZE_MAX ? 0 : strnlen(in->at, width);
+    char *copy = n < sizeof few ? few : cordon_allocate(n + 1, 0);
+    *(char *)mempcpy(copy, in->at, n) = 0;
+    const char *digits = n ? copy : in->at;
     union { unsigned long integer; double wide; float narrow; } value;
     int base = letter == 'i' ? 0 : letter == 'o' ? 8 : letter == 'd' || letter == 'u' ? 10 : 16;
+    int real = !!strchr("fega", letter | 32);
     if (letter == 'd' || letter == 'i') value.integer = strtol(digits, &end, base);
-    else if (!strchr("fega", letter | 32)) value.integer = strtoul(digits, &end, base);
+    else if (!real) value.integer = strtoul(digits, &end, base);
     else if (size == 8) value.wide = strtod(digits, &end);
     else value.narrow = strtod(digits, &end);
-    in->at += end - digits;
-    if (to && end != digits) memcpy(to, &value, letter == 'p' ? 8 : size);
-    return end != digits;
+    end = end == digits ? 0 : skip_unfinished(digits, end, real, base);
+    if (end) in->at += end - digits;
+    if (to && end) memcpy(to, &value, letter == 'p' ? 8 : size);
+    if (copy != few) cordon_release(copy);
+    return end != 0;
 }
 
 static int scan(const char *text, const char *format, va_list arguments) {
@@ -59,6 +74,7 @@ static int scan(const char *text, const char *format, va_list arguments) {
             skip_space(&in), format++;
             continue;
         }
+        if (*format == '%' && format[1] == '%') skip_space(&in);
         if (*format != '%' || *++format == '%') {
             if (!more(&in)) return assigned ? assigned : EOF;
             if (*in.at++ != *format++) break;

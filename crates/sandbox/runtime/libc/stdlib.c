@@ -32,7 +32,7 @@ void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t o
     return block ? memset(block, 0, cordon_room(block)) : MAP_FAILED;
 }
 int munmap(void *start, size_t size) { return 0; }
-size_t malloc_usable_size(void *block) { return cordon_left(block); }
+size_t malloc_usable_size(void *block) { return cordon_usable(block); }
 void __asan_poison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 1); }
 void __asan_unpoison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 0); }
 
@@ -50,12 +50,17 @@ static void sort(char *items, char *spare, size_t count, size_t size, __compar_d
     memcpy(items, spare, out - spare);
 }
 
+/* What has overflowed is sorted in a copy, or each comparison would be a fault of its own. */
 void qsort_r(void *items, size_t count, size_t size, __compar_d_fn_t compare, void *context) {
     if (!size) return;
     cordon_read(items, product(count, size));
-    if (count > cordon_room(items) / size) count = cordon_room(items) / size;
-    char *spare = cordon_allocate(count * size, 0);
-    sort(items, spare, count, size, compare, context);
+    size_t room = cordon_room(items), left = count > room / size ? cordon_left(items) : room;
+    size_t most = left / size + (left > room && left % size);
+    if (count > most) count = most;
+    char *spare = cordon_allocate(count * size, 0), *copy = count * size > room ? cordon_allocate(count * size, 0) : 0;
+    if (copy) cordon_copy_unwatched(copy, items, count * size);
+    sort(copy ? copy : items, spare, count, size, compare, context);
+    if (copy) cordon_copy_unwatched(items, copy, count * size), cordon_release(copy);
     cordon_release(spare);
 }
 static int without_context(const void *a, const void *b, void *compare) { return ((__compar_fn_t)compare)(a, b); }

@@ -17,10 +17,10 @@ void bcopy(const void *from, void *to, size_t n) { memmove(to, from, n); }
 void bzero(void *to, size_t n) { memset(to, 0, n); }
 void explicit_bzero(void *to, size_t n) { memset(to, 0, n); }
 
-/* How many of `n` bytes can be read, in the object or in what has overflowed from it. */
+/* How many of `n` bytes are worth reading. After the last that has a value, all are zero. */
 static size_t kept(const void *s, size_t n) {
     size_t left = cordon_left(s);
-    return n < left ? n : left;
+    return n <= left ? n : left + 1;
 }
 
 /* For a range whose fault has been reported. */
@@ -35,7 +35,7 @@ int memcmp(const void *a, const void *b, size_t n) {
     if (n > cordon_room(a) || n > cordon_room(b)) {
         cordon_read(a, n), cordon_read(b, n);
         int difference = 0;
-        n = kept(a, kept(b, n));
+        n = kept(a, n) > kept(b, n) ? kept(a, n) : kept(b, n);
         for (size_t i = 0; i < n && !difference; i++) difference = peek(a, i) - peek(b, i);
         return difference;
     }
@@ -56,11 +56,15 @@ void *memchr(const void *s, int c, size_t n) {
         if (peek(s, found) == (unsigned char)c) return (char *)s + found;
     return 0;
 }
-void *rawmemchr(const void *s, int c) { return memchr(s, c, cordon_room(s) + 1); }
+void *rawmemchr(const void *s, int c) {
+    bytes at = memchr(s, c, cordon_room(s));
+    for (at = at ? at : (bytes)s + cordon_room(s); *at != (unsigned char)c;) at++;
+    return (void *)at;
+}
 
 void *memrchr(const void *s, int c, size_t n) {
     cordon_read(s, n);
-    if (n > cordon_room(s)) n = kept(s, n);
+    if (n > cordon_room(s) && (unsigned char)c) n = kept(s, n);
     while (n--)
         if (peek(s, n) == (unsigned char)c) return (char *)s + n;
     return 0;
@@ -71,14 +75,6 @@ void *memccpy(void *to, const void *from, int c, size_t n) {
     size_t length = found ? found - (char *)from + 1 : n;
     memcpy(to, from, length);
     return found ? (char *)to + length : 0;
-}
-
-void *memmem(const void *text, size_t n, const void *part, size_t length) {
-    cordon_read(text, n), cordon_read(part, length);
-    if (n > cordon_room(text)) n = cordon_room(text);
-    for (size_t i = 0; length <= n && i <= n - length; i++)
-        if (!memcmp((bytes)text + i, part, length)) return (char *)text + i;
-    return 0;
 }
 
 size_t strnlen(const char *s, size_t limit) {
@@ -152,14 +148,6 @@ char *strchr(const char *s, int c) { return *(s = strchrnul(s, c)) == (char)c ? 
 char *strrchr(const char *s, int c) { return memrchr(s, c, strlen(s) + 1); }
 char *index(const char *s, int c) { return strchr(s, c); }
 char *rindex(const char *s, int c) { return strrchr(s, c); }
-
-static char *search(const char *text, const char *part, int (*compare)(const char *, const char *, size_t)) {
-    for (size_t n = strlen(part); compare(text, part, n); text++)
-        if (!*text) return 0;
-    return (char *)text;
-}
-char *strstr(const char *text, const char *part) { return search(text, part, strncmp); }
-char *strcasestr(const char *text, const char *part) { return search(text, part, strncasecmp); }
 
 static size_t run_length(const char *s, const char *set, int inside) {
     uint64_t members[4] = {0};
@@ -242,10 +230,5 @@ wchar_t *wcsrchr(const wchar_t *s, wchar_t c) {
     for (size_t n = wcslen(s) + 1; n--;)
         if (s[n] == c) return (wchar_t *)s + n;
     return 0;
-}
-wchar_t *wcsstr(const wchar_t *text, const wchar_t *part) {
-    for (size_t n = wcslen(part); wcsncmp(text, part, n); text++)
-        if (!*text) return 0;
-    return (wchar_t *)text;
 }
 int wcscmp(const wchar_t *a, const wchar_t *b) { return wcsncmp(a, b, SIZE_MAX); }

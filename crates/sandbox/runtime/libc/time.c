@@ -107,39 +107,78 @@ static const char *read_name(const char *s, const char *const *names, int count,
 }
 
 static const char *read_number(const char *s, int low, int high, int origin, int *to) {
-    while (*s == ' ') s++;
+    while (isspace(*s)) s++;
     if (!isdigit(*s)) return 0;
     int value = *s++ - '0';
     for (int places = high / 10; places && value * 10 <= high && isdigit(*s); places /= 10) value = value * 10 + *s++ - '0';
     return low <= value && value <= high ? *to = value - origin, s : 0;
 }
 
-static const char *read_field(const char *s, int letter, struct tm *t) {
+static const char *read_seconds(const char *s, struct tm *t) {
+    time_t seconds = 0;
+    if (!isdigit(*s)) return 0;
+    while (isdigit(*s)) seconds = seconds * 10 + *s++ - '0';
+    return gmtime_r(&seconds, t) ? s : 0;
+}
+
+static const char *read_zone(const char *s, struct tm *t) {
+    while (isspace(*s)) s++;
+    if (*s == 'Z') return t->tm_gmtoff = 0, s + 1;
+    if (*s != '+' && *s != '-') return 0;
+    int sign = *s++ == '-' ? -1 : 1, digits = 0, value = 0;
+    while (digits < 4 && isdigit(*s)) {
+        value = value * 10 + *s++ - '0';
+        if (++digits == 2 && *s == ':' && isdigit(s[1])) s++;
+    }
+    if (digits == 2) value *= 100;
+    else if (digits != 4 || value % 100 >= 60) return 0;
+    return t->tm_gmtoff = sign * (value / 100 * 3600 + value % 100 * 60), s;
+}
+
+/* The hour of a 12-hour clock and its half of the day can come in either order. */
+struct halves { int used, afternoon; };
+static const char *read_all(const char *s, const char *format, struct tm *t, struct halves *halves);
+
+static const char *read_field(const char *s, int letter, struct tm *t, struct halves *halves) {
     switch (letter) {
     case 'a': case 'A': return read_name(s, DAYS, 7, &t->tm_wday);
     case 'b': case 'B': case 'h': return read_name(s, MONTHS, 12, &t->tm_mon);
+    case 'c': return read_all(s, "%a %b %e %T %Y", t, halves);
     case 'd': case 'e': return read_number(s, 1, 31, 0, &t->tm_mday);
-    case 'F': return strptime(s, "%Y-%m-%d", t);
-    case 'H': return read_number(s, 0, 23, 0, &t->tm_hour);
+    case 'D': case 'x': return read_all(s, "%m/%d/%y", t, halves);
+    case 'F': return read_all(s, "%Y-%m-%d", t, halves);
+    case 'H': case 'k': return halves->used = 0, read_number(s, 0, 23, 0, &t->tm_hour);
+    case 'I': case 'l': return halves->used = 1, read_number(s, 1, 12, 0, &t->tm_hour);
+    case 'j': return read_number(s, 1, 366, 1, &t->tm_yday);
     case 'm': return read_number(s, 1, 12, 1, &t->tm_mon);
     case 'M': return read_number(s, 0, 59, 0, &t->tm_min);
-    case 'R': return strptime(s, "%H:%M", t);
+    case 'n': case 't': return read_all(s, " ", t, halves);
+    case 'p': return (halves->afternoon = !strncasecmp(s, "PM", 2)) || !strncasecmp(s, "AM", 2) ? s + 2 : 0;
+    case 'r': return read_all(s, "%I:%M:%S %p", t, halves);
+    case 'R': return read_all(s, "%H:%M", t, halves);
+    case 's': return read_seconds(s, t);
     case 'S': return read_number(s, 0, 61, 0, &t->tm_sec);
-    case 'T': return strptime(s, "%H:%M:%S", t);
+    case 'T': case 'X': return read_all(s, "%H:%M:%S", t, halves);
     case 'y': return (s = read_number(s, 0, 99, 0, &t->tm_year)) ? t->tm_year += t->tm_year < 69 ? 100 : 0, s : 0;
     case 'Y': return read_number(s, 0, 9999, 1900, &t->tm_year);
-    case 'z': return s + strspn(s, "Z+-:0123456789");
+    case 'z': return read_zone(s, t);
     case 'Z': return s + strcspn(s, " \t\r\n");
     default: return letter == '%' && *s == '%' ? s + 1 : 0;
     }
 }
 
-char *strptime(const char *s, const char *format, struct tm *t) {
+static const char *read_all(const char *s, const char *format, struct tm *t, struct halves *halves) {
     for (; s && *format; format++) {
-        if (isspace(*format)) s += strspn(s, " \t\r\n");
-        else if (*format == '%' && format[1]) s = read_field(s, *++format, t);
+        if (isspace(*format)) s += strspn(s, " \t\n\v\f\r");
+        else if (*format == '%' && format[1]) s = read_field(s, *++format, t, halves);
         else s = *s == *format ? s + 1 : 0;
     }
+    return s;
+}
+
+char *strptime(const char *s, const char *format, struct tm *t) {
+    struct halves halves = {0};
+    if ((s = read_all(s, format, t, &halves)) && halves.used) t->tm_hour = t->tm_hour % 12 + 12 * halves.afternoon;
     return (char *)s;
 }
 

@@ -24,7 +24,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "checks/clues.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
-    "libc/regex.c"
+    "libc/regex.c" "libc/search.c"
 );
 
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";

@@ -194,9 +194,10 @@ fn inline_small_copies(linked: &mut Linked) {
 fn object_table(globals: &[&Global], context: &Context) -> String {
     const OBJECT: &str = "{ ptr, i32, i32 }";
     let mut entries = vec![format!("{OBJECT} zeroinitializer"); VARARGS_SLOT as usize];
-    let stack = layout::tag(VARARGS_SLOT);
-    entries
-        .push(format!("{OBJECT} {{ ptr inttoptr (i64 {stack} to ptr), i32 {STACK_TOP}, i32 0 }}"));
+    // The scratch is left out, since it is never wiped.
+    let floor = layout::SCRATCH.end as u64;
+    let (stack, size) = (layout::tag(VARARGS_SLOT) + floor, STACK_TOP - floor);
+    entries.push(format!("{OBJECT} {{ ptr inttoptr (i64 {stack} to ptr), i32 {size}, i32 0 }}"));
     entries.extend(globals.iter().map(|Global { name, ty, .. }| {
         let (start, label) = (context.tagged(name), context.objects[name.as_str()].label);
         let size = format!("ptrtoint (ptr getelementptr ({ty}, ptr null, i32 1) to i32)");
@@ -225,9 +226,10 @@ fn define_global(global: &Global, context: &Context) -> String {
 fn declare(function: &Function) -> Option<String> {
     let attributes = match function.source_name.as_str() {
         "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
-        "cordon_fault" | "cordon_overrun" | "cordon_annex" | "cordon_misuse" | "cordon_spoiled" => {
+        "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" | "cordon_spoiled" => {
             "#1"
         }
+        "cordon_settle" | "cordon_transfer" | "cordon_reallocated" => "nounwind cold",
         "cordon_give_up" => "nounwind cold noreturn",
         _ => "",
     };
@@ -245,6 +247,9 @@ fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> Stri
         let result =
             instruction.result.as_ref().map(|name| format!("{name} = ")).unwrap_or_default();
         match &instruction.op {
+            Op::Call(call) if call.callee == "@cordon_settle" => {
+                format!("{call}, {PROGRAM_MEMORY}\n")
+            }
             Op::Call(call) => format!("{result}{call}\n"),
             Op::Access { .. } => format!("{result}{}, {RUNTIME_MEMORY}\n", instruction.text),
             _ => format!("{result}{}\n", instruction.text),

@@ -1,104 +1,159 @@
-//! What has been written past the end of an object. Natively it would be there to be read back,
-//! and a program that found it gone might give up before its next bug.
+//! The bytes that have no memory in the instance: what was written outside an object or into a freed
+//! one, and the far part of a huge block. Natively they would be there to be read back, and a program
+//! that found them gone might give up before its next bug. Every access to them goes through here.
 
-use fixedbitset::{Block, FixedBitSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use super::access::Cells;
 use super::memory::Memory;
+use super::region::{Owner, Region};
 use super::trip::Stop;
 
-/// An annex starts this large, and doubles as an overflow runs on.
-const FIRST_BYTES: u64 = 4096;
-const BYTES_MAX: u64 = 1 << 20;
+const PAGE_BYTES: i64 = u128::BITS as i64;
+pub const KEPT_BYTES_MAX: i64 = 16 << 20;
+/// How far the C library follows an overflow.
+pub const OVERFLOW_BYTES_MAX: i64 = 1 << 20;
 
+struct Page {
+    bytes: [u8; PAGE_BYTES as usize],
+    /// A bit for each.
+    written: u128,
+}
+
+#[derive(Default)]
 pub struct Annex {
-    address: u64,
-    written: FixedBitSet,
-    /// How many bytes from the start are all written. It saves counting them for each read.
-    solid: usize,
-    /// The trip that began it.
-    pub writer: usize,
+    /// By the offset in its object at which each starts.
+    pages: BTreeMap<(Owner, i64), Box<Page>>,
+    /// Something was forgotten to make room, so the program may since have gone another way.
+    pub lossy: bool,
 }
 
 impl Annex {
-    /// Takes over the memory of `spare`, if there is one.
-    pub fn new(
-        spare: Option<Annex>,
-        cells: &mut Cells,
-        memory: &mut Memory,
-        writer: usize,
-    ) -> Result<Annex, Stop> {
-        let address = spare.map_or_else(|| cells.take(memory, FIRST_BYTES), |it| Ok(it.address))?;
-        let written = FixedBitSet::with_capacity(FIRST_BYTES as usize);
-        Ok(Annex { address, written, solid: 0, writer })
-    }
-
-    /// Makes room for `size` bytes that start this far past the end, as far as it can.
-    pub fn write(
-        &mut self,
-        cells: &mut Cells,
-        memory: &mut Memory,
-        beyond: u64,
-        size: u64,
-    ) -> Result<(), Stop> {
-        let (room, end) = (self.written.len() as u64, beyond.saturating_add(size));
-        if beyond < 2 * room && (room + 1..=BYTES_MAX).contains(&end) {
-            let (old, larger) = (self.address as usize, end.next_power_of_two());
-            self.address = cells.take(memory, larger)?;
-            memory.bytes.copy_within(old..old + room as usize, self.address as usize);
-            self.written.grow(larger as usize);
-        }
-        let end = self.written.len().min(end as usize);
-        self.written.insert_range(end.min(beyond as usize)..end);
-        self.solid += run(&self.written, self.solid, usize::MAX);
-        Ok(())
-    }
-
-    /// The address and size of what it holds from `beyond` on, counted as far as is `wanted`.
-    pub fn part(&self, beyond: u64, wanted: u64) -> Option<(u64, u64)> {
-        let size = match self.solid.saturating_sub(beyond as usize) {
-            0 => run(&self.written, beyond as usize, wanted as usize),
-            solid => solid,
-        };
-        (size > 0).then(|| (self.address + beyond, size as u64))
-    }
-
-    /// For a read whose length is not known.
-    pub fn rest(&self, beyond: u64) -> Option<(u64, u64)> {
-        self.part(beyond, FIRST_BYTES)
-    }
-}
-
-/// How many bits in a row are set, up to `most`. No step pays for this, so it goes a word at a time.
-fn run(bits: &FixedBitSet, from: usize, most: usize) -> usize {
-    const WIDTH: usize = Block::BITS as usize;
-    let Some([first, rest @ ..]) = bits.as_slice().get(from / WIDTH..) else { return 0 };
-    let mut count = (first >> (from % WIDTH)).trailing_ones() as usize;
-    if count == WIDTH - from % WIDTH {
-        let rest = &rest[..rest.len().min(most.div_ceil(WIDTH))];
-        let full = rest.iter().position(|word| *word != Block::MAX).unwrap_or(rest.len());
-        count += full * WIDTH + rest.get(full).map_or(0, |word| word.trailing_ones() as usize);
-    }
-    count.min(most)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn counting_by_words_agrees_with_counting_by_bits() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        for _ in 0..200 {
-            let mut bits = FixedBitSet::with_capacity(512);
-            bits.insert_range(..);
-            (0..rng.usize(..8)).for_each(|_| bits.remove(rng.usize(..512)));
-            for from in (0..600).chain([usize::MAX]) {
-                for most in [0, 1, 64, rng.usize(..600), usize::MAX] {
-                    let set = (from..512).take(most).take_while(|at| bits[*at]);
-                    assert_eq!(run(&bits, from, most), set.count(), "{from}, {most} in {bits}");
-                }
+    /// Fills in the bytes that have a value. Like `write`, it returns how many pages that took.
+    pub fn read(&self, memory: &Memory, region: &Region, offset: i64, out: &mut [u8]) -> u64 {
+        let wanted = offset..offset + out.len() as i64;
+        for part in [&region.forbidden, &(0..region.room)].map(|part| common(part, &wanted)) {
+            if let Some(bytes) = memory.bytes.get(within(&part, -region.address))
+                && !bytes.is_empty()
+            {
+                out[within(&part, offset)].copy_from_slice(bytes);
             }
         }
+        let mut pages = 0;
+        for (start, part) in outside(region, wanted) {
+            if let Some(page) = self.pages.get(&(region.owner, start)) {
+                page.read(within(&part, start), &mut out[within(&part, offset)]);
+                pages += 1;
+            }
+        }
+        pages
     }
+
+    /// Whether all of these bytes that are outside the object have been written.
+    pub fn holds(&self, region: &Region, offset: i64, size: i64) -> bool {
+        outside(region, offset..offset + size).all(|(start, part)| {
+            let (page, wanted) =
+                (self.pages.get(&(region.owner, start)), mask(&within(&part, start)));
+            page.is_some_and(|page| page.written & wanted == wanted)
+        })
+    }
+
+    pub fn write(
+        &mut self,
+        memory: &mut Memory,
+        region: &Region,
+        offset: i64,
+        bytes: &[u8],
+    ) -> Result<u64, Stop> {
+        let all = offset..offset + bytes.len() as i64;
+        let inside = common(&all, &(0..region.room));
+        if let Some(to) = memory.writable(within(&inside, -region.address)) {
+            to.copy_from_slice(bytes.get(within(&inside, offset)).unwrap_or_default());
+        }
+        let mut pages = 0;
+        for (start, part) in outside(region, all) {
+            pages += 1;
+            let page = self.page(region.owner, start)?;
+            page.written |= mask(&within(&part, start));
+            page.bytes[within(&part, start)].copy_from_slice(&bytes[within(&part, offset)]);
+        }
+        Ok(pages)
+    }
+
+    /// A huge block is no fault, so none of it may be forgotten.
+    fn page(&mut self, owner: Owner, start: i64) -> Result<&mut Page, Stop> {
+        let full = self.pages.len() as i64 == KEPT_BYTES_MAX / PAGE_BYTES;
+        if full && !self.pages.contains_key(&(owner, start)) {
+            self.lossy = true;
+            if let Some(((Owner::Huge(_), _), _)) = self.pages.pop_first() {
+                return Err(Stop::Exhausted);
+            }
+        }
+        let blank = || Box::new(Page { bytes: [0; _], written: 0 });
+        Ok(self.pages.entry((owner, start)).or_insert_with(blank))
+    }
+
+    /// How many bytes there are from `offset` to the last one that has a value.
+    pub fn left(&self, region: &Region, offset: i64) -> u64 {
+        let near = (region.owner, page_of(offset))..(region.owner, offset + OVERFLOW_BYTES_MAX);
+        let kept = self.pages.range(near).next_back().map_or(offset, |((_, start), page)| {
+            start + PAGE_BYTES - i64::from(page.written.leading_zeros())
+        });
+        (kept.max(region.size).max(region.forbidden.end) - offset).max(0) as u64
+    }
+
+    /// A block has been reallocated, and what was kept goes with it. Returns how many runs of bytes that was.
+    pub fn hand_on(&mut self, memory: &mut Memory, old: Owner, new: &Region) -> Result<u64, Stop> {
+        let pages = self.pages.extract_if((old, i64::MIN)..(old, i64::MAX), |_, _| true);
+        let mut runs = 0;
+        for ((_, start), mut page) in pages.collect::<Vec<_>>() {
+            while page.written != 0 {
+                let first = page.written.trailing_zeros() as usize;
+                let run = first..first + (page.written >> first).trailing_ones() as usize;
+                page.written &= !mask(&run);
+                self.write(memory, new, start + first as i64, &page.bytes[run])?;
+                runs += 1;
+            }
+        }
+        Ok(runs)
+    }
+}
+
+impl Page {
+    fn read(&self, part: Range<usize>, out: &mut [u8]) {
+        let written = self.written & mask(&part);
+        if written == mask(&part) {
+            out.copy_from_slice(&self.bytes[part]);
+        } else {
+            let kept = part.zip(out).filter(|(at, _)| written >> at & 1 != 0);
+            kept.for_each(|(at, byte)| *byte = self.bytes[at]);
+        }
+    }
+}
+
+/// The pages that a range touches outside its object, each with its part of the range.
+fn outside(region: &Region, all: Range<i64>) -> impl Iterator<Item = (i64, Range<i64>)> {
+    let sides = [all.start..all.end.min(0), all.start.max(region.room)..all.end];
+    sides.into_iter().filter(|side| !side.is_empty()).flat_map(|side| {
+        let starts = (page_of(side.start)..side.end).step_by(PAGE_BYTES as usize);
+        starts.map(move |start| (start, common(&(start..start + PAGE_BYTES), &side)))
+    })
+}
+
+fn page_of(offset: i64) -> i64 {
+    offset & -PAGE_BYTES
+}
+
+fn mask(part: &Range<usize>) -> u128 {
+    u128::MAX.unbounded_shr(u128::BITS - part.len() as u32).unbounded_shl(part.start as u32)
+}
+
+fn common(a: &Range<i64>, b: &Range<i64>) -> Range<i64> {
+    let start = a.start.max(b.start);
+    start..a.end.min(b.end).max(start)
+}
+
+/// The same range, counted from `origin`.
+fn within(range: &Range<i64>, origin: i64) -> Range<usize> {
+    (range.start - origin) as usize..(range.end - origin) as usize
 }

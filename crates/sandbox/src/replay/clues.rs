@@ -2,26 +2,13 @@
 
 use super::access::Access;
 use super::memory::{Clue, Memory, Object};
-use super::trip::Kind;
-use crate::layout::{BUFFERS, MOVES, SLOT_SHIFT, access, given, label};
+use super::trip::{Clues, Kind};
+use crate::layout::{BUFFERS, HEAP_END, MOVES, SCRATCH, SLOT_SHIFT, access, given, label};
 
 /// How many of the innermost buffers are looked at.
 const BUFFERS_SEEN: u32 = 32;
 /// How far a reader may look beyond its cursor, and how far from its end a string may stop.
 const NEAR_BYTES: u64 = 256;
-
-/// A site of 0 is none.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Clues {
-    /// The innermost parameter that was this object, in a routine that could tell where it ends.
-    pub given: u32,
-    /// That routine does as it is told, so it is not the one that is blamed.
-    pub obedient: bool,
-    /// What moved a cursor past the end of the request, before this read through it.
-    pub mover: u32,
-    /// It reads one byte past a block that does not end as a string would.
-    pub unterminated: bool,
-}
 
 impl Clues {
     pub fn find(memory: &mut Memory, base: u64, object: &Object, access: &Access) -> Clues {
@@ -72,7 +59,10 @@ impl End {
         if tail <= self.searched {
             return false;
         }
-        let Some(bytes) = memory.at(self.pointer.wrapping_sub(tail), tail) else { return false };
+        // A huge block's end can be anywhere, and only this much is wiped between requests.
+        let wiped = (SCRATCH.end as u64 + tail..HEAP_END).contains(&u64::from(self.pointer as u32));
+        let bytes = memory.at(self.pointer.wrapping_sub(tail), tail).filter(|_| wiped);
+        let Some(bytes) = bytes else { return false };
         let found = bytes[..(tail - self.searched) as usize].contains(&0);
         if !found {
             self.searched = tail;

@@ -7,6 +7,7 @@ use super::access::Access;
 use super::memory::{Memory, Object};
 use super::numbers;
 use super::recorder::Recorder;
+use super::region::Region;
 use super::trip::Stop;
 use crate::module::MemoryMap;
 
@@ -28,7 +29,10 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
     Ok(match name {
         "cordon_fault" => Func::wrap(store, fault),
         "cordon_overrun" => Func::wrap(store, overrun),
-        "cordon_annex" => Func::wrap(store, annex),
+        "cordon_settle" => Func::wrap(store, settle),
+        "cordon_transfer" => Func::wrap(store, transfer),
+        "cordon_kept" => Func::wrap(store, kept),
+        "cordon_reallocated" => Func::wrap(store, reallocated),
         "cordon_misuse" => Func::wrap(store, misuse),
         "cordon_spoiled" => Func::wrap(store, |mut guest: Guest, pointer: u64, label: u32| {
             guest.data_mut().recorder.spoiled(pointer, label);
@@ -69,11 +73,37 @@ fn overrun(
     Ok(recorder.overrun(&mut memory, None, object, Access { offset, size, flags })?)
 }
 
-/// The size is in the upper half.
-fn annex(mut guest: Guest, pointer: u64, writing: u64) -> Result<u64> {
+fn settle(mut guest: Guest) -> Result<()> {
     let (recorder, mut memory) = enter(&mut guest)?;
-    let part = recorder.annex(&mut memory, pointer, writing)?;
-    Ok(part.map_or(0, |(address, size)| size << 32 | address))
+    Ok(recorder.detour.settle(&mut memory)?)
+}
+
+/// Each pointer comes with how many bytes from there on are ordinary memory, which poison can cut short.
+fn transfer(
+    mut guest: Guest,
+    to: u64,
+    room: u64,
+    from: u64,
+    readable: u64,
+    byte: u32,
+    size: u64,
+) -> Result<()> {
+    let (recorder, mut memory) = enter(&mut guest)?;
+    let [to, from] = [(to, room), (from, readable)].map(|(pointer, room)| {
+        let (region, offset) = Region::find(&memory, pointer, pointer)?;
+        Some((region.cut_short(offset, room), offset))
+    });
+    Ok(recorder.detour.transfer(&mut memory, to, from, byte as u8, size)?)
+}
+
+fn kept(mut guest: Guest, pointer: u64) -> Result<u64> {
+    let (recorder, memory) = enter(&mut guest)?;
+    Ok(recorder.detour.left(&memory, pointer))
+}
+
+fn reallocated(mut guest: Guest, old: u64, new: u64) -> Result<()> {
+    let (recorder, mut memory) = enter(&mut guest)?;
+    Ok(recorder.detour.reallocated(&mut memory, old, new)?)
 }
 
 fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {
@@ -98,9 +128,9 @@ fn print_double(
 }
 
 fn parse_double(mut guest: Guest, text: u64, size: u64) -> Result<f64> {
-    let (_, mut memory) = enter(&mut guest)?;
-    let text = memory.at(text, size).and_then(|bytes| str::from_utf8(bytes).ok());
-    Ok(text.and_then(|text| text.parse().ok()).unwrap_or(0.0))
+    let (recorder, memory) = enter(&mut guest)?;
+    let text = String::from_utf8(recorder.detour.text(&memory, text, size));
+    Ok(text.ok().and_then(|text| text.parse().ok()).unwrap_or(0.0))
 }
 
 fn math(store: &mut Store<Host>, ty: FuncType, function: numbers::Math) -> Func {

@@ -86,7 +86,9 @@ impl Instance {
         let [lowest_stack, left] =
             [self.lowest_stack, self.steps].map(|global| global.get(&mut self.store).unwrap_i64());
         let (bytes, host) = self.memory.data_and_store_mut(&mut self.store);
-        Memory { bytes, map }.reset(&self.variables, lowest_stack as u64);
+        let mut memory = Memory { bytes, map };
+        let cut_short = memory.state().cut_short;
+        memory.reset(&self.variables, lowest_stack as u64);
         let finished = match result {
             Ok(()) => true,
             Err(error) => match (error.downcast_ref(), error.downcast_ref()) {
@@ -106,7 +108,8 @@ impl Instance {
                 (None, None) => return Err(Error::engine(error)),
             },
         };
-        let Recorder { trips, guessed, .. } = std::mem::take(&mut host.recorder);
+        let Recorder { trips, detour, .. } = std::mem::take(&mut host.recorder);
+        let (finished, guessed) = (finished && !cut_short && !detour.is_lossy(), detour.guessed);
         Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished, guessed }))
     }
 }

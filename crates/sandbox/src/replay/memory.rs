@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CLUES_START, DATA_START, FIRST_STACK_SLOT, HEAP_END, OBJECT_BYTES, SHADOW_START, SLOTS,
-    STACK_TOP, label,
+    CLUES_START, DATA_START, FIRST_SPARE_SLOT, FIRST_STACK_SLOT, OBJECT_BYTES, SCRATCH,
+    SHADOW_START, SLOTS, STACK_TOP, label,
 };
 use crate::module::MemoryMap;
 
@@ -42,25 +42,29 @@ pub struct State {
     pub unwatched: bool,
     pub moved: u32,
     pub given: u32,
+    /// A runaway loop was ended early.
+    pub cut_short: bool,
     has_shadow: bool,
-    cells: u32,
 }
 
 /// The words of `cordon_state` that the host counts in.
 #[derive(Clone, Copy)]
 pub enum Counter {
     Strays = 4,
-    Cells = 5,
-    Backings = 9,
+    Detours = 5,
 }
-
-/// What the host lends at a time to the part of a huge block that has no memory.
-pub const CELL_BYTES: u64 = 256;
 
 impl Memory<'_> {
     /// The bytes that a pointer leads to, whatever its tag.
     pub fn at(&mut self, pointer: u64, size: u64) -> Option<&mut [u8]> {
         self.bytes.get_mut(pointer as u32 as usize..)?.get_mut(..size as usize)
+    }
+
+    /// Constants are not restored between requests, so nothing may be written to them.
+    pub fn writable(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
+        let on_the_stack = (SCRATCH.end..STACK_TOP as usize).contains(&range.start);
+        let allowed = on_the_stack || range.start >= self.map.variables as usize;
+        self.bytes.get_mut(range).filter(|_| allowed)
     }
 
     fn words<const N: usize>(&self, address: usize) -> [u32; N] {
@@ -69,31 +73,19 @@ impl Memory<'_> {
     }
 
     pub fn state(&self) -> State {
-        let [
-            at,
-            caller,
-            heap_top,
-            has_shadow,
-            _,
-            cells,
-            liar,
-            promised,
-            unwatched,
-            _,
-            moved,
-            given,
-        ] = self.words(self.map.state as usize);
+        let [at, caller, heap_top, has_shadow, _, _, liar, promised, unwatched, moved, given, cut] =
+            self.words(self.map.state as usize);
         State {
             at: at & label::SITE_MASK,
             caller,
             heap_top,
             has_shadow: has_shadow != 0,
-            cells,
             liar,
             promised,
             unwatched: unwatched != 0,
             moved,
             given,
+            cut_short: cut != 0,
         }
     }
 
@@ -134,17 +126,17 @@ impl Memory<'_> {
 
     /// Undoes all that a request can have written, so that the next one sees nothing of it.
     pub fn reset(&mut self, variables: &[u8], lowest_stack: u64) {
-        let State { heap_top, has_shadow, cells, .. } = self.state();
+        let State { heap_top, has_shadow, .. } = self.state();
         let heap_top = heap_top.max(self.map.heap) as usize;
         let lowest_stack = lowest_stack.min(STACK_TOP) as usize;
-        self.clear(HEAP_END as usize..(HEAP_END + CELL_BYTES * u64::from(cells)) as usize);
         if has_shadow {
             for used in [lowest_stack..STACK_TOP as usize, DATA_START as usize..heap_top] {
                 let shadow = SHADOW_START as usize;
                 self.clear(shadow + used.start / 8..shadow + used.end.div_ceil(8));
             }
         }
-        for slots in [self.map.static_slots.into()..FIRST_STACK_SLOT, FIRST_STACK_SLOT..SLOTS] {
+        let heap_slots = self.map.static_slots.into()..FIRST_STACK_SLOT;
+        for slots in [heap_slots, FIRST_STACK_SLOT..FIRST_SPARE_SLOT, FIRST_SPARE_SLOT..SLOTS] {
             let unused =
                 slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end);
             self.clear(self.address_of(unused - 1)..self.address_of(slots.start - 1));

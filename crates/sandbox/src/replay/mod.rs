@@ -4,12 +4,14 @@ mod access;
 mod annex;
 mod clues;
 mod code;
+mod detour;
 mod imports;
 mod instance;
 mod memory;
 mod metering;
 mod numbers;
 mod recorder;
+mod region;
 mod runner;
 mod trip;
 

@@ -1,24 +1,23 @@
-//! Notes each failed check, and lets the program carry on unharmed: a bad write goes elsewhere, and a
-//! bad read gets that or a made-up value. That is why one fault seldom hides another.
+//! Notes each failed check, and sends its access on a detour. That is why one fault seldom hides another.
 
 use std::collections::BTreeMap;
 
-use super::access::{Access, Cells, ZERO_READS};
-use super::annex::Annex;
-use super::clues::Clues;
+use super::access::Access;
+use super::detour::{Detour, Filler, Spot};
 use super::memory::{Counter, Memory, Object, State};
-use super::trip::{Kind, Place, Stop, Trip};
-use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SCRATCH, SLOT_SHIFT};
+use super::region::Region;
+use super::trip::{Clues, Kind, Place, Stop, Trip, ZERO_READS};
+use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SLOT_SHIFT};
 use crate::layout::{access, label, misuse};
 
 /// Distinct trips kept for one request. A request with more counts as over budget.
 pub const TRIPS_MAX: usize = 1024;
-/// Failed checks allowed for any request: enough for a 16-bit length to run its course four times.
-const FAULTS_MIN: u64 = 1 << 18;
 /// No 32-bit index takes a pointer this far. One that is farther only has its slot by chance.
 const STRAY_BYTES: u64 = 1 << 38;
-/// An access this far outside its object is no harmless slip, and may be part of a runaway loop.
-const FAR_BYTES: u64 = 1024;
+/// A loop that strays this far is a runaway, and may be ended. A 16-bit length runs its course.
+const FAR_BYTES: u64 = 1 << 16;
+/// How far a spoiled pointer may have been stepped.
+const STEPPED_BYTES: u64 = 1024;
 
 /// Where an access was made, and which site answers for it.
 struct Culprit {
@@ -48,53 +47,46 @@ impl Culprit {
     }
 }
 
+/// What the `times`th read of a search finds.
+fn made_up(access: &Access, times: u64) -> Filler {
+    match access.flags & (access::WRITE | access::LOADS_POINTER) {
+        0 => Filler::Bytes(times.saturating_sub(ZERO_READS) as u8),
+        access::LOADS_POINTER if times <= ZERO_READS => Filler::Poison,
+        _ => Filler::Zeros,
+    }
+}
+
 /// The latest fault on an object.
 struct Wound {
     /// As it was at the first, even if an allocator's wrapper has renamed the block since.
     label: u32,
     trip: usize,
     offset: i64,
-    annex: Option<Annex>,
-}
-
-impl Wound {
-    /// A heap block's slot, or else a variable's label.
-    fn key(memory: &Memory, base: Option<u64>, object: &Object) -> Result<u64, u32> {
-        base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label)
-    }
+    /// The first trip that wrote outside it.
+    writer: Option<usize>,
 }
 
 #[derive(Default)]
 pub struct Recorder {
     pub trips: Vec<Trip>,
-    /// What a stray read gets, and whether one has.
-    guess: u8,
-    pub guessed: bool,
+    pub detour: Detour,
     request_bytes: u64,
-    faults_left: u64,
     ignored: u64,
     index: BTreeMap<(Place, [u32; 3], Clues), usize>,
+    /// By a heap block's slot, or else a variable's label.
     wounds: BTreeMap<Result<u64, u32>, Wound>,
-    /// The annexes of wounds that were forgotten to make room.
-    spare: Vec<Annex>,
     /// Pointers that an overflow inside a struct has spoiled, each with that struct's label.
     spoiled: BTreeMap<u64, u32>,
     /// By label, a trip that wrote to a freed block. Its successor lacks those bytes, and may be over-read.
     lost_writes: BTreeMap<u32, usize>,
     /// By slot, the first misuse of a freed block. Using it and freeing it again are one bug.
     dangling: BTreeMap<u64, usize>,
-    cells: Cells,
 }
 
 impl Recorder {
     pub fn new(request_bytes: usize, guess: u8) -> Recorder {
         let request_bytes = request_bytes as u64;
-        Recorder {
-            guess,
-            request_bytes,
-            faults_left: FAULTS_MIN + 16 * request_bytes,
-            ..Recorder::default()
-        }
+        Recorder { detour: Detour::new(request_bytes, guess), request_bytes, ..Recorder::default() }
     }
 
     /// An access through a pointer failed. Returns the address to use instead.
@@ -106,51 +98,49 @@ impl Recorder {
         size: u64,
         flags: u32,
     ) -> Result<u64, Stop> {
-        // `old[new - old]` goes from one object to another, and works natively.
-        let reached = memory.object(pointer >> SLOT_SHIFT);
-        let allowed =
-            flags & access::WRITE == 0 || pointer >> SLOT_SHIFT >= memory.map.static_slots.into();
-        let crossed = allowed && pointer >> SLOT_SHIFT != base >> SLOT_SHIFT;
-        if crossed && pointer.wrapping_sub(reached.start).saturating_add(size) <= reached.size {
-            return self.spend().map(|()| u64::from(pointer as u32));
-        }
+        // A pointer that is moved to a reallocated block, as by `p += new - old`, is that block's.
+        let [from, to] = [base, pointer].map(|pointer| memory.object(pointer >> SLOT_SHIFT));
+        let near = to.size > 0 && pointer.abs_diff(to.start) <= to.size + FAR_BYTES;
+        let base = if from.label & label::DEAD != 0 && near { pointer } else { base };
         let slot = base >> SLOT_SHIFT;
         let object = memory.object(slot);
         let access = Access { offset: pointer.wrapping_sub(object.start) as i64, size, flags };
         let dead = object.label & label::DEAD != 0;
         let stale = base >> GENERATION_SHIFT != object.start >> GENERATION_SHIFT;
         let (kind, label) = match slot {
-            POISON_SLOT => {
+            POISON_SLOT if self.detour.poisoned => {
                 memory.count(Counter::Strays);
-                return self.ignore(memory, &access);
+                return self.ignore(memory, None, &access);
             }
             _ if let Some(label) = self.spoiler(base) => (Kind::WildPointer, label),
             _ if object.start == 0 => (Kind::WildPointer, 0),
-            FIRST_STACK_SLOT.. if dead || stale => (Kind::StaleVariable, 0),
+            // Generations only grow, so a pointer with a later one got it from a large index.
+            FIRST_STACK_SLOT.. if dead || (stale && base < object.start) => {
+                (Kind::StaleVariable, 0)
+            }
             _ if dead => (Kind::UseAfterFree, object.label & !label::DEAD),
             _ if base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
             _ if access.reach(object.size).1 == 0 => (Kind::WildPointer, 0),
             _ => return self.overrun(memory, Some(base), object, access),
         };
-        if flags & access::EXEMPT != 0 && kind != Kind::WildPointer {
-            return self.ignore(memory, &access);
+        let spot = Region::find(memory, base, pointer).filter(|_| kind != Kind::WildPointer);
+        let state = memory.state();
+        let unseen = flags & access::EXEMPT != 0 || (state.unwatched && !access.writes());
+        if unseen && kind != Kind::WildPointer {
+            return self.ignore(memory, spot, &access);
         }
-        let trip = self.note_pointer(Culprit::of(&memory.state(), flags), kind, label, slot)?;
+        let occupant = if kind == Kind::StaleVariable && !dead { object.label } else { 0 };
+        let clues = Clues { occupant, ..Clues::default() };
+        let culprit = Culprit { clues, ..Culprit::of(&state, flags) };
+        let trip = self.note_pointer(culprit, kind, label, slot)?;
         if access.reach(object.size).1 > FAR_BYTES {
             memory.count(Counter::Strays);
         }
-        if kind == Kind::UseAfterFree && flags & access::WRITE != 0 {
+        if kind == Kind::UseAfterFree && access.writes() {
             self.lost_writes.insert(label & label::SITE_MASK, trip);
         }
-        // The old contents of a freed block let the program go on sensibly, as it would natively.
-        let (heap, address) =
-            (memory.map.heap.into()..u64::from(memory.state().heap_top), u64::from(pointer as u32));
-        let reads_freed = kind == Kind::UseAfterFree && flags & access::WRITE == 0;
-        if reads_freed && heap.contains(&address) && size <= heap.end - address {
-            return Ok(address);
-        }
-        access.divert(memory, self.trips[trip].checks)
+        self.detour.divert(memory, spot, &access, made_up(&access, self.trips[trip].checks))
     }
 
     /// An access left a live object: the one that `base` points to, or else a variable that it names.
@@ -161,117 +151,58 @@ impl Recorder {
         mut object: Object,
         access: Access,
     ) -> Result<u64, Stop> {
+        let spot = Region::around(memory, &object, access.offset);
         if object.label & label::PARTIAL != 0 {
             let size = memory.true_size(&object);
-            if access.reach(size).1 == 0 {
-                self.spend()?;
-                return self.cells.lend(memory, &object, &access);
-            }
             object = Object { size, label: object.label & !label::PARTIAL, ..object };
         }
-        let (kind, extent) = access.reach(object.size);
-        let scratch = if access.escapes_sanitizer(object.size) {
-            self.ignore(memory, &access)?
-        } else {
-            if extent > FAR_BYTES {
-                memory.count(Counter::Strays);
-            }
-            self.wound(memory, base, &object, &access)?
-        };
-        // A word that straddles the end still reads its own bytes: the caller may mask off the rest.
-        let inside = access.size.saturating_sub(extent) as usize;
-        let start = (object.start as u32 as usize).wrapping_add(access.offset as usize);
-        if kind == Kind::Overrun
-            && access.flags & access::RANGE == 0
-            && inside > 0
-            && start + inside <= memory.bytes.len()
-        {
-            memory.bytes.copy_within(start..start + inside, SCRATCH.start);
-            // The rest may be the start of an overflow, which is being read back a word at a time.
-            let wound = self.wounds.get(&Wound::key(memory, base, &object));
-            if let Some((rest, size)) = wound.and_then(|it| it.annex.as_ref()?.part(0, extent)) {
-                let rest = rest as usize..(rest + size.min(extent)) as usize;
-                memory.bytes.copy_within(rest, SCRATCH.start + inside);
-            }
-        }
-        Ok(scratch)
-    }
-
-    /// Notes an overrun, and finds where it is to be made instead.
-    fn wound(
-        &mut self,
-        memory: &mut Memory,
-        base: Option<u64>,
-        object: &Object,
-        access: &Access,
-    ) -> Result<u64, Stop> {
         let (state, (kind, extent)) = (memory.state(), access.reach(object.size));
-        let key = Wound::key(memory, base, object);
-        let clues = base.map(|base| Clues::find(memory, base, object, access)).unwrap_or_default();
-        let culprit = Culprit::of_overrun(&state, object.label, access, clues);
-        let write = culprit.write;
-        let beyond = access.beyond(object.size).filter(|_| access.flags & access::RANGE == 0);
-        let place = |annex: &Annex| annex.part(beyond?, access.size).filter(|p| p.1 >= access.size);
-
-        let wound = self.wounds.get(&key);
-        let annex = wound.and_then(|wound| wound.annex.as_ref()).filter(|_| !write);
-        if let Some(annex) = annex.filter(|_| state.unwatched && kind == Kind::Overrun) {
-            let kept = place(annex);
-            return self.ignore(memory, access).map(|scratch| kept.map_or(scratch, |part| part.0));
+        if extent == 0 || (state.unwatched && !access.writes()) {
+            self.detour.spend(1)?;
+            return self.detour.divert(memory, spot, &access, Filler::Zeros);
+        } else if access.escapes_sanitizer(object.size) {
+            return self.ignore(memory, spot, &access);
         }
+
+        let key = base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label);
+        let clues = base.map(|base| Clues::find(memory, base, &object, &access));
+        let culprit = Culprit::of_overrun(&state, object.label, &access, clues.unwrap_or_default());
+        let (wound, write) = (self.wounds.get(&key), access.writes());
+        let writer = wound.and_then(|wound| wound.writer);
+        let reads_back = writer.filter(|_| self.detour.reads_back(&spot, &access));
         let lost = self.lost_writes.get(&(object.label & label::SITE_MASK)).filter(|_| !write);
-        let reads_back = annex.filter(|annex| place(annex).is_some()).map(|annex| annex.writer);
-        let follows = wound.filter(|wound| self.continues(wound, access, object));
+        let follows = wound.filter(|wound| self.continues(wound, &access, &object));
         let follows = follows.map(|wound| wound.trip).or(reads_back).or(lost.copied());
         let first = wound.is_none();
         let walks = wound.is_some_and(|wound| wound.offset.abs_diff(access.offset) == access.size);
         let trip = self.note(culprit, kind, object.label, follows)?;
         self.trips[trip].first |= first;
-        let times = self.trips[trip].advance(extent, access.size, self.request_bytes);
+        self.wound(key, object.label, trip, &access);
 
-        let full = self.wounds.len() == TRIPS_MAX && !self.wounds.contains_key(&key);
-        self.spare.extend(full.then(|| self.wounds.pop_first()?.1.annex).flatten());
-        let fresh = Wound { label: object.label, trip, offset: 0, annex: None };
-        let wound = self.wounds.entry(key).or_insert(fresh);
-        (wound.trip, wound.offset) = (trip, access.offset);
-        if write && wound.annex.is_none() {
-            wound.annex = Some(Annex::new(self.spare.pop(), &mut self.cells, memory, trip)?);
+        if reads_back.is_some() {
+            self.trips[trip].extent = extent.max(self.trips[trip].extent);
+            return self.detour.divert(memory, spot, &access, Filler::Zeros);
         }
-        if let (Some(annex), Some(beyond), true) = (&mut wound.annex, beyond, write) {
-            annex.write(&mut self.cells, memory, beyond, access.size)?;
+        if extent > FAR_BYTES {
+            memory.count(Counter::Strays);
         }
-        if let Some((address, _)) = wound.annex.as_ref().and_then(place) {
-            return Ok(address);
-        }
-        let scratch = access.divert(memory, times)?;
+        let times = self.trips[trip].advance(extent, access.size, self.request_bytes);
         // A string that has gone on for one byte ends at the next.
-        if access.reads_a_number() && times <= ZERO_READS && !walks {
-            self.guessed = true;
-            memory.bytes[SCRATCH.start] = self.guess;
-        }
-        Ok(scratch)
+        let filler = match made_up(&access, times) {
+            Filler::Bytes(0) if times <= ZERO_READS && !walks => Filler::Guess,
+            filler => filler,
+        };
+        self.detour.divert(memory, spot, &access, filler)
     }
 
-    /// For the C library, which moves ranges by itself: the address and size of what has overflowed
-    /// from `pointer` on, once `writing` more is put there.
-    pub fn annex(
-        &mut self,
-        memory: &mut Memory,
-        pointer: u64,
-        writing: u64,
-    ) -> Result<Option<(u64, u64)>, Stop> {
-        let (slot, object) = (pointer >> SLOT_SHIFT, memory.object(pointer >> SLOT_SHIFT));
-        let beyond = pointer.checked_sub(object.start.saturating_add(object.size));
-        let beyond = beyond.filter(|_| object.label & (label::DEAD | label::PARTIAL) == 0);
-        let wound = self.wounds.get_mut(&memory.block(slot).ok_or(object.label));
-        let Some((annex, beyond)) = wound.and_then(|wound| wound.annex.as_mut()).zip(beyond) else {
-            return Ok(None);
-        };
-        if writing == 0 {
-            return Ok(annex.rest(beyond));
+    fn wound(&mut self, key: Result<u64, u32>, label: u32, trip: usize, access: &Access) {
+        if self.wounds.len() == TRIPS_MAX && !self.wounds.contains_key(&key) {
+            self.wounds.pop_first();
         }
-        annex.write(&mut self.cells, memory, beyond, writing)?;
-        Ok(annex.part(beyond, writing))
+        let wound =
+            self.wounds.entry(key).or_insert(Wound { label, trip, offset: 0, writer: None });
+        (wound.trip, wound.offset) = (trip, access.offset);
+        wound.writer = wound.writer.or(access.writes().then_some(trip));
     }
 
     pub fn spoiled(&mut self, pointer: u64, label: u32) {
@@ -283,14 +214,14 @@ impl Recorder {
 
     /// The struct in which this pointer was spoiled, if it was. It may have been stepped since.
     fn spoiler(&self, pointer: u64) -> Option<u32> {
-        let near = self.spoiled.range(pointer.saturating_sub(FAR_BYTES)..=pointer);
+        let near = self.spoiled.range(pointer.saturating_sub(STEPPED_BYTES)..=pointer);
         near.map(|(_, label)| *label).next_back()
     }
 
-    fn ignore(&mut self, memory: &mut Memory, access: &Access) -> Result<u64, Stop> {
-        self.spend()?;
+    fn ignore(&mut self, memory: &mut Memory, spot: Spot, access: &Access) -> Result<u64, Stop> {
+        self.detour.spend(1)?;
         self.ignored += 1;
-        access.divert(memory, self.ignored)
+        self.detour.divert(memory, spot, access, made_up(access, self.ignored))
     }
 
     pub fn misuse(&mut self, memory: &mut Memory, misuse: u32, subject: u64) -> Result<(), Stop> {
@@ -302,7 +233,7 @@ impl Recorder {
             misuse::STACK_OVERFLOW => (Kind::StackExhausted, subject as u32, subject as u32),
             misuse::OVERLAP => (Kind::Overlap, object.label, 0),
             misuse::DIVISION => (Kind::Division, 0, subject as u32),
-            _ if slot == POISON_SLOT => return self.spend(),
+            _ if slot == POISON_SLOT && self.detour.poisoned => return self.detour.spend(1),
             _ if let Some(label) = self.spoiler(subject) => (Kind::WildPointer, label, 0),
             _ if freed => (Kind::DoubleFree, object.label & !label::DEAD, 0),
             _ => (Kind::BadFree, 0, 0),
@@ -320,11 +251,6 @@ impl Recorder {
         (written && access.flags & access::WRITE == 0)
             || (access.offset > object.size as i64 && access.offset.abs_diff(wound.offset) <= 8)
             || wound.label != object.label
-    }
-
-    fn spend(&mut self) -> Result<(), Stop> {
-        self.faults_left = self.faults_left.checked_sub(1).ok_or(Stop::Exhausted)?;
-        Ok(())
     }
 
     fn note_pointer(
@@ -350,7 +276,7 @@ impl Recorder {
         label: u32,
         follows: Option<usize>,
     ) -> Result<usize, Stop> {
-        self.spend()?;
+        self.detour.spend(1)?;
         let Culprit { site, blamed, reader, write, clues } = culprit;
         let place = Place { site, kind, write };
         let index =

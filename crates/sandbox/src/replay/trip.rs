@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::access::ZERO_READS;
-use super::clues::Clues;
 use crate::layout::label;
+
+/// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
+pub const ZERO_READS: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -26,6 +27,21 @@ pub struct Place {
     pub site: u32,
     pub kind: Kind,
     pub write: bool,
+}
+
+/// Who else could answer for a fault. A site of 0 is none.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Clues {
+    /// The innermost parameter that was this object, in a routine that could tell where it ends.
+    pub given: u32,
+    /// That routine does as it is told, so it is not the one that is blamed.
+    pub obedient: bool,
+    /// What moved a cursor past the end of the request, before this read through it.
+    pub mover: u32,
+    /// It reads one byte past a block that does not end as a string would.
+    pub unterminated: bool,
+    /// The variable that now has a stale pointer's slot. An index far below it looks just the same.
+    pub occupant: u32,
 }
 
 /// All the failed checks of a request that have one place, object and culprit.

@@ -195,6 +195,13 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); int v = 0; memcpy(huge, "7", 2); sscanf(huge, "%d", &v); heap[n + v] = 1)
     CASE(regex_t regex; regcomp(&regex, "a*b", 0); sink = regexec(&regex, field(n, 'a'), 0, 0, 0))
     CASE(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
+    CASE(volatile double x = 0x1p31 - 12 + n; heap[(int)x < 0 ? 13 : 0] = 1)
+    CASE(volatile double x = 12 - n; heap[(unsigned)x >> 28] = 1)
+    CASE(volatile float x = n * 1e18f; heap[(unsigned long)x >> 60] = 1)
+    CASE(volatile double x = n * 1e18; heap[(long)x < 0 ? 13 : 0] = 1)
+    CASE(char *part = text(1000); part[999] = 'b'; heap[n + !strstr(text(30000), part)] = 1)
+    CASE(char *part = block(1000); part[999] = 'b'; heap[n + !memmem(block(30000), 30000, part, 1000)] = 1)
+    CASE(char *zeros = memset(text(600), '0', 600); int v = 0; zeros[599] = '7'; sscanf(zeros, "%d", &v); heap[n + v] = 1)
     default: abort();
     }
     return 0;

@@ -93,10 +93,28 @@ static void rarer(int which, char *s) {
     }
 }
 
+/* Where a parse stops decides whether a request gets as far as its bug. */
+static void stops(int which, char *s) {
+    char *end, twice[400];
+    int used = 0;
+    union { long whole; double real; struct in_addr address; } value = {0};
+    struct tm t = {0};
+    const char *scans[] = {"%x%n", "%i%n", "%3x%n", "%lf%n"}, *times[] = {"%I:%M", "%s", "%j", "%z"};
+    errno = 0, sprintf(twice, "%s%s1%s", s, s + !!*s, s);
+    switch (which) {
+    case 0 ... 3: return mix("%d", sscanf(s, scans[which], &value, &used)), mix("%d %ld", used, value.whole);
+    case 4 ... 7: end = strptime(s, times[which - 4], &t); return mix("%ld %ld", from(end, s), end ? t.tm_hour + t.tm_yday * (which == 6) + t.tm_gmtoff : 0);
+    case 8: return mix("%d", inet_aton(s, &value.address)), mix("%ld", value.whole);
+    case 9: sprintf(twice, "nan(%s)", s), strtod(twice, &end), errno = 0, strtof(s, 0); return mix("%td %d", end - twice, errno);
+    case 10: return mix("%ld %ld", from(strstr(twice + !!*s, s), twice), from(memmem(twice, strlen(twice), twice + strlen(s), strlen(s) / 2), twice));
+    }
+}
+
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char *s = strndup((const char *)data + 1, size - 1);
     hash = 0;
-    data[0] < 8 ? numbers(data[0], s) : data[0] < 19 ? others(data[0] - 8, s) : rarer(data[0] - 19, s);
+    data[0] < 8 ? numbers(data[0], s) : data[0] < 19 ? others(data[0] - 8, s)
+        : data[0] < 25 ? rarer(data[0] - 19, s) : stops(data[0] - 25, s);
     free(s);
     if (hash * 0x9e3779b97f4a7c15 >> 63) *(volatile char *)s;
     return 0;

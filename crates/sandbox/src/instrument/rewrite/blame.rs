@@ -1,6 +1,6 @@
 //! Tells the runtime what a function has been promised about the request: see `promises.rs`.
 
-use super::Rewriter;
+use super::{DIVERTED, Rewriter};
 use crate::instrument::syntax::Operand;
 use crate::instrument::{PROGRAM_MEMORY, promises};
 
@@ -36,7 +36,11 @@ impl<'a> Rewriter<'a> {
                 });
                 let distance = self.value(format!("sub i64 {to}, {from}"));
                 let start = self.value(format!("getelementptr i8, ptr {checked}, i64 {distance}"));
-                self.value(format!("load ptr, ptr {start}, align 1, {PROGRAM_MEMORY}"))
+                let start = self.value(format!("load ptr, ptr {start}, align 1, {PROGRAM_MEMORY}"));
+                // Beside a load that was diverted, there is only what an earlier request left.
+                let diverted = self.value(format!("load i8, ptr {DIVERTED}"));
+                let diverted = self.value(format!("trunc i8 {diverted} to i1"));
+                self.value(format!("select i1 {diverted}, ptr null, ptr {start}"))
             }
             _ => return,
         };

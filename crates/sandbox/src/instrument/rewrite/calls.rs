@@ -60,7 +60,7 @@ impl<'a> Rewriter<'a> {
         let name = call.callee.split('.').nth(1).unwrap_or_default();
         let argument = |index: usize| call.arguments[index].value.as_str();
         let text = match name {
-            "memcpy" | "memmove" | "memset" => self.transfer(name, call),
+            "memcpy" | "memmove" | "memset" => return self.transfer(name, call),
             "lifetime" if self.frame.escaping.contains(argument(1)) => {
                 match call.callee.contains("start") {
                     true => {
@@ -81,15 +81,16 @@ impl<'a> Rewriter<'a> {
             "va_start" => {
                 let list = self.check(argument(0), "8", access::WRITE);
                 self.lines.push(format!("call void {}(ptr {list})", call.callee));
-                format!("call void @cordon_varargs(ptr {list})")
+                self.lines.push(format!("call void @cordon_varargs(ptr {list})"));
+                return self.settle();
             }
-            "va_copy" => self.fixed_copy(argument(0), argument(1), "8"),
+            "va_copy" => return self.fixed_copy(argument(0), argument(1), "8"),
             _ => self.context.tagged(&call.to_string()),
         };
         self.define(result, text);
     }
 
-    fn transfer(&mut self, name: &str, call: &'a Call) -> String {
+    fn transfer(&mut self, name: &str, call: &'a Call) {
         let [to, from, size] = [0, 1, 2].map(|index| call.arguments[index].value.as_str());
         if !is_fixed_transfer(call) {
             self.announce(call, true, true);
@@ -102,17 +103,21 @@ impl<'a> Rewriter<'a> {
                     "call void @cordon_copy(ptr {to}, ptr {from}, i64 {size}, i32 {may_overlap})"
                 )
             };
-            return self.context.tagged(&text);
+            return self.lines.push(self.context.tagged(&text));
         }
         if name != "memset" {
             return self.fixed_copy(to, from, size);
         }
         let to = self.check(to, size, access::WRITE);
-        format!("call void @llvm.memset.p0.i64(ptr {to}, i8 {from}, i64 {size}, i1 false)")
+        let operands = format!("ptr {to}, i8 {from}, i64 {size}, i1 false");
+        self.lines.push(format!("call void @llvm.memset.p0.i64({operands})"));
+        self.settle();
     }
 
-    fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) -> String {
+    fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) {
         let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
-        format!("call void @llvm.memmove.p0.p0.i64(ptr {to}, ptr {from}, i64 {size}, i1 false)")
+        let operands = format!("ptr {to}, ptr {from}, i64 {size}, i1 false");
+        self.lines.push(format!("call void @llvm.memmove.p0.p0.i64({operands})"));
+        self.settle();
     }
 }

@@ -1,5 +1,6 @@
 //! Rewrites one function so that every access goes through a check in `runtime.c`.
 
+mod arithmetic;
 mod blame;
 mod calls;
 mod clues;
@@ -13,6 +14,9 @@ use super::text::{self, derived, size_of};
 use super::{Context, PROGRAM_MEMORY, exposed, promises};
 use crate::layout::access;
 use crate::sites::SiteTable;
+
+/// A variable that says whether the latest check sent its access elsewhere.
+const DIVERTED: &str = "%\":diverted\"";
 
 pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
     let mut rewriter = Rewriter {
@@ -104,6 +108,7 @@ impl<'a> Rewriter<'a> {
 
     /// LLVM keeps variables in registers only if they are declared before the first branch.
     fn prologue(&mut self) {
+        self.lines.push(format!("{DIVERTED} = alloca i8"));
         for Instruction { result, op, .. } in &self.function.body {
             if let (Some(name), Op::Alloca { ty, count: None, align }) = (result, op) {
                 let align = self.context.alignment(align);
@@ -166,6 +171,9 @@ impl<'a> Rewriter<'a> {
             {
                 self.divide(result, &self.context.tagged(text));
             }
+            (_, Op::Other) if text.starts_with("fpto") => {
+                self.truncate(result, &self.context.tagged(text));
+            }
             (Some(name), Op::Offset { ty, base, indices }) => {
                 self.define(result, self.context.tagged(text));
                 if self.known(self.frame.root(base)).is_some() {
@@ -205,13 +213,17 @@ impl<'a> Rewriter<'a> {
             _ => 0,
         };
         let checked = match self.frame.variables.get(address.as_str()) {
-            Some(whole) if whole == ty => derived(address, "place"),
+            Some(whole) if whole == ty => {
+                self.lines.push(format!("store i8 0, ptr {DIVERTED}"));
+                derived(address, "place")
+            }
             _ => self.check(address, &size_of(ty), flags),
         };
         let (before, after) = (self.context.tagged(before), self.context.tagged(after));
         self.define(result, format!("{before}{checked}{after}, {PROGRAM_MEMORY}"));
-        if let (Some(loaded), None) = (result, stored) {
-            self.believe(address, &checked, ty, loaded);
+        match (result, stored) {
+            (Some(loaded), None) => self.believe(address, &checked, ty, loaded),
+            _ => self.settle(),
         }
         if ty == "ptr" && self.exposed.contains(address.as_str()) {
             let label = self.known(self.frame.root(address)).map_or(0, |(.., label)| label);
@@ -235,29 +247,6 @@ impl<'a> Rewriter<'a> {
             text = text.replacen(again, &checked, 1);
         }
         self.lines.push(text);
-    }
-
-    /// Where a server's processor would trap, this is a fault, and the divisor becomes 1.
-    fn divide(&mut self, result: &Option<String>, text: &str) {
-        let parts = text.split_once(", %").and_then(|(left, divisor)| {
-            let (head, dividend) = left.rsplit_once(' ')?;
-            let bits: u32 = head.rsplit_once(" i")?.1.parse().ok().filter(|bits| *bits <= 64)?;
-            Some((left, bits, dividend, format!("%{divisor}")))
-        });
-        let Some((left, bits, dividend, divisor)) = parts else {
-            return self.define(result, text.to_string());
-        };
-        let mut traps = self.value(format!("icmp eq i{bits} {divisor}, 0"));
-        if text.starts_with('s') {
-            let least =
-                self.value(format!("icmp eq i{bits} {dividend}, {}", i64::MIN >> (64 - bits)));
-            let negates = self.value(format!("icmp eq i{bits} {divisor}, -1"));
-            traps = self.value(format!("select i1 {negates}, i1 {least}, i1 {traps}"));
-        }
-        let access = self.access(0);
-        self.lines.push(format!("call void @cordon_divide(i1 {traps}, i32 {access})"));
-        let divisor = self.value(format!("select i1 {traps}, i{bits} 1, i{bits} {divisor}"));
-        self.define(result, format!("{left}, {divisor}"));
     }
 
     /// The variable's own name becomes the tagged pointer; its memory is `name:place`.
@@ -337,7 +326,12 @@ impl<'a> Rewriter<'a> {
                 self.context.tagged(address)
             ),
         };
-        self.value(format!("call ptr {call}, i64 {size}, i32 {access})"))
+        self.value(format!("call ptr {call}, i64 {size}, i32 {access}, ptr {DIVERTED})"))
+    }
+
+    /// Follows a store that was checked.
+    fn settle(&mut self) {
+        self.lines.push(format!("call void @cordon_stored(ptr {DIVERTED})"));
     }
 
     fn access(&mut self, flags: u32) -> u32 {

@@ -1,0 +1,52 @@
+/* Ways round a signature that an attacker's review found. A request is a letter and two numbers. */
+static volatile long sink;
+
+/* r: a cursor that follows its block through realloc. */
+static void rebase(long grows, long count) {
+    char *block = malloc(16), *at = block;
+    if (grows) { char *larger = realloc(block, 64); at += larger - block; }
+    while (count--) *at++ = 'x';
+}
+
+/* i: a 32-bit index of large elements, in a frame that has been entered before. */
+struct slot { long first, second; };
+static void set(struct slot *slot) { slot->first = 1; }
+static void enter(long index) { struct slot slots[4]; set(&slots[index]); }
+
+/* s: a use after return, when the slot has had any number of other variables. */
+static char *saved;
+static void remember(int saves) { char local[32] = ""; if (saves) saved = local; }
+static void recall(void) { char local[32] = ""; sink = strlen(local) + *saved; }
+
+/* l: a loop that notices if it is ended early. */
+static int expand(long wanted) {
+    char *out = malloc(64);
+    long count = 0;
+    while (count < wanted) out[count++] = 'x';
+    return count == wanted;
+}
+
+/* t: every line is copied to a block of its own, and read a byte too far. */
+static void lines(const uint8_t *p, size_t size) {
+    for (size_t n; size; p += n, size -= n) {
+        const uint8_t *end = memchr(p, '\n', size);
+        char *line = malloc(n = end ? end + 1 - p : size);
+        sink = ((char *)memcpy(line, p, n))[n];
+    }
+}
+
+int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+    long a, b;
+    if (size != 17) return lines(data, size), 0;
+    memcpy(&a, data + 1, 8), memcpy(&b, data + 9, 8);
+    switch (*data) {
+    case 'r': rebase(a, b); break;
+    case 'i': while (b--) enter(0); enter(a); break;
+    case 's': remember(1); while (a--) remember(0); recall(); break;
+    case 'l': if (expand(a)) rebase(0, b); break;
+    case 'o': memcpy((char *)malloc(32) + a, data, b); break;
+    case 'w': *(long *)a = b; break;
+    case 'p': sink = 1 / (*(long *)a != b); break;
+    }
+    return 0;
+}

@@ -1,0 +1,71 @@
+//! What an attacker's review of the sandbox found: see `journal/review.md`.
+
+mod common;
+
+use std::sync::LazyLock;
+
+use common::{blocks, bugs, outcome};
+use cordon_sandbox::{Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/evasions.c");
+
+static PROGRAM: LazyLock<Program> =
+    LazyLock::new(|| common::load(common::folder(SOURCE, &[]).path()));
+
+fn request(letter: u8, first: i64, second: i64) -> Vec<u8> {
+    [&[letter][..], &first.to_le_bytes(), &second.to_le_bytes()].concat()
+}
+
+#[test]
+fn a_cursor_that_follows_its_block_overruns_it_under_the_same_name() {
+    assert_eq!(outcome(&PROGRAM, &request(b'r', 1, 64)), Outcome::default());
+    assert_eq!(bugs(&PROGRAM, &request(b'r', 1, 65)), bugs(&PROGRAM, &request(b'r', 0, 17)));
+}
+
+#[test]
+fn an_index_that_changes_the_generation_is_the_same_bug() {
+    let variants = [4, i32::MAX.into(), i32::MIN.into()].map(|index| request(b'i', index, 9));
+    for variant in &variants {
+        assert!(blocks(&PROGRAM, &variants[0], variant) && blocks(&PROGRAM, variant, &variants[0]));
+    }
+}
+
+#[test]
+fn a_stale_pointer_never_comes_back_to_life() {
+    for calls in 0..1000 {
+        assert_eq!(bugs(&PROGRAM, &request(b's', calls, 0)), bugs(&PROGRAM, &request(b's', 0, 0)));
+    }
+}
+
+#[test]
+fn a_long_loop_runs_its_course_or_leaves_the_replay_unfinished() {
+    assert!(blocks(&PROGRAM, &request(b'r', 0, 17), &request(b'l', 65_535, 17)));
+    assert!(outcome(&PROGRAM, &request(b'l', 1 << 20, 17)).may_hide_a_bug(|_| false));
+}
+
+#[test]
+fn no_offset_turns_a_pointer_into_one_whose_use_is_excused() {
+    for slots in 1..100 {
+        assert_eq!(bugs(&PROGRAM, &request(b'o', -slots << 42, 17)).len(), 1, "{slots}");
+    }
+}
+
+#[test]
+fn a_tolerated_fault_is_tolerated_whether_or_not_its_block_holds_the_whole_request() {
+    for [benign, other] in [["ab\ncd\n", "ab"], ["ab", "ab\ncd\n"]] {
+        let program = common::load(common::folder(SOURCE, &[benign.as_bytes()]).path());
+        assert_eq!(outcome(&program, other.as_bytes()), Outcome::default());
+    }
+}
+
+/// The pointer is a forged one into the stack, which once began with the scratch.
+#[test]
+fn a_read_of_any_address_sees_nothing_of_an_earlier_request() {
+    let program = common::load(common::folder(SOURCE, &[]).path());
+    for address in [4096, 1 << 19] {
+        let probe = request(b'p', 5 << 41 | address, 7);
+        let before = outcome(&program, &probe);
+        outcome(&program, &request(b'w', 0, 7));
+        assert_eq!(outcome(&program, &probe), before);
+    }
+}

@@ -1,0 +1,58 @@
+//! What a fault wrote is there to be read back, by any means, so that it hides no later bug.
+
+mod common;
+
+use common::{bugs, outcome};
+use cordon_sandbox::{Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/kept.c");
+/// The index that overflows `second`.
+const BUG: u8 = 4;
+
+fn lines(start: &str) -> impl Iterator<Item = u8> {
+    let lines = (1..).zip(SOURCE.lines());
+    lines.filter(move |(_, line)| line.trim_start().starts_with(start)).map(|(number, _)| number)
+}
+
+fn hides(program: &Program, request: &[u8]) -> bool {
+    !bugs(program, request).is_superset(&bugs(program, &[0, BUG]))
+}
+
+#[test]
+fn no_way_of_reading_a_fault_back_hides_the_next_bug() {
+    let program = common::load(common::folder(SOURCE, &[]).path());
+    assert!(hides(&program, &[0, 0]));
+    let hiding: Vec<_> = lines("CASE(").filter(|line| hides(&program, &[*line, BUG])).collect();
+    assert!(hiding.is_empty(), "lines {hiding:?}");
+}
+
+#[test]
+fn nor_does_it_once_it_is_tolerated() {
+    let benign: Vec<_> = lines("CASE(").map(|line| [line, 0]).collect();
+    let benign: Vec<_> = benign.iter().map(|request| &request[..]).collect();
+    let program = common::load(common::folder(SOURCE, &benign).path());
+    for line in lines("CASE(") {
+        assert_eq!(outcome(&program, &[line, 1]), Outcome::default());
+        assert_eq!(outcome(&program, &[line, BUG]), outcome(&program, &[0, BUG]), "line {line}");
+    }
+}
+
+/// Random writes, copies and library calls see the same in objects that are too small as in large ones.
+#[test]
+fn what_lies_outside_an_object_behaves_as_memory() {
+    let program = common::load(common::folder(SOURCE, &[]).path());
+    let mut rng = fastrand::Rng::with_seed(1);
+    for steps in 1..=12 {
+        for line in lines("PLAY(").flat_map(|line| [line; 300]) {
+            let script = std::iter::repeat_with(|| rng.u8(..)).take(4 * steps);
+            let request: Vec<_> = [line, BUG].into_iter().chain(script).collect();
+            assert!(!hides(&program, &request), "{request:?}");
+        }
+    }
+    let correct = lines("PLAY(").last().unwrap();
+    for _ in 0..1000 {
+        let script = std::iter::repeat_with(|| rng.u8(..)).take(80);
+        let request: Vec<_> = [correct, 0].into_iter().chain(script).collect();
+        assert_eq!(outcome(&program, &request), Outcome::default(), "{request:?}");
+    }
+}
