@@ -107,7 +107,7 @@ struct Walk<'a> {
 impl<'a> Walk<'a> {
     fn run(&mut self) {
         let roles = &self.context.roles;
-        let manages = !roles.constructors.contains_key(self.function.name.as_str())
+        let manages = !self.context.constructors.contains_key(self.function.name.as_str())
             && self.function.calls().any(|call| roles.allocates(call));
         for Instruction { result, op, text, line } in &self.function.body {
             self.note_buffers(op, *line);
@@ -175,7 +175,7 @@ impl<'a> Walk<'a> {
 
     /// A constructor's blocks are labelled with its caller, and are still one family.
     fn note_made(&mut self, call: &Call, line: u32) {
-        if let Some(&inner) = self.context.roles.constructors.get(&*call.callee) {
+        if let Some(&inner) = self.context.constructors.get(&*call.callee) {
             let outer = self.sites.made(&self.function.name, line, &call.callee);
             let labels = [outer, self.sites.code(&call.callee, inner)];
             let pair = labels.map(|label| self.graph.node(Node::Object(label)));

@@ -1,12 +1,24 @@
 //! Finds how much say a function has in a block that it makes for its caller. The less it has, the
 //! surer it is that two callers who overrun their blocks have two bugs.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::link::Linked;
 use super::roles::{Roles, has_loop};
-use super::syntax::{Call, Function, Instruction, Op};
+use super::syntax::{Call, Function, Instruction, Op, Origin};
+
+/// Routines such as `new_line()` or `reserve(buffer, n)`, which make one block and have no say in
+/// its size. Each has the line that allocates.
+pub fn constructors<'a>(linked: &'a Linked, roles: &Roles) -> BTreeMap<&'a str, u32> {
+    let others: BTreeSet<_> = roles.indirect_callees().chain(roles.allocators.clone()).collect();
+    let functions = linked.functions.values().filter(|it| it.origin == Origin::Service);
+    let functions = functions.filter(|function| !others.contains(&*function.name));
+    functions.filter_map(|function| Some((&*function.name, constructs(function, roles)?))).collect()
+}
 
 /// The line that allocates, if it makes one block of a constant size, or of just the size that it
 /// was told, and puts nothing in it.
-pub fn constructs(function: &Function, roles: &Roles) -> Option<u32> {
+fn constructs(function: &Function, roles: &Roles) -> Option<u32> {
     let calls = function.body.iter().filter_map(|it| Some((it.call()?, it.line)));
     let (allocations, others): (Vec<_>, Vec<_>) = calls.partition(|it| roles.allocates(it.0));
     let [(call, line)] = allocations[..] else { return None };
@@ -37,7 +49,7 @@ pub fn computes_size(function: &Function, roles: &Roles) -> bool {
     let allocations = function.calls().filter(|call| roles.allocates(call));
     let sizes = allocations.flat_map(|call| &call.arguments).filter(|it| it.ty != "ptr");
     let mut queue: Vec<_> = sizes.map(|size| size.value.as_str()).collect();
-    let (values, mut steps) = (function.values(), std::collections::BTreeMap::new());
+    let (values, mut steps) = (function.values(), BTreeMap::new());
     while let Some(name) = queue.pop() {
         match values.get(name).filter(|it| steps.insert(name, it.text.as_str()).is_none()) {
             Some(Instruction { op: Op::Access { address, .. }, .. }) => {

@@ -18,7 +18,7 @@ mod roles;
 mod syntax;
 mod text;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 pub use link::Unit;
 pub use syntax::Origin;
@@ -58,6 +58,8 @@ struct Object<'a> {
 struct Context<'a> {
     linked: &'a Linked,
     roles: Roles<'a>,
+    /// See [`makers::constructors`].
+    constructors: BTreeMap<&'a str, u32>,
     objects: HashMap<&'a str, Object<'a>>,
     setjmp: &'a str,
     /// The service poisons memory by hand.
@@ -121,7 +123,8 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     let setjmp = &setjmp.expect("the C library defines it").name;
     let poisons = linked.functions.values().any(|f| f.source_name == "__asan_poison_memory_region");
     let (roles, objects) = (Roles::new(&linked), objects.collect());
-    let context = Context { linked: &linked, roles, objects, setjmp, poisons };
+    let constructors = makers::constructors(&linked, &roles);
+    let context = Context { linked: &linked, roles, constructors, objects, setjmp, poisons };
 
     families::record(&context, &mut sites);
     relations::record(&context, &mut sites);
@@ -158,7 +161,7 @@ fn check_supported(linked: &Linked) -> Result<(), Error> {
     };
     let functions = linked.functions.values().map(|function| (&function.name, &function.file));
     let globals = linked.globals.values().map(|global| (&global.name, &global.file));
-    let mut missing = std::collections::BTreeMap::new();
+    let mut missing = BTreeMap::new();
     for (user, file) in functions.chain(globals) {
         missing
             .extend(linked.mentions(user).filter(|name| !provided(name)).map(|name| (name, file)));

@@ -200,7 +200,7 @@ impl Finder<'_> {
         let mut owners = BTreeMap::<_, Relatives>::new();
         for function in functions {
             for call in function.calls() {
-                if let Some(&line) = self.context.roles.constructors.get(&*call.callee) {
+                if let Some(&line) = self.context.constructors.get(&*call.callee) {
                     let block = self.sites.code(&call.callee, line);
                     let owner = self.sites.function_id(&function.name).map(Relative::Function);
                     owners.entry(self.sites.sites().family(block)).or_default().extend(owner);

@@ -9,9 +9,9 @@ use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::{Dfs, Reversed, Walker};
 
 use super::link::Linked;
+use super::promises;
 use super::syntax::{Call, Function, Op, Origin};
 use super::text::names;
-use super::{makers, promises};
 
 /// Stands for every function whose address is taken.
 const INDIRECT: &str = "*";
@@ -22,9 +22,6 @@ pub struct Roles<'a> {
     pub obedient: BTreeSet<&'a str>,
     /// Routines such as `xmalloc(n)`, which return a new block of a size that they were told.
     pub allocators: BTreeSet<&'a str>,
-    /// Routines such as `new_line()` or `reserve(buffer, n)`, which make one block and have no say
-    /// in its size. Each has the line that allocates.
-    pub constructors: BTreeMap<&'a str, u32>,
     /// Routines such as `remaining(reader)`, which consult a bound for their caller.
     pub consultants: BTreeSet<&'a str>,
     /// For a recursive function, the first of those that recurse with it.
@@ -65,9 +62,6 @@ impl<'a> Roles<'a> {
                 }
                 if flow.is_allocator() {
                     roles.allocators.insert(name);
-                } else if !graph.contains_edge(INDIRECT, name) {
-                    let line = makers::constructs(function, &roles);
-                    roles.constructors.extend(line.map(|line| (name, line)));
                 }
             }
         }

@@ -44,7 +44,7 @@ impl<'a> Rewriter<'a> {
             indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),
             indirect || promises || roles.obedient.contains(callee),
         );
-        let constructs = roles.constructors.contains_key(callee);
+        let constructs = self.context.constructors.contains_key(callee);
         let mark = constructs.then(|| self.value("call i64 @cordon_origin()".to_string()));
         self.define(result, self.context.tagged(&call.to_string()));
         if let (Some(mark), Origin::Service) = (mark, self.function.origin) {
