@@ -28,6 +28,8 @@ FETCH = {
     "comments": "debian cmark 0.30.2; configure",
     "orders": "debian jansson 2.14; configure -DJANSSON_BUILD_DOCS=OFF",
     "proxy": "debian http-parser 2.9.4",
+    "readings": "debian libcbor 0.8.0; configure -DCBOR_CUSTOM_ALLOC=ON -DWITH_EXAMPLES=OFF",
+    "metrics": "debian yajl 2.1.0; configure -Wno-dev",
 }
 
 
