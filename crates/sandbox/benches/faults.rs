@@ -11,12 +11,13 @@ const SOURCE: &str = include_str!("../tests/cases/slow.c");
 
 fn main() {
     let program = common::load(common::folder(SOURCE, &[]).path());
-    println!("| 64 KB, in ms: best of three | For ever | Just within the budget |\n|---|---|---|");
+    println!("| 64 KB, in ms: best of three | Over budget | Just within it |\n|---|---|---|");
     for (line, text) in (1..).zip(SOURCE.lines()).filter(|(_, text)| text.starts_with("    CASE("))
     {
         let request = |times: u16| [&[line][..], &times.to_be_bytes(), &[0; 65_533]].concat();
         let all: Vec<_> = (0..=u16::MAX).collect();
-        let most = all.partition_point(|times| !program.run(&request(*times)).unwrap().over_budget);
+        let most =
+            all.partition_point(|times| !program.screen(&request(*times)).unwrap().over_budget);
         let [endless, within] = [u16::MAX, (most - 1) as u16].map(request).map(|request| {
             let times = [(); 3].map(|()| {
                 let start = Instant::now();

@@ -7,7 +7,7 @@ use memmap2::Mmap;
 use crate::Error;
 use crate::bug::{BugId, Fault, Judge, Name};
 use crate::module::{Manifest, Module};
-use crate::replay::{self, Run, Runner};
+use crate::replay::{self, Attempt, Run, Runner};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
@@ -134,7 +134,7 @@ impl Program {
             return Ok(Outcome::faultless(&run));
         }
         let judge = self.judge()?;
-        let outcome = Outcome::judged(&run, &judge);
+        let mut outcome = Outcome::judged(&run, &judge);
         if outcome.bugs.is_empty() {
             return Ok(outcome);
         }
@@ -142,7 +142,10 @@ impl Program {
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
         // One that ran out is blocked already, unless its bugs are lifted, and then no guess counts.
         if run.guessed && run.finished {
-            run.trips.extend(self.runner.run_guessing(request, steps, 1)?.trips);
+            let attempt = Attempt::Second { checks_left: run.checks_left };
+            let second = self.runner.attempt(request, steps, attempt)?;
+            outcome.over_budget = second.checks_left == 0;
+            run.trips.extend(second.trips);
         }
         let suspects = judge.suspects(&run.trips).into_iter().map(Name::id).collect();
         Ok(Outcome { suspects, ..outcome })

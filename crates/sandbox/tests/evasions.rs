@@ -44,6 +44,12 @@ fn a_long_loop_runs_its_course_or_leaves_the_replay_unfinished() {
 }
 
 #[test]
+fn using_up_the_checks_before_the_second_guess_hides_nothing() {
+    assert!(blocks(&PROGRAM, &request(b'r', 0, 17), &request(b'g', 1, 0)));
+    assert!(PROGRAM.screen(&request(b'g', 200_000, 0)).unwrap().may_hide_a_bug(|_| false));
+}
+
+#[test]
 fn no_offset_turns_a_pointer_into_one_whose_use_is_excused() {
     for slots in 1..100 {
         assert_eq!(bugs(&PROGRAM, &request(b'o', -slots << 42, 17)).len(), 1, "{slots}");

@@ -22,6 +22,13 @@ const RUNAWAY_BYTES: i64 = 4096;
 /// Where an access lands, if anywhere.
 pub type Spot = Option<(Region, i64)>;
 
+/// Stray reads get 0 at first. At the second attempt they get 1, out of the same allowance.
+#[derive(Clone, Copy)]
+pub enum Attempt {
+    First,
+    Second { checks_left: u64 },
+}
+
 /// What a load gets where nothing has a value.
 #[derive(Clone, Copy)]
 pub enum Filler {
@@ -36,7 +43,7 @@ pub enum Filler {
 #[derive(Default)]
 pub struct Detour {
     annex: Annex,
-    checks_left: u64,
+    pub checks_left: u64,
     guess: u8,
     pub guessed: bool,
     /// A load has been given a poisoned pointer.
@@ -49,13 +56,17 @@ pub struct Detour {
 }
 
 impl Detour {
-    pub fn new(request_bytes: u64, guess: u8) -> Detour {
-        Detour { checks_left: CHECKS_MIN + 16 * request_bytes, guess, ..Detour::default() }
+    pub fn new(request_bytes: u64, attempt: Attempt) -> Detour {
+        let (checks_left, guess) = match attempt {
+            Attempt::First => (CHECKS_MIN + 16 * request_bytes, 0),
+            Attempt::Second { checks_left } => (checks_left, 1),
+        };
+        Detour { checks_left, guess, ..Detour::default() }
     }
 
     pub fn spend(&mut self, checks: u64) -> Result<(), Stop> {
-        self.checks_left = self.checks_left.checked_sub(checks).ok_or(Stop::Exhausted)?;
-        Ok(())
+        self.checks_left = self.checks_left.saturating_sub(checks);
+        if self.checks_left == 0 { Err(Stop::Exhausted) } else { Ok(()) }
     }
 
     pub fn is_lossy(&self) -> bool {

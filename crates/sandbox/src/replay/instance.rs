@@ -2,6 +2,7 @@
 
 use wasmtime::{Global, Module, Store, Trap, TypedFunc, ensure, format_err};
 
+use super::detour::Attempt;
 use super::imports::{self, Host};
 use super::memory::Memory;
 use super::recorder::Recorder;
@@ -19,6 +20,7 @@ pub struct Run {
     pub finished: bool,
     /// A stray read was given a number that we made up.
     pub guessed: bool,
+    pub checks_left: u64,
 }
 
 /// Why a request must be run again.
@@ -70,7 +72,7 @@ impl Instance {
         &mut self,
         request: &[u8],
         steps: i64,
-        guess: u8,
+        attempt: Attempt,
     ) -> Result<Result<Run, Undecided>, Error> {
         let top = STACK_TOP as i64;
         for (global, value) in [(self.stack, top), (self.lowest_stack, top), (self.steps, steps)] {
@@ -79,7 +81,7 @@ impl Instance {
         let map = self.store.data().map;
         let start = u64::from(map.heap) + REQUEST_OFFSET;
         self.memory.write(&mut self.store, start as usize, request).map_err(Error::engine)?;
-        self.store.data_mut().recorder = Recorder::new(request.len(), guess);
+        self.store.data_mut().recorder = Recorder::new(request.len(), attempt);
 
         let result = self.entry.call(&mut self.store, request.len() as u32);
 
@@ -109,7 +111,8 @@ impl Instance {
             },
         };
         let Recorder { trips, detour, .. } = std::mem::take(&mut host.recorder);
-        let (finished, guessed) = (finished && !cut_short && !detour.is_lossy(), detour.guessed);
-        Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished, guessed }))
+        let finished = finished && !cut_short && !detour.is_lossy();
+        let (guessed, checks_left) = (detour.guessed, detour.checks_left);
+        Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished, guessed, checks_left }))
     }
 }

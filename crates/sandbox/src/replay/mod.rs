@@ -16,6 +16,7 @@ mod runner;
 mod trip;
 
 pub use code::map;
+pub use detour::Attempt;
 pub use instance::Run;
 pub use numbers::is_math;
 pub use recorder::TRIPS_MAX;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::access::Access;
-use super::detour::{Detour, Filler, Spot};
+use super::detour::{Attempt, Detour, Filler, Spot};
 use super::memory::{Counter, Memory, Object, State};
 use super::region::Region;
 use super::trip::{Clues, Kind, Place, Stop, Trip, ZERO_READS};
@@ -84,9 +84,13 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(request_bytes: usize, guess: u8) -> Recorder {
+    pub fn new(request_bytes: usize, attempt: Attempt) -> Recorder {
         let request_bytes = request_bytes as u64;
-        Recorder { detour: Detour::new(request_bytes, guess), request_bytes, ..Recorder::default() }
+        Recorder {
+            detour: Detour::new(request_bytes, attempt),
+            request_bytes,
+            ..Recorder::default()
+        }
     }
 
     /// An access through a pointer failed. Returns the address to use instead.

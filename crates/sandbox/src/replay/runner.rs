@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use super::code::{Code, Stack};
+use super::detour::Attempt;
 use super::instance::{Instance, Run, Undecided};
 use crate::Error;
 use crate::module::{Executable, MemoryMap};
@@ -21,19 +22,18 @@ impl Runner {
     }
 
     pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
-        match self.quick.run(request, steps, 0)? {
+        match self.quick.run(request, steps, Attempt::First)? {
             Some(run) => Ok(run),
             None => self.run(request, steps),
         }
     }
 
     pub fn run(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
-        self.run_guessing(request, steps, 0)
+        self.attempt(request, steps, Attempt::First)
     }
 
-    /// Stray reads get `guess`.
-    pub fn run_guessing(&self, request: &[u8], steps: i64, guess: u8) -> Result<Run, Error> {
-        let run = self.thorough.run(request, steps, guess)?;
+    pub fn attempt(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Run, Error> {
+        let run = self.thorough.run(request, steps, attempt)?;
         run.ok_or_else(|| Error::engine("the request recurses too deeply"))
     }
 }
@@ -51,27 +51,27 @@ impl Pool {
     }
 
     /// Returns `None` if this copy cannot tell.
-    fn run(&self, request: &[u8], steps: i64, guess: u8) -> Result<Option<Run>, Error> {
+    fn run(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Option<Run>, Error> {
         let idle = self.idle().pop();
         let mut instance = idle.map_or_else(|| self.instantiate(Stack::Callers), Ok)?;
-        let run = instance.run(request, steps, guess)?;
+        let run = instance.run(request, steps, attempt)?;
         let mut idle = self.idle();
         if idle.len() < IDLE_INSTANCES_MAX {
             idle.push(instance);
         }
         drop(idle);
         match run {
-            Err(Undecided::TooDeep) => self.run_deep(request, steps, guess),
+            Err(Undecided::TooDeep) => self.run_deep(request, steps, attempt),
             run => Ok(run.ok()),
         }
     }
 
     /// How soon the machine's stack runs out depends on the machine, so it must never decide a
     /// verdict. The rare deep request gets a stack on which the module's own count ends it first.
-    fn run_deep(&self, request: &[u8], steps: i64, guess: u8) -> Result<Option<Run>, Error> {
+    fn run_deep(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Option<Run>, Error> {
         let thread = std::thread::Builder::new().stack_size(Stack::Deep.bytes() + (1 << 20));
         std::thread::scope(|scope| {
-            let deep = || Ok(self.instantiate(Stack::Deep)?.run(request, steps, guess)?.ok());
+            let deep = || Ok(self.instantiate(Stack::Deep)?.run(request, steps, attempt)?.ok());
             let thread = thread.spawn_scoped(scope, deep).map_err(Error::engine)?;
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })

@@ -19,7 +19,6 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char *p = memset(malloc(300), '1', 300), *large = malloc(1 << 20);
     switch (*data) {
 #define CASE(name, ...) case __LINE__: { __VA_ARGS__; } break;
-    CASE("A loop with no fault", while (times--) sink++)
     CASE("One byte written past the end", while (times--) p[300] = times)
     CASE("Words written in a new place each time", while (times--) ((long *)p)[40 + times * 16 % 8000] = times)
     CASE("Stray reads, 40 calls deep, each given a length", by_length(p, 300, 40, times))
