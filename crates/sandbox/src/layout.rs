@@ -26,6 +26,9 @@ pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 19);
 /// These take over from stack slots whose generations are used up.
 pub const FIRST_SPARE_SLOT: u64 = SLOTS - (1 << 18);
 
+/// Functions are numbered from here, so that a small number in a function pointer is none of them.
+pub const FIRST_CALLEE: u64 = 0x5a3c_9600;
+
 /// Where a faulting access is sent instead.
 pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
 pub const STACK_TOP: u64 = 32 << 20;
@@ -101,6 +104,7 @@ pub fn defines() -> Vec<String> {
         ("VARARGS_SLOT", VARARGS_SLOT),
         ("FIRST_STACK_SLOT", FIRST_STACK_SLOT),
         ("FIRST_SPARE_SLOT", FIRST_SPARE_SLOT),
+        ("FIRST_CALLEE", FIRST_CALLEE),
         ("STACK_TOP", STACK_TOP),
         ("DATA_START", DATA_START),
         ("HEAP_END", HEAP_END),

@@ -31,6 +31,22 @@ fn an_index_that_changes_the_generation_is_the_same_bug() {
 }
 
 #[test]
+fn a_small_number_in_a_function_pointer_is_the_overflow_that_put_it_there() {
+    assert_eq!(outcome(&PROGRAM, &request(b'f', 4, 1)), Outcome::default());
+    let signature = bugs(&PROGRAM, &request(b'f', 9, 1000));
+    for (depth, state) in [5, 6, 9].into_iter().flat_map(|depth| (1..9).map(move |it| (depth, it)))
+    {
+        assert_eq!(bugs(&PROGRAM, &request(b'f', depth, state)), signature, "{depth} {state}");
+    }
+}
+
+#[test]
+fn a_missing_check_is_one_bug_however_deep_the_reader_is() {
+    let [word, half] = [0, 1].map(|half| request(b'h', half, 0));
+    assert!(blocks(&PROGRAM, &word, &half) && blocks(&PROGRAM, &half, &word));
+}
+
+#[test]
 fn a_stale_pointer_never_comes_back_to_life() {
     for calls in 0..1000 {
         assert_eq!(bugs(&PROGRAM, &request(b's', calls, 0)), bugs(&PROGRAM, &request(b's', 0, 0)));

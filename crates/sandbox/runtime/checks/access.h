@@ -30,7 +30,7 @@ INLINE void cordon_stored(char *diverted) {
 }
 
 INLINE void cordon_callee(void *function, u32 access) {
-    if (LIKELY((u64)function - 1 < cordon_callees)) return;
+    if (LIKELY((u64)function - FIRST_CALLEE < cordon_callees)) return;
     cordon_fault((u64)function, (u64)function, 1, access);
     cordon_exit();
 }

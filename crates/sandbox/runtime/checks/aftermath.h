@@ -27,7 +27,7 @@ INLINE void cordon_store_exposed(void *field, void *pointer) {
 INLINE void cordon_load_exposed(void *field, void *loaded, u32 label) {
     u64 pointer = (u64)loaded;
     struct object *object = object_of(pointer);
-    if (!cordon_thorough || pointer <= cordon_callees || pointer - object->start <= object->size) return;
+    if (!cordon_thorough || pointer - FIRST_CALLEE < cordon_callees || pointer - object->start <= object->size) return;
     if (object->label & (DEAD | PARTIAL) || pointer >> SLOT_SHIFT == POISON_SLOT) return;
     if (object->start && pointer >> SLOT_SHIFT >= FIRST_STACK_SLOT && (pointer ^ object->start) >> GENERATION_SHIFT) return;
     struct stored *stored = stored_at(field);

@@ -7,7 +7,7 @@ use std::process::Command;
 use super::Config;
 use crate::Error;
 use crate::instrument::{Origin, Unit};
-use crate::layout::{self, DATA_START, MEMORY_BYTES, STACK_TOP};
+use crate::layout::{self, DATA_START, FIRST_CALLEE, MEMORY_BYTES, STACK_TOP};
 
 const CLANG: &str = "clang-19";
 const LINKER: &str = "wasm-ld-19";
@@ -118,7 +118,7 @@ impl Toolchain {
         run(clang.args(["-O2", "-w", "-c", "program.ll"]), CLANG, "the instrumented service")?;
         let flags = format!(
             "program.o -o program.wasm -mwasm64 --no-entry --import-undefined --strip-all \
-             --stack-first -zstack-size={STACK_TOP} --global-base={DATA_START} \
+             --stack-first -zstack-size={STACK_TOP} --global-base={DATA_START} --table-base={FIRST_CALLEE} \
              --initial-memory={MEMORY_BYTES} --max-memory={MEMORY_BYTES} \
              --export=cordon_run --export=cordon_state --export=cordon_objects --export=__heap_base"
         );

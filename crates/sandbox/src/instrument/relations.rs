@@ -140,18 +140,26 @@ impl Finder<'_> {
     /// Handlers that read a header and are not told its size all rely on one check, in their caller.
     fn unaware(&mut self, functions: &[&Function]) {
         let Context { linked, roles, .. } = self.context;
-        let is_unaware = |function: &&Function| {
+        let is_untold = |function: &&Function| {
             !roles.obedient.contains(&*function.name)
                 && !has_loop(function)
                 && function.parameters.iter().all(|it| it.ty == "ptr" && !promises::is_bound(it))
-                && cursors::given(function).iter().any(|it| it.element == Some("i8"))
                 && promises::bounds(function, &linked.types).is_empty()
         };
-        let unaware = functions.iter().copied().filter(is_unaware).map(|it| &*it.name);
-        let unaware: BTreeSet<_> = unaware.collect();
+        let untold = functions.iter().copied().filter(is_untold).map(|it| (&*it.name, it));
+        let untold: BTreeMap<_, _> = untold.collect();
+        let reads_bytes =
+            |it: &Function| cursors::given(it).iter().any(|it| it.element == Some("i8"));
+        let readers: BTreeSet<_> =
+            untold.keys().copied().filter(|it| reads_bytes(untold[it])).collect();
         for caller in functions {
-            let handlers =
-                caller.calls().map(|call| &*call.callee).filter(|it| unaware.contains(it));
+            // A handler may leave the reading to another that is told no more than it was.
+            let (mut reached, mut queue) = (BTreeSet::new(), vec![*caller]);
+            while let Some(function) = queue.pop() {
+                let handlers = function.calls().filter_map(|call| untold.get(&*call.callee));
+                queue.extend(handlers.filter(|handler| reached.insert(&*handler.name)));
+            }
+            let handlers = reached.intersection(&readers).copied();
             let all = handlers.chain([&*caller.name]).flat_map(|name| self.sites.function_id(name));
             let all: BTreeSet<_> = all.collect();
             for &function in all.iter().filter(|_| all.len() > 1) {

@@ -26,6 +26,22 @@ static int expand(long wanted) {
     return count == wanted;
 }
 
+/* f: an overflow inside a struct that leaves a small number in a function pointer. */
+struct writer { int states[4]; void (*print)(void); };
+static void print(void) { sink++; }
+static void nest(long depth, long state) {
+    struct writer *writer = malloc(sizeof *writer);
+    writer->print = print;
+    for (int i = 0; i < depth; i++) writer->states[i] = state;
+    writer->print();
+}
+
+/* h: one missing check, before two readers. One of them decides by what it reads, behind a wrapper. */
+static int load_word(const uint8_t *source) { return source[0] << 8 | source[1]; }
+static int decode_half(const uint8_t *half) { if (half[1] > 3) return half[0]; return 0; }
+static int load_half(const uint8_t *source) { return decode_half(source); }
+static void item(const uint8_t *p, long half) { if (p[0] < 9) sink = half ? load_half(p + 1) : load_word(p + 1); }
+
 /* t: every line is copied to a block of its own, and read a byte too far. */
 static void lines(const uint8_t *p, size_t size) {
     for (size_t n; size; p += n, size -= n) {
@@ -45,6 +61,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 's': remember(1); while (a--) remember(0); recall(); break;
     case 'l': if (expand(a)) rebase(0, b); break;
     case 'g': for (char *p = malloc(1); a--;) sink = p[9]; if (sink) rebase(0, 17); break;
+    case 'f': nest(a, b); break;
+    case 'h': item(data + 15, a); break;
     case 'o': memcpy((char *)malloc(32) + a, data, b); break;
     case 'w': *(long *)a = b; break;
     case 'p': sink = 1 / (*(long *)a != b); break;
