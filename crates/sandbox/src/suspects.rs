@@ -29,14 +29,12 @@ impl Judge<'_> {
                 Kind::UseAfterFree => _ = names.insert(Name("freed twice", name.1, 0)),
                 Kind::DoubleFree => _ = names.insert(Name("freed", name.1, 0)),
                 Kind::WildPointer => self.with_the_same_pointer("wild", trip, &mut names),
-                Kind::StaleVariable => {
-                    self.with_the_same_pointer("stale", trip, &mut names);
-                    let occupant = Some(trip.clues.occupant).filter(|site| *site != 0);
-                    names.extend(occupant.map(|site| Name("bounds", self.sites.family(site), 0)));
-                }
+                Kind::StaleVariable => self.with_the_same_pointer("stale", trip, &mut names),
                 Kind::BadFree => self.with_the_same_pointer("bad free", trip, &mut names),
                 Kind::Overlap | Kind::StackExhausted | Kind::Division => {}
             }
+            let lookalike = Some(trip.clues.lookalike).filter(|site| *site != 0);
+            names.extend(lookalike.map(|site| Name("bounds", self.sites.family(site), 0)));
             // An owner that overruns its own block suspects no other. A lender does, since they
             // may share a faulty macro, or a routine that grows too little.
             if let Name("bounds", family, _) = name {
@@ -51,6 +49,8 @@ impl Judge<'_> {
     }
 
     fn with_the_same_pointer(&self, class: &'static str, trip: &Trip, names: &mut BTreeSet<Name>) {
+        // A pointer that was spoiled in its struct is named after this function when it is null.
+        names.insert(Name(class, self.sites.get(trip.blamed).function_id, 0));
         for relative in self.sites.relatives(Relation::Pointer, trip.blamed) {
             names.extend(match relative {
                 Relative::Function(user) => Some(Name(class, user, 0)),

@@ -38,6 +38,8 @@ fn a_small_number_in_a_function_pointer_is_the_overflow_that_put_it_there() {
     {
         assert_eq!(bugs(&PROGRAM, &request(b'f', depth, state)), signature, "{depth} {state}");
     }
+    let [null, other] = [0, 1000].map(|state| request(b'f', 6, state));
+    assert!(blocks(&PROGRAM, &null, &other) && blocks(&PROGRAM, &other, &null));
 }
 
 #[test]

@@ -23,10 +23,15 @@ INLINE void cordon_store_exposed(void *field, void *pointer) {
 }
 
 /* A pointer is spoiled if it leads nowhere and is not what was stored. If the record has been
- * displaced by another, it must belong to no object at all. `label` is the struct's, if known. */
+ * displaced by another, it must belong to no object at all. `label` is the struct's, if known.
+ * Null may as well come from a memset, so the host takes that only as a clue. */
 INLINE void cordon_load_exposed(void *field, void *loaded, u32 label) {
     u64 pointer = (u64)loaded;
     struct object *object = object_of(pointer);
+    if (cordon_thorough && !pointer && stored_at(field)->field == (u64)field && stored_at(field)->pointer) {
+        stored_at(field)->pointer = 0;
+        cordon_spoiled(0, label ? label : object_of((u64)field)->label);
+    }
     if (!cordon_thorough || pointer - FIRST_CALLEE < cordon_callees || pointer - object->start <= object->size) return;
     if (object->label & (DEAD | PARTIAL) || pointer >> SLOT_SHIFT == POISON_SLOT) return;
     if (object->start && pointer >> SLOT_SHIFT >= FIRST_STACK_SLOT && (pointer ^ object->start) >> GENERATION_SHIFT) return;

@@ -77,6 +77,8 @@ pub struct Recorder {
     wounds: BTreeMap<Result<u64, u32>, Wound>,
     /// Pointers that an overflow inside a struct has spoiled, each with that struct's label.
     spoiled: BTreeMap<u64, u32>,
+    /// The last struct in which one may have been spoiled with zeros.
+    nulled: u32,
     /// By label, a trip that wrote to a freed block. Its successor lacks those bytes, and may be over-read.
     lost_writes: BTreeMap<u32, usize>,
     /// By slot, the first misuse of a freed block. Using it and freeing it again are one bug.
@@ -134,8 +136,12 @@ impl Recorder {
         if unseen && kind != Kind::WildPointer {
             return self.ignore(memory, spot, &access);
         }
-        let occupant = if kind == Kind::StaleVariable && !dead { object.label } else { 0 };
-        let clues = Clues { occupant, ..Clues::default() };
+        let lookalike = match kind {
+            Kind::StaleVariable if !dead => object.label,
+            Kind::WildPointer if base < STEPPED_BYTES => self.nulled,
+            _ => 0,
+        };
+        let clues = Clues { lookalike, ..Clues::default() };
         let culprit = Culprit { clues, ..Culprit::of(&state, flags) };
         let trip = self.note_pointer(culprit, kind, label, slot)?;
         if access.reach(object.size).1 > FAR_BYTES {
@@ -210,6 +216,10 @@ impl Recorder {
     }
 
     pub fn spoiled(&mut self, pointer: u64, label: u32) {
+        if pointer == 0 {
+            self.nulled = label & label::SITE_MASK;
+            return;
+        }
         if self.spoiled.len() == TRIPS_MAX {
             self.spoiled.pop_last();
         }
