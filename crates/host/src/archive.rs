@@ -1,6 +1,6 @@
-//! Evidence outlives the committee that signed it: those who signed keep it for good, and each
-//! new member copies what it lacks, slowly, checking it as a signer would. So do a few ordinary
-//! hosts for each signature, its custodians, in case every member loses its disk.
+//! Evidence outlives the committee that signed it: its members keep it for good, and each new
+//! member copies what it lacks, slowly, checking it as a signer would. So do a few ordinary hosts
+//! for each signature, its custodians, in case every member loses its disk.
 //!
 //! That goes for every signature that the log has ever held, since an audit asks for them all.
 
@@ -32,8 +32,7 @@ const PASS_AGAIN: Time = Time::from_secs(2);
 
 pub(crate) struct Archive {
     held: Cases<()>,
-    /// What this host should keep, as a member or a custodian, and does not. With how often it
-    /// has asked for each.
+    /// What this host should keep, and does not. With how often it has asked for each.
     missing: BTreeMap<Signature, u8>,
     /// Where this pass through `missing` has got to.
     last_asked: Option<Signature>,
@@ -42,10 +41,11 @@ pub(crate) struct Archive {
     /// Each with the height for which it was checked. The first is in the sandbox.
     replaying: VecDeque<(Height, Case)>,
     due: Time,
+    asked_at: Time,
 }
 
 impl Archive {
-    /// A custodian whose disk has lost a case, or never got it, fetches it again.
+    /// A keeper whose disk has lost a case, or never got it, fetches it again.
     pub fn new(cx: Context, held: Cases<()>) -> Self {
         let mut archive = Self {
             held,
@@ -54,8 +54,9 @@ impl Archive {
             asked: VecDeque::new(),
             replaying: VecDeque::new(),
             due: cx.now + START_AFTER,
+            asked_at: cx.now,
         };
-        archive.keep(cx, cx.chain.services().ever_certified().filter(|&s| is_custodian(cx, s)));
+        archive.keep(cx, cx.chain.services().ever_certified().filter(|&s| is_keeper(cx, cx.me, s)));
         archive
     }
 
@@ -69,11 +70,11 @@ impl Archive {
     }
 
     fn holds(&self, cx: Context, signature: Signature) -> bool {
-        cx.chain.certified_in(signature).and_then(|at| self.held.get(at, signature)).is_some()
+        cx.chain.certified_in(signature).is_some_and(|at| self.held.has_dated(at, signature))
     }
 
     pub fn on_seated(&mut self, cx: Context, seated: bool) {
-        self.missing.retain(|&signature, _| is_custodian(cx, signature));
+        self.missing.retain(|&signature, _| is_keeper(cx, cx.me, signature));
         if seated {
             self.keep(cx, cx.chain.services().ever_certified());
         }
@@ -86,7 +87,7 @@ impl Archive {
             (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
         }
         let all = installed.block.batch.signatures();
-        self.keep(cx, all.filter(|&signature| seated || is_custodian(cx, signature)));
+        self.keep(cx, all.filter(|&signature| seated || is_keeper(cx, cx.me, signature)));
     }
 
     fn keep(&mut self, cx: Context, signatures: impl Iterator<Item = Signature>) {
@@ -112,7 +113,7 @@ impl Archive {
             None if self.missing.values().any(|&asks| asks == 1) => FIRST_PASS_AGAIN,
             None => PASS_AGAIN,
         };
-        self.due = cx.now + pause;
+        (self.asked_at, self.due) = (cx.now, cx.now + pause);
         for signature in window {
             match cx.chain.certified_in(signature).zip(cx.chain.services().build(signature.build)) {
                 None => drop(self.missing.remove(&signature)),
@@ -131,7 +132,7 @@ impl Archive {
     }
 
     /// Asks one signer. Only if that has failed before, since every answer is a whole input: also a
-    /// member of this term, one of the last, and a custodian.
+    /// member of this term, one of the last, one of the signature's, and a custodian.
     pub fn on_signers(
         &self,
         cx: Context,
@@ -147,23 +148,23 @@ impl Archive {
         if self.missing.get(&signature).is_some_and(|&asks| asks > 1) {
             to.extend(pick(&mut cx.chain.committee().hosts()));
             to.extend(pick(&mut cx.chain.outgoing().hosts()));
+            to.extend(pick(&mut certifiers(cx, signature).iter().copied()));
             to.extend(pick(&mut cx.chain.fleet().custodians(signature).into_iter()));
         }
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
     }
 
     pub fn on_evidence(&mut self, cx: Context, case: Case, out: &mut Vec<Action>) {
-        if !self.asked.contains(&case.signature) {
-            return;
-        }
-        let pause = Time::from_micros(case.input.len() as u64 / BYTES_PER_US);
-        self.due = (self.due + pause).min(self.due.max(cx.now + PAUSE_MAX));
-        if self.missing.contains_key(&case.signature)
+        if self.asked.contains(&case.signature)
+            && self.missing.contains_key(&case.signature)
             && self.replaying.len() < 2 * WINDOW
             && self.replaying.iter().all(|(_, other)| other.signature != case.signature)
             && case.backs_the_log(cx.chain)
             && let Some(height) = cx.chain.certified_in(case.signature)
         {
+            // Bounded from the ask, or liars could put the next one off for ever.
+            let pause = Time::from_micros(case.input.len() as u64 / BYTES_PER_US);
+            self.due = self.due.max((self.due + pause).min(self.asked_at + PAUSE_MAX));
             self.replaying.push_back((height, case));
             if self.replaying.len() == 1 {
                 self.replay_next(cx, out);
@@ -201,6 +202,13 @@ impl Archive {
     }
 }
 
-fn is_custodian(cx: Context, signature: Signature) -> bool {
-    cx.chain.fleet().custodians(signature).contains(&cx.me)
+/// Whether `host` keeps the case for good, with or without a seat. Even a signer may have to copy
+/// it: a power cut can tear the case and keep the precommit that was written after it.
+pub(crate) fn is_keeper(cx: Context, host: HostId, signature: Signature) -> bool {
+    certifiers(cx, signature).contains(&host)
+        || cx.chain.fleet().custodians(signature).contains(&host)
+}
+
+fn certifiers(cx: Context<'_>, signature: Signature) -> &[HostId] {
+    cx.chain.services().certified_at(signature).map_or(&[], |index| cx.chain.certifiers(index))
 }

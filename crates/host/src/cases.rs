@@ -31,6 +31,11 @@ impl<Place> Cases<Place> {
         }
     }
 
+    /// An undated case may be of an earlier certification, so it is served but also copied again.
+    pub fn has_dated(&self, height: Height, signature: Signature) -> bool {
+        self.0.contains_key(&(height, signature))
+    }
+
     /// The case with which the block at `height` certified `signature`.
     pub fn get(&self, height: Height, signature: Signature) -> Option<&Place> {
         self.0.get(&(height, signature)).or_else(|| self.0.get(&(ANY, signature)))

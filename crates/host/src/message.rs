@@ -25,7 +25,7 @@ pub enum Message {
     },
     /// An order or an acceptance, for a member to propose.
     Submit(Entry),
-    /// Answered for members, operators and the signature's custodians only.
+    /// Answered for members, operators and those who keep that signature's case only.
     WantEvidence(Signature),
     Evidence(Case),
     WantModule {

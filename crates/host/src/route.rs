@@ -5,6 +5,7 @@ use cordon_gossip as gossip;
 use cordon_intake::{self as intake, Seated};
 use cordon_ledger::{HostId, Phase, Signature};
 
+use crate::archive::is_keeper;
 use crate::host::{AfterSync, Host, cx};
 use crate::{Action, Job, Message, Query, Record, Stage, vouch};
 
@@ -60,7 +61,7 @@ impl Host {
             Message::WantEvidence(signature)
                 if operator
                     || self.chain.committee().has(from)
-                    || self.chain.fleet().custodians(signature).contains(&from) =>
+                    || is_keeper(cx, from, signature) =>
             {
                 if let Some(height) = self.chain.certified_in(signature) {
                     self.serve(from, Query::Evidence(height, signature));

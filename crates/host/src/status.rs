@@ -19,7 +19,7 @@ pub struct Status {
     pub pending: usize,
     pub queued: usize,
     pub pursuing: usize,
-    /// Cases that it should keep, as a member or a custodian, and has yet to copy.
+    /// Cases that it should keep, and has yet to copy.
     pub cases_missing: usize,
     pub counts: intake::Counts,
     pub forged_blocks: u64,

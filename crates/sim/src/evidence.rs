@@ -9,7 +9,8 @@ const LOOK_EVERY: Time = ms(250);
 
 impl World {
     /// No honest host may offer a case that the log does not bear out. An honest signer that never
-    /// lost its disk must have the case, and then each member and custodian must get it `within`.
+    /// lost its disk must have the case `within` this long, and then so must each custodian, each
+    /// member, and each who sat when it was certified.
     pub fn expect_evidence(&mut self, within: Time) -> Verdict {
         let (limit, height) = (self.now + within, self.chain().height().0 as usize);
         loop {
@@ -33,7 +34,8 @@ impl World {
         };
         let survives = honest.iter().any(|&host| signed(host));
         let copies = |host| {
-            chain.committee().has(host) || chain.fleet().custodians(signature).contains(&host)
+            [&block.committee, chain.committee()].iter().any(|members| members.has(host))
+                || chain.fleet().custodians(signature).contains(&host)
         };
         honest.into_iter().try_for_each(|host| match self.evidence(host, bug) {
             Some(case) => Promise::Evidence.holds(

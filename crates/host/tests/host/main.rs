@@ -1,5 +1,6 @@
 //! One host, driven by hand.
 
+mod archive;
 mod handover;
 mod hostile;
 mod paging;

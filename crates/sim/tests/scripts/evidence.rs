@@ -164,3 +164,21 @@ fn evidence_outlives_every_members_disk_if_each_waits_for_the_last_to_copy() -> 
     assert!((1..=40).all(|bug| world.members().iter().all(|m| holders(&world, bug).contains(m))));
     Ok(())
 }
+
+/// A member can also have signed without the case, if a power cut tore that and kept its precommit.
+#[test]
+fn a_retired_member_copies_again_what_its_committee_certified() -> Verdict {
+    let mut world = fleet(Plan { eligible: 30, ..Plan::new(4, 14) })?;
+    (1..=5).try_for_each(|bug| outbreak(&mut world, bug))?;
+    let old = world.members();
+    rotate(&mut world)?;
+    for host in old {
+        world.run_for(ms(5000))?;
+        world.lose_disk(host, Loss::Empty, true);
+        world.start(host)?;
+        world.expect("it has its cases again", PATIENCE, |world| {
+            (1..=5).all(|bug| world.evidence(host, bug).is_some())
+        })?;
+    }
+    Ok(())
+}
