@@ -54,8 +54,27 @@ library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 
   Jansson hashes a key by words, so it lost its own key and ended at an assertion, which hid 1,838 variants in the blind
   trial's set `b`. The word now gets the rest from what was kept, and on fresh requests none hid. `memcmp`, `memchr` and
   `memrchr` stopped at the end too, and now go on. We did not make `assert` carry on, or block whatever ends early after a
-  fault: the first runs code that no server would, and the second needs no certificate. Still lost: a *write* that straddles
-  the end, what `memmem` and `qsort` would find past it, and a copy from one overflow into another.
+  fault: the first runs code that no server would, and the second needs no certificate.
+
+**One annex for every path.** Each of those fixes mended one way of reading an overflow back, and we knew of three more. So we
+wrote down 18 ways (`tests/cases/kept.c`), each followed by a second bug. **17 hid it.** Among them were a write before an object,
+a write to a freed block, and `strtod`, which got the right length and the wrong value. With `-fsanitize-recover=address` the native program
+reaches the second bug in 14 of the 17; the rest write where it cannot go on, or to a block that it then moves.
+
+| Option | |
+|---|---|
+| Mend each function (as before) | The overflow lay in the instance, apart from its object, so each caller had to join the two. None could make a store across the edge |
+| Leave room after each object (reasoned) | Bounded by that room, and clean requests pay for it |
+| **Keep the bytes on the host, by object and offset** | One `read` and one `write` serve loads, stores, copies and the library. A diverted store is followed by a call that takes it |
+
+The far part of a huge block is the same thing without a fault, so its own mechanism went. Random scripts of 20 operations now give
+the same results in objects that are too small, freed or huge as in roomy ones. A reviewer's own model went from 4,179 wrong of 10,000 to 0.
+The price: a failed store takes about twice as long. `qsort` still leaves out elements that were never written, since a
+comparison that followed their null pointers would give one bug a second name.
+
+A runaway loop used to be ended 1 KB out, and a program that counted its turns noticed. It now runs for 64 KB, and beyond that the replay counts as
+unfinished, which blocks it. Doing that at 1 KB would be cheaper, but would block most over-reads with a 16-bit length before any certificate.
+As it is, one more of the first trial's 114 bugs, a size that wraps, is blocked before its report.
 
 **Speed.** Best of many runs, in µs, on a busy machine; two runs of the same code differ by 3%.
 

@@ -117,12 +117,12 @@ Left open:
 
 - **A fault could buy much more time than it did.** The host's work for a failed check is bounded, but is not counted in steps.
   The table has services written to be slow; none of the real parsers was searched for such a request. It is [mostly mended](#what-a-fault-costs).
-- **Thirty overflows of 1 MB now use up the 16 MB that the host lends**, where before the replay finished. That request is blocked,
+- **Thirty overflows of 1 MB now use up the 16 MB that the host keeps**, where before the replay finished. That request is blocked,
   unless the overflow's signature was revoked or overridden. Then it is a cheap way to hide a certified bug that comes later.
 - **Revoking a finer name may not let its request through.** An over-read by a block's owner is named apart from another function's overflow
   of that constructor's blocks, but still answers to the other's signature. The two used to be one entry; now both must be revoked.
 - The clues' memory is never wiped, and the look for a terminator at the end of a huge block can land in it. To change an outcome
-  it would have to hold 256 bytes in a row with no zero, and we saw no way to that.
+  it would have to hold 256 bytes in a row with no zero, and we saw no way to that. It has since been closed.
 
 | The guard's time for 64 KB, in ms (one run, busy machine) | Before | Now |
 |---|---|---|
@@ -153,3 +153,27 @@ Reading each clue in one load was also tried, and gained no more than the noise.
 Three rows still cost two to five times what they did. A stray read has the request run a second time, and still looks at 32 buffers.
 The `memset` now really fills 1 MB, where it filled 4 KB. The outcomes, suspects included, are the same before and after for these
 requests and for 90,000 random ones (72,806 faulty) to `shapes.c`, `bugs.c` and a service that reads back scattered overflows.
+
+## A fifth review: ways round a signature
+
+A second reader went over the last two fixes above. The counting was right. But `memcmp` called two ranges equal once it had run
+out of kept bytes, and the list of what was still lost was far too short: see [finding-faults.md](finding-faults.md). Then an attacker's
+review, with a blind trial of libcbor and YAJL, sent variants through a real guard. Each row but the last has a test, in `evasions.rs`, `kept.rs` or `parity.rs`.
+
+| Found | Change |
+|---|---|
+| **A false signature.** A tolerated over-read of a line was a bug when that line was the whole request, since it then has another name | A fault is tolerated under any of its names |
+| **A verdict that depended on the previous request.** The object for variadic arguments spanned the scratch, which is never wiped | It starts above it |
+| `(int)1e300` saturated, and passed no bound. On x86-64 it is negative, and does | Conversions follow x86-64 |
+| `strstr` and `memmem` were quadratic, so padding used up the budget | They are linear |
+| `sscanf`, `strtod`, `strtof`, `strptime` and `inet_aton` refused text that glibc takes, which ended the parse | They take it |
+| A use after return was clean after exactly 255 other calls | A slot is replaced before its generation comes round |
+| An overflow left 2 in a function pointer. That was a function, of the wrong type, so the bug could not be reported | Functions have large numbers. Null is a suspect |
+| A cursor moved by `p += new - old`, a 32-bit index of large elements, and a reader behind a wrapper each gave a bug another name | The same name, or a suspect |
+| By reading: the search for a terminator, and the check of a struct's length, could also see memory that is not wiped | They no longer look there |
+
+Left open, and in `docs/signatures.md`: offsets of 2^42, a spoiled length, and pinning the heap so that the budget runs out.
+
+**The guard's second guess** had an allowance of its own, and nobody noticed if it ran out. Now the two share one, and running out counts.
+A request that has run out already is not tried again: it is blocked, or its bugs are lifted and no guess counts. A profile of what is left
+is flat. A smaller allowance would cut it further, but would let a tolerated or revoked fault hide a later bug more cheaply.
