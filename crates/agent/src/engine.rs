@@ -247,9 +247,8 @@ impl Engine {
     fn install(&mut self, chain: &Chain, installed: &Installed) {
         self.agent.guard.add_signatures(chain, installed);
         if let Some(enforced) = &self.enforced {
-            enforced(LogIndex(
-                installed.previous.0.0 + installed.block.batch.entries().len() as u64,
-            ));
+            let entries = installed.block.batch.entries().len() as u64;
+            enforced(LogIndex(installed.previous.0.0 + entries));
         }
         self.save(&Record::Block(LoggedBlock::new(installed, wall_clock_us())));
         let first = self.state.unlogged.map_or(installed.previous.0.0 + 1, |(first, _)| first);

@@ -12,6 +12,8 @@ pub struct Log<'a> {
     signatures: HashMap<(&'a str, &'a str), u64>,
     /// For each index that an outbreak needs, when each host first enforced it.
     enforced: HashMap<u64, HashMap<HostId, Micros>>,
+    /// The heights that the lab saw each host's guard at, and by when, in order of time.
+    glances: HashMap<HostId, Vec<(u64, Micros)>>,
 }
 
 impl<'a> Log<'a> {
@@ -31,25 +33,15 @@ impl<'a> Log<'a> {
                         log.enforced.entry(index).or_default().entry(reading.host).or_insert(at);
                     }
                 }
+                Record::Enforcing { hosts, height } => {
+                    for host in hosts {
+                        log.glances.entry(*host).or_default().push((*height, line.t));
+                    }
+                }
                 _ => {}
             }
         }
-        for line in lines {
-            if let Record::Enforcing { hosts, height } = &line.record {
-                log.seen_enforcing(hosts, *height, line.t);
-            }
-        }
         log
-    }
-
-    /// A host that lost an entry in a power cut gives the time at which it fetched it again.
-    /// The lab may have seen it earlier, but that never stands in for showing the entry at all.
-    fn seen_enforcing(&mut self, hosts: &[HostId], height: u64, by: Micros) {
-        for (_, times) in self.enforced.iter_mut().filter(|(index, _)| **index <= height) {
-            for host in hosts {
-                times.entry(*host).and_modify(|at| *at = by.min(*at));
-            }
-        }
     }
 
     pub fn index_of(&self, service: &str, bug: &str) -> Option<u64> {
@@ -60,6 +52,14 @@ impl<'a> Log<'a> {
     pub fn enforced(&self, host: HostId, indexes: &[u64]) -> Option<Micros> {
         let times = indexes.iter().map(|index| self.enforced.get(index)?.get(&host).copied());
         times.collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// A host that lost an entry in a power cut gives the time at which it fetched it again.
+    /// The lab may have seen it earlier, but that never stands in for showing the entry at all.
+    pub fn first_enforced(&self, host: HostId, indexes: &[u64]) -> Option<Micros> {
+        let (own, last) = (self.enforced(host, indexes)?, indexes.iter().max()?);
+        let seen = self.glances.get(&host).into_iter().flatten().find(|(height, _)| height >= last);
+        Some(seen.map_or(own, |(_, by)| own.min(*by)))
     }
 
     /// The indexes that outbreaks need, each with when any host first enforced it.

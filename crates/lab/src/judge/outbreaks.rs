@@ -60,7 +60,7 @@ impl<'a> Outbreak<'a> {
 
     /// When `host` enforced everything that the reporters' inputs need.
     pub fn immune_at(&self, facts: &Facts, host: HostId) -> Option<Micros> {
-        facts.log.enforced(host, self.indexes.as_ref()?)
+        facts.log.first_enforced(host, self.indexes.as_ref()?)
     }
 
     pub fn judge(&self, facts: &Facts, verdict: &mut Verdict) -> outcome::Outbreak {

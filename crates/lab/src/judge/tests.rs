@@ -332,3 +332,16 @@ fn a_report_that_was_taken_must_not_be_lost() {
     taken().breaks(&[ExplicitBusy]);
     taken().fault(4000, None, FaultKind::Crashed, &[2, 3]).breaks(&[]);
 }
+
+#[test]
+fn a_host_that_lost_the_newest_signature_must_fetch_it_again_within_five_seconds() {
+    let mut story = Story::new();
+    story.fault(1500, Some(2500), FaultKind::Crashed, &[7]).at(2500, Record::CaughtUp { host: 7 });
+    story.edit(|record| {
+        if let Record::Healed { height, .. } = record {
+            *height = 0;
+        }
+    });
+    story.enforces(&[7], Some(8500)).breaks(&[CatchUp]);
+    story.at(1300, Record::Enforcing { hosts: vec![7], height: 1 }).breaks(&[CatchUp]);
+}
