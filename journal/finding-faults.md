@@ -57,7 +57,7 @@ library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 
   fault: the first runs code that no server would, and the second needs no certificate.
 
 **One annex for every path.** Each of those fixes mended one way of reading an overflow back, and we knew of three more. So we
-wrote down 18 ways (`tests/cases/kept.c`), each followed by a second bug. **17 hid it.** Among them were a write before an object,
+wrote down the first 18 ways (`tests/cases/kept.c`), each followed by a second bug. **17 hid it.** Among them were a write before an object,
 a write to a freed block, and `strtod`, which got the right length and the wrong value. With `-fsanitize-recover=address` the native program
 reaches the second bug in 14 of the 17; the rest write where it cannot go on, or to a block that it then moves.
 

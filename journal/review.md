@@ -170,6 +170,7 @@ review, with a blind trial of libcbor and YAJL, sent variants through a real gua
 | A use after return was clean after exactly 255 other calls | A slot is replaced before its generation comes round |
 | An overflow left 2 in a function pointer. That was a function, of the wrong type, so the bug could not be reported | Functions have large numbers. Null is a suspect |
 | A cursor moved by `p += new - old`, a 32-bit index of large elements, and a reader behind a wrapper each gave a bug another name | The same name, or a suspect |
+| After many uses after free, the blocks were reused. A tree became a cycle, and 8 of 108,000 variants hid behind it | After a fault, blocks are not reused until the heap holds 64 MB |
 | By reading: the search for a terminator, and the check of a struct's length, could also see memory that is not wiped | They no longer look there |
 
 Left open, and in `docs/signatures.md`: offsets of 2^42, a spoiled length, and pinning the heap so that the budget runs out.

@@ -1,6 +1,6 @@
 /* The heap. Slots are never reused, so memory can be, and a stale pointer still fails. */
 
-enum { LINK_BYTES = 4, QUARANTINE_BYTES = 256 << 10, FILLED_BYTES = 4096, BACKED_BYTES = 32 << 20 };
+enum { LINK_BYTES = 4, FILLED_BYTES = 4096, BACKED_BYTES = 32 << 20 };
 static u32 free_lists[96];
 static u64 zeroed_again;
 extern char __heap_base[];
@@ -11,9 +11,12 @@ static INLINE u32 steps(u64 size) { return (size + LINK_BYTES - 1) >> step_shift
 static INLINE u32 class_of(u64 size) { return (step_shift(size) - 4) * 4 + steps(size); }
 static INLINE u64 capacity(u64 size) { return (u64)(steps(size) + 1) << step_shift(size); }
 
+/* After a fault, a stale pointer may be about, and should go on finding what was freed. */
+static INLINE u64 quarantine(void) { return cordon_thorough && cordon_state.detours ? 64 << 20 : 256 << 10; }
+
 static u32 carve(u64 size, u64 alignment) {
     u32 *list = &free_lists[class_of(size)], address = *list;
-    if (address && alignment <= 16 && cordon_state.heap_top > (u64)__heap_base + QUARANTINE_BYTES) {
+    if (address && alignment <= 16 && cordon_state.heap_top > (u64)__heap_base + quarantine()) {
         *list = ((u32 *)address_of(address))[-1];
         return address;
     }
