@@ -10,7 +10,7 @@ ORDERS = {4: "revoke", 5: "allow", 6: "rotate"}
 
 Host = namedtuple("Host", "identity link first_term datacenter eligible")
 Block = namedtuple("Block", "batch round signers seals")
-Entry = namedtuple("Entry", "kind fields raw hash epoch")
+Entry = namedtuple("Entry", "kind fields raw hash epoch height")
 
 
 class Roster:
@@ -23,6 +23,10 @@ class Roster:
         cut = (records[at : at + 116] for at in range(0, len(records), 116))
         self.hosts = [Host(h[:32], h[32:64], h[64:96], h[114], h[115]) for h in cut]
         self.f = (self.seats - 1) // 3
+
+    def custodians(self, signature):
+        words = H("cordon custodians", signature)
+        return {int.from_bytes(words[at : at + 4], "little") % len(self.hosts) for at in range(0, 24, 4)}
 
     def read_charter(self, r):
         self.operators = r.listed(lambda: r.take(64)[:32])
@@ -96,7 +100,7 @@ class Chain:
         for (fields, raw), head in zip(block.batch, list(self.hashes(block))):
             kind = ORDERS[fields[2]] if fields[0] == 4 else KINDS[fields[0]]
             self.apply(kind, fields[1:])
-            self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch))
+            self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch, self.height + 1))
         self.height += 1
         if self.nominees and all(self.nominees.values()):
             self.committees.append(self.nominees)

@@ -6,6 +6,7 @@ from chain import read_block
 from codec import H, Reader, listed, number, report, sized, vote
 from history import History
 from judge import breaches
+from safety import custodians
 
 DOCTORED = []
 
@@ -59,6 +60,11 @@ class Patient:
         self.drop(lambda event: event.get("case", "").startswith(signature.hex()))
         self.add("evidence", case=(signature + sized(data) + listed(seals)).hex())
 
+    def withhold(self, host, index):
+        read = next(read for read in self.h.of["kept"] if read["host"] == host)
+        self.drop(lambda event: event is read)
+        self.events.append(read | {key: [other for other in read[key] if other != index] for key in ("held", "served")})
+
     def drop(self, unwanted):
         self.events = [event for event in self.events if not unwanted(event)]
 
@@ -106,9 +112,45 @@ def a_harmless_input(p):
     p.case(p.plan.liars[: p.h.f + 1], b"R\0\0\0")
 
 
+@breaks("verified")
+def a_harmless_input_beside_the_true_case(p):
+    p.case(p.plan.liars[: p.h.f + 1], b"R\0\0\0")
+    p.events += [event for event in p.h.of["evidence"] if event["case"].startswith(p.h.entries[p.index].raw[1:].hex())]
+
+
 @breaks("evidence_kept")
 def lost_evidence(p):
     p.drop(lambda event: event.get("case", "").startswith(p.h.entries[p.index].raw[1:].hex()))
+
+
+@breaks("evidence_kept")
+def a_member_with_no_case(p):
+    p.withhold(min(p.h.chain.committees[p.h.of["kept"][0]["epoch"]]), p.index)
+
+
+@breaks("evidence_kept")
+def a_custodian_with_no_case(p):
+    members = p.h.chain.committees[p.h.of["kept"][0]["epoch"]]
+    p.withhold(*next((host, i) for i in p.h.cases for host in custodians(p.h, i) if host not in members))
+
+
+@breaks("evidence_kept")
+def a_signer_with_no_case(p):
+    p.drop(lambda event: event["what"] == "harm")
+    members = p.h.chain.committees[p.h.of["kept"][0]["epoch"]]
+    signed = ((host, height) for host in p.h.hosts if host not in members for _, height, _ in p.h.sealed[host])
+    pairs = ((host, i) for host, height in signed for i in p.h.cases if p.h.entries[i].height == height)
+    # On a very slow machine no signer may have left its seat.
+    pair = next(((host, i) for host, i in pairs if host not in custodians(p.h, i)), None)
+    p.withhold(*pair or (min(members), p.index))
+
+
+@breaks("keys_erased")
+def a_retired_key(p):
+    p.add("calm", at=p.later + 1)
+    p.drop(lambda event: event is p.h.of["calm"][0])
+    p.status(epoch=p.h.chain.epoch)
+    p.add("keys", keys=[key.hex() for key in p.h.chain.committees[0].values()])
 
 
 @breaks("one_log")

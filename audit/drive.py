@@ -5,17 +5,17 @@ import os
 import time
 
 import faults
-from codec import number
 from fleet import Fleet
 from history import CATCH_UP, read_record
+from keepers import Keepers
 from liars import Liars
 from link import OPERATOR, Link
 from load import Load
 from relay import Network
 
 SLOT = 14
-# Once the load has ended, machines that cannot see each other settle, and then stay up, for this long.
-SETTLE, STAY = 45, 100
+# Once the load has ended, machines that cannot see each other settle, then copy evidence, and stay up in all, for this long.
+SETTLE, COPY, STAY = 45, 25, 100
 
 
 class Run:
@@ -120,31 +120,12 @@ class Run:
         await asyncio.sleep(end - time.time() if self.options.start else 0)
         await fleet.current(120)
 
-    async def read_log(self, host, holders):
-        """A host that names an entry's reporters holds its evidence."""
-        entries = []
-        while page := (await self.fleet.request(host, f"/v1/log?from={len(entries) + 1}"))["reply"].get("entries"):
-            entries += [[entry["index"], entry["hash"][:16], entry["kind"]] for entry in page]
-            for entry in page:
-                if entry.get("reporters"):
-                    signature = number(self.plan.roster.services.index(entry["service"])) + bytes.fromhex(entry["bug"])
-                    holders.setdefault(signature, []).append(host)
-        self.fleet.note("log", host=host, entries=entries)
-
-    async def read_evidence(self, signature, holders):
-        for host in holders:
-            if case := await self.links[host].ask(b"\6" + signature, b"\7" + signature, tries=2):
-                return self.fleet.note("evidence", host=host, case=case[1:].hex())
-
     async def read_all(self):
         fleet, plan = self.fleet, self.plan
         await self.settle()
-        holders = {}
-        for host in plan.local:
-            await self.read_log(host, holders)
+        end = self.end + SLOT + SETTLE + COPY if self.options.start else time.time() + 300
+        await Keepers(fleet, self.links, self.options.beyond).read(end)
         firsts = await asyncio.gather(*(self.pull(host, 1) for host in plan.local))
-        for signature, hosts in holders.items():
-            await self.read_evidence(signature, hosts)
         if plan.place == 0:
             await fleet.command("audit")
         if self.options.start:
@@ -156,5 +137,6 @@ class Run:
         await fleet.kill(plan.local)
         for host in plan.local:
             fleet.read_disk(host)
+            fleet.read_keys(host)
         await fleet.plant(plan.local[0])
         fleet.note("end")

@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import store
+from codec import Secret
 from relay import die_with_parent
 
 PATIENCE = 60
@@ -60,6 +61,11 @@ class Fleet:
         file, secret = self.disk(host)
         block, lock = store.heights(file.read_bytes() if file.exists() else b"", secret)
         self.note("disk", host=host, block=block, lock=lock)
+
+    def read_keys(self, host):
+        """The public halves of the term keys that a break-in would find."""
+        secrets = (Secret(bytes.fromhex(file.read_text())) for file in self.work.glob(f"{host}/keys/term-*.key"))
+        self.note("keys", host=host, keys=[bytes(secret.as_term().verify_key).hex() for secret in secrets])
 
     async def plant(self, host):
         """Starts a host that is down on a forged log, and notes whether it exits or answers. Then mends the log."""

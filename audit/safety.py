@@ -1,13 +1,15 @@
 """Promises that hold however slow the machine is. Each check yields its breaches, in words."""
 
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import cache
 
 from codec import report, sealed_by
 from faults import LOST_DISKS
-from inputs import STOCK
+from inputs import STOCK, bugs_in
 
+# The threat model gives custodians "normally" half a second to copy a case. A flood's 1,100 take longer.
+COPYING = 10
 REPLIES = {
     "check": {(200, "allow"), (200, "block"), (503, "catching_up")},
     "detections": {(200, "covered"), (202, "reported"), (422, "not_an_exploit"), (422, "revoked"), (429, "busy")},
@@ -23,12 +25,14 @@ def certified(h):
 
 
 def verified(h):
-    """Each signature is for a true bug that was caught, and has f+1 reports from outside the committee."""
+    """Each signature is for a true bug that was caught, and every case for it has f+1 reports from outside the committee."""
     caught = {call["bug"] for call in h.of["catch"] + h.of["detections"]}
     for index, entry in h.signatures.items():
-        if index in h.cases and not h.bugs[index] & caught:
-            yield f"the input behind entry {index} trips no bug that was caught"
         for data, reports in h.cases.get(index, []):
+            if not bugs_in(h.roster.services[entry.fields[0]], data) & caught:
+                yield f"an input behind entry {index} trips no bug that was caught"
+            if len(reports) != h.f + 1 or any(a >= b for (a, _), (b, _) in zip(reports, reports[1:])):
+                yield f"a case for entry {index} has not exactly f+1 reports, in ascending order"
             statement = report(entry.raw[1:], data)
             good = {n for n, seal in reports if sealed_by(h.roster.hosts[n].identity, seal, h.roster.fleet, statement)}
             if len(outside := good - h.chain.committees[entry.epoch].keys()) <= h.f:
@@ -38,15 +42,59 @@ def verified(h):
             yield f"{bug} is behind entries {sorted(indexes)}"
 
 
+def lost_through(h, host):
+    """The length of the log when this host last came back from losing its disk."""
+    return max((harm["height"] for *_, harm in h.spans[host] if harm["disk"] in LOST_DISKS), default=-1)
+
+
+def custodians(h, index):
+    return h.roster.custodians(h.entries[index].raw[1:]) & set(h.hosts)
+
+
+def may_be_gone(h, index):
+    """Whether more than f members lost their disks since, and no custodian with its disk had had time to copy it."""
+    wipes = [harm for harm in h.of["harm"] if harm["beyond"] and harm["height"] >= index]
+    return wipes and (
+        index > h.longest(wipes[0]["at"] - COPYING) or all(lost_through(h, host) >= index for host in custodians(h, index))
+    )
+
+
 def evidence_kept(h):
-    """Evidence outlives its committee, unless more than f members lose their disks at once."""
-    excused = max((harm["height"] for harm in h.of["harm"] if harm["beyond"]), default=0)
-    for index in h.signatures:
-        if index > excused and index not in h.cases:
+    """Each member and custodian serves every case, and so does each signer that has kept its disk."""
+    kept = {read["host"]: read for read in h.of["kept"]}
+    served = {host: set(read["served"]) for host, read in kept.items()}
+    members = {host for host, read in kept.items() if host in h.chain.committees[min(read["epoch"], h.chain.epoch)]}
+    signers = defaultdict(set)
+    for host, seals in h.sealed.items():
+        forgotten = lost_through(h, host)
+        for height in (height for _, height, before in seals if before > forgotten):
+            signers[height].add(host)
+    gone = False
+    for index, entry in h.signatures.items():
+        keepers = (members | custodians(h, index)) & kept.keys()
+        if may_be_gone(h, index) and not any(index in served[host] for host in keepers):
+            gone, keepers = True, set()
+        elif index not in h.cases:
             yield f"no host has the evidence for entry {index}"
+        for host in keepers | signers[entry.height] & kept.keys():
+            if index <= kept[host]["height"] and index not in served[host]:
+                role = "member" if host in members else "custodian" if host in keepers else "signer"
+                yield f"host {host}, a {role}, did not give the evidence for entry {index}"
+    for host, read in kept.items():
+        if withheld := set(read["held"]) - served[host]:
+            yield f"host {host} named the reporters of entry {min(withheld)}, and did not give its case"
     for command in h.of["command"]:
-        if command["words"] == ["audit"] and command["code"] and not excused:
+        if command["words"] == ["audit"] and command["code"] and not gone:
             yield f"cordon audit failed: {command['said']}"
+
+
+def keys_erased(h):
+    """No host ends with a term key whose last committee had handed over before the load ended."""
+    epoch = max((s["epoch"] for s in h.of["status"] if h.of["calm"] and s["at"] < h.of["calm"][0]["at"]), default=0)
+    last_use = {key.hex(): used for used, committee in enumerate(h.chain.committees) for key in committee.values()}
+    for read in h.of["keys"]:
+        for used in (last_use[key] for key in read["keys"] if last_use.get(key, epoch) < epoch):
+            yield f"host {read['host']} still has its key for epoch {used}"
 
 
 def one_log(h):
@@ -184,7 +232,8 @@ def progress(h):
 def complete(h):
     """The audit itself did its work, so that no promise holds for want of trying."""
     yield from (f"the audit failed: {event['error']}" for event in h.of["failed"])
-    if len(h.of["end"]) < len(h.of["fleet"]) or {read["host"] for read in h.of["log"]} != set(h.hosts):
+    unread = any({read["host"] for read in h.of[what]} != set(h.hosts) for what in ("log", "kept", "keys"))
+    if unread or len(h.of["end"]) < len(h.of["fleet"]):
         yield "a machine's record is missing or unfinished"
     if not (h.signatures and h.chain.epoch and h.of["harm"] and h.of["lies"]):
         yield "there was no signature, no rotation, no fault or no lie"
@@ -194,6 +243,7 @@ CHECKS = [
     certified,
     verified,
     evidence_kept,
+    keys_erased,
     one_log,
     durable,
     synced_first,
