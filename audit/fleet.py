@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 import subprocess
 import time
@@ -63,8 +64,9 @@ class Fleet:
         self.note("disk", host=host, block=block, lock=lock)
 
     def read_keys(self, host):
-        """The public halves of the term keys that a break-in would find."""
-        secrets = (Secret(bytes.fromhex(file.read_text())) for file in self.work.glob(f"{host}/keys/term-*.key"))
+        """The public halves of the term keys that a break-in would find. A kill can leave a file empty, or zeroed."""
+        texts = (file.read_text() for file in self.work.glob(f"{host}/keys/term-*.key"))
+        secrets = (Secret(bytes.fromhex(key)) for text in texts for key in re.findall("[0-9a-f]{64}", text))
         self.note("keys", host=host, keys=[bytes(secret.as_term().verify_key).hex() for secret in secrets])
 
     async def plant(self, host):
