@@ -78,6 +78,10 @@ class Chain:
     def epoch(self):
         return len(self.committees) - 1
 
+    def keepers(self, entry, epoch):
+        """Who must have a signature's case while the committee of `epoch` sits."""
+        return {*self.committees[epoch], *self.committees[entry.epoch], *self.roster.custodians(entry.raw[1:])}
+
     def hashes(self, block):
         head = self.entries[-1].hash if self.entries else self.roster.fleet
         for index, (_, raw) in enumerate(block.batch, len(self.entries) + 1):

@@ -6,7 +6,6 @@ from chain import read_block
 from codec import H, Reader, listed, number, report, sized, vote
 from history import History
 from judge import breaches
-from safety import custodians
 
 DOCTORED = []
 
@@ -60,8 +59,16 @@ class Patient:
         self.drop(lambda event: event.get("case", "").startswith(signature.hex()))
         self.add("evidence", case=(signature + sized(data) + listed(seals)).hex())
 
-    def withhold(self, host, index):
-        read = next(read for read in self.h.of["kept"] if read["host"] == host)
+    def withhold(self, role):
+        """Takes a case from a host that keeps it in this role, and if possible in no other."""
+
+        def roles(read, index):
+            entry, committees = self.h.entries[index], self.h.chain.committees
+            hosts = committees[read["epoch"]], committees[entry.epoch], self.h.roster.custodians(entry.raw[1:])
+            return [name for name, among in zip(("member", "retired", "custodian"), hosts) if read["host"] in among]
+
+        copies = ((read, index) for read in self.h.of["kept"] for index in read["served"])
+        read, index = min(copies, key=lambda pair: (role not in roles(*pair), len(roles(*pair))))
         self.drop(lambda event: event is read)
         self.events.append(read | {key: [other for other in read[key] if other != index] for key in ("held", "served")})
 
@@ -125,24 +132,22 @@ def lost_evidence(p):
 
 @breaks("evidence_kept")
 def a_member_with_no_case(p):
-    p.withhold(min(p.h.chain.committees[p.h.of["kept"][0]["epoch"]]), p.index)
+    p.withhold("member")
 
 
 @breaks("evidence_kept")
 def a_custodian_with_no_case(p):
-    members = p.h.chain.committees[p.h.of["kept"][0]["epoch"]]
-    p.withhold(*next((host, i) for i in p.h.cases for host in custodians(p.h, i) if host not in members))
+    p.withhold("custodian")
 
 
 @breaks("evidence_kept")
-def a_signer_with_no_case(p):
-    p.drop(lambda event: event["what"] == "harm")
-    members = p.h.chain.committees[p.h.of["kept"][0]["epoch"]]
-    signed = ((host, height) for host in p.h.hosts if host not in members for _, height, _ in p.h.sealed[host])
-    pairs = ((host, i) for host, height in signed for i in p.h.cases if p.h.entries[i].height == height)
-    # On a very slow machine no signer may have left its seat.
-    pair = next(((host, i) for host, i in pairs if host not in custodians(p.h, i)), None)
-    p.withhold(*pair or (min(members), p.index))
+def a_retired_member_with_no_case(p):
+    p.withhold("retired")
+
+
+@breaks("evidence_private")
+def a_case_given_to_anyone(p):
+    p.add("pried", custodian=False, answered=True)
 
 
 @breaks("keys_erased")
@@ -196,6 +201,11 @@ def a_seal_with_no_vote_on_the_disk(p):
 @breaks("forgery_refused")
 def a_start_on_a_planted_block(p):
     p.add("planted", code=-9, said="")
+
+
+@breaks("newer_refused")
+def a_start_on_a_newer_store(p):
+    p.add("newer", code=-9, said="")
 
 
 @breaks("variants_blocked")

@@ -5,6 +5,7 @@ import os
 import time
 
 import faults
+import store
 from fleet import Fleet
 from history import CATCH_UP, read_record
 from keepers import Keepers
@@ -138,5 +139,6 @@ class Run:
         for host in plan.local:
             fleet.read_disk(host)
             fleet.read_keys(host)
-        await fleet.plant(plan.local[0])
+        for change in store.planted, store.newer:
+            await fleet.plant(plan.local[0], change)
         fleet.note("end")

@@ -69,17 +69,17 @@ class Fleet:
         secrets = (Secret(bytes.fromhex(key)) for text in texts for key in re.findall("[0-9a-f]{64}", text))
         self.note("keys", host=host, keys=[bytes(secret.as_term().verify_key).hex() for secret in secrets])
 
-    async def plant(self, host):
-        """Starts a host that is down on a forged log, and notes whether it exits or answers. Then mends the log."""
+    async def plant(self, host, change):
+        """Starts a host that is down on a changed store, and notes whether it exits or answers. Then mends the store."""
         file, secret = self.disk(host)
-        if not (forged := store.planted(true := file.read_bytes(), secret)):
+        if not (forged := change(true := file.read_bytes(), secret)):
             return
         file.write_bytes(forged)
         process = subprocess.Popen(self.agent(host), stderr=subprocess.PIPE, text=True, preexec_fn=die_with_parent)
         while process.poll() is None and (await self.request(host, "/v1/status"))["code"] is None:
             await asyncio.sleep(0.1)
         process.kill()
-        self.note("planted", host=host, said=process.communicate()[1][-500:], code=process.returncode)
+        self.note(change.__name__, host=host, said=process.communicate()[1][-500:], code=process.returncode)
         file.write_bytes(true)
 
     def back_up(self, host):

@@ -3,53 +3,76 @@
 import asyncio
 import time
 
-from codec import number
+from chain import Chain, read_block
+from codec import Reader
+from link import Link
+
+# Looks, a second or more apart, that find no new copy. It is less than a term, or in a small fleet each
+# host would get every case as a member in the end, and a custodian that never copies would pass.
+FRUITLESS = 20
 
 
 class Keepers:
     def __init__(self, fleet, links, beyond):
-        self.fleet, self.plan, self.links, self.beyond = fleet, fleet.plan, links, beyond
-        self.seen = set()
+        self.fleet, self.links, self.beyond = fleet, links, beyond
+        self.chain, self.seen = Chain(fleet.plan.roster), set()
 
     async def read_log(self, host):
-        entries = []
+        """Its entries, and the indexes of those whose reporters it names. It holds the cases of those."""
+        entries, held = [], set()
         while page := (await self.fleet.request(host, f"/v1/log?from={len(entries) + 1}"))["reply"].get("entries"):
-            entries += [(e["index"], e["hash"][:16], e["kind"], self.signature(e), "reporters" in e) for e in page]
-        return entries
+            entries += [[entry["index"], entry["hash"][:16], entry["kind"]] for entry in page]
+            held |= {entry["index"] for entry in page if entry.get("reporters")}
+        return entries, held
 
-    def signature(self, entry):
-        if entry["kind"] == "signature":
-            return number(self.plan.roster.services.index(entry["service"])) + bytes.fromhex(entry["bug"])
+    async def follow(self, host):
+        async for _, raw in self.links[host].pull(self.chain.height + 1):
+            self.chain.take(read_block(Reader(raw)))
 
-    def has_spread(self, logs, committee):
-        """Whether members and custodians have copied all. Beyond f, a case that none of them has is not waited for."""
-        has, lacks = set(), set()
-        for host, entries in logs.items():
-            for _, _, _, signature, held in entries:
-                if signature and (host in committee or host in self.plan.roster.custodians(signature)):
-                    (has if held else lacks).add(signature)
-        return not (lacks & has if self.beyond else lacks)
+    def has_spread(self, logs):
+        """Whether all have copied what they should. Beyond f, a case that none of them has is not waited for."""
+        for index, entry in enumerate(self.chain.entries, 1):
+            if entry.kind == "signature":
+                has = [index in logs[host][1] for host in self.chain.keepers(entry, self.chain.epoch) & logs.keys()]
+                if not all(has) and (any(has) or not self.beyond):
+                    return False
+        return all(len(entries) <= len(self.chain.entries) for entries, _ in logs.values())
 
-    async def read_cases(self, host, entries, epoch):
-        """A host that names an entry's reporters holds its case. Notes each that no host has given in just these bytes."""
-        held, served = {index: signature for index, _, _, signature, held in entries if held}, []
-        for index, signature in held.items():
-            if not (case := await self.links[host].ask(b"\6" + signature, b"\7" + signature, tries=10)):
-                break
-            served.append(index)
-            if case not in self.seen:
-                self.seen.add(case)
-                self.fleet.note("evidence", host=host, case=case[1:].hex())
-        self.fleet.note("kept", host=host, epoch=epoch, height=len(entries), held=list(held), served=served)
+    async def read_cases(self, host, entries, held):
+        """Notes each case that no host has given in just these bytes."""
+        served = []
+        for index, entry in enumerate(self.chain.entries, 1):
+            if index in held:
+                if not (case := await self.links[host].ask(b"\6" + entry.raw[1:], b"\7" + entry.raw[1:], tries=10)):
+                    break
+                served.append(index)
+                if case not in self.seen:
+                    self.seen.add(case)
+                    self.fleet.note("evidence", host=host, case=case[1:].hex())
+        self.fleet.note("kept", host=host, epoch=self.chain.epoch, height=len(entries), held=sorted(held), served=served)
+
+    async def pry(self, host, held):
+        """Asks as a liar: for a case that it has no right to, and for one of which it is a custodian."""
+        plan = self.fleet.plan
+        liar, signatures = plan.liars[0], [self.chain.entries[index - 1].raw[1:] for index in sorted(held)]
+        link = Link(liar, plan.secret("identity", liar), plan.roster.hosts[host].link, plan.behind_relay(host))
+        for custodian, signature in {liar in plan.roster.custodians(s): s for s in signatures}.items():
+            case = await link.ask(b"\6" + signature, b"\7" + signature, tries=2, at=plan.address(liar))
+            self.fleet.note("pried", host=host, custodian=custodian, answered=bool(case))
 
     async def read(self, end):
-        """Copying has no deadline, so it waits until `end` for it. The judge decides what was owed."""
+        """Copying has no deadline, so it waits while that goes on, until `end`. The judge decides what was owed."""
+        copies = []
         while True:
-            sitting = self.fleet.newest()
-            logs = {host: await self.read_log(host) for host in self.plan.local}
-            if self.has_spread(logs, sitting["committee"]) or time.time() > end:
+            logs = {host: await self.read_log(host) for host in self.links}
+            await self.follow(max(logs, key=lambda host: len(logs[host][0])))
+            copies.append(sum(len(held) for _, held in logs.values()))
+            if self.has_spread(logs) or copies.count(copies[-1]) > FRUITLESS or time.time() > end:
                 break
             await asyncio.sleep(1)
-        for host, entries in logs.items():
-            self.fleet.note("log", host=host, entries=[entry[:3] for entry in entries])
-        await asyncio.gather(*(self.read_cases(host, entries, sitting["epoch"]) for host, entries in logs.items()))
+        for host, (entries, _) in logs.items():
+            self.fleet.note("log", host=host, entries=entries)
+        await asyncio.gather(*(self.read_cases(host, *log) for host, log in logs.items()))
+        # The liars' addresses are on the last machine.
+        if (last := self.fleet.plan.size - 1) in logs:
+            await self.pry(last, {index for index in logs[last][1] if index <= len(self.chain.entries)})

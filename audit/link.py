@@ -59,10 +59,11 @@ class Link:
         shards[32 * group + index] = frame[12:]
         return b"".join(shards[n] for n in range(needed))[:size] if len(shards) == needed else None
 
-    async def ask(self, message, wanted, tries=5):
-        """The first answer that starts with one of `wanted`, or None."""
+    async def ask(self, message, wanted, tries=5, at=("", 0)):
+        """The first answer that starts with one of `wanted`, or None. A host is answered only `at` its roster address."""
         loop = asyncio.get_running_loop()
         with socket.socket(type=socket.SOCK_DGRAM) as udp:
+            udp.bind(at)
             udp.setblocking(False)
             for _ in range(tries):
                 self.parcels.clear()

@@ -1,7 +1,7 @@
 """Promises that hold however slow the machine is. Each check yields its breaches, in words."""
 
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import Counter
 from functools import cache
 
 from codec import report, sealed_by
@@ -42,50 +42,52 @@ def verified(h):
             yield f"{bug} is behind entries {sorted(indexes)}"
 
 
-def lost_through(h, host):
-    """The length of the log when this host last came back from losing its disk."""
-    return max((harm["height"] for *_, harm in h.spans[host] if harm["disk"] in LOST_DISKS), default=-1)
-
-
-def custodians(h, index):
-    return h.roster.custodians(h.entries[index].raw[1:]) & set(h.hosts)
-
-
 def may_be_gone(h, index):
-    """Whether more than f members lost their disks since, and no custodian with its disk had had time to copy it."""
-    wipes = [harm for harm in h.of["harm"] if harm["beyond"] and harm["height"] >= index]
-    return wipes and (
-        index > h.longest(wipes[0]["at"] - COPYING) or all(lost_through(h, host) >= index for host in custodians(h, index))
-    )
+    """Whether more than f members lost their disks at once, when no other host can be counted on to have had a copy."""
+    entry = h.entries[index]
+    signers = {host for host, seals in h.sealed.items() if any(height == entry.height for _, height, _ in seals)}
+    custodians = h.roster.custodians(entry.raw[1:]) & set(h.hosts)
+
+    def lost(host, since, wipe):
+        harms = (harm for at, end, _, harm in h.spans[host] if at <= wipe["at"] and since <= end)
+        return any(harm["disk"] in LOST_DISKS and harm["height"] >= index for harm in harms)
+
+    for wipe in (harm for harm in h.of["harm"] if harm["beyond"] and harm["height"] >= index):
+        settled = wipe["at"] - COPYING
+        if all(lost(host, 0, wipe) for host in signers):
+            if index > h.longest(settled) or all(lost(host, settled, wipe) for host in custodians):
+                return True
+    return False
 
 
 def evidence_kept(h):
-    """Each member and custodian serves every case, and so does each signer that has kept its disk."""
+    """A signature's case is given by each member, each host that sat when it was certified, and each custodian."""
     kept = {read["host"]: read for read in h.of["kept"]}
     served = {host: set(read["served"]) for host, read in kept.items()}
-    members = {host for host, read in kept.items() if host in h.chain.committees[min(read["epoch"], h.chain.epoch)]}
-    signers = defaultdict(set)
-    for host, seals in h.sealed.items():
-        forgotten = lost_through(h, host)
-        for height in (height for _, height, before in seals if before > forgotten):
-            signers[height].add(host)
-    gone = False
+    # Each machine read its own hosts, under the committee of that moment.
+    epochs, gone = {read["epoch"] for read in kept.values()}, False
     for index, entry in h.signatures.items():
-        keepers = (members | custodians(h, index)) & kept.keys()
-        if may_be_gone(h, index) and not any(index in served[host] for host in keepers):
-            gone, keepers = True, set()
+        owed = {epoch: h.chain.keepers(entry, min(epoch, h.chain.epoch)) for epoch in epochs}
+        keepers = [host for host, read in kept.items() if host in owed[read["epoch"]]]
+        if not any(index in served[host] for host in keepers) and may_be_gone(h, index):
+            gone = True
         elif index not in h.cases:
             yield f"no host has the evidence for entry {index}"
-        for host in keepers | signers[entry.height] & kept.keys():
-            if index <= kept[host]["height"] and index not in served[host]:
-                role = "member" if host in members else "custodian" if host in keepers else "signer"
-                yield f"host {host}, a {role}, did not give the evidence for entry {index}"
+        elif lacking := [host for host in keepers if index <= kept[host]["height"] and index not in served[host]]:
+            yield f"hosts {lacking} did not give the evidence for entry {index}"
     for host, read in kept.items():
         if withheld := set(read["held"]) - served[host]:
             yield f"host {host} named the reporters of entry {min(withheld)}, and did not give its case"
     for command in h.of["command"]:
         if command["words"] == ["audit"] and command["code"] and not gone:
             yield f"cordon audit failed: {command['said']}"
+
+
+def evidence_private(h):
+    """An ordinary host is given no case but those of which it is a custodian."""
+    for ask in h.of["pried"]:
+        if ask["answered"] and not ask["custodian"]:
+            yield f"host {ask['host']} gave an exploit to a host that does not keep it"
 
 
 def keys_erased(h):
@@ -150,6 +152,13 @@ def forgery_refused(h):
     for start in h.of["planted"]:
         if start["code"] != 1 or "forged" not in start["said"]:
             yield f"host {start['host']} did not refuse a planted block: {start['said']}"
+
+
+def newer_refused(h):
+    """A host does not start on a store that a newer version wrote."""
+    for start in h.of["newer"]:
+        if start["code"] != 1 or "newer version" not in start["said"]:
+            yield f"host {start['host']} did not refuse a newer version's record: {start['said']}"
 
 
 def must_block(h, call, height):
@@ -243,11 +252,13 @@ CHECKS = [
     certified,
     verified,
     evidence_kept,
+    evidence_private,
     keys_erased,
     one_log,
     durable,
     synced_first,
     forgery_refused,
+    newer_refused,
     variants_blocked,
     no_false_block,
     revocation,

@@ -47,3 +47,9 @@ def planted(store, secret):
                 r.number()
                 forged = record[: r.at] + bytes(16) + record[r.at + 16 :]
                 return store[: at + 8] + check(forged, secret) + forged + b"\xed"
+
+
+def newer(store, secret):
+    """As a later version could leave it: ending in a sound record of a kind that this one does not know."""
+    record = b"\x7f"
+    return store + MARK + len(record).to_bytes(4, "little") + check(record, secret) + record + b"\xed"

@@ -144,14 +144,14 @@ No case, limit or seed was removed or changed, and `parity.rs` and the accuracy 
 
 ## Evidence, the lab's glance and the sandbox's annex
 
-Every change to a test, a scenario, a model, a trial or a judge from *Lab: see guards enforce as they go* on. No scenario was edited.
+Every change to a test, a scenario, a model, a trial or a judge from *Lab: see guards enforce as they go* on. Two scenarios were added, and none edited.
 
 | Change | Verdict |
 |---|---|
-| With faults from outside, the lab's judge takes the earlier of a host's own time and when the lab saw its guard enforce | **Accepted for the deadlines**, though it followed a run that was judged broken, which stays so. The judge always meant a host's first time; the glance is never earlier than that, and the host must still show the entry. **Rejected for catch-up**, which read the same times: a host that lost the newest signature in the cut, and took 6 s to fetch it again, broke that promise before and passed after |
+| With faults from outside, the lab's judge takes the earlier of a host's own time and when the lab saw its guard enforce | **Accepted for the deadlines**, though it followed a run that was judged broken, which stays so. The judge always meant a host's first time; the glance is never earlier than that, and the host must still show the entry. **Rejected for catch-up**, which read the same times: a host that lost the newest signature in the cut, and took 6 s to fetch it again, broke that promise before and passed after. *A glance counts for immunity and not for catching up* mended that, with a test, and is **accepted** |
 | `a_case_outlasts_the_log_being_written_again...` became `only_the_case_for_the_certifying_block_is_served...` | Accepted. The old stale proof, which named the certifying height and was told apart by its place in the file, is now served. But a member writes such a proof only once its log has the block before, and has checked it against that log, so it is not stale. Both old claims stand, for every subset of damaged blocks and three kinds of record |
 | `World::evidence` gives only the certifying block's case, and `a_candidate_survives_a_handover...` calls `has_a_case` | Accepted. The first is stricter for the four tests that moved, which are otherwise the same to the letter. The second means what `evidence` meant |
-| Each random seed ends with `expect_evidence` | It only adds, and comes after the timed outbreak, so no seed is dealt anew. It asks for nothing once every honest signer has lost a disk at any time, even before it signed |
+| Each random seed ends with `expect_evidence` | It only adds, and comes after the timed outbreak, so no seed is dealt anew. It asks for nothing once every honest signer has lost a disk at any time, even before it signed. It later came to ask all who sat as well, after a seed had failed and the code was mended: stricter |
 | Two new scripts were corrected before their first commit | Accepted from their description: the drafts were not kept |
 | Three planted bugs follow renamed lines | Accepted: each is the same bug |
 | `spec/ready.pml`, and new tests of the roll call and the operator | They only add |
@@ -162,6 +162,6 @@ Every change to a test, a scenario, a model, a trial or a judge from *Lab: see g
 | `benches/faults.rs` lost its row with no fault, and finds its edge by the guard's budget | Accepted. It is a new benchmark with no limit, and every row with a fault stays |
 | The blind trial has a third set, and keeps each request that got a wrong verdict | Accepted: it counts as before |
 
-The audit's `evidence_kept` now asks every member, custodian and signer for every case, where one copy anywhere used to do, and it no longer
-excuses all that came before a loss of more than f disks. `verified` judges each case by itself, and `keys_erased` is new. Hosts now get up to five minutes
-to copy before they are asked; the old check gave them no time, but needed no copy. The reader of this table wrote these, so **nobody else has read them**.
+The audit's `evidence_kept` now asks every member, past member and custodian for each case that it should keep, where one copy anywhere used to do, and it no longer
+excuses all that came before a loss of more than f disks. `verified` judges each case by itself, and `evidence_private`, `keys_erased` and `newer_refused` are new. Hosts are now asked when copying has
+ended; the old check gave them no time, but needed no copy. The reader of this table wrote these, so **nobody else has read them**.

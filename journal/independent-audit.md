@@ -93,4 +93,19 @@ A second reader found no way left for a restart or a handover to make the store 
 
 The first two were then reproduced and mended: see [keeping evidence](evidence.md).
 
+## Asking everyone for the evidence
+
+One copy anywhere used to pass `evidence_kept`, which is why it seldom saw the bug above. It now asks every host that should keep a case, and verifies
+each answer. Copying has no deadline, so the question was how long to wait. We tried it on a build whose sixth custodian never copies, with 12 hosts:
+
+| It waits | That build |
+|---|---|
+| Until all have copied, for five minutes at most | **Passed.** Terms last 45 s, so each host took a seat in the end, and copied everything as a member |
+| The same, but it stops after 20 looks that find no new copy | Failed, for 58 of 1,114 signatures |
+
+That build also kept its old term keys, and `keys_erased` found 16. In a run with six losses of more than f disks, the old check excused nearly
+all of 1,607 signatures, and the new one would excuse 20. None was lost.
+
+Reading the same code as an attacker found [two faults in the copying](evidence.md#what-the-new-check-and-a-second-reader-then-found), and none in readiness at a handover.
+
 The latest results are in [`docs/promises.md`](../docs/promises.md).
