@@ -1,0 +1,33 @@
+# Does the backlog slow confirmation?
+
+**The problem.** At 40,000 hosts, `bad-leaders` confirmed in 132 ms at the median with 100,000 reports pending, and in 95 with none.
+No vote carries anything that grows with the backlog, and a member's queue is bounded, so there should be no difference.
+
+**The first guess** was that members share cores with the liars. So we moved the 31 members to 20 cores of their own, and left the other
+1,969 hosts on 12 (the commit "Bench: what a backlog adds..."). Median ms to confirm, in three runs of eight outbreaks:
+
+| `bad-leaders`, 2,000 hosts, 32 quiet cores | Nothing pending | 100,000 |
+|---|---|---|
+| Sharing cores | 94, 93, 93 | 104, 107, 130 |
+| Members apart | 93, 92, 93 | 138, 144, 165 |
+
+That was worse, and proved nothing: the witnesses now shared 12 cores with the liars, and took 23 to 49 ms in place of 5.
+But it showed what a flood costs the rig: 14 cores, half of them the members', at 70 µs for each case received and refused.
+
+**The scenario mixes two things.** It makes a *new* backlog one second before each outbreak: 282,000 packets at once. Each case is sent again
+a second later, so the first wave of retries arrives together with the catch. `standing-backlog` lets one backlog stand, and
+`bench/backlog/measure.py` varies its size and the rate of new junk. Three runs of 20 outbreaks each, in turn:
+
+| Pending | New reports a second | Median ms to confirm | Worst | Cores busy |
+|---|---|---|---|---|
+| 0 | 0 | 93, 92, 92 | 122, 254, 208 | 3.6 |
+| 10,000 | 0 | 92, 93, 93 | 186, 150, 149 | 7 |
+| 100,000 | 0 | 92, 92, 91 | 156, 321, 142 | 12 |
+| 200,000 | 0 | 93, 92, 92 | 342, 187, 216 | 17 |
+| 0 | 35,500 | 100, 98, 105 | 202, 362, 277 | 19 |
+| 0 | 71,000 | 105, 108, 105 | 329, 430, 390 | 24 |
+
+So the size of the backlog does not count, retries included. What counts is a machine that is nearly full, which new junk does with nothing pending at all.
+
+**What we did not do.** Half of the flood's packets are busy replies, and a member could leave proven liars unanswered. But a host that has been cleaned is
+still doubted for ten minutes, and it is owed an explicit refusal.
