@@ -23,7 +23,7 @@ the blocks on the disk. All three trials pass, the last for 20,000 seeds. It cos
 
 | Fault | Now |
 |---|---|
-| A power cut tore a member's case and kept the precommit after it. It signed without the case, and lost its seat before it had copied it. One seed of 820,000 (39064, 7 seats) | All who sat keep copying, seat or no seat. That seed tears the same record, and passes |
+| A power cut tore a member's case and kept the precommit after it. It signed without the case, and lost its seat before it had copied it. One seed of 830,000 (39064, 7 seats) | All who sat keep copying, seat or no seat. That seed tears the same record, and passes |
 | Each case that arrived put the next ask off, before any check. One liar with 2 MB a second held a host to 1 ask a minute, against 30 | Only a case with sound reports counts, and for 2 s after an ask at most |
 | A copy from an earlier version was never replaced when its signature was certified again | It is served, and copied again |
 

@@ -81,7 +81,7 @@ million had missed both, so a clean million is no proof. With them fixed, on "Re
 million ran: 4.6 billion steps, 10.0 million faults, 1.18 million handovers and 8.5 million blocks. No safety promise broke, and no height
 stalled. One seed failed: 19382 (31 seats) confirmed in 1,009 ms, at a handover. [restarts.md](restarts.md) has the cure.
 
-**The last million** ran on "Survey the fleet only before a host is ready...", in 30 minutes of a busy machine: 5.5 billion steps, 10.0 million
+**The next million** ran on "Survey the fleet only before a host is ready...", in 30 minutes of a busy machine: 5.5 billion steps, 10.0 million
 faults, 1.69 million handovers and 10.1 million blocks. Two runs before it were stopped for the last three bugs in the table. The slowest timed confirmation
 took 708 ms. **Two seeds failed, and for both we changed the simulator and not the protocol** ([a second reader](changed-tests.md) agreed):
 
@@ -92,12 +92,17 @@ took 708 ms. **Two seeds failed, and for both we changed the simulator and not t
 
 Neither change deals the seeds anew or can fail one that passed. The two slices were run again, and pass.
 
+**The first million to pass whole** ran on "All who sat keep copying what their committee certified...", and the script exited with 0. It took 46 minutes on 16 threads of a
+busy machine: 5.8 billion steps, 10.0 million faults, 1.73 million handovers and 10.2 million blocks. The slowest timed confirmation took 741 ms. Each seed now ends with
+[a check of the evidence](evidence.md). The run before it was stopped at 830,000 seeds, because that check had found a real bug in one. The same seeds were used again, after the fix.
+They are no proof: the last million had missed [a wrong answer](restarts.md#a-third-way-which-the-model-found) that a small model showed at once.
+
 **Found and left.** A member that abstains names no entry. If a traitor gives its acceptance to that member alone, it is neither
 proposed nor replaced until something else begins a block (reasoned). The sitting committee works on.
 
 ## Planted bugs
 
-All 21 are caught, at "Simulator: narrow both allowances...". Seeds that fail, of the first 250 with 4 seats:
+All 21 are caught, and were again after "A member that has precommitted a block...". At "Simulator: narrow both allowances...", seeds that fail, of the first 250 with 4 seats:
 
 | Bug | Seeds | Bug | Seeds |
 |---|---|---|---|
