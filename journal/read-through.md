@@ -56,3 +56,18 @@ with its rustfmt and Clippy, and a fresh clone. Both commands worked the first t
 | `scripts/check` | 11 min 14 s | 5 min | 188 tests, the models and the short audit passed |
 
 Not tried: a user who needs `sudo`, and a toolchain without rustfmt or Clippy.
+
+## A second reading
+
+This one took in what the first had skipped: the operator, the front, the board, the tests of real processes, the audit, and the documents beside the code.
+
+- `docs/protocol.md` says that a member who is voting during a handover cannot vouch for the log. The operator's own commands did not keep that rule, and now do.
+- Four tests each stood a fleet up in their own way. The operator's `cli.rs` and `log.rs`, and the host's `roll.rs`, each held two or three ideas.
+- No public function was unused, and no link between documents was broken.
+
+The two commands were then run from fresh clones, with empty cargo caches, on a busy machine that already had the Debian packages:
+
+| | Cores | Time | Of which compiling | Result |
+|---|---|---|---|---|
+| `scripts/demo` | 10 to build | 2 min 30 s | 2 min | 2,000 hosts; every promise held |
+| `scripts/check` | 2, shared | 18 min 22 s | 11 min 34 s | 241 tests, the models and the short audit passed |
