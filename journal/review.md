@@ -178,3 +178,15 @@ Left open, and in `docs/signatures.md`: offsets of 2^42, a spoiled length, and p
 **The guard's second guess** had an allowance of its own, and nobody noticed if it ran out. Now the two share one, and running out counts.
 A request that has run out already is not tried again: it is blocked, or its bugs are lifted and no guess counts. A profile of what is left
 is flat. A smaller allowance would cut it further, but would let a tolerated or revoked fault hide a later bug more cheaply.
+
+So the worst case fell by a third at best, and **the cheaper cases rose**, since the annex does more for each store. From `cargo bench -p cordon-sandbox
+--bench faults`: the dearer of a request that runs out and one that just does not, in two runs on a busy machine.
+
+| The guard's time for 64 KB, in ms | At cb3ea71 | Now |
+|---|---|---|
+| Stray reads, 40 calls deep, each given a string | 448, 458 | 306, **493** |
+| The same, each given a length | 209, 244 | 175, 268 |
+| One byte written past the end | 103, 105 | 194, 214 |
+| Words written in a new place each time | 108, 110 | 328, 353 |
+| `memcpy` from an overflow full of gaps | 63, 63 | 244, 245 |
+| The dearest of five other library calls | 156, 196 | 282, 286 |
