@@ -304,7 +304,7 @@ impl Member {
         let batch = &installed.block.batch;
         self.pool.on_installed(cx, batch, out);
         self.agreement = Agreement::new(cx, self.seat);
-        self.agreement.begins = self.spacing.on_installed(cx.now);
+        self.agreement.begins = self.spacing.on_installed(cx.now, self.pool.oldest_case());
         self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
             self.motions.on_nominated(cx.now, drawn);

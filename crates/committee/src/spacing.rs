@@ -25,8 +25,12 @@ impl Spacing {
     }
 
     /// Returns when the next height may begin. A catch-up runs up no debt.
-    pub(crate) fn on_installed(&mut self, now: Time) -> Time {
+    ///
+    /// A case that has been `waiting_since` the last height began has served that much of its gap.
+    /// Otherwise a height that took several rounds would cost it those and a gap as well.
+    pub(crate) fn on_installed(&mut self, now: Time, waiting_since: Option<Time>) -> Time {
         self.budget.admit(now, self.gap);
-        self.budget.allowed_from()
+        let spaced = self.budget.allowed_from();
+        waiting_since.map_or(spaced, |since| spaced.min(since + self.gap))
     }
 }

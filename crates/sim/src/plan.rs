@@ -19,6 +19,7 @@ pub struct Plan {
     pub round_trip: Time,
     pub rotate_every: Time,
     pub replace_after: Time,
+    pub push_time: Time,
 }
 
 impl Plan {
@@ -34,6 +35,7 @@ impl Plan {
             round_trip: ms(80),
             rotate_every: Time::from_secs(86_400),
             replace_after: Time::from_secs(30),
+            push_time: cordon_host::gossip::PUSH_TIME,
         }
     }
 

@@ -34,11 +34,15 @@ pub const TRAITORS: [Traitors; 7] = [
 pub struct Worst {
     pub confirmed: Time,
     pub round: Round,
+    pub blocks: usize,
 }
 
-fn world(traitors: Traitors, seed: u64) -> Result<World, Broken> {
-    // Nobody is replaced, so that the last outbreak is as hard as the first.
-    let plan = Plan { datacenters: 12, replace_after: 60 * PATIENCE, ..Plan::new(31, seed) };
+/// Nobody is replaced, so that the last outbreak is as hard as the first.
+fn plan(seed: u64) -> Plan {
+    Plan { datacenters: 12, replace_after: 60 * PATIENCE, ..Plan::new(31, seed) }
+}
+
+fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
     let mut world = World::new(plan);
     let first = cordon_host::committee::leader(world.chain().committee(), Height(1), Round(0));
     for host in world.members().into_iter().cycle().skip(first.index()).take(world.plan.f()) {
@@ -66,6 +70,7 @@ fn worst(mut world: World, caught: &[Time]) -> Result<Worst, Broken> {
     Ok(Worst {
         confirmed: waits.max().unwrap_or_default(),
         round: rounds.max().unwrap_or_default(),
+        blocks: world.log().len(),
     })
 }
 
@@ -77,14 +82,28 @@ fn catch(world: &mut World, caught: &mut Vec<Time>) {
 
 /// Different true bugs, caught at one instant by different hosts.
 pub fn bugs_at_once(traitors: Traitors, bugs: u32, seed: u64) -> Result<Worst, Broken> {
-    let (mut world, mut caught) = (world(traitors, seed)?, Vec::new());
+    let (mut world, mut caught) = (world(traitors, plan(seed))?, Vec::new());
     (0..bugs).for_each(|_| catch(&mut world, &mut caught));
     worst(world, &caught)
 }
 
 /// Traitors give true bugs to different members, while honest hosts catch two a second.
 pub fn stream(traitors: Traitors, per_s: u32, lasts: Time, seed: u64) -> Result<Worst, Broken> {
-    let (mut world, mut caught) = (world(traitors, seed)?, Vec::new());
+    play_stream(world(traitors, plan(seed))?, per_s, lasts)
+}
+
+/// The same in a fleet so crowded that its blocks are spaced as far apart as they can be.
+pub fn spaced_stream(
+    traitors: Traitors,
+    per_s: u32,
+    lasts: Time,
+    seed: u64,
+) -> Result<Worst, Broken> {
+    play_stream(world(traitors, Plan { push_time: ms(208), ..plan(seed) })?, per_s, lasts)
+}
+
+fn play_stream(mut world: World, per_s: u32, lasts: Time) -> Result<Worst, Broken> {
+    let mut caught = Vec::new();
     let (end, gap) = (world.now() + lasts, ms(1000) / per_s);
     let (mut release_at, mut catch_at) = (world.now(), world.now());
     while world.now() < end {

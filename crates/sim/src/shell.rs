@@ -133,7 +133,7 @@ impl World {
             term_keys: machine.term_keys.clone(),
             high_water: machine.high_water,
             restarted: machine.life > 0,
-            push_time: cordon_host::gossip::PUSH_TIME,
+            push_time: self.plan.push_time,
             seed: self.dice.random(),
         };
         let host = Host::new(Time::ZERO, setup.clone(), recovery);

@@ -1,6 +1,6 @@
 //! In virtual time, so that a slow machine cannot fail them.
 
-use cordon_sim::pressure::{TRAITORS, bugs_at_once, stream};
+use cordon_sim::pressure::{TRAITORS, Traitors, bugs_at_once, spaced_stream, stream};
 use rayon::prelude::*;
 
 use super::*;
@@ -19,6 +19,17 @@ fn two_bugs_a_second_from_ten_bad_leaders_delay_no_catch_past_a_second() -> Verd
     TRAITORS.into_par_iter().try_for_each(|traitors| {
         let worst = stream(traitors, 2, ms(10_000), 1)?;
         assert!(worst.confirmed <= ms(1000), "{traitors:?}: {worst:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn spaced_blocks_do_not_make_a_case_wait_for_a_slow_height_and_then_a_gap() -> Verdict {
+    (1..=8).into_par_iter().try_for_each(|seed| {
+        let slow = Traitors::Lab(cordon_liars::Treason::Slow);
+        let worst = spaced_stream(slow, 20, ms(10_000), seed)?;
+        assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
+        assert!(worst.blocks <= 25, "they are still 450 ms apart: {worst:?}");
         Ok(())
     })
 }
