@@ -70,3 +70,9 @@ At 40,000 hosts the cure held: no confirmation in the fourth or the sixth run to
 In the fourth run one machine had the last host in 80 outbreaks, and both late ones. In the worse, the median machine had finished at 664 ms. We looked
 for a lock or a disk, as in the first run, and found only the hypervisor, which by then took 70% of the time that the machine asked for.
 [The last few hosts](the-last-host.md) has what we tried on it. We swapped it, and that is why the sixth run held.
+
+## 5. The sixth run was lucky
+
+The seventh, on other machines, had four late outbreaks. We had swapped the two machines that lost most time, and all 103 late hosts were on a third, which was not even the worst by that
+measure: it lost 26% where another lost 39. In three outbreaks, 99% of its hosts were done by 1.5 s and one or two took up to 2.8, so the tail of [the last few hosts](the-last-host.md) is not cured.
+We have no trace of those hosts, and cannot say whether they waited for a core or for the block. The fourth showed [a mistake in the spacing](spacing.md#a-slow-height-and-then-a-gap).

@@ -27,7 +27,19 @@ a second later, so the first wave of retries arrives together with the catch. `s
 | 0 | 35,500 | 100, 98, 105 | 202, 362, 277 | 19 |
 | 0 | 71,000 | 105, 108, 105 | 329, 430, 390 | 24 |
 
-So the size of the backlog does not count, retries included. What counts is a machine that is nearly full, which new junk does with nothing pending at all.
+So the size of the backlog does not move the median, retries included, and the worst cases are too scattered to show a trend. What counts is a machine that is nearly full,
+which new junk does with nothing pending at all.
+
+**At 40,000 hosts**, `backlog-in-three-parts` has all three in one fleet. We ran it once, and meanwhile timed bare UDP round trips between the machines, outside Cordon. In ms:
+
+| Backlog | Outbreaks | To confirm: median, worst | A bare round trip: mean, 90th and 99th percentile |
+|---|---|---|---|
+| None | 8 | 107, 143 | 3.1, 6, 17 |
+| Standing | 8 | 120, 350 | 4.3, 9, 19 |
+| A second old | 4 | 144, 189 | 7.8, 18, 59 |
+
+A new backlog slows the rig's network for any packet, and with f traitors each step waits for the slowest correct member. Under the standing one, six outbreaks took 101 to 142,
+as without it. The other two lost 159 and 186 ms before the detector had finished its own replay, so not at the committee; we do not know whether the flood caused that.
 
 **What we did not do.** Half of the flood's packets are busy replies, and a member could leave proven liars unanswered. But a host that has been cleaned is
 still doubted for ten minutes, and it is owed an explicit refusal.

@@ -32,6 +32,25 @@ quickest case, one for the small inputs, and one, a whole gap later, for the lar
 a gap, and takes all the rest. In `split-committee` the last host went from 1,493 and 3,237 to 1,073 and
 1,517, but the three slowest machines were replaced between those runs, so that is not all the change's doing.
 
+## A slow height, and then a gap
+
+In the seventh run of `all-at-once` one outbreak took 1,064 ms to confirm. Most members had its case by 100 ms, and none voted on it until 684. A height for two new members' keys had
+just begun, and took three rounds, which a new case cannot join. Then the case waited half a gap more. We had meant 450 ms to be all that a case could wait, and had forgotten the
+wait for the height. **The simulator had never run with blocks spaced.** It shows the same, in 32 seeds of a 10 s stream under ten traitors:
+
+| Traitors, and true bugs a second | Worst of a run, ms: median, worst | Runs late | Blocks | With the fix | Runs late | Blocks |
+|---|---|---|---|---|---|---|
+| `partial`, 2 | 971, 1,008 | 2 | 19.5 | 864, **1,086** | 1 | 22.3 |
+| `partial`, 20 | 786, 844 | 0 | 22.8 | 658, 691 | 0 | 22.9 |
+| `slow`, 2 | 600, 870 | 0 | 23.2 | 608, 856 | 0 | 23.2 |
+| `slow`, 20 | 884, 1,224 | 6 | 21.5 | 809, 988 | 0 | 22.2 |
+| Five other kinds, at both rates | 532 to 653, 779 | 0 | 23 to 24 | 524 to 656, 741 | 0 | 23 to 24 |
+
+Now a case's wait counts from when it was admitted. Blocks come no faster than the gap allows, since such a case arrived after the last height began.
+
+**Left.** One run is still late, and later than before: a whole gap and then a height of several rounds is more than a second. A shorter gap would cure that, and load the fleet with more blocks.
+We have not measured that trade at 40,000 hosts. None of this applies at the default `push_time_ms`, which has no gap.
+
 ## Three smaller things
 
 - **A conviction made two more blocks** (the motion, and the new member's key) in the middle of the outbreak
