@@ -164,4 +164,21 @@ Every change to a test, a scenario, a model, a trial or a judge from *Lab: see g
 
 The audit's `evidence_kept` now asks every member, past member and custodian for each case that it should keep, where one copy anywhere used to do, and it no longer
 excuses all that came before a loss of more than f disks. `verified` judges each case by itself, and `evidence_private`, `keys_erased` and `newer_refused` are new. Hosts are now asked when copying has
-ended; the old check gave them no time, but needed no copy. The reader of this table wrote these, so **nobody else has read them**.
+ended; the old check gave them no time, but needed no copy. The reader of this table wrote these, and another has read them below.
+
+## The stricter audit, and spaced blocks in the simulator
+
+Read by someone who wrote none of it. No load, fault, seed or deadline changed.
+
+| Change | Verdict |
+|---|---|
+| The audit's `evidence_kept` and `verified` | Accepted: stricter. All that the new excuse covers, the old one did. In the last run's fleet that loses more than f disks, it could excuse 14 of 1,515 signatures, and the old one 1,509. `short` finds all 35 planted breaches |
+| The audit reads logs and cases once copying has ended | Accepted, though it **gives more time**: up to 300 s, or 20 looks with no new copy. The last length of each log, and whether a catch was ever confirmed, are read after that wait too. Neither has a promised time, and the deadlines do not use them |
+| `evidence_private`, `keys_erased` and `newer_refused` | They only add. The first is **thin**: one liar asks one host for two cases, and it would pass if that host answered nobody. In the last run each fleet gave one and refused one |
+| *All who sat keep copying...* changes `crates/sim/src/evidence.rs` | Accepted: stricter. More hosts must have the case, in the same time |
+| *A case that has waited out a slow height...* adds `push_time` to the simulator's plan | Accepted. Its default is the old constant, and the old streams have the same plan and draw the same numbers. So the random seeds still never space their blocks |
+| Its new test of a spaced stream | It only adds, and both assertions bite: without the fix seeds 1 and 5 are late, and with no spacing there are 47 blocks or more. But **its eight seeds do not show that the deadline holds**. Of seeds 1 to 200, 7 are late, the first being 37 and the worst 1,141 ms. Without the fix 34 are, the worst 1,302 ms, and with no spacing none |
+
+That fix moves only the time at which a member first proposes, so it cannot touch safety. Seven kinds of traitor, with 20 bugs a second, got at most 25 blocks
+in 10 s. But **a backlog is no longer spaced**, once it is a gap old and more than a block's 256 entries: 1,500 bugs at once made six blocks in 0.9 s, which
+had taken 2.2 s. To keep that up would take some 570 true bugs a second (reasoned).
