@@ -46,10 +46,19 @@ wait for the height. **The simulator had never run with blocks spaced.** It show
 | `slow`, 20 | 884, 1,224 | 6 | 21.5 | 809, 988 | 0 | 22.2 |
 | Five other kinds, at both rates | 532 to 653, 779 | 0 | 23 to 24 | 524 to 656, 741 | 0 | 23 to 24 |
 
-Now a case's wait counts from when it was admitted. Blocks come no faster than the gap allows, since such a case arrived after the last height began.
+Now a case's wait counts from when it was admitted. A stream stays spaced, since such a case arrived after the last height began. Full blocks do not: 1,500 bugs at once
+make six in 0.9 s, where they took 2.2.
 
-**Left.** One run is still late, and later than before: a whole gap and then a height of several rounds is more than a second. A shorter gap would cure that, and load the fleet with more blocks.
-We have not measured that trade at 40,000 hosts. None of this applies at the default `push_time_ms`, which has no gap.
+On real processes it costs nothing that we can see. `split-committee` with 6,500 hosts on 32 cores, three runs of each in turn, none late:
+
+| | Worst to confirm, ms | Worst last host | Blocks |
+|---|---|---|---|
+| Before | 784, 548, 508 | 1,012, 872, 786 | 111, 126, 114 |
+| After | 537, 563, 512 | 821, 868, 795 | 111, 119, 116 |
+
+**It makes late confirmations rarer, and does not end them.** A second reader ran `slow` at 20 a second on 200 seeds: 34 were late before (1,302 ms at worst), **7 are now** (1,141),
+and none is without spacing (994). So the eight seeds of the test guard the fix, and do not show that the deadline holds. A whole gap and then a height of several rounds is more than a second.
+A shorter gap would load the fleet with more blocks, and we have not measured that trade at 40,000 hosts. None of this applies at the default `push_time_ms`, which has no gap.
 
 ## Three smaller things
 
