@@ -61,6 +61,22 @@ impl Story {
         self.at(from, Record::Fault { cause, kind, hosts: hosts.into() })
     }
 
+    /// The lab still takes the log to be empty, so the host counts as caught up at once.
+    fn returns_before_the_lab_has_heard(
+        &mut self,
+        from: Micros,
+        to: Micros,
+        kind: FaultKind,
+        host: HostId,
+    ) {
+        self.fault(from, Some(to), kind, &[host]).at(to, Record::CaughtUp { host });
+        self.edit(|record| {
+            if let Record::Healed { height, .. } = record {
+                *height = 0;
+            }
+        });
+    }
+
     fn edit(&mut self, mut edit: impl FnMut(&mut Record)) -> &mut Self {
         self.0.iter_mut().for_each(|line| edit(&mut line.record));
         self
@@ -285,12 +301,7 @@ fn catch_up_takes_five_seconds_at_most_given_a_quorum() {
 #[test]
 fn catching_up_includes_a_signature_that_the_lab_had_not_heard_of_yet() {
     let mut story = Story::new();
-    story.fault(500, Some(1500), FaultKind::Cut, &[7]).at(1500, Record::CaughtUp { host: 7 });
-    story.edit(|record| {
-        if let Record::Healed { height, .. } = record {
-            *height = 0;
-        }
-    });
+    story.returns_before_the_lab_has_heard(500, 1500, FaultKind::Cut, 7);
     story.enforces(&[7], Some(6500)).breaks(&[]);
     story.enforces(&[7], Some(6501)).breaks(&[CatchUp]);
 }
@@ -336,12 +347,7 @@ fn a_report_that_was_taken_must_not_be_lost() {
 #[test]
 fn a_host_that_lost_the_newest_signature_must_fetch_it_again_within_five_seconds() {
     let mut story = Story::new();
-    story.fault(1500, Some(2500), FaultKind::Crashed, &[7]).at(2500, Record::CaughtUp { host: 7 });
-    story.edit(|record| {
-        if let Record::Healed { height, .. } = record {
-            *height = 0;
-        }
-    });
+    story.returns_before_the_lab_has_heard(1500, 2500, FaultKind::Crashed, 7);
     story.enforces(&[7], Some(8500)).breaks(&[CatchUp]);
     story.at(1300, Record::Enforcing { hosts: vec![7], height: 1 }).breaks(&[CatchUp]);
 }
