@@ -30,6 +30,8 @@ FETCH = {
     "proxy": "debian http-parser 2.9.4",
     "readings": "debian libcbor 0.8.0; configure -DCBOR_CUSTOM_ALLOC=ON -DWITH_EXAMPLES=OFF",
     "metrics": "debian yajl 2.1.0; configure -Wno-dev",
+    "photos": "debian libexif 0.6.24; touch lib/config.h; echo '#include <stdint.h>' > lib/libexif/_stdint.h",
+    "sheets": "debian libcsv 3.0.3+dfsg",
 }
 
 
