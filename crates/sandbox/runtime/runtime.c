@@ -22,10 +22,11 @@ struct {
     volatile u32 strays;  /* The host counts accesses that are far outside their object, */
     volatile u32 detours; /* and all that it has sent elsewhere. */
     u32 liar;     /* The outermost call under way, or the field, that promised more of the request than there is, */
-    u32 promised; /* and how much, from the start of the request. */
+    u32 promised; /* and how much, from the start of the request. UINT32_MAX is anything, on either side. */
     u32 unwatched;    /* A call is under way whose reads AddressSanitizer does not see. */
     u32 moved, given; /* How many clues of each sort there are. */
     u32 cut_short;    /* A loop has been ended early. */
+    u32 fars_made;
 } cordon_state;
 
 extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;
@@ -70,6 +71,7 @@ static INLINE int writable(u64 pointer) { return pointer >= (u64)cordon_read_onl
 static INLINE u64 least(u64 a, u64 b) { return a < b ? a : b; }
 static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room && size <= room - offset; }
 
+#include "checks/far.h"
 #include "checks/poison.h"
 #include "checks/access.h"
 #include "checks/blame.h"

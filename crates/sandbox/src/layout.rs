@@ -7,13 +7,13 @@
 //! ```text
 //! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
 //! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
-//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | clues
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | clues | fars
 //! ```
 
 pub const SLOT_SHIFT: u64 = 42;
 pub const GENERATION_SHIFT: u64 = 34;
-/// Keeps arithmetic that strays in either direction from carrying into the slot.
-pub const BIAS: u64 = 1 << (SLOT_SHIFT - 1);
+/// Lets a pointer stray 8 GB either way before its generation changes, and a huge block keep its slot.
+pub const BIAS: u64 = 1 << (SLOT_SHIFT - 1) | 1 << (GENERATION_SHIFT - 1);
 pub const OBJECT_BYTES: u64 = 16;
 
 /// Pointers that were loaded out of bounds. Using one is not a second bug. Slot 0 is null's.
@@ -22,6 +22,8 @@ pub const VARARGS_SLOT: u64 = 2;
 /// Constants come first, then variables, then the heap's blocks.
 pub const FIRST_GLOBAL_SLOT: u64 = 3;
 pub const SLOTS: u64 = 1 << (64 - SLOT_SHIFT);
+/// Pointers that have strayed farther than that: see `far.h`.
+pub const FIRST_FAR_SLOT: u64 = FIRST_STACK_SLOT - (1 << 18);
 pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 19);
 /// These take over from stack slots whose generations are used up.
 pub const FIRST_SPARE_SLOT: u64 = SLOTS - (1 << 18);
@@ -40,9 +42,13 @@ pub const SHADOW_START: u64 = HEAP_END;
 pub const CLUES_START: u64 = SHADOW_START + HEAP_END / 8;
 pub const MOVES: u64 = 8;
 pub const BUFFERS: u64 = 1 << 16;
-pub const MEMORY_BYTES: u64 = CLUES_START + (2 << 20);
+pub const FARS_START: u64 = CLUES_START + (2 << 20);
+pub const MEMORY_BYTES: u64 = FARS_START + 16 * (FIRST_STACK_SLOT - FIRST_FAR_SLOT);
 /// The stack that Linux gives a program by default.
 pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
+/// About where it puts that, and the other objects. This decides how large an offset wraps.
+pub const NATIVE_STACK_ADDRESS: u64 = 0x7f00 << 32;
+pub const NATIVE_DATA_ADDRESS: u64 = 0x5000 << 32;
 
 pub const fn tag(slot: u64) -> u64 {
     slot << SLOT_SHIFT | BIAS
@@ -102,6 +108,7 @@ pub fn defines() -> Vec<String> {
         ("BIAS", BIAS),
         ("POISON_SLOT", POISON_SLOT),
         ("VARARGS_SLOT", VARARGS_SLOT),
+        ("FIRST_FAR_SLOT", FIRST_FAR_SLOT),
         ("FIRST_STACK_SLOT", FIRST_STACK_SLOT),
         ("FIRST_SPARE_SLOT", FIRST_SPARE_SLOT),
         ("FIRST_CALLEE", FIRST_CALLEE),
@@ -112,7 +119,10 @@ pub fn defines() -> Vec<String> {
         ("CLUES_START", CLUES_START),
         ("MOVES", MOVES),
         ("BUFFERS", BUFFERS),
+        ("FARS_START", FARS_START),
         ("NATIVE_STACK_BYTES", NATIVE_STACK_BYTES),
+        ("NATIVE_STACK_ADDRESS", NATIVE_STACK_ADDRESS),
+        ("NATIVE_DATA_ADDRESS", NATIVE_DATA_ADDRESS),
     ];
     let narrow = [
         ("DEAD", label::DEAD),

@@ -87,7 +87,7 @@ fn a_tolerated_fault_is_tolerated_whether_or_not_its_block_holds_the_whole_reque
 fn a_read_of_any_address_sees_nothing_of_an_earlier_request() {
     let program = common::load(common::folder(SOURCE, &[]).path());
     for address in [4096, 1 << 19] {
-        let probe = request(b'p', 5 << 41 | address, 7);
+        let probe = request(b'p', 5 << 41 | 1 << 33 | address, 7);
         let before = outcome(&program, &probe);
         outcome(&program, &request(b'w', 0, 7));
         assert_eq!(outcome(&program, &probe), before);

@@ -1,19 +1,21 @@
 /* Loads, stores and ranges. */
 
-/* `old[new - old]` goes from one object to another, and works natively. */
+static INLINE int allows(u64 base, u64 pointer, u64 size, u32 access) {
+    return fits(pointer - object_of(base)->start, size, size_of(base)) && (!(access & WRITE) || writable(base));
+}
+
+/* An index may bring a far pointer home, or lead to another object as `old[new - old]` does. */
 static void *stray(u64 base, u64 pointer, u64 size, u32 access) {
-    int allowed = !(access & WRITE) || pointer >> SLOT_SHIFT >= cordon_static_slots;
-    if (allowed && (base ^ pointer) >> SLOT_SHIFT && fits(pointer - object_of(pointer)->start, size, size_of(pointer)))
-        return address_of(pointer);
-    return cordon_fault(base, pointer, size, access);
+    u64 sum = sum_of(base) + (pointer - base), home = home_of(base);
+    if (apart(home, sum) && crosses(home, sum)) home = sum;
+    return allows(home, sum, size, access) ? address_of(sum) : cordon_fault(home, sum, size, access);
 }
 
 /* `base` is the pointer that was indexed. It names the object even when the index is so large
  * that it changes the slot, and a loop over an array need look the object up only once. */
 INLINE void *cordon_check(void *base, void *pointer, u64 size, u32 access, char *diverted) {
-    struct object *object = object_of((u64)base);
     *diverted = 1;
-    if (LIKELY(fits((u64)pointer - object->start, size, size_of((u64)base)) && (!(access & WRITE) || writable((u64)base))))
+    if (LIKELY(allows((u64)base, (u64)pointer, size, access)))
         return unpoisoned((u64)pointer, size) == size ? *diverted = 0, address_of((u64)pointer) : touch_poison((u64)pointer, size, access);
     return be_thorough(), stray((u64)base, (u64)pointer, size, access);
 }
@@ -56,7 +58,7 @@ static INLINE u64 span(const void *pointer, u64 size, u32 access) {
     if (LIKELY(size <= room) && unpoisoned((u64)pointer, size) == size) return size;
     access |= RANGE | OBEDIENT;
     if (size <= room) touch_poison((u64)pointer, size, access);
-    else cordon_fault((u64)pointer, (u64)pointer, size, access);
+    else cordon_fault(home_of((u64)pointer), sum_of((u64)pointer), size, access);
     return unpoisoned((u64)pointer, size < room ? size : room);
 }
 

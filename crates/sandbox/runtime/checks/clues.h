@@ -13,7 +13,7 @@ INLINE void cordon_move(u64 position, u32 site) {
 /* A pointer matters only once it has left its object. */
 INLINE void cordon_step(void *cursor, u32 site) {
     struct object *object = object_of((u64)cursor);
-    if (cordon_thorough && !LIKELY((u64)cursor - object->start <= object->size)) cordon_move((u64)cursor, site);
+    if (cordon_thorough && !LIKELY((u64)cursor - object->start <= object->size)) cordon_move(sum_of((u64)cursor), site);
 }
 
 INLINE u32 cordon_buffers(void) { return cordon_thorough ? cordon_state.given : 0; }

@@ -28,7 +28,7 @@ static u32 carve(u64 size, u64 alignment) {
 }
 
 static INLINE void *enrol(u32 address, u64 size, u32 label) {
-    if (heap_slot == FIRST_STACK_SLOT - 1) cordon_exhausted();
+    if (heap_slot == FIRST_FAR_SLOT - 1) cordon_exhausted();
     *in_slot(heap_slot) = (struct object){tag(heap_slot, address), size, label};
     return (void *)tag(heap_slot++, address);
 }

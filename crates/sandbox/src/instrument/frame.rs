@@ -1,7 +1,7 @@
 //! A function's variables: which accesses name one, and which need an object because their
 //! address travels.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::syntax::{Call, Function, Instruction, Op};
 use super::text::{self, names};
@@ -13,6 +13,8 @@ pub struct Frame<'a> {
     /// Pointer variables that are only ever loaded and stored whole. Each gets a twin that keeps
     /// the pointer that it started from, so that stepping it does not mean a new look-up.
     pub cursors: BTreeSet<&'a str>,
+    /// Addresses that travel, and that a variable offset could have taken anywhere.
+    pub leaps: HashSet<&'a str>,
     pub has_dynamic: bool,
     /// The base of each `getelementptr`.
     bases: HashMap<&'a str, &'a str>,
@@ -24,28 +26,43 @@ impl<'a> Frame<'a> {
             variables: HashMap::new(),
             escaping: BTreeSet::new(),
             cursors: BTreeSet::new(),
+            leaps: HashSet::new(),
             has_dynamic: false,
             bases: HashMap::new(),
         };
+        let mut indexed = HashSet::new();
         for instruction in &function.body {
             match (&instruction.result, &instruction.op) {
                 (Some(name), Op::Alloca { ty, count: None, .. }) => {
                     _ = frame.variables.insert(name, ty)
                 }
-                (Some(name), Op::Offset { base, .. }) => _ = frame.bases.insert(name, base),
+                (Some(name), Op::Offset { base, indices, .. }) => {
+                    frame.bases.insert(name, base);
+                    if indexed.contains(base.as_str()) || may_be_large(indices) {
+                        indexed.insert(name.as_str());
+                    }
+                }
                 (_, Op::Alloca { .. }) => frame.has_dynamic = true,
                 _ => {}
             }
         }
         let travelling = function.body.iter().flat_map(travelling).flat_map(names);
-        let roots = travelling.map(|(_, name)| frame.root(name));
+        let travelling: HashSet<_> = travelling.map(|(_, name)| name).collect();
+        let roots = travelling.iter().map(|name| frame.root(name));
         frame.escaping = roots.filter(|root| frame.variables.contains_key(root)).collect();
-        frame.cursors =
-            frame.variables.iter().filter(|(_, ty)| **ty == "ptr").map(|(name, _)| *name).collect();
-        for (_, name) in function.body.iter().flat_map(other_than_whole_pointers).flat_map(names) {
-            frame.cursors.remove(name);
-        }
+        frame.leaps = &travelling & &indexed;
+        frame.cursors = frame.whole(function, "ptr");
         frame
+    }
+
+    /// The variables of a type that are only ever loaded and stored as that type.
+    pub fn whole(&self, function: &'a Function, ty: &str) -> BTreeSet<&'a str> {
+        let typed = self.variables.iter().filter(|(_, own)| **own == ty);
+        let mut whole: BTreeSet<_> = typed.map(|(name, _)| *name).collect();
+        for (_, name) in function.body.iter().flat_map(|it| other_uses(it, ty)).flat_map(names) {
+            whole.remove(name);
+        }
+        whole
     }
 
     /// What an address is an offset from.
@@ -91,10 +108,15 @@ fn travelling(instruction: &Instruction) -> Vec<&str> {
     }
 }
 
-fn other_than_whole_pointers(instruction: &Instruction) -> Option<&str> {
+fn may_be_large(indices: &str) -> bool {
+    let small = |index: &str| index.rsplit(' ').next().is_some_and(|it| it.parse::<i32>().is_ok());
+    !text::split(indices, b',').into_iter().all(small)
+}
+
+fn other_uses<'a>(instruction: &'a Instruction, whole: &str) -> Option<&'a str> {
     match &instruction.op {
-        Op::Access { before, .. }
-            if before.starts_with("load ptr") || before.starts_with("store ptr") =>
+        Op::Access { ty, before, .. }
+            if ty == whole && (before.starts_with("load ") || before.starts_with("store ")) =>
         {
             Some(before)
         }

@@ -3,6 +3,7 @@
 //! The checks go in before any optimization, so no fault is optimized away and a bug's name does
 //! not depend on what was inlined.
 
+mod addresses;
 mod cursors;
 mod exposed;
 mod families;
@@ -145,7 +146,11 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     ir.extend(linked.declarations.values().filter_map(declare));
     ir.extend(linked.functions.values().map(|function| define(function, &context, &mut sites)));
     let constructors = linked.constructors.iter().map(|(_, name)| format!("call void {name}()\n"));
-    let constructors: String = constructors.collect();
+    let revealed = addresses::revealed_globals(&linked).into_iter();
+    let revealed = revealed.filter(|name| context.objects.contains_key(name));
+    let reveals =
+        revealed.map(|name| context.tagged(&format!("call void @cordon_reveal(ptr {name})\n")));
+    let constructors: String = reveals.chain(constructors).collect();
     ir.push(format!("define internal void @cordon_construct() #0 {{\n{constructors}ret void\n}}"));
     let static_slots = FIRST_GLOBAL_SLOT + globals.len() as u64;
     Ok(Instrumented { ir: ir.join("\n"), sites, static_slots })

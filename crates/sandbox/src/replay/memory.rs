@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CLUES_START, DATA_START, FIRST_SPARE_SLOT, FIRST_STACK_SLOT, OBJECT_BYTES, SCRATCH,
-    SHADOW_START, SLOTS, STACK_TOP, label,
+    CLUES_START, DATA_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT, FIRST_STACK_SLOT, OBJECT_BYTES,
+    SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
 };
 use crate::module::MemoryMap;
 
@@ -121,7 +121,7 @@ impl Memory<'_> {
 
     /// The slot, if it is one of the heap's.
     pub fn block(&self, slot: u64) -> Option<u64> {
-        (self.map.static_slots.into()..FIRST_STACK_SLOT).contains(&slot).then_some(slot)
+        (self.map.static_slots.into()..FIRST_FAR_SLOT).contains(&slot).then_some(slot)
     }
 
     /// Undoes all that a request can have written, so that the next one sees nothing of it.
@@ -135,7 +135,7 @@ impl Memory<'_> {
                 self.clear(shadow + used.start / 8..shadow + used.end.div_ceil(8));
             }
         }
-        let heap_slots = self.map.static_slots.into()..FIRST_STACK_SLOT;
+        let heap_slots = self.map.static_slots.into()..FIRST_FAR_SLOT;
         for slots in [heap_slots, FIRST_STACK_SLOT..FIRST_SPARE_SLOT, FIRST_SPARE_SLOT..SLOTS] {
             let unused =
                 slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end);

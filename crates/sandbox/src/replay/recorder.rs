@@ -12,7 +12,7 @@ use crate::layout::{access, label, misuse};
 
 /// Distinct trips kept for one request. A request with more counts as over budget.
 pub const TRIPS_MAX: usize = 1024;
-/// No 32-bit index takes a pointer this far. One that is farther only has its slot by chance.
+/// A pointer that is this far from an ordinary object only has its slot by chance.
 const STRAY_BYTES: u64 = 1 << 38;
 /// A loop that strays this far is a runaway, and may be ended. A 16-bit length runs its course.
 const FAR_BYTES: u64 = 1 << 16;
@@ -39,8 +39,8 @@ impl Culprit {
     /// A caller that promised more of the request than there is answers for reads of that much.
     fn of_overrun(state: &State, label: u32, access: &Access, clues: Clues) -> Culprit {
         let culprit = Culprit { clues, ..Culprit::of(state, access.flags) };
-        let promised = state.liar != 0 && (0..state.promised.into()).contains(&access.offset);
-        match promised && label & label::REQUEST != 0 && !culprit.write {
+        let promised = state.promised == u32::MAX || (access.offset as u64) < state.promised.into();
+        match state.liar != 0 && promised && label & label::REQUEST != 0 && !culprit.write {
             true => Culprit { blamed: state.liar, ..culprit },
             false => culprit,
         }
@@ -104,14 +104,10 @@ impl Recorder {
         size: u64,
         flags: u32,
     ) -> Result<u64, Stop> {
-        // A pointer that is moved to a reallocated block, as by `p += new - old`, is that block's.
-        let [from, to] = [base, pointer].map(|pointer| memory.object(pointer >> SLOT_SHIFT));
-        let near = to.size > 0 && pointer.abs_diff(to.start) <= to.size + FAR_BYTES;
-        let base = if from.label & label::DEAD != 0 && near { pointer } else { base };
         let slot = base >> SLOT_SHIFT;
         let object = memory.object(slot);
         let access = Access { offset: pointer.wrapping_sub(object.start) as i64, size, flags };
-        let dead = object.label & label::DEAD != 0;
+        let [dead, huge] = [label::DEAD, label::PARTIAL].map(|flag| object.label & flag != 0);
         let stale = base >> GENERATION_SHIFT != object.start >> GENERATION_SHIFT;
         let (kind, label) = match slot {
             POISON_SLOT if self.detour.poisoned => {
@@ -120,12 +116,9 @@ impl Recorder {
             }
             _ if let Some(label) = self.spoiler(base) => (Kind::WildPointer, label),
             _ if object.start == 0 => (Kind::WildPointer, 0),
-            // Generations only grow, so a pointer with a later one got it from a large index.
-            FIRST_STACK_SLOT.. if dead || (stale && base < object.start) => {
-                (Kind::StaleVariable, 0)
-            }
+            FIRST_STACK_SLOT.. if dead || stale => (Kind::StaleVariable, 0),
             _ if dead => (Kind::UseAfterFree, object.label & !label::DEAD),
-            _ if base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
+            _ if !huge && base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
             _ if access.reach(object.size).1 == 0 => (Kind::WildPointer, 0),
             _ => return self.overrun(memory, Some(base), object, access),
@@ -136,12 +129,8 @@ impl Recorder {
         if unseen && kind != Kind::WildPointer {
             return self.ignore(memory, spot, &access);
         }
-        let lookalike = match kind {
-            Kind::StaleVariable if !dead => object.label,
-            Kind::WildPointer if base < STEPPED_BYTES => self.nulled,
-            _ => 0,
-        };
-        let clues = Clues { lookalike, ..Clues::default() };
+        let null = kind == Kind::WildPointer && base < STEPPED_BYTES;
+        let clues = Clues { nulled: if null { self.nulled } else { 0 }, ..Clues::default() };
         let culprit = Culprit { clues, ..Culprit::of(&state, flags) };
         let trip = self.note_pointer(culprit, kind, label, slot)?;
         if access.reach(object.size).1 > FAR_BYTES {

@@ -83,6 +83,11 @@ impl Native {
         )
     }
 
+    /// The optimizer takes it that no sum of a pointer wraps, and rewrites the checks that do.
+    pub fn unoptimized(service: &Path) -> Native {
+        Native::build(service, &["-O0", "-fsanitize=address"])
+    }
+
     pub fn plain(service: &Path) -> Native {
         Native::build(service, &["-O2"])
     }

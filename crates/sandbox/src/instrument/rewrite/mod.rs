@@ -4,9 +4,11 @@ mod arithmetic;
 mod blame;
 mod calls;
 mod clues;
+mod far;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use super::addresses::Addresses;
 use super::frame::Frame;
 use super::jumps::{self, Jumps};
 use super::syntax::{Function, Instruction, Op, Operand, Origin};
@@ -19,17 +21,20 @@ use crate::sites::SiteTable;
 const DIVERTED: &str = "%\":diverted\"";
 
 pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
+    let frame = Frame::new(function);
     let mut rewriter = Rewriter {
         function,
         context,
         sites,
-        frame: Frame::new(function),
+        addresses: Addresses::new(function, &frame.whole(function, "i64")),
+        frame,
         exposed: exposed::addresses(function, &context.linked.types),
         bounds: promises::bounds(function, &context.linked.types),
         keeps_blame: false,
         has_buffers: false,
         jumps: Jumps::default(),
         bases: HashMap::new(),
+        origins: HashMap::new(),
         lines: Vec::new(),
         line: function.line,
     };
@@ -58,6 +63,7 @@ struct Rewriter<'a> {
     context: &'a Context<'a>,
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
+    addresses: Addresses<'a>,
     exposed: HashSet<&'a str>,
     bounds: HashMap<&'a str, promises::Bound<'a>>,
     /// Blame that is laid while this function runs ends when it returns.
@@ -66,6 +72,8 @@ struct Rewriter<'a> {
     jumps: Jumps,
     /// For each value that was loaded from a cursor, what was loaded from its twin.
     bases: HashMap<&'a str, String>,
+    /// For each number that was worked out from an address, that pointer.
+    origins: HashMap<&'a str, String>,
     lines: Vec<String>,
     line: u32,
 }
@@ -115,7 +123,8 @@ impl<'a> Rewriter<'a> {
                 self.lines.push(format!("{} = alloca {ty}, {align}", derived(name, "place")));
             }
         }
-        for twin in self.frame.cursors.iter().map(|cursor| derived(cursor, "base")) {
+        for twin in self.frame.cursors.union(&self.addresses.holders).map(|it| derived(it, "base"))
+        {
             self.lines.push(format!("{twin} = alloca ptr\nstore ptr null, ptr {twin}"));
         }
         let loops = self.function.body.iter().filter_map(|branch| loop_condition(&branch.text));
@@ -174,14 +183,7 @@ impl<'a> Rewriter<'a> {
             (_, Op::Other) if text.starts_with("fpto") => {
                 self.truncate(result, &self.context.tagged(text));
             }
-            (Some(name), Op::Offset { ty, base, indices }) => {
-                self.define(result, self.context.tagged(text));
-                if self.known(self.frame.root(base)).is_some() {
-                    let (offset, base) = (derived(name, "offset"), self.frame.offset(base));
-                    let indices = self.context.tagged(indices);
-                    self.lines.push(format!("{offset} = getelementptr {ty}, ptr {base}{indices}"));
-                }
-            }
+            (Some(name), Op::Offset { ty, base, indices }) => self.offset(name, ty, base, indices),
             (_, Op::Call(call)) if call.callee.starts_with("@llvm.") => {
                 self.intrinsic(result, call)
             }
@@ -195,7 +197,7 @@ impl<'a> Rewriter<'a> {
                 self.lines.extend(self.epilogue());
                 self.lines.push(self.context.tagged(text));
             }
-            _ => self.define(result, self.context.tagged(text)),
+            _ => self.compute(result, text),
         }
     }
 
@@ -203,6 +205,8 @@ impl<'a> Rewriter<'a> {
         let Op::Access { ty, address, stored, before, after } = op else { return };
         if self.frame.cursors.contains(address.as_str()) {
             self.follow_cursor(address, result, stored);
+        } else if self.addresses.holders.contains(address.as_str()) {
+            self.follow_address(address, result, stored);
         }
         let flags = match (stored, ty.as_str(), after.trim_start_matches(", align ")) {
             (Some(_), ..) => access::WRITE,
@@ -294,7 +298,8 @@ impl<'a> Rewriter<'a> {
     ) {
         let twin = derived(cursor, "base");
         if let Some(stored) = stored {
-            self.lines.push(format!("store ptr {}, ptr {twin}", self.base(stored)));
+            let base = self.anchor(stored);
+            self.lines.push(format!("store ptr {base}, ptr {twin}"));
         } else if let Some(loaded) = loaded {
             let base = self.value(format!("load ptr, ptr {twin}"));
             self.bases.insert(loaded, base);
@@ -320,11 +325,7 @@ impl<'a> Rewriter<'a> {
                 let (room, offset) = (size_of(ty), self.frame.offset(address));
                 format!("@cordon_within(ptr {place}, i64 {room}, i32 {label}, ptr {offset}")
             }
-            _ => format!(
-                "@cordon_check(ptr {}, ptr {}",
-                self.base(address),
-                self.context.tagged(address)
-            ),
+            _ => format!("@cordon_check(ptr {}, ptr {}", self.base(address), self.sum(address)),
         };
         self.value(format!("call ptr {call}, i64 {size}, i32 {access}, ptr {DIVERTED})"))
     }

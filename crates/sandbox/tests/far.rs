@@ -1,0 +1,72 @@
+//! Offsets so large that the plain sum would name another object, or wrap where a server's would not.
+
+mod common;
+
+use std::sync::LazyLock;
+
+use common::{Native, blocks, bugs, outcome};
+use cordon_sandbox::{Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/far.c");
+
+static PROGRAM: LazyLock<Program> =
+    LazyLock::new(|| common::load(common::folder(SOURCE, &[]).path()));
+
+fn lines(kind: &str) -> impl Iterator<Item = u8> {
+    let lines = (1..).zip(SOURCE.lines());
+    lines.filter(move |(_, line)| line.trim_start().starts_with(kind)).map(|(number, _)| number)
+}
+
+fn request(line: u8, offset: i64) -> Vec<u8> {
+    [[line; 8], offset.to_le_bytes(), [1; 8], [1; 8]].concat()
+}
+
+/// Round numbers, random ones, and those that lead into an object's neighbours in the sandbox.
+fn offsets() -> Vec<i64> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let round = (8..64).map(|bit| 1i64 << bit);
+    let random: Vec<_> = (0..96).map(|turn| rng.i64(..) >> (turn % 32)).collect();
+    let aimed = [1, 2].into_iter().flat_map(|slots| (-8..8).map(move |at| (slots << 42) + 16 * at));
+    round.chain(random).chain(aimed).flat_map(|it| [it, it.wrapping_neg()]).collect()
+}
+
+#[test]
+fn one_catch_blocks_every_offset_and_any_offset_will_do_for_the_catch() {
+    let cases = lines("BUG(").flat_map(|line| offsets().into_iter().map(move |it| (line, it)));
+    let missed = cases.filter(|(line, offset)| {
+        let [near, far] = [40, *offset].map(|offset| request(*line, offset));
+        !(blocks(&PROGRAM, &near, &far) && blocks(&PROGRAM, &far, &near))
+    });
+    let missed: Vec<_> = missed.collect();
+    assert!(missed.is_empty(), "{} missed: {missed:x?}", missed.len());
+}
+
+/// Between 2^46 and 2^47 either way, that depends on where the server happens to have put things.
+#[test]
+fn a_check_wraps_for_the_offsets_that_wrap_it_natively() {
+    let mut offsets = offsets();
+    offsets.retain(|offset| !((1 << 46) + 1..1 << 47).contains(&offset.unsigned_abs()));
+    offsets.extend([0, 32, 33, -1]);
+    let cases = lines("WRAPS(").flat_map(|line| offsets.iter().map(move |it| (line, *it)));
+    let (cases, requests): (Vec<_>, Vec<_>) = cases.map(|it| (it, request(it.0, it.1))).unzip();
+    let native = Native::unoptimized(common::folder(SOURCE, &[]).path()).faults(&requests);
+    assert!(native.contains(&true) && native.contains(&false));
+    let verdicts = requests.iter().zip(native).zip(cases);
+    let wrong =
+        verdicts.filter(|((request, fault), _)| bugs(&PROGRAM, request).is_empty() == *fault);
+    let wrong: Vec<_> = wrong.map(|((_, fault), case)| (case, fault)).collect();
+    assert!(wrong.is_empty(), "{} wrong: {wrong:x?}", wrong.len());
+}
+
+#[test]
+fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
+    for line in lines("CLEAN(") {
+        for offset in offsets().into_iter().step_by(3).chain([0, 31]) {
+            let outcome = outcome(&PROGRAM, &request(line, offset));
+            assert_eq!(outcome, Outcome::default(), "line {line}, offset {offset:x}");
+        }
+        let mut padded = request(line, 1 << 50);
+        padded.resize(65_536, 0);
+        assert_eq!(outcome(&PROGRAM, &padded), Outcome::default(), "line {line}");
+    }
+}
