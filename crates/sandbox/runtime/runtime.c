@@ -44,6 +44,7 @@ u64 cordon_kept(u64 pointer);
 void cordon_reallocated(void *old, void *block);
 void cordon_misuse(u32 misuse, u64 subject);
 void cordon_spoiled(u64 pointer, u32 label);
+void cordon_spilled(u32 label, u32 access);
 _Noreturn void cordon_give_up(void);
 
 static INLINE void be_thorough(void) {
@@ -73,6 +74,7 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 
 #include "checks/far.h"
 #include "checks/poison.h"
+#include "checks/spills.h"
 #include "checks/access.h"
 #include "checks/blame.h"
 #include "checks/clues.h"

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::label;
-use crate::replay::{Kind, Place, Trip};
+use crate::replay::{Kind, Place, Run, Trip};
 use crate::sites::{Relation, Sites};
 
 /// Names a bug within one module.
@@ -79,6 +79,18 @@ impl Judge<'_> {
                 && trip.extent <= known.extent
                 && self.names(trip).any(|name| name.id() == known.bug)
         })
+    }
+
+    /// A run's trips, and each spill that may have caused one, since a longer spill would be a
+    /// fault of its own. A real fault must follow it, and none must name its struct already.
+    pub fn with_causes(&self, run: &Run) -> Vec<Trip> {
+        let real = || run.trips.iter().enumerate().filter(|(_, trip)| !self.tolerates(trip));
+        let last = real().next_back().map(|(index, _)| index);
+        let named: BTreeSet<_> = real().map(|(_, trip)| trip.object()).collect();
+        let causes = run.spills.iter().filter(|spill| Some(spill.after) <= last);
+        let causes = causes.map(|spill| spill.trip);
+        let causes = causes.filter(|it| !named.contains(&it.object()) && !self.tolerates(it));
+        run.trips.iter().copied().chain(causes).collect()
     }
 
     /// Each trip's bug. One that only carries on where a bug left off belongs to that bug.
@@ -191,6 +203,7 @@ impl Judge<'_> {
                 }
             };
             let kind = match trip.place.kind {
+                Kind::Overrun if trip.checks == 0 => "intra-object-overflow",
                 Kind::Overrun => overrun,
                 Kind::Underrun if overrun.starts_with("stack") => "stack-buffer-underflow",
                 Kind::Underrun => overrun,

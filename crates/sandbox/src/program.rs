@@ -30,7 +30,7 @@ impl Outcome {
     }
 
     fn judged(run: &Run, judge: &Judge) -> Outcome {
-        let (bugs, echoes) = judge.bugs(&run.trips);
+        let (bugs, echoes) = judge.bugs(&judge.with_causes(run));
         Outcome { bugs, echoes, ..Outcome::faultless(run) }
     }
 
@@ -96,7 +96,7 @@ impl Program {
     pub fn check_tolerance(&self) -> Result<(), Error> {
         let mut trips = Vec::new();
         for request in self.module()?.benign {
-            trips.extend(self.replay(request)?.trips);
+            trips.extend(self.replay(request)?.slips());
         }
         match self.judge()?.tolerance(&trips) == self.manifest.tolerated {
             true => Ok(()),
@@ -129,7 +129,7 @@ impl Program {
     /// find different bugs only for a request that comes close to its budget.
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         let steps = self.budget(request)?;
-        let mut run = self.runner.screen(request, steps)?;
+        let run = self.runner.screen(request, steps)?;
         if run.trips.is_empty() {
             return Ok(Outcome::faultless(&run));
         }
@@ -138,6 +138,7 @@ impl Program {
         if outcome.bugs.is_empty() {
             return Ok(outcome);
         }
+        let mut trips = judge.with_causes(&run);
         // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
         // One that ran out is blocked already, unless its bugs are lifted, and then no guess counts.
@@ -145,15 +146,16 @@ impl Program {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, steps, attempt)?;
             outcome.over_budget = second.checks_left == 0;
-            run.trips.extend(second.trips);
+            trips.extend(judge.with_causes(&second));
         }
-        let suspects = judge.suspects(&run.trips).into_iter().map(Name::id).collect();
+        let suspects = judge.suspects(&trips).into_iter().map(Name::id).collect();
         Ok(Outcome { suspects, ..outcome })
     }
 
     /// The faults that a request trips, tolerated ones included, in the order of their first trip.
     pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {
-        Ok(self.judge()?.explain(&self.replay(input)?.trips))
+        let judge = self.judge()?;
+        Ok(judge.explain(&judge.with_causes(&self.replay(input)?)))
     }
 
     fn replay(&self, input: &[u8]) -> Result<Run, Error> {

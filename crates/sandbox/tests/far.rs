@@ -4,18 +4,13 @@ mod common;
 
 use std::sync::LazyLock;
 
-use common::{Native, blocks, bugs, outcome};
+use common::{Native, blocks, bugs, lines_with, outcome};
 use cordon_sandbox::{Outcome, Program};
 
 const SOURCE: &str = include_str!("cases/far.c");
 
 static PROGRAM: LazyLock<Program> =
     LazyLock::new(|| common::load(common::folder(SOURCE, &[]).path()));
-
-fn lines(kind: &str) -> impl Iterator<Item = u8> {
-    let lines = (1..).zip(SOURCE.lines());
-    lines.filter(move |(_, line)| line.trim_start().starts_with(kind)).map(|(number, _)| number)
-}
 
 fn request(line: u8, offset: i64) -> Vec<u8> {
     [[line; 8], offset.to_le_bytes(), [1; 8], [1; 8]].concat()
@@ -32,7 +27,8 @@ fn offsets() -> Vec<i64> {
 
 #[test]
 fn one_catch_blocks_every_offset_and_any_offset_will_do_for_the_catch() {
-    let cases = lines("BUG(").flat_map(|line| offsets().into_iter().map(move |it| (line, it)));
+    let cases =
+        lines_with(SOURCE, "BUG(").flat_map(|line| offsets().into_iter().map(move |it| (line, it)));
     let missed = cases.filter(|(line, offset)| {
         let [near, far] = [40, *offset].map(|offset| request(*line, offset));
         !(blocks(&PROGRAM, &near, &far) && blocks(&PROGRAM, &far, &near))
@@ -47,7 +43,8 @@ fn a_check_wraps_for_the_offsets_that_wrap_it_natively() {
     let mut offsets = offsets();
     offsets.retain(|offset| !((1 << 46) + 1..1 << 47).contains(&offset.unsigned_abs()));
     offsets.extend([0, 32, 33, -1]);
-    let cases = lines("WRAPS(").flat_map(|line| offsets.iter().map(move |it| (line, *it)));
+    let cases =
+        lines_with(SOURCE, "WRAPS(").flat_map(|line| offsets.iter().map(move |it| (line, *it)));
     let (cases, requests): (Vec<_>, Vec<_>) = cases.map(|it| (it, request(it.0, it.1))).unzip();
     let native = Native::unoptimized(common::folder(SOURCE, &[]).path()).faults(&requests);
     assert!(native.contains(&true) && native.contains(&false));
@@ -60,7 +57,7 @@ fn a_check_wraps_for_the_offsets_that_wrap_it_natively() {
 
 #[test]
 fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
-    for line in lines("CLEAN(") {
+    for line in lines_with(SOURCE, "CLEAN(") {
         for offset in offsets().into_iter().step_by(3).chain([0, 31]) {
             let outcome = outcome(&PROGRAM, &request(line, offset));
             assert_eq!(outcome, Outcome::default(), "line {line}, offset {offset:x}");

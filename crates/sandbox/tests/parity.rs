@@ -24,9 +24,8 @@ fn compare(service: &Path, requests: &[Vec<u8>]) -> (Vec<String>, Vec<bool>) {
 fn every_kind_of_fault_is_found_to_the_byte() {
     const SWEEP: u8 = 25;
     let source = include_str!("cases/faults.c");
-    let lines = (1..).zip(source.lines()).filter(|(_, line)| line.starts_with("    CASE("));
-    let requests: Vec<_> =
-        lines.flat_map(|(line, _)| (0..SWEEP).map(move |n| vec![line, n])).collect();
+    let lines = common::lines_with(source, "CASE(");
+    let requests: Vec<_> = lines.flat_map(|line| (0..SWEEP).map(move |n| vec![line, n])).collect();
     let (differences, truth) = compare(common::folder(source, &[]).path(), &requests);
     assert!(differences.is_empty(), "{differences:#?}");
     for (case, truth) in requests.chunks(SWEEP.into()).zip(truth.chunks(SWEEP.into())) {

@@ -112,7 +112,7 @@ fn assemble(
     }
 
     let judge = Judge { sites: program.sites.sites(), tolerated: &[] };
-    let tolerated = judge.tolerance(runs.iter().flat_map(|run| &run.trips));
+    let tolerated = judge.tolerance(runs.iter().flat_map(Run::slips));
     let warnings = warnings(&judge, benign, &runs);
     let manifest = Manifest {
         name: config.name.clone(),

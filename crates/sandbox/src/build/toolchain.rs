@@ -21,7 +21,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "runtime.c"
     "checks/access.h" "checks/aftermath.h" "checks/blame.h" "checks/heap.h" "checks/poison.h"
-    "checks/clues.h" "checks/far.h" "checks/stack.h"
+    "checks/clues.h" "checks/far.h" "checks/spills.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
     "libc/regex.c" "libc/search.c"

@@ -18,13 +18,8 @@ pub fn addresses<'a>(function: &'a Function, types: &Types) -> HashSet<&'a str> 
             {
                 exposed.insert(name.as_str());
             }
-            // A global's field is a constant expression.
             (_, Op::Access { address, .. })
-                if let Some(operands) = address.strip_prefix("getelementptr (")
-                    && let Some(operands) = operands.strip_suffix(')')
-                    && let Some(offset) =
-                        Instruction::parse(&format!("getelementptr {operands}"), 0)
-                    && follows_array(&offset.op, types) =>
+                if constant_offset(address).is_some_and(|it| follows_array(&it.op, types)) =>
             {
                 exposed.insert(address.as_str());
             }
@@ -32,6 +27,12 @@ pub fn addresses<'a>(function: &'a Function, types: &Types) -> HashSet<&'a str> 
         }
     }
     exposed
+}
+
+/// A global's field is a constant expression. This is the same as an instruction.
+pub fn constant_offset(address: &str) -> Option<Instruction> {
+    let operands = address.strip_prefix("getelementptr (")?.strip_suffix(')')?;
+    Instruction::parse(&format!("getelementptr {operands}"), 0)
 }
 
 fn follows_array(offset: &Op, types: &Types) -> bool {

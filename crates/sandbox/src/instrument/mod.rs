@@ -4,6 +4,7 @@
 //! not depend on what was inlined.
 
 mod addresses;
+mod arrays;
 mod cursors;
 mod exposed;
 mod families;
@@ -234,9 +235,8 @@ fn define_global(global: &Global, context: &Context) -> String {
 fn declare(function: &Function) -> Option<String> {
     let attributes = match function.source_name.as_str() {
         "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
-        "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" | "cordon_spoiled" => {
-            "#1"
-        }
+        "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" | "cordon_spoiled"
+        | "cordon_spilled" => "#1",
         "cordon_settle" | "cordon_transfer" | "cordon_reallocated" => "nounwind cold",
         "cordon_give_up" => "nounwind cold noreturn",
         _ => "",

@@ -37,6 +37,7 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_spoiled" => Func::wrap(store, |mut guest: Guest, pointer: u64, label: u32| {
             guest.data_mut().recorder.spoiled(pointer, label);
         }),
+        "cordon_spilled" => Func::wrap(store, spilled),
         "cordon_exit" => Func::wrap(store, || -> Result<()> { Err(Stop::Exit.into()) }),
         "cordon_give_up" => Func::wrap(store, || -> Result<()> { Err(Stop::GaveUp.into()) }),
         "cordon_exhausted" => Func::wrap(store, || -> Result<()> { Err(Stop::Exhausted.into()) }),
@@ -109,6 +110,12 @@ fn reallocated(mut guest: Guest, old: u64, new: u64) -> Result<()> {
 fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {
     let (recorder, mut memory) = enter(&mut guest)?;
     Ok(recorder.misuse(&mut memory, misuse, subject)?)
+}
+
+fn spilled(mut guest: Guest, label: u32, flags: u32) -> Result<()> {
+    let (recorder, memory) = enter(&mut guest)?;
+    recorder.spilled(&memory.state(), label, flags);
+    Ok(())
 }
 
 fn print_double(

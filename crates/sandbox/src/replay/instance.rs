@@ -6,7 +6,7 @@ use super::detour::Attempt;
 use super::imports::{self, Host};
 use super::memory::Memory;
 use super::recorder::Recorder;
-use super::trip::{Stop, Trip};
+use super::trip::{Spill, Stop, Trip};
 use crate::Error;
 use crate::layout::{MEMORY_BYTES, STACK_TOP};
 use crate::module::MemoryMap;
@@ -16,11 +16,19 @@ const REQUEST_OFFSET: u64 = 16;
 
 pub struct Run {
     pub trips: Vec<Trip>,
+    pub spills: Vec<Spill>,
     pub steps: u64,
     pub finished: bool,
     /// A stray read was given a number that we made up.
     pub guessed: bool,
     pub checks_left: u64,
+}
+
+impl Run {
+    /// All that a benign request makes tolerated.
+    pub fn slips(&self) -> impl Iterator<Item = &Trip> {
+        self.trips.iter().chain(self.spills.iter().map(|spill| &spill.trip))
+    }
 }
 
 /// Why a request must be run again.
@@ -110,9 +118,9 @@ impl Instance {
                 (None, None) => return Err(Error::engine(error)),
             },
         };
-        let Recorder { trips, detour, .. } = std::mem::take(&mut host.recorder);
+        let Recorder { trips, spills, detour, .. } = std::mem::take(&mut host.recorder);
         let finished = finished && !cut_short && !detour.is_lossy();
         let (guessed, checks_left) = (detour.guessed, detour.checks_left);
-        Ok(Ok(Run { trips, steps: steps.abs_diff(left), finished, guessed, checks_left }))
+        Ok(Ok(Run { trips, spills, steps: steps.abs_diff(left), finished, guessed, checks_left }))
     }
 }

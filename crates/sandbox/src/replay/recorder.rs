@@ -6,7 +6,7 @@ use super::access::Access;
 use super::detour::{Attempt, Detour, Filler, Spot};
 use super::memory::{Counter, Memory, Object, State};
 use super::region::Region;
-use super::trip::{Clues, Kind, Place, Stop, Trip, ZERO_READS};
+use super::trip::{Clues, Kind, Place, Spill, Stop, Trip, ZERO_READS};
 use crate::layout::{FIRST_STACK_SLOT, GENERATION_SHIFT, POISON_SLOT, SLOT_SHIFT};
 use crate::layout::{access, label, misuse};
 
@@ -45,6 +45,13 @@ impl Culprit {
             false => culprit,
         }
     }
+
+    fn trip(self, kind: Kind, label: u32) -> Trip {
+        let Culprit { site, blamed, reader, write, clues } = self;
+        let place = Place { site, kind, write };
+        let (first, extent, follows, checks, advances) = Default::default();
+        Trip { place, label, blamed, reader, clues, first, extent, follows, checks, advances }
+    }
 }
 
 /// What the `times`th read of a search finds.
@@ -69,6 +76,8 @@ struct Wound {
 #[derive(Default)]
 pub struct Recorder {
     pub trips: Vec<Trip>,
+    /// The runtime tells of no more than 1,024.
+    pub spills: Vec<Spill>,
     pub detour: Detour,
     request_bytes: u64,
     ignored: u64,
@@ -215,6 +224,11 @@ impl Recorder {
         self.spoiled.insert(pointer, label & label::SITE_MASK);
     }
 
+    pub fn spilled(&mut self, state: &State, label: u32, flags: u32) {
+        let trip = Culprit::of(state, flags).trip(Kind::Overrun, label & !label::PARTIAL);
+        self.spills.push(Spill { trip, after: self.trips.len() });
+    }
+
     /// The struct in which this pointer was spoiled, if it was. It may have been stepped since.
     fn spoiler(&self, pointer: u64) -> Option<u32> {
         let near = self.spoiled.range(pointer.saturating_sub(STEPPED_BYTES)..=pointer);
@@ -280,26 +294,14 @@ impl Recorder {
         follows: Option<usize>,
     ) -> Result<usize, Stop> {
         self.detour.spend(1)?;
-        let Culprit { site, blamed, reader, write, clues } = culprit;
-        let place = Place { site, kind, write };
-        let index =
-            *self.index.entry((place, [label, blamed, reader], clues)).or_insert(self.trips.len());
+        let new = Trip { follows, ..culprit.trip(kind, label) };
+        let key = (new.place, [label, new.blamed, new.reader], new.clues);
+        let index = *self.index.entry(key).or_insert(self.trips.len());
         if index == TRIPS_MAX {
             return Err(Stop::Exhausted);
         }
         if index == self.trips.len() {
-            self.trips.push(Trip {
-                place,
-                label,
-                blamed,
-                reader,
-                clues,
-                first: false,
-                extent: 0,
-                follows,
-                checks: 0,
-                advances: 0,
-            });
+            self.trips.push(new);
         }
         let trip = &mut self.trips[index];
         trip.follows = follows.and(trip.follows);

@@ -88,6 +88,14 @@ impl Trip {
     }
 }
 
+/// A write from an array into the rest of its struct, as the overrun that it would be if it went on.
+pub struct Spill {
+    /// It has no checks.
+    pub trip: Trip,
+    /// How many trips came before it.
+    pub after: usize,
+}
+
 /// Why a run ended early.
 #[derive(Debug, thiserror::Error)]
 pub enum Stop {

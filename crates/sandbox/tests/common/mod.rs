@@ -33,6 +33,12 @@ pub fn load(service: &Path) -> Program {
     Program::load(&built.path, tempfile::tempdir().unwrap().path()).unwrap()
 }
 
+/// The numbers of the lines that begin with a macro, for a harness that takes one as its first byte.
+pub fn lines_with(source: &str, name: &str) -> impl Iterator<Item = u8> {
+    let lines = (1..).zip(source.lines());
+    lines.filter(move |(_, line)| line.trim_start().starts_with(name)).map(|(number, _)| number)
+}
+
 pub fn stock(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../services").join(name)
 }

@@ -46,7 +46,9 @@ impl<'a> Rewriter<'a> {
         );
         let constructs = self.context.constructors.contains_key(callee);
         let mark = constructs.then(|| self.value("call i64 @cordon_origin()".to_string()));
+        let returns = self.lend_arguments(call);
         self.define(result, self.context.tagged(&call.to_string()));
+        self.lines.extend(returns);
         if let (Some(mark), Origin::Service) = (mark, self.function.origin) {
             let site = self.sites.made(&self.function.name, self.line, callee);
             self.lines.push(format!("call void @cordon_own(i64 {mark}, i32 {site})"));

@@ -5,10 +5,12 @@ mod blame;
 mod calls;
 mod clues;
 mod far;
+mod spills;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::addresses::Addresses;
+use super::arrays::Arrays;
 use super::frame::Frame;
 use super::jumps::{self, Jumps};
 use super::syntax::{Function, Instruction, Op, Operand, Origin};
@@ -28,6 +30,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         sites,
         addresses: Addresses::new(function, &frame.whole(function, "i64")),
         frame,
+        arrays: Arrays::new(function, context.linked),
         exposed: exposed::addresses(function, &context.linked.types),
         bounds: promises::bounds(function, &context.linked.types),
         keeps_blame: false,
@@ -64,6 +67,7 @@ struct Rewriter<'a> {
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
     addresses: Addresses<'a>,
+    arrays: Arrays<'a>,
     exposed: HashSet<&'a str>,
     bounds: HashMap<&'a str, promises::Bound<'a>>,
     /// Blame that is laid while this function runs ends when it returns.
@@ -207,6 +211,10 @@ impl<'a> Rewriter<'a> {
             self.follow_cursor(address, result, stored);
         } else if self.addresses.holders.contains(address.as_str()) {
             self.follow_address(address, result, stored);
+        }
+        if let Some(value) = stored {
+            self.lend(value);
+            self.watch_store(address, &size_of(ty));
         }
         let flags = match (stored, ty.as_str(), after.trim_start_matches(", align ")) {
             (Some(_), ..) => access::WRITE,

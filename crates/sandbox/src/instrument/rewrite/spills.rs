@@ -1,0 +1,42 @@
+//! Tells the runtime of the arrays inside structs, and of what is written near them: see `spills.h`.
+
+use super::Rewriter;
+use crate::instrument::syntax::{Call, Origin};
+use crate::instrument::text::size_of;
+use crate::layout::access;
+
+impl<'a> Rewriter<'a> {
+    pub(super) fn watch_store(&mut self, address: &'a str, size: &str) {
+        let (access, sum) = (self.access(access::WRITE), self.sum(address));
+        let root = self.frame.root(address);
+        let label = self.known(root).map_or(0, |(.., label)| label);
+        let call = match self.arrays.around(address) {
+            Some(array) if self.function.origin == Origin::Service && address.starts_with('%') => {
+                let (start, room) = (self.sum(array.start), size_of(&array.ty));
+                format!("indexed(ptr {start}, i64 {room}, ptr {sum}, i32 {label}")
+            }
+            _ if label != 0 || self.arrays.names_a_field(address) => return,
+            _ => format!("written(ptr {}, ptr {sum}, i64 {size}", self.sum(root)),
+        };
+        self.lines.push(format!("call void @cordon_{call}, i32 {access})"));
+    }
+
+    /// Returns the array's start, if the pointer is into one.
+    pub(super) fn lend(&mut self, pointer: &'a str) -> Option<String> {
+        let array =
+            self.arrays.around(pointer).filter(|_| self.function.origin == Origin::Service)?;
+        let (start, room) = (self.sum(array.start), size_of(&array.ty));
+        self.lines.push(format!("call void @cordon_lend(ptr {start}, i64 {room})"));
+        Some(start)
+    }
+
+    /// Returns what must follow the call. The first argument, where results usually go, is lent last.
+    pub(super) fn lend_arguments(&mut self, call: &'a Call) -> Vec<String> {
+        // `memset(&record, 0, sizeof record)` overflows nothing.
+        let sized = call.arguments.get(2).is_some_and(|size| size.value.parse::<u64>().is_ok());
+        let arguments =
+            call.arguments.iter().filter(|_| !(sized && call.callee.starts_with("@\"mem")));
+        let lent: Vec<_> = arguments.rev().filter_map(|it| self.lend(&it.value)).collect();
+        lent.iter().rev().map(|start| format!("call void @cordon_take_back(ptr {start})")).collect()
+    }
+}
