@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The sandbox**
 - [Finding faults](finding-faults.md): pointers that know their object
+- [Offsets of 64 bits](far-pointers.md), which carried into that object's number
 - [Overruns that AddressSanitizer misses](far-overruns.md): why they are blocked
 - [Naming a bug](naming-bugs.md)
 - [The engine](engine.md): wasmi against wasmtime

@@ -73,7 +73,25 @@ The 18 that remain each overrun the very buffer that an earlier bug does: 16 are
 program that is one missing check with many faulting instructions, and the table above shows what splitting it costs.
 Each new author has found a shape that the rules lacked, and we expect the next to find another.
 
-**Tolerance** is keyed by the bug as well as the line. By line alone, a tolerated over-read in a
+## An overflow inside a struct
+
+An overflow from `key[12]` into the `length` after it is no fault to AddressSanitizer. The fault comes later, in whatever that length measures,
+while a longer key overruns the struct itself. So one bug had two names, and needed two catches.
+
+| Option | |
+|---|---|
+| Call the overflow a fault | It would block requests that AddressSanitizer passes, and some programs do it on purpose |
+| Notice that the length has changed, as we do for pointers | A number that is wrong looks like one that is right, and copying a struct changes it too |
+| Name the later fault after the struct | An unrelated bug behind a harmless overflow would get no signature |
+| **Note the write, and if a real fault follows, prove both** | Built. All 18 shapes in `tests/cases/spills.c` now need one catch, of either kind |
+
+Such a catch gives two signatures. A write of this sort that a benign request makes is tolerated, and proves nothing. The write is seen if it names
+the array, or if the array was one of the last two to be handed to a call or a variable. Our first rule took any write at the array's end for a spill,
+and a second reader showed that 20 of 23 correct idioms, `strcpy(t.b, t.a)` among them, then got a second signature whenever a real fault followed.
+
+## Tolerance
+
+It is keyed by the bug as well as the line. By line alone, a tolerated over-read in a
 shared `read_u16` excused a one-byte over-read of any buffer by any caller. The narrow key makes
 coverage matter more, and we met that ourselves: when `namecache`'s odd keys were made rare, its
 three benign requests missed them, and its legitimate traffic became a bug.

@@ -173,7 +173,7 @@ review, with a blind trial of libcbor and YAJL, sent variants through a real gua
 | After many uses after free, the blocks were reused. A tree became a cycle, and 8 of 108,000 variants hid behind it | After a fault, blocks are not reused until the heap holds 64 MB |
 | By reading: the search for a terminator, and the check of a struct's length, could also see memory that is not wiped | They no longer look there |
 
-Left open, and in `docs/signatures.md`: offsets of 2^42, a spoiled length, and pinning the heap so that the budget runs out.
+[Offsets of 2^42](far-pointers.md) and [a spoiled length](naming-bugs.md#an-overflow-inside-a-struct) were mended later. Pinning the heap so that the budget runs out [was not](far-pointers.md#pinning-the-heap-is-not-mended).
 
 **The guard's second guess** had an allowance of its own, and nobody noticed if it ran out. Now the two share one, and running out counts.
 A request that has run out already is not tried again: it is blocked, or its bugs are lifted and no guess counts. A profile of what is left

@@ -26,6 +26,7 @@ struct {
     u32 unwatched;    /* A call is under way whose reads AddressSanitizer does not see. */
     u32 moved, given; /* How many clues of each sort there are. */
     u32 cut_short;    /* A loop has been ended early. */
+    u32 restarts;     /* The host counts how often the request has had to start again. */
     u32 fars_made;
 } cordon_state;
 
@@ -46,6 +47,7 @@ void cordon_misuse(u32 misuse, u64 subject);
 void cordon_spoiled(u64 pointer, u32 label);
 void cordon_spilled(u32 label, u32 access);
 _Noreturn void cordon_give_up(void);
+_Noreturn void cordon_start_again(void);
 
 static INLINE void be_thorough(void) {
     if (!cordon_thorough) cordon_give_up();

@@ -23,6 +23,8 @@ impl Judge<'_> {
                     self.in_the_same_struct(trip, &mut names);
                     self.in_the_same_routine(trip, &mut names);
                     self.by_a_related_maker(trip, &mut names);
+                    // An index that is far below a variable makes its pointer look stale.
+                    names.insert(Name("stale", self.sites.get(trip.blamed).function_id, 0));
                 }
                 Kind::UseAfterFree => _ = names.insert(Name("freed twice", name.1, 0)),
                 Kind::DoubleFree => _ = names.insert(Name("freed", name.1, 0)),
@@ -31,8 +33,8 @@ impl Judge<'_> {
                 Kind::BadFree => self.with_the_same_pointer("bad free", trip, &mut names),
                 Kind::Overlap | Kind::StackExhausted | Kind::Division => {}
             }
-            let nulled = Some(trip.clues.nulled).filter(|site| *site != 0);
-            names.extend(nulled.map(|site| Name("bounds", self.sites.family(site), 0)));
+            let lookalike = Some(trip.clues.lookalike).filter(|site| *site != 0);
+            names.extend(lookalike.map(|site| Name("bounds", self.sites.family(site), 0)));
             // An owner that overruns its own block suspects no other. A lender does, since they
             // may share a faulty macro, or a routine that grows too little.
             if let Name("bounds", family, _) = name {

@@ -11,34 +11,53 @@ static INLINE int is_far(u64 pointer) { return cordon_thorough && !LIKELY(far_in
 /* A pointer to the object that it came from, and the plain sum. */
 static INLINE u64 home_of(u64 pointer) { return is_far(pointer) ? fars[far_index(pointer)].home : pointer; }
 static INLINE u64 sum_of(u64 pointer) { return is_far(pointer) ? pointer + fars[far_index(pointer)].shift : pointer; }
+static INLINE int is_address(u64 number) { return object_of(number)->start && !apart(number, object_of(number)->start); }
 
-/* `p += new - old` goes from one object to another, and works natively. But the program must have
- * learned where both are, by turning pointers into numbers. A sender's offset gets there by chance. */
-static uint8_t revealed[4096];
+/* What the program knows of where each object is: its address as a number, or a comparison that
+ * came out as on a server and not as that number would have it. A correct check could be fooled
+ * by both together, so then the replay starts again, and makes all comparisons plainly. */
+enum { REVEALED = 1, MISLED = 2 };
+static uint8_t knowledge[4096];
 
-static INLINE uint8_t *revelation(u64 pointer) { return &revealed[(pointer >> SLOT_SHIFT) % sizeof revealed]; }
-static INLINE int is_known(u64 pointer) { return !object_of(pointer)->start || *revelation(pointer); }
-static INLINE int crosses(u64 home, u64 sum) { return is_known(home) && is_known(sum) && !apart(sum, object_of(sum)->start); }
+static INLINE uint8_t *known(u64 home) { return &knowledge[(home >> SLOT_SHIFT) % sizeof knowledge]; }
+static INLINE void learn(u64 home, int fact) { if (!LIKELY((*known(home) |= fact) != (REVEALED | MISLED))) cordon_start_again(); }
 
-INLINE void cordon_reveal(void *pointer) { if (cordon_thorough) *revelation(home_of((u64)pointer)) = 1; }
+INLINE void cordon_reveal(void *pointer) { if (cordon_thorough) learn(home_of((u64)pointer), REVEALED); }
 
 INLINE void cordon_subtract(void *a, void *b) {
     if (cordon_thorough && !LIKELY(!apart((u64)a, (u64)b)) && apart(home_of((u64)a), home_of((u64)b)))
         cordon_reveal(a), cordon_reveal(b);
 }
 
+/* A union can make numbers of pointers with no cast. */
+INLINE void cordon_subtract_numbers(u64 a, u64 b) {
+    if (cordon_thorough && !LIKELY(!apart(a, b)) && is_address(b) && (!a || is_address(a))) learn(a, REVEALED), learn(b, REVEALED);
+}
+
+/* `p += new - old` goes from one object to another, and works natively. But the program must have
+ * learned where both are. A sender's offset gets there by chance. */
+static INLINE int crosses(u64 home, u64 sum) {
+    int to_null = !apart(sum, 0);
+    return !object_of(home)->start || (*known(home) & REVEALED && (to_null || (*known(sum) & REVEALED && is_address(sum))));
+}
+
 /* The pointer for a sum. A far one keeps the sum's low bits, so no step leads home unnoticed. */
 static __attribute__((noinline)) u64 land(u64 home, u64 sum) {
     int huge = object_of(home)->label & PARTIAL && !((home ^ sum) >> SLOT_SHIFT);
     if (!apart(home, sum) || huge || crosses(home, sum)) return sum;
-    u64 low = sum & ((1ull << GENERATION_SHIFT) - 1), made = cordon_state.fars_made;
-    /* A loop may work out the same few again and again. */
-    for (u64 index = made - least(made, 8);; index++) {
-        if (index == FIRST_STACK_SLOT - FIRST_FAR_SLOT) cordon_exhausted();
-        u64 pointer = (FIRST_FAR_SLOT + index) << SLOT_SHIFT | 1ull << (SLOT_SHIFT - 1) | low;
-        if (index == made) fars[cordon_state.fars_made++] = (struct far){home, sum - pointer};
-        if (!apart(fars[index].home, home) && fars[index].shift == sum - pointer) return pointer;
+    /* A loop may work out the same ones again and again. */
+    static u32 recent[256];
+    u64 low = sum & ((1ull << GENERATION_SHIFT) - 1), bits = 1ull << (SLOT_SHIFT - 1) | low;
+    u32 *index = &recent[((sum - low) ^ home >> GENERATION_SHIFT) * 0x9e3779b97f4a7c15 >> 56];
+    u64 pointer = (FIRST_FAR_SLOT + *index) << SLOT_SHIFT | bits;
+    if (is_far(pointer) && sum_of(pointer) == sum && !apart(home_of(pointer), home)) return pointer;
+    if (cordon_state.fars_made == FIRST_STACK_SLOT - FIRST_FAR_SLOT) {
+        if (!cordon_state.restarts) cordon_start_again();
+        return sum;
     }
+    pointer = (FIRST_FAR_SLOT + (*index = cordon_state.fars_made++)) << SLOT_SHIFT | bits;
+    fars[*index] = (struct far){home, sum - pointer};
+    return pointer;
 }
 
 /* For `from + offset`, when that is kept or compared. */
@@ -60,24 +79,20 @@ INLINE void *cordon_pointer(void *origin, u64 sum) {
     return be_thorough(), (void *)land(home_of((u64)origin), sum);
 }
 
-/* 0, 1 or 2 as `a` would be below, at or above `b`, were `home` where a server has such objects. */
-static INLINE u32 order(u64 home, u64 a, u64 b) {
-    u64 address = home >> SLOT_SHIFT >= FIRST_STACK_SLOT ? NATIVE_STACK_ADDRESS : NATIVE_DATA_ADDRESS;
-    u64 lower = object_of(home)->start ? home - address : 0;
-    return (a - lower >= b - lower) + (a - lower > b - lower);
-}
+static INLINE u32 order(u64 a, u64 b) { return (a >= b) + (a > b); }
 
-static __attribute__((noinline)) u32 far_order(u64 a, u64 b) { return order(home_of(is_far(a) ? a : b), sum_of(a), sum_of(b)); }
+/* 0, 1 or 2 as `a` would be below, at or above `b`, were their object where a server has it. */
+static __attribute__((noinline)) u32 far_order(u64 a, u64 b) {
+    u64 home = home_of(a), plain = order(sum_of(a), sum_of(b));
+    if (cordon_state.restarts || apart(home, home_of(b)) || *known(home) & REVEALED) return plain;
+    u64 lower = home - (home >> SLOT_SHIFT >= FIRST_STACK_SLOT ? NATIVE_STACK_ADDRESS : NATIVE_DATA_ADDRESS);
+    u64 native = order(sum_of(a) - lower, sum_of(b) - lower);
+    if (native != plain) learn(home, MISLED);
+    return native;
+}
 
 /* A comparison that came out as `plain`. `holds` has a bit for each order in which it is true. */
 INLINE _Bool cordon_compare(_Bool plain, u32 holds, void *a, void *b) {
     if (!cordon_thorough || LIKELY(!cordon_state.fars_made) || !(is_far((u64)a) || is_far((u64)b))) return plain;
     return holds >> far_order((u64)a, (u64)b) & 1;
-}
-
-/* The same for two numbers with their origins. One that is still near its object shows that both are addresses. */
-INLINE _Bool cordon_compare_numbers(_Bool plain, u32 holds, u64 a, u64 b, void *from_a, void *from_b) {
-    u64 home = home_of((u64)from_a);
-    if (LIKELY(!apart(a, b)) || apart(home, home_of((u64)from_b)) || (apart(home, a) && apart(home, b))) return plain;
-    return holds >> order(home, a, b) & 1;
 }

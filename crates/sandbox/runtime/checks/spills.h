@@ -1,16 +1,17 @@
 /* A write that runs from an array into the next field of its struct. That is no fault, but it may
  * cause one in another object, by spoiling a length. Only the thorough copy looks. */
 
-/* The last two such arrays that were handed to a call or a variable. */
-static struct array { u64 start, end; } lent[2];
-static u32 spill_sites[32];
+/* The last two such arrays that were handed to a call or a variable. A pointer that is outside one
+ * is taken to be meant for another field, unless it is where the writing to this one had got to. */
+static struct array { u64 start, end, next; } lent[2];
+static u32 told[32];
 
-/* A clean request may spill again and again, so the host hears of each site once. */
+/* A clean request may spill again and again, so the host hears once of each site and struct. */
 static INLINE void spill(u64 base, u32 label, u32 access) {
-    u32 site = access >> SITE_SHIFT ? access >> SITE_SHIFT : cordon_state.at, *word = &spill_sites[site / 32 % 32];
-    if (*word >> site % 32 & 1) return;
-    *word |= 1u << site % 32;
-    cordon_spilled(label ? label : object_of(base)->label, access);
+    u64 site = access >> SITE_SHIFT ? access >> SITE_SHIFT : cordon_state.at;
+    if (!label) label = object_of(base)->label;
+    u32 hash = (site << 32 | label) * 0x9e3779b97f4a7c15 >> 54, bit = 1u << hash % 32;
+    if (!(told[hash / 32] & bit)) told[hash / 32] |= bit, cordon_spilled(label, access);
 }
 
 /* For a store that names its array. `label` is the variable's, if it names that too. */
@@ -18,23 +19,25 @@ INLINE void cordon_indexed(void *array, u64 room, void *pointer, u32 label, u32 
     if (cordon_thorough && !LIKELY((u64)pointer - (u64)array < room)) spill((u64)array, label, access);
 }
 
-INLINE void cordon_lend(void *array, u64 room) {
-    if (cordon_thorough) lent[1] = lent[0], lent[0] = (struct array){(u64)array, (u64)array + room};
+INLINE void cordon_lend(void *array, u64 room, void *pointer) {
+    if (cordon_thorough) lent[1] = lent[0], lent[0] = (struct array){(u64)array, (u64)array + room, (u64)pointer};
 }
 
 /* A struct starts where its first array does, and may be written whole afterwards. */
 INLINE void cordon_take_back(void *array) {
+    if (cordon_thorough && lent[1].start == (u64)array) lent[1] = (struct array){0};
     if (cordon_thorough && lent[0].start == (u64)array) lent[0] = lent[1], lent[1] = (struct array){0};
 }
 
-/* A cursor may stand at the array's end, but then a whole word is more likely meant for the next field. */
-static INLINE int leaves(struct array *array, u64 base, u64 end, int word) {
-    return end > array->end && base >= array->start && base + word <= array->end;
+static INLINE int leaves(struct array *array, u64 base, u64 end) {
+    if (base - array->start >= array->end - array->start && base != array->next) return 0;
+    array->next = end;
+    return array->end && end > array->end;
 }
 
 /* For any other write. */
 INLINE void cordon_written(void *base, void *pointer, u64 size, u32 access) {
     if (!cordon_thorough || LIKELY(!lent[0].end)) return;
-    u64 end = (u64)pointer + size, word = size > 1 && !(access & RANGE);
-    if (leaves(&lent[0], (u64)base, end, word) || leaves(&lent[1], (u64)base, end, word)) spill((u64)base, 0, access);
+    u64 end = (u64)pointer + size;
+    if (leaves(&lent[0], (u64)base, end) || leaves(&lent[1], (u64)base, end)) spill((u64)base, 0, access);
 }

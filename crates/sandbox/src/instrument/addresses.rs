@@ -77,7 +77,7 @@ impl<'a> Addresses<'a> {
 
     fn may_reveal(&self, text: &'a str) -> bool {
         let low_bits = operands(text, "and i64 ").is_some_and(|[_, m]| m.parse::<u32>().is_ok());
-        let harmless = ["icmp ", "urem ", "trunc "].iter().any(|head| text.starts_with(head));
+        let harmless = ["urem ", "trunc "].iter().any(|head| text.starts_with(head));
         !(low_bits || harmless || self.difference(text).is_some())
     }
 }

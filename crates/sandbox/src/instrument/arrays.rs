@@ -49,7 +49,9 @@ impl<'a> Arrays<'a> {
 
     fn field(&self, record: &str, index: usize) -> Option<String> {
         let fields = fields(record, &self.linked.types);
-        let ty = fields.split_last()?.1.get(index).filter(|ty| ty.starts_with('['))?;
-        Some(ty.to_string())
+        let ty = fields.split_last()?.1.get(index)?;
+        // What follows a union's member, or an array that stands for a longer one, is padding.
+        let length: u64 = ty.strip_prefix('[')?.split(' ').next()?.parse().ok()?;
+        (length > 1 && record.starts_with("%\"struct.")).then(|| ty.to_string())
     }
 }

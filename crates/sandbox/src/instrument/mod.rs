@@ -238,7 +238,7 @@ fn declare(function: &Function) -> Option<String> {
         "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" | "cordon_spoiled"
         | "cordon_spilled" => "#1",
         "cordon_settle" | "cordon_transfer" | "cordon_reallocated" => "nounwind cold",
-        "cordon_give_up" => "nounwind cold noreturn",
+        "cordon_give_up" | "cordon_start_again" => "nounwind cold noreturn",
         _ => "",
     };
     Some(format!("declare {} {attributes}", function.signature()))

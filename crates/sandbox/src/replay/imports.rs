@@ -40,6 +40,7 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_spilled" => Func::wrap(store, spilled),
         "cordon_exit" => Func::wrap(store, || -> Result<()> { Err(Stop::Exit.into()) }),
         "cordon_give_up" => Func::wrap(store, || -> Result<()> { Err(Stop::GaveUp.into()) }),
+        "cordon_start_again" => Func::wrap(store, || -> Result<()> { Err(Stop::Again.into()) }),
         "cordon_exhausted" => Func::wrap(store, || -> Result<()> { Err(Stop::Exhausted.into()) }),
         "cordon_print_double" => Func::wrap(store, print_double),
         "cordon_parse_double" => Func::wrap(store, parse_double),

@@ -4,7 +4,7 @@ use wasmtime::{Global, Module, Store, Trap, TypedFunc, ensure, format_err};
 
 use super::detour::Attempt;
 use super::imports::{self, Host};
-use super::memory::Memory;
+use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
 use super::trip::{Spill, Stop, Trip};
 use crate::Error;
@@ -48,6 +48,8 @@ pub struct Instance {
     steps: Global,
     /// The initial values of the service's variables.
     variables: Vec<u8>,
+    /// A request starts again once at most, whatever the module asks.
+    restarting: bool,
 }
 
 impl Instance {
@@ -73,6 +75,7 @@ impl Instance {
             steps: instance.get_global(&mut store, "steps").ok_or_else(missing)?,
             memory,
             store,
+            restarting: false,
         })
     }
 
@@ -104,6 +107,12 @@ impl Instance {
             Err(error) => match (error.downcast_ref(), error.downcast_ref()) {
                 (Some(Trap::StackOverflow), _) => return Ok(Err(Undecided::TooDeep)),
                 (_, Some(Stop::GaveUp)) => return Ok(Err(Undecided::GaveUp)),
+                (_, Some(Stop::Again)) if !std::mem::replace(&mut self.restarting, true) => {
+                    memory.count(Counter::Restarts);
+                    let run = self.run(request, steps, attempt);
+                    self.restarting = false;
+                    return run;
+                }
                 // Natively these kill the program too, but they are not memory faults.
                 (
                     Some(
@@ -114,7 +123,7 @@ impl Instance {
                     _,
                 ) => left >= 0,
                 (_, Some(Stop::Exit)) => true,
-                (Some(_), _) | (_, Some(Stop::Exhausted)) => false,
+                (Some(_), _) | (_, Some(Stop::Exhausted | Stop::Again)) => false,
                 (None, None) => return Err(Error::engine(error)),
             },
         };

@@ -52,6 +52,7 @@ pub struct State {
 pub enum Counter {
     Strays = 4,
     Detours = 5,
+    Restarts = 12,
 }
 
 impl Memory<'_> {

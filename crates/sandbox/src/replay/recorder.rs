@@ -125,7 +125,10 @@ impl Recorder {
             }
             _ if let Some(label) = self.spoiler(base) => (Kind::WildPointer, label),
             _ if object.start == 0 => (Kind::WildPointer, 0),
-            FIRST_STACK_SLOT.. if dead || stale => (Kind::StaleVariable, 0),
+            // Generations only grow, so a pointer with a later one got it from a large index.
+            FIRST_STACK_SLOT.. if dead || (stale && base < object.start) => {
+                (Kind::StaleVariable, 0)
+            }
             _ if dead => (Kind::UseAfterFree, object.label & !label::DEAD),
             _ if !huge && base.abs_diff(object.start) > STRAY_BYTES => (Kind::WildPointer, 0),
             // Inside a constant, only a write fails; natively that is a segmentation fault too.
@@ -138,8 +141,12 @@ impl Recorder {
         if unseen && kind != Kind::WildPointer {
             return self.ignore(memory, spot, &access);
         }
-        let null = kind == Kind::WildPointer && base < STEPPED_BYTES;
-        let clues = Clues { nulled: if null { self.nulled } else { 0 }, ..Clues::default() };
+        let lookalike = match kind {
+            Kind::StaleVariable if !dead => object.label,
+            Kind::WildPointer if base < STEPPED_BYTES => self.nulled,
+            _ => 0,
+        };
+        let clues = Clues { lookalike, ..Clues::default() };
         let culprit = Culprit { clues, ..Culprit::of(&state, flags) };
         let trip = self.note_pointer(culprit, kind, label, slot)?;
         if access.reach(object.size).1 > FAR_BYTES {

@@ -40,8 +40,9 @@ pub struct Clues {
     pub mover: u32,
     /// It reads one byte past a block that does not end as a string would.
     pub unterminated: bool,
-    /// The struct in which this null pointer may have been spoiled.
-    pub nulled: u32,
+    /// An object whose overrun looks just like this bad pointer: the variable that now has a stale
+    /// one's slot, or the struct in which one became null unasked.
+    pub lookalike: u32,
 }
 
 /// All the failed checks of a request that have one place, object and culprit.
@@ -105,4 +106,6 @@ pub enum Stop {
     Exhausted,
     #[error("a check failed in the quick copy")]
     GaveUp,
+    #[error("far pointers must be compared plainly: see far.h")]
+    Again,
 }

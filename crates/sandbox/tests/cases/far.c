@@ -11,6 +11,7 @@ KEEP int until(const uint8_t *p, const uint8_t *end) { int total = 0; while (p <
 KEEP void skip(struct reader *reader, size_t n) { reader->at += n; }
 KEEP int next(struct reader *reader) { return reader->at == reader->end ? 0 : *reader->at++; }
 KEEP int within(char *p, char *end, size_t n) { return p + n <= end; }
+KEEP int below(char *p, char *end) { return (uintptr_t)p < (uintptr_t)end; }
 KEEP char *same(char *p) { sink = *p; return p; }
 
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
@@ -46,8 +47,12 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     WRAPS(if (within(same(local), local + 32, n)) memset(local, 0, n))
     WRAPS(if (within(same(table), table + 32, n)) memset(table, 0, n))
     WRAPS(char *end = same(local) + 32; if (end - n >= same(local)) memset(local, 0, n))
-    WRAPS(if ((uintptr_t)same(local) + n <= (uintptr_t)local + 32) memset(local, 0, n))
-    WRAPS(uintptr_t at = (uintptr_t)block, end = at + 32; at += n; if (at <= end) memset(block, 0, n))
+    CLEAN(char *p = same(local) + n; if (p >= local && below(p, local + 32)) *p = 1)
+    CLEAN(char *end = same(local) + 32; if (n <= (uintptr_t)end && end - n >= local) memset(local, 0, n))
+    CLEAN(if (n <= UINTPTR_MAX - (uintptr_t)block && within(block, block + 32, n)) memset(block, 0, n))
+    CLEAN(char *end = same(local) + n; if (end < local) end = (char *)-1; if (end < local || end > (char *)-1) block[32] = 1)
+    CLEAN(char *p = (char *)(long)*before - (sink = 8); if (p + 8) block[32] = 1)
+    CLEAN(union { char *p; long n; } from = {block}, to = {after}; strcpy(block + (to.n - from.n), "over"))
     CLEAN(char *p = block + n; if (p >= block && p < block + 32) *p = 1)
     CLEAN(char *p = local + n; if (p - local != n || p != local + n || p == local + n + 1) block[32] = 1)
     CLEAN(char *p = block + n; p -= n; strcpy(p, "home"))
@@ -57,7 +62,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CLEAN(static const uintptr_t where = (uintptr_t)one; *same(block + (where - (uintptr_t)block)) = 0)
     CLEAN(char *p = block + 4 - (uintptr_t)block; p += (uintptr_t)local; strcpy(p, "over"))
     CLEAN(char *p = block - 1; p += after - block; strcpy(p + 1, "over"))
-    CLEAN(for (int i = 0; i < 4 * size + 1; i++) sink = within(block, block, n) + within(local, local, n))
+    CLEAN(for (int i = 0; i < 4 * size + 1; i++) sink = within(block, block, n) + within(local, local, n + i))
     CLEAN(uintptr_t left = (uintptr_t)(block + 32) - (sink = (uintptr_t)block); if (n <= left) memset(block, 0, n))
     }
     free(before), free(block), free(after);

@@ -8,9 +8,11 @@ static struct first foremost;
 static void copy(char *to, const char *from) { while (*from) *to++ = *from++; }
 static void copy_both(const char *from, char *other, char *to) { *other = 0, memcpy(to, from, strlen(from)); }
 static void read_length(size_t *length, char *key) { *key = 0, *length = 4; }
+static void reset(void *record, size_t size) { memset(record, 0, size); }
 static char *other_bug(size_t n) { return memset(malloc(4), 0, n); }
 
-#define USE(record) { char out[8]; sink = *(char *)memset(out, 0, (record).length); }
+/* A key that runs right through the length is refused, so its only fault is on the struct. */
+#define USE(record) if (!((record).length >> 56)) { char out[8]; sink = *(char *)memset(out, 0, (record).length); }
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
 #define BUG(record, ...) CASE((record).length = 4; __VA_ARGS__; USE(record))
 #define HEAP(...) CASE(struct line *line = calloc(1, sizeof *line); __VA_ARGS__; USE(*line))
@@ -34,6 +36,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     HEAP(copy(line->key, text))
     HEAP(copy_both(text, global.key, line->key))
     HEAP(char *at = line->key; for (char *from = text; *from;) *at++ = *from++)
+    HEAP(for (size_t i = 0; i < n; i += 4) memcpy(line->key + i, text + i, 4))
+    HEAP(int *at = (int *)line->key; for (size_t i = 0; i < n; i += 4) *at++ = *(int *)(text + i))
     LOCAL(memcpy(line.key, text, n))
     LOCAL(for (size_t i = 0; i < n; i++) line.key[i] = text[i])
     BUG(global, memcpy(global.key, text, n))
@@ -44,6 +48,9 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     IDIOM(memset(one->key, 0, 20); memset(&foremost, 0, sizeof foremost))
     IDIOM(read_length(&one->length, one->key))
     IDIOM(char *at = one->key; *at = 0; one->length = 1; *one = foremost)
+    IDIOM(char *at = one->key; *at = 0; memset(one, 0, sizeof *one))
+    IDIOM(struct { char first[8], second[8]; } pair = {"name"}; strcpy(pair.second, pair.first))
+    IDIOM(reset(&foremost, sizeof foremost))
     IDIOM(memcpy(one->key, text, 20 + n % 2))
     }
     return 0;

@@ -117,6 +117,9 @@ impl<'a> Rewriter<'a> {
     }
 
     fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) {
+        if self.arrays.around(to).is_some() {
+            self.watch_store(to, size);
+        }
         let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
         let operands = format!("ptr {to}, ptr {from}, i64 {size}, i1 false");
         self.lines.push(format!("call void @llvm.memmove.p0.p0.i64({operands})"));

@@ -49,7 +49,13 @@ impl<'a> Rewriter<'a> {
         if let Some([a, b]) = self.addresses.difference(text) {
             let call = format!("call void @cordon_subtract(ptr {a}, ptr {b})");
             self.lines.push(self.context.tagged(&call));
-        } else if let Some([a, b]) = addresses::carried(text)
+        } else if let Some([a, b]) = operands(text, "sub i64 ")
+            && b.starts_with('%')
+            && (a.starts_with('%') || a == "0")
+        {
+            self.lines.push(format!("call void @cordon_subtract_numbers(i64 {a}, i64 {b})"));
+        }
+        if let Some([a, b]) = addresses::carried(text)
             && let Some(origin) = self.origin(a).xor(self.origin(b))
         {
             self.origins.insert(name, origin);
@@ -74,17 +80,9 @@ impl<'a> Rewriter<'a> {
     fn compare(&mut self, text: &'a str) -> Option<String> {
         let (predicate, rest) = text.strip_prefix("icmp ")?.split_once(' ')?;
         let (_, holds) = PREDICATES.iter().find(|(name, _)| *name == predicate)?;
-        let (function, arguments) = match operands(rest, "ptr ") {
-            Some(pair) if pair.contains(&"null") => return None,
-            Some([a, b]) => ("compare", format!("ptr {a}, ptr {b}")),
-            None => {
-                let [a, b] = operands(rest, "i64 ")?;
-                let (from_a, from_b) = self.origin(a).zip(self.origin(b))?;
-                ("compare_numbers", format!("i64 {a}, i64 {b}, ptr {from_a}, ptr {from_b}"))
-            }
-        };
+        let [a, b] = operands(rest, "ptr ").filter(|pair| !pair.contains(&"null"))?;
         let plain = self.value(self.context.tagged(text));
-        Some(format!("call i1 @cordon_{function}(i1 {plain}, i32 {holds}, {arguments})"))
+        Some(format!("call i1 @cordon_compare(i1 {plain}, i32 {holds}, ptr {a}, ptr {b})"))
     }
 
     /// The pointer that a number was worked out from, with no tag yet if it is a global.

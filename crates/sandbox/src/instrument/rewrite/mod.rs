@@ -213,7 +213,7 @@ impl<'a> Rewriter<'a> {
             self.follow_address(address, result, stored);
         }
         if let Some(value) = stored {
-            self.lend(value);
+            self.lend(value, false);
             self.watch_store(address, &size_of(ty));
         }
         let flags = match (stored, ty.as_str(), after.trim_start_matches(", align ")) {

@@ -22,21 +22,31 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Returns the array's start, if the pointer is into one.
-    pub(super) fn lend(&mut self, pointer: &'a str) -> Option<String> {
-        let array =
-            self.arrays.around(pointer).filter(|_| self.function.origin == Origin::Service)?;
-        let (start, room) = (self.sum(array.start), size_of(&array.ty));
-        self.lines.push(format!("call void @cordon_lend(ptr {start}, i64 {room})"));
+    /// A global's own name stands for the whole of it, except to the C library.
+    pub(super) fn lend(&mut self, pointer: &'a str, to_library: bool) -> Option<String> {
+        let meant =
+            self.function.origin == Origin::Service && (to_library || !pointer.starts_with('@'));
+        let array = self.arrays.around(pointer).filter(|_| meant)?;
+        let (start, room, at) = (self.sum(array.start), size_of(&array.ty), self.sum(pointer));
+        self.lines.push(format!("call void @cordon_lend(ptr {start}, i64 {room}, ptr {at})"));
         Some(start)
     }
 
     /// Returns what must follow the call. The first argument, where results usually go, is lent last.
     pub(super) fn lend_arguments(&mut self, call: &'a Call) -> Vec<String> {
         // `memset(&record, 0, sizeof record)` overflows nothing.
-        let sized = call.arguments.get(2).is_some_and(|size| size.value.parse::<u64>().is_ok());
-        let arguments =
-            call.arguments.iter().filter(|_| !(sized && call.callee.starts_with("@\"mem")));
-        let lent: Vec<_> = arguments.rev().filter_map(|it| self.lend(&it.value)).collect();
-        lent.iter().rev().map(|start| format!("call void @cordon_take_back(ptr {start})")).collect()
+        let take_back = |start: &String| format!("call void @cordon_take_back(ptr {start})");
+        if let [to, _, size] = &call.arguments[..]
+            && call.callee.starts_with("@\"mem")
+            && size.value.parse::<u64>().is_ok()
+            && !self.frame.leaps.contains(&*to.value)
+        {
+            self.lines.push(take_back(&self.context.tagged(&to.value)));
+            return Vec::new();
+        }
+        let callee = self.context.linked.functions.get(&call.callee);
+        let to_library = callee.is_some_and(|callee| callee.origin == Origin::Library);
+        let lent = call.arguments.iter().rev().filter_map(|it| self.lend(&it.value, to_library));
+        lent.map(|start| take_back(&start)).collect()
     }
 }

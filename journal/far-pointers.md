@@ -1,0 +1,65 @@
+# Offsets of 64 bits
+
+**The problem.** A pointer carries its object's number in its top 22 bits, and a 64-bit offset from the request can reach them. An access
+was safe, since it knows the pointer that was indexed. But a sum that was stored or passed on belonged to another object, or to none, so the
+variant got another name. And our pointers are higher than a server's, so `p + n > end` wrapped for offsets that natively fail the check:
+a request that AddressSanitizer passes could be blocked. An attacker's review found both. To size them we wrote 31 shapes
+(most are in `tests/cases/far.c`), and tried each with 368 offsets: round, random, and aimed at a neighbour.
+
+| | Before | After |
+|---|---|---|
+| Variants that a near catch does not block, or the other way round, of 5,152 | 2,092 | 0 |
+| Checks that wrap differently from a native build, of about 2,200 | 213 | 0, but two of the six shapes were then given up: see below |
+| Correct arithmetic that was reported | A write that went from one global to another by their difference | None |
+
+| Option | |
+|---|---|
+| Pointers of 47 bits, as on a server (reasoned) | Cures the wrapping at its root, integers included. But 22 bits of object leave 25 for the offset, so every 32-bit index would carry |
+| Compare pointers by their signed difference (reasoned) | Free, and wrong for half of all offsets in place of a few |
+| Saturate a large sum (reasoned) | `p + n - n` and `q - p` no longer come back |
+| Keep the plain sum, and note on the side where it came from (reasoned) | An aimed sum *is* a good pointer to the neighbour, so no note can tell them apart |
+| **Give the sum a slot of its own, which stands for its object and the true offset** | Built. Differences and comparisons look it up |
+
+The quick copy only tests whether a stored sum has changed its top 30 bits, and leaves the rest to the thorough one. A comparison is
+made as if the object were where Linux puts it. Between 2^46 and 2^47 a server's own answer depends on its layout, and the test leaves those out.
+
+**Going to another object is sometimes right**, as in `p += new - old` after `realloc`, and we do not want a false fault there. What
+tells it from an aimed offset is that the program has *learned* both addresses. So an object is marked when its pointer is turned into a number that could
+be such a distance (`end - p` and `p % 8` cannot), and a sum may cross only between marked objects.
+
+**What it costs.** The best of five, in µs, in three runs of each in turn. The last row has the [spills](naming-bugs.md#an-overflow-inside-a-struct) in it too.
+
+| | Before | After |
+|---|---|---|
+| cJSON, 1 KB | 15.8, 15.7, 16.0 | 16.1, 16.3, 16.1 |
+| cJSON, 16 to 64 KB | 584, 577, 576 | 598, 596, 589 |
+| picohttpparser, 32 KB | 20.8, 21.0, 21.0 | 43.6 (on slow cores), 21.9, 21.8 |
+| Proving a large exploit in cJSON, median | 1,680, 2,029, 2,835 | 2,096, 2,786, 2,526 |
+
+A request that moves a cursor to another block now always takes the thorough copy, at about three times the cost.
+
+**What we got wrong.**
+- We let a far pointer take small steps unchecked. `p + (other - p)` is a small step if `p` was aimed at `other`, and was a false fault.
+- **The first version (734817e) made correct checks fault**, as a second reader showed. It put half of a check in a server's order and left the other half plain, as in
+  `p >= buf && (uintptr_t)p < limit`. A correct check holds at any address, but not at two at once. Now an object is compared as on a server only while the program
+  has not seen its address. If it looks afterwards, the replay starts again with plain comparisons. So we gave up on checks that are made on `uintptr_t`, which the first version had put right.
+- The same reader found that `NULL - 8` was far, which broke `container_of`; that a distance worked out through a union marked nothing; and that 16 far offsets,
+  checked once for each byte, used up the slots and hid a later bug. Each is mended.
+- We removed an older patch for variables that a large index makes look stale, and had to put it back: an offset can stop just short of far, and a field's carry it over.
+
+**What is left.** An offset can still be aimed from one marked object at another, or at null. A sum on `uintptr_t` keeps its object only within a function and its
+local variables. A faulty check on a marked object still wraps sooner than on a server. A far pointer's bytes, read through a union, are not those of the sum.
+
+## Pinning the heap is not mended
+
+A request that makes the program hold 288 MB leaves later blocks with only their start in memory. Each access to the rest costs a failed
+check, so some 20 passes over a copy of the request then use up the budget, with no fault. All of these were reasoned, and none was built:
+
+| Option | Why not |
+|---|---|
+| More address space | Raises the price 14 times, and ends the bound on memory |
+| Do not count those accesses | They cost 100 ns each, so a liar's junk could hold a member for over a second |
+| Replay again, knowing which blocks were used | The sender pins the heap twice |
+| Give a block memory once it has been used enough | Works, until the sender asks for 24,000 blocks and fills the heap with their starts |
+
+Any bound on memory leaves some such request. It is counted as over budget, and `block_unchecked` blocks it.
