@@ -137,15 +137,17 @@ fn main() {
         for inputs in steps {
             let signatures = inputs.len();
             host.certify(service.name, inputs);
-            // For some seconds after a burst, members are still busy with it.
-            std::thread::sleep(Duration::from_secs(if signatures > 100 { 5 } else { 0 }));
-            let [p50, p99] = host.time(service);
-            let added = [p50 - bare[0], p99 - bare[1]];
-            let name = service.name;
-            println!(
-                "{name:10} {signatures:10} {p50:8.1} {p99:8.1} {:11.1} {:11.1}",
-                added[0], added[1]
-            );
+            // For some seconds after a burst, members are still busy with it. So it is timed twice.
+            for pause in if signatures > 100 { &[5, 25][..] } else { &[0] } {
+                std::thread::sleep(Duration::from_secs(*pause));
+                let [p50, p99] = host.time(service);
+                let added = [p50 - bare[0], p99 - bare[1]];
+                let name = service.name;
+                println!(
+                    "{name:10} {signatures:10} {p50:8.1} {p99:8.1} {:11.1} {:11.1}",
+                    added[0], added[1]
+                );
+            }
         }
     }
 

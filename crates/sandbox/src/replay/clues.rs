@@ -3,7 +3,7 @@
 use super::access::Access;
 use super::memory::{Clue, Memory, Object};
 use super::trip::{Clues, Kind};
-use crate::layout::{BUFFERS, HEAP_END, MOVES, SCRATCH, SLOT_SHIFT, access, given, label};
+use crate::layout::{BUFFERS, HEAP_END, MOVES, SCRATCH, SLOT_SHIFT, given, label};
 
 /// How many of the innermost buffers are looked at.
 const BUFFERS_SEEN: u32 = 32;
@@ -12,7 +12,7 @@ const NEAR_BYTES: u64 = 256;
 
 impl Clues {
     pub fn find(memory: &mut Memory, base: u64, object: &Object, access: &Access) -> Clues {
-        let (state, write) = (memory.state(), access.flags & access::WRITE != 0);
+        let (state, write) = (memory.state(), access.writes());
         let mut end = End { pointer: object.start.wrapping_add(object.size), searched: 0 };
         let unterminated = !write
             && access.reach(object.size) == (Kind::Overrun, 1)

@@ -272,7 +272,7 @@ impl Recorder {
     /// its own would start from the edge, or elsewhere.
     fn continues(&self, wound: &Wound, access: &Access, object: &Object) -> bool {
         let written = self.trips[wound.trip].place.write && wound.label & label::SITE_MASK != 0;
-        (written && access.flags & access::WRITE == 0)
+        (written && !access.writes())
             || (access.offset > object.size as i64 && access.offset.abs_diff(wound.offset) <= 8)
             || wound.label != object.label
     }
