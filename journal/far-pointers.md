@@ -6,7 +6,7 @@ variant got another name. And our pointers are higher than a server's, so `p + n
 a request that AddressSanitizer passes could be blocked. An attacker's review found both. To size them we wrote 31 shapes
 (most are in `tests/cases/far.c`), and tried each with 368 offsets: round, random, and aimed at a neighbour.
 
-| | Before | After |
+| | Before | At 734817e |
 |---|---|---|
 | Variants that a near catch does not block, or the other way round, of 5,152 | 2,092 | 0 |
 | Checks that wrap differently from a native build, of about 2,200 | 213 | 0, but two of the six shapes were then given up: see below |
@@ -29,7 +29,7 @@ be such a distance (`end - p` and `p % 8` cannot), and a sum may cross only betw
 
 **What it costs.** The best of five, in µs, in three runs of each in turn. The last row has the [spills](naming-bugs.md#an-overflow-inside-a-struct) in it too.
 
-| | Before | After |
+| | Before | At 734817e |
 |---|---|---|
 | cJSON, 1 KB | 15.8, 15.7, 16.0 | 16.1, 16.3, 16.1 |
 | cJSON, 16 to 64 KB | 584, 577, 576 | 598, 596, 589 |
@@ -45,10 +45,12 @@ A request that moves a cursor to another block now always takes the thorough cop
   has not seen its address. If it looks afterwards, the replay starts again with plain comparisons. So we gave up on checks that are made on `uintptr_t`, which the first version had put right.
 - The same reader found that `NULL - 8` was far, which broke `container_of`; that a distance worked out through a union marked nothing; and that 16 far offsets,
   checked once for each byte, used up the slots and hid a later bug. Each is mended.
+- A second round found that two comparisons could place one object at two addresses, and that a mark outlived its variable.
 - We removed an older patch for variables that a large index makes look stale, and had to put it back: an offset can stop just short of far, and a field's carry it over.
 
-**What is left.** An offset can still be aimed from one marked object at another, or at null. A sum on `uintptr_t` keeps its object only within a function and its
-local variables. A faulty check on a marked object still wraps sooner than on a server. A far pointer's bytes, read through a union, are not those of the sum.
+**What is left.** An offset can still be aimed from one marked object at another, or at null, and a sender can get objects marked if the program subtracts two of the request's
+64-bit numbers. After 262,144 far pointers, sums are plain again. Starting again can cost a second budget. A sum on `uintptr_t` keeps its object only within a function and its
+local variables. A faulty check on a marked object still wraps for other offsets than on a server. A far pointer's bytes, read through a union, are not those of the sum.
 
 ## Pinning the heap is not mended
 

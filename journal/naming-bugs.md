@@ -88,6 +88,7 @@ while a longer key overruns the struct itself. So one bug had two names, and nee
 Such a catch gives two signatures. A write of this sort that a benign request makes is tolerated, and proves nothing. The write is seen if it names
 the array, or if the array was one of the last two to be handed to a call or a variable. Our first rule took any write at the array's end for a spill,
 and a second reader showed that 20 of 23 correct idioms, `strcpy(t.b, t.a)` among them, then got a second signature whenever a real fault followed.
+Those 20 no longer do. Of that reader's 37 shapes of the bug, 9 still need a second catch, and a write to the next field just after an array was filled exactly still passes for a spill.
 
 ## Tolerance
 

@@ -58,7 +58,7 @@ fn a_check_wraps_for_the_offsets_that_wrap_it_natively() {
 #[test]
 fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
     for line in lines_with(SOURCE, "CLEAN(") {
-        for offset in offsets().into_iter().step_by(3).chain([0, 31]) {
+        for offset in offsets().into_iter().step_by(3).chain([0, 31, 8 - (0x5000 << 32)]) {
             let outcome = outcome(&PROGRAM, &request(line, offset));
             assert_eq!(outcome, Outcome::default(), "line {line}, offset {offset:x}");
         }

@@ -1,6 +1,6 @@
 /* Pointers that an offset has taken so far that the sum would name another object, or wrap where a
  * server's would not. Each gets a slot with no object, and an entry that says what it stands for.
- * Only the thorough copy has any. The entries need no wiping, since only this request's are read. */
+ * Only the thorough copy has any. */
 
 struct far { u64 home, shift; };
 #define fars ((struct far *)FARS_START)
@@ -16,13 +16,28 @@ static INLINE int is_address(u64 number) { return object_of(number)->start && !a
 /* What the program knows of where each object is: its address as a number, or a comparison that
  * came out as on a server and not as that number would have it. A correct check could be fooled
  * by both together, so then the replay starts again, and makes all comparisons plainly. */
-enum { REVEALED = 1, MISLED = 2 };
-static uint8_t knowledge[4096];
+enum { REVEALED = 1, MISLED = 2, FACTS = 3 };
+/* Each has a slot and a generation above its facts. With none, it is shared, and true of all. */
+static u32 knowledge[2048];
 
-static INLINE uint8_t *known(u64 home) { return &knowledge[(home >> SLOT_SHIFT) % sizeof knowledge]; }
-static INLINE void learn(u64 home, int fact) { if (!LIKELY((*known(home) |= fact) != (REVEALED | MISLED))) cordon_start_again(); }
+static INLINE u32 *entry_for(u64 home) { return &knowledge[(home >> SLOT_SHIFT) * 0x9e3779b97f4a7c15 >> 53]; }
+static INLINE u32 subject(u64 home) { return home >> GENERATION_SHIFT << 2; }
 
-INLINE void cordon_reveal(void *pointer) { if (cordon_thorough) learn(home_of((u64)pointer), REVEALED); }
+static INLINE int is_revealed(u64 home) {
+    u32 entry = *entry_for(home);
+    return entry & REVEALED && (entry <= FACTS || (entry & ~FACTS) == subject(home));
+}
+
+static __attribute__((noinline)) void learn(u64 home, u32 fact) {
+    u32 *entry = entry_for(home);
+    int succeeds = *entry >> (SLOT_SHIFT - GENERATION_SHIFT + 2) == home >> SLOT_SHIFT && is_address(home);
+    if ((*entry & ~FACTS) != subject(home)) *entry = !*entry || succeeds ? subject(home) : *entry & FACTS;
+    if (((*entry |= fact) & FACTS) == FACTS) cordon_start_again();
+}
+
+static INLINE void reveal(u64 home) { if (!LIKELY(is_revealed(home)) && object_of(home)->start) learn(home, REVEALED); }
+
+INLINE void cordon_reveal(void *pointer) { if (cordon_thorough) reveal(home_of((u64)pointer)); }
 
 INLINE void cordon_subtract(void *a, void *b) {
     if (cordon_thorough && !LIKELY(!apart((u64)a, (u64)b)) && apart(home_of((u64)a), home_of((u64)b)))
@@ -31,14 +46,14 @@ INLINE void cordon_subtract(void *a, void *b) {
 
 /* A union can make numbers of pointers with no cast. */
 INLINE void cordon_subtract_numbers(u64 a, u64 b) {
-    if (cordon_thorough && !LIKELY(!apart(a, b)) && is_address(b) && (!a || is_address(a))) learn(a, REVEALED), learn(b, REVEALED);
+    if (cordon_thorough && !LIKELY(!apart(a, b)) && is_address(b) && (!a || is_address(a))) reveal(a), reveal(b);
 }
 
 /* `p += new - old` goes from one object to another, and works natively. But the program must have
  * learned where both are. A sender's offset gets there by chance. */
 static INLINE int crosses(u64 home, u64 sum) {
     int to_null = !apart(sum, 0);
-    return !object_of(home)->start || (*known(home) & REVEALED && (to_null || (*known(sum) & REVEALED && is_address(sum))));
+    return !object_of(home)->start || (is_revealed(home) && (to_null || (is_revealed(sum) && is_address(sum))));
 }
 
 /* The pointer for a sum. A far one keeps the sum's low bits, so no step leads home unnoticed. */
@@ -53,6 +68,7 @@ static __attribute__((noinline)) u64 land(u64 home, u64 sum) {
     if (is_far(pointer) && sum_of(pointer) == sum && !apart(home_of(pointer), home)) return pointer;
     if (cordon_state.fars_made == FIRST_STACK_SLOT - FIRST_FAR_SLOT) {
         if (!cordon_state.restarts) cordon_start_again();
+        if (is_far(sum)) cordon_exhausted();
         return sum;
     }
     pointer = (FIRST_FAR_SLOT + (*index = cordon_state.fars_made++)) << SLOT_SHIFT | bits;
@@ -84,8 +100,8 @@ static INLINE u32 order(u64 a, u64 b) { return (a >= b) + (a > b); }
 /* 0, 1 or 2 as `a` would be below, at or above `b`, were their object where a server has it. */
 static __attribute__((noinline)) u32 far_order(u64 a, u64 b) {
     u64 home = home_of(a), plain = order(sum_of(a), sum_of(b));
-    if (cordon_state.restarts || apart(home, home_of(b)) || *known(home) & REVEALED) return plain;
-    u64 lower = home - (home >> SLOT_SHIFT >= FIRST_STACK_SLOT ? NATIVE_STACK_ADDRESS : NATIVE_DATA_ADDRESS);
+    if (cordon_state.restarts || apart(home, home_of(b)) || is_revealed(home)) return plain;
+    u64 lower = (home >> GENERATION_SHIFT << GENERATION_SHIFT) - (home >> SLOT_SHIFT >= FIRST_STACK_SLOT ? NATIVE_STACK_ADDRESS : NATIVE_DATA_ADDRESS);
     u64 native = order(sum_of(a) - lower, sum_of(b) - lower);
     if (native != plain) learn(home, MISLED);
     return native;

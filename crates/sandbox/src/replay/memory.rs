@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CLUES_START, DATA_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT, FIRST_STACK_SLOT, OBJECT_BYTES,
-    SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
+    CLUES_START, DATA_START, FARS_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT, FIRST_STACK_SLOT,
+    OBJECT_BYTES, SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
 };
 use crate::module::MemoryMap;
 
@@ -45,6 +45,7 @@ pub struct State {
     /// A runaway loop was ended early.
     pub cut_short: bool,
     has_shadow: bool,
+    fars_made: u32,
 }
 
 /// The words of `cordon_state` that the host counts in.
@@ -74,8 +75,9 @@ impl Memory<'_> {
     }
 
     pub fn state(&self) -> State {
-        let [at, caller, heap_top, has_shadow, _, _, liar, promised, unwatched, moved, given, cut] =
-            self.words(self.map.state as usize);
+        let [at, caller, heap_top, has_shadow, _, _, liar, promised, rest @ ..] =
+            self.words::<14>(self.map.state as usize);
+        let [unwatched, moved, given, cut, _, fars_made] = rest;
         State {
             at: at & label::SITE_MASK,
             caller,
@@ -87,6 +89,7 @@ impl Memory<'_> {
             moved,
             given,
             cut_short: cut != 0,
+            fars_made,
         }
     }
 
@@ -127,7 +130,7 @@ impl Memory<'_> {
 
     /// Undoes all that a request can have written, so that the next one sees nothing of it.
     pub fn reset(&mut self, variables: &[u8], lowest_stack: u64) {
-        let State { heap_top, has_shadow, .. } = self.state();
+        let State { heap_top, has_shadow, fars_made, .. } = self.state();
         let heap_top = heap_top.max(self.map.heap) as usize;
         let lowest_stack = lowest_stack.min(STACK_TOP) as usize;
         if has_shadow {
@@ -142,6 +145,7 @@ impl Memory<'_> {
                 slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end);
             self.clear(self.address_of(unused - 1)..self.address_of(slots.start - 1));
         }
+        self.clear(FARS_START as usize..FARS_START as usize + 16 * fars_made as usize);
         self.clear(lowest_stack..STACK_TOP as usize);
         self.clear(self.map.zeroed as usize..self.map.heap as usize);
         self.clear(self.map.heap as usize..heap_top);

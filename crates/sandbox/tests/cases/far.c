@@ -13,6 +13,9 @@ KEEP int next(struct reader *reader) { return reader->at == reader->end ? 0 : *r
 KEEP int within(char *p, char *end, size_t n) { return p + n <= end; }
 KEEP int below(char *p, char *end) { return (uintptr_t)p < (uintptr_t)end; }
 KEEP char *same(char *p) { sink = *p; return p; }
+/* Two variables in turn with one slot, of which only the first's address is seen. */
+KEEP long look(void) { char seen[32] = ""; return (long)same(seen); }
+KEEP long fill(size_t n) { char unseen[32] = ""; return within(unseen, unseen + 32, n) && memset(unseen, 0, n); }
 
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
 /* One bug, however large the offset. */
@@ -47,6 +50,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     WRAPS(if (within(same(local), local + 32, n)) memset(local, 0, n))
     WRAPS(if (within(same(table), table + 32, n)) memset(table, 0, n))
     WRAPS(char *end = same(local) + 32; if (end - n >= same(local)) memset(local, 0, n))
+    WRAPS(sink = look(); sink = fill(n))
+    CLEAN(char *p = block + n; if (block + 24 <= p && p < block + 32) *p = 1)
     CLEAN(char *p = same(local) + n; if (p >= local && below(p, local + 32)) *p = 1)
     CLEAN(char *end = same(local) + 32; if (n <= (uintptr_t)end && end - n >= local) memset(local, 0, n))
     CLEAN(if (n <= UINTPTR_MAX - (uintptr_t)block && within(block, block + 32, n)) memset(block, 0, n))

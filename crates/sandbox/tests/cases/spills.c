@@ -8,6 +8,7 @@ static struct first foremost;
 static void copy(char *to, const char *from) { while (*from) *to++ = *from++; }
 static void copy_both(const char *from, char *other, char *to) { *other = 0, memcpy(to, from, strlen(from)); }
 static void read_length(size_t *length, char *key) { *key = 0, *length = 4; }
+static int mem_read(int bank, int address, int size) { return bank + address + size; }
 static void reset(void *record, size_t size) { memset(record, 0, size); }
 static char *other_bug(size_t n) { return memset(malloc(4), 0, n); }
 
@@ -50,7 +51,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     IDIOM(char *at = one->key; *at = 0; one->length = 1; *one = foremost)
     IDIOM(char *at = one->key; *at = 0; memset(one, 0, sizeof *one))
     IDIOM(struct { char first[8], second[8]; } pair = {"name"}; strcpy(pair.second, pair.first))
-    IDIOM(reset(&foremost, sizeof foremost))
+    IDIOM(reset(&foremost, sizeof foremost); sink = mem_read(n, n, 4))
     IDIOM(memcpy(one->key, text, 20 + n % 2))
     }
     return 0;

@@ -34,9 +34,13 @@ impl<'a> Rewriter<'a> {
 
     /// Returns what must follow the call. The first argument, where results usually go, is lent last.
     pub(super) fn lend_arguments(&mut self, call: &'a Call) -> Vec<String> {
-        // `memset(&record, 0, sizeof record)` overflows nothing.
+        let callee = self.context.linked.functions.get(&call.callee);
+        let to_library = callee.is_some_and(|callee| callee.origin == Origin::Library);
         let take_back = |start: &String| format!("call void @cordon_take_back(ptr {start})");
+        // `memset(&record, 0, sizeof record)` overflows nothing.
         if let [to, _, size] = &call.arguments[..]
+            && to_library
+            && to.ty == "ptr"
             && call.callee.starts_with("@\"mem")
             && size.value.parse::<u64>().is_ok()
             && !self.frame.leaps.contains(&*to.value)
@@ -44,8 +48,6 @@ impl<'a> Rewriter<'a> {
             self.lines.push(take_back(&self.context.tagged(&to.value)));
             return Vec::new();
         }
-        let callee = self.context.linked.functions.get(&call.callee);
-        let to_library = callee.is_some_and(|callee| callee.origin == Origin::Library);
         let lent = call.arguments.iter().rev().filter_map(|it| self.lend(&it.value, to_library));
         lent.map(|start| take_back(&start)).collect()
     }
