@@ -42,15 +42,16 @@ A request that moves a cursor to another block now always takes the thorough cop
 - We let a far pointer take small steps unchecked. `p + (other - p)` is a small step if `p` was aimed at `other`, and was a false fault.
 - **The first version (734817e) made correct checks fault**, as a second reader showed. It put half of a check in a server's order and left the other half plain, as in
   `p >= buf && (uintptr_t)p < limit`. A correct check holds at any address, but not at two at once. Now an object is compared as on a server only while the program
-  has not seen its address. If it looks afterwards, the replay starts again with plain comparisons. So we gave up on checks that are made on `uintptr_t`, which the first version had put right.
+  has not seen its address. If it looks afterwards, the replay starts again with plain sums. So we gave up on checks that are made on `uintptr_t`, which the first version had put right.
 - The same reader found that `NULL - 8` was far, which broke `container_of`; that a distance worked out through a union marked nothing; and that 16 far offsets,
   checked once for each byte, used up the slots and hid a later bug. Each is mended.
 - A second round found that two comparisons could place one object at two addresses, and that a mark outlived its variable.
 - We removed an older patch for variables that a large index makes look stale, and had to put it back: an offset can stop just short of far, and a field's carry it over.
 
 **What is left.** An offset can still be aimed from one marked object at another, or at null, and a sender can get objects marked if the program subtracts two of the request's
-64-bit numbers. After 262,144 far pointers, sums are plain again. Starting again can cost a second budget. A sum on `uintptr_t` keeps its object only within a function and its
-local variables. A faulty check on a marked object still wraps for other offsets than on a server. A far pointer's bytes, read through a union, are not those of the sum.
+64-bit numbers. After 262,144 far pointers the replay starts again too. That can cost a second budget, and brings back the old names. A sum on `uintptr_t` keeps its object only within a function and its
+local variables. A faulty check on a marked object still wraps for other offsets than on a server. A far pointer's bytes, read through a union, an atomic or `%p`, are not those of the sum:
+10 idioms that the second reader wrote to show it are false faults, which they were not before. Each takes a pointer 8 GB out of its object and brings it back.
 
 ## Pinning the heap is not mended
 

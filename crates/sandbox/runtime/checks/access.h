@@ -7,7 +7,7 @@ static INLINE int allows(u64 base, u64 pointer, u64 size, u32 access) {
 /* An index may bring a far pointer home, or lead to another object as `old[new - old]` does. */
 static void *stray(u64 base, u64 pointer, u64 size, u32 access) {
     u64 sum = sum_of(base) + (pointer - base), home = home_of(base);
-    if (apart(home, sum) && crosses(home, sum)) home = sum;
+    if (apart(home, sum) && (crosses(home, sum) || (cordon_state.restarts && is_address(sum)))) home = sum;
     return allows(home, sum, size, access) ? address_of(sum) : cordon_fault(home, sum, size, access);
 }
 

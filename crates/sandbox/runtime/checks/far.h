@@ -15,7 +15,7 @@ static INLINE int is_address(u64 number) { return object_of(number)->start && !a
 
 /* What the program knows of where each object is: its address as a number, or a comparison that
  * came out as on a server and not as that number would have it. A correct check could be fooled
- * by both together, so then the replay starts again, and makes all comparisons plainly. */
+ * by both together, so then the replay starts again with plain sums, as it does if the slots run out. */
 enum { REVEALED = 1, MISLED = 2, FACTS = 3 };
 /* Each has a slot and a generation above its facts. With none, it is shared, and true of all. */
 static u32 knowledge[2048];
@@ -58,19 +58,15 @@ static INLINE int crosses(u64 home, u64 sum) {
 
 /* The pointer for a sum. A far one keeps the sum's low bits, so no step leads home unnoticed. */
 static __attribute__((noinline)) u64 land(u64 home, u64 sum) {
-    int huge = object_of(home)->label & PARTIAL && !((home ^ sum) >> SLOT_SHIFT);
-    if (!apart(home, sum) || huge || crosses(home, sum)) return sum;
+    int same = !((home ^ sum) >> SLOT_SHIFT) && (is_address(sum) || object_of(home)->label & PARTIAL);
+    if (!apart(home, sum) || same || crosses(home, sum) || cordon_state.restarts) return sum;
     /* A loop may work out the same ones again and again. */
     static u32 recent[256];
     u64 low = sum & ((1ull << GENERATION_SHIFT) - 1), bits = 1ull << (SLOT_SHIFT - 1) | low;
     u32 *index = &recent[((sum - low) ^ home >> GENERATION_SHIFT) * 0x9e3779b97f4a7c15 >> 56];
     u64 pointer = (FIRST_FAR_SLOT + *index) << SLOT_SHIFT | bits;
     if (is_far(pointer) && sum_of(pointer) == sum && !apart(home_of(pointer), home)) return pointer;
-    if (cordon_state.fars_made == FIRST_STACK_SLOT - FIRST_FAR_SLOT) {
-        if (!cordon_state.restarts) cordon_start_again();
-        if (is_far(sum)) cordon_exhausted();
-        return sum;
-    }
+    if (cordon_state.fars_made == FIRST_STACK_SLOT - FIRST_FAR_SLOT) cordon_start_again();
     pointer = (FIRST_FAR_SLOT + (*index = cordon_state.fars_made++)) << SLOT_SHIFT | bits;
     fars[*index] = (struct far){home, sum - pointer};
     return pointer;
@@ -100,7 +96,7 @@ static INLINE u32 order(u64 a, u64 b) { return (a >= b) + (a > b); }
 /* 0, 1 or 2 as `a` would be below, at or above `b`, were their object where a server has it. */
 static __attribute__((noinline)) u32 far_order(u64 a, u64 b) {
     u64 home = home_of(a), plain = order(sum_of(a), sum_of(b));
-    if (cordon_state.restarts || apart(home, home_of(b)) || is_revealed(home)) return plain;
+    if (apart(home, home_of(b)) || is_revealed(home)) return plain;
     u64 lower = (home >> GENERATION_SHIFT << GENERATION_SHIFT) - (home >> SLOT_SHIFT >= FIRST_STACK_SLOT ? NATIVE_STACK_ADDRESS : NATIVE_DATA_ADDRESS);
     u64 native = order(sum_of(a) - lower, sum_of(b) - lower);
     if (native != plain) learn(home, MISLED);

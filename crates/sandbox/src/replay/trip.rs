@@ -106,6 +106,6 @@ pub enum Stop {
     Exhausted,
     #[error("a check failed in the quick copy")]
     GaveUp,
-    #[error("far pointers must be compared plainly: see far.h")]
+    #[error("the request must be run with plain sums: see far.h")]
     Again,
 }
