@@ -29,6 +29,10 @@ there was no difference for expat, libyaml, http-parser, md4c, Lua 5.4, stb_imag
 and jansson. (A one-off run of the `accuracy` benchmark; the tests use the same trick on our C
 library.) Those modules are 80 to 950 KB; the six that were timed built in 3 to 13 s.
 
+**A very long function.** PCRE2 had not built after 16 minutes, with 18 GB in use: its matcher is one function, of 390,000 instructions once the checks are
+inlined. Not optimizing it had not finished in 100 s. With its checks left as calls the whole build takes 50 s, so any function of over 40,000 lines of IR is treated so. Each check then costs
+a step. The interpreters of Lua, Duktape and SQLite are shorter than that, and build in 50 to 180 s.
+
 **What we got wrong.**
 - jansson at first differed on 1,068 of 20,000. Its hash reads past a key unless it sees
   `__has_feature(address_sanitizer)`. The front end now says yes, though the pass never runs.

@@ -37,6 +37,19 @@ fn the_same_sources_give_the_same_module_in_any_folder_and_at_once() {
 }
 
 #[test]
+fn a_function_that_is_too_long_for_inlined_checks_is_checked_all_the_same() {
+    let cases = (0..2000).map(|at| format!("case {at}: out[data[1] + {at}] = data[2]; break;\n"));
+    let cases: String = cases.collect();
+    let source = format!(
+        "{HARNESS} {{ char *out = malloc(300); if (size == 3) switch (*data * 6) {{ {cases} }} return 0; }}"
+    );
+    let program = common::load(common::folder(&source, &[]).path());
+    for (request, faults) in [([40, 59, 1], 0), ([40, 60, 1], 1)] {
+        assert_eq!(common::bugs(&program, &request).len(), faults);
+    }
+}
+
+#[test]
 fn a_changed_header_or_benign_request_replaces_the_module() {
     let dir = common::folder(
         &format!("#include \"my limit.h\"\n{HARNESS} {{ return size ? data[LIMIT] : 0; }}"),

@@ -21,6 +21,8 @@ use crate::sites::SiteTable;
 
 /// A variable that says whether the latest check sent its access elsewhere.
 const DIVERTED: &str = "%\":diverted\"";
+/// A longer function calls its checks. With them inlined, the optimizer can run for a quarter of an hour and more.
+const INLINED_LINES_MAX: usize = 40_000;
 
 pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
     let frame = Frame::new(function);
@@ -50,7 +52,15 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
     }
     let epilogue = rewriter.epilogue();
     rewriter.jumps.finish(&mut rewriter.lines, epilogue, &function.returns);
+    if rewriter.lines.len() > INLINED_LINES_MAX {
+        let checks = rewriter.lines.iter_mut().filter(|line| is_check(line));
+        checks.for_each(|call| *call += " noinline");
+    }
     rewriter.lines.join("\n")
+}
+
+fn is_check(line: &str) -> bool {
+    line.contains(" @cordon_") && line.ends_with(')')
 }
 
 /// For a branch that decides whether a loop goes on: its condition, and the loop's body.
