@@ -186,7 +186,7 @@ impl Engine {
             Action::Serve { to, query } => {
                 let message = match query {
                     Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
-                    Query::Timeline(index) => crate::views::timeline(agent, index),
+                    Query::Timeline(index) => crate::views::timeline(agent, chain, index),
                     query => lock(&agent.store).serve(query),
                 };
                 return message.map(|message| Input::Served { to, message });

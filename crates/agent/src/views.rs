@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leader;
 use cordon_host::{LoggedBlock, Message, Timeline, Waiting};
-use cordon_ledger::{Epoch, Height, HostId, LogIndex, Round};
+use cordon_ledger::{Chain, Epoch, Height, HostId, LogIndex, Round};
 use serde::Serialize;
 
 use crate::Overrides;
@@ -120,13 +120,13 @@ struct SignatureEntry {
 /// `None` if the first block wanted has rotted on the disk.
 pub(crate) fn log(agent: &Agent, from: LogIndex) -> Option<Page> {
     // The engine appends each block before it lets go of the protocol, so the store has them all.
-    let (services, last) = {
+    let (services, first, last) = {
         let protocol = lock(&agent.protocol);
         let chain = protocol.host().chain();
         let builds = (0..).map_while(|id| chain.services().build(cordon_ledger::BuildId(id)));
-        (builds.map(|build| build.module.name.clone()).collect::<Vec<_>>(), chain.height())
+        let services: Vec<_> = builds.map(|build| build.module.name.clone()).collect();
+        (services, chain.height_of(from).0.max(1), chain.height())
     };
-    let first = lock(&agent.store).height_of(from).0.max(1);
     let mut entries = Vec::new();
     for height in first..=last.0 {
         let Some(logged) = lock(&agent.store).block(Height(height)) else {
@@ -174,9 +174,9 @@ fn add_block(
 }
 
 /// For an operator's dashboard.
-pub(crate) fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
+pub(crate) fn timeline(agent: &Agent, chain: &Chain, index: LogIndex) -> Option<Message> {
     let store = lock(&agent.store);
-    let logged = store.block(store.height_of(index))?;
+    let logged = store.block(chain.height_of(index))?;
     let (_, _, entry) =
         logged.block.batch.hashed(logged.previous).find(|entry| entry.0 == index)?;
     let signature = entry.signature()?;

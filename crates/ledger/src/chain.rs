@@ -108,8 +108,12 @@ impl Chain {
 
     /// The last block that certified `signature`, whatever has become of it since.
     pub fn certified_in(&self, signature: Signature) -> Option<Height> {
-        let index = self.services.certified_at(signature)?;
-        Some(Height(self.starts.partition_point(|&before| before < index) as u64))
+        self.services.certified_at(signature).map(|index| self.height_of(index))
+    }
+
+    /// The block that holds an entry, or the last block if the log is shorter.
+    pub fn height_of(&self, index: LogIndex) -> Height {
+        Height(self.starts.partition_point(|&before| before < index) as u64)
     }
 
     /// The next committee, while a handover is under way.

@@ -247,6 +247,7 @@ impl Session {
 }
 
 /// A member that has voted on what may be a handover cannot say that the next committee has no more.
+/// Its answer does not say what it voted for, so this is warier than the member's own rule.
 fn bears_out(chain: &Chain, answer: &Presence) -> bool {
     let may_have_handed_over =
         answer.voting && answer.height == chain.height() && !chain.nominees().is_empty();

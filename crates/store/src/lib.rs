@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use cordon_host::{Cases, LoggedBlock, Message, Query, Record, gossip};
-use cordon_ledger::{Case, Height, LogIndex, Signature};
+use cordon_ledger::{Case, Height, Signature};
 
 use frame::{Frame, Key};
 
@@ -38,8 +38,8 @@ pub struct Store<D> {
     /// Kept until a flush succeeds. After a failed sync the kernel may have dropped the pages and
     /// marked them clean, so the only safe retry is to write them again.
     unflushed: Vec<u8>,
-    /// By height from 1, each with the index of the entry before it.
-    blocks: Vec<(LogIndex, Place)>,
+    /// By height from 1.
+    blocks: Vec<Place>,
     cases: Cases<Place>,
 }
 
@@ -114,7 +114,7 @@ impl<D: Disk> Store<D> {
                 (logged.height.0 as usize).checked_sub(1).filter(|&n| n <= self.blocks.len())
         {
             self.blocks.truncate(before);
-            self.blocks.push((logged.previous.0, place));
+            self.blocks.push(place);
         }
         self.cases.add(record, place);
     }
@@ -150,13 +150,8 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn block(&self, height: Height) -> Option<LoggedBlock> {
-        let (_, place) = self.blocks.get((height.0 as usize).checked_sub(1)?)?;
+        let place = self.blocks.get((height.0 as usize).checked_sub(1)?)?;
         if let Record::Block(logged) = self.read(*place)? { Some(logged) } else { None }
-    }
-
-    /// The height of the block that holds an entry, or of the last block if the log is shorter.
-    pub fn height_of(&self, index: LogIndex) -> Height {
-        Height(self.blocks.partition_point(|(before, _)| *before < index) as u64)
     }
 
     /// The case with which the block at `height` certified `signature`.
@@ -174,7 +169,7 @@ impl<D: Disk> Store<D> {
                     else {
                         break;
                     };
-                    bytes += self.blocks[height as usize - 1].1.bytes as usize;
+                    bytes += self.blocks[height as usize - 1].bytes as usize;
                     blocks.push(logged.block);
                 }
                 let more = first.0.max(1) + (blocks.len() as u64) <= last.0;
