@@ -35,8 +35,10 @@ pub(crate) struct Agreement {
     /// It may have forgotten a prevote of round 0, so it prevotes for nothing there. A second
     /// one could give the round two polkas, and lock correct members apart for good.
     pub abstains: bool,
-    /// Until then it proposes nothing of its own, though it follows a committee that has begun.
+    /// Until then it proposes nothing, unless the others have begun.
     pub begins: Time,
+    /// When it first voted, or saw that the others had begun.
+    pub began: Option<Time>,
     equivocations: Vec<Equivocation>,
     /// Seats that have sent a false polka. Each costs 400 µs to check, so one is all they get.
     forgers: Vec<Seat>,
@@ -59,6 +61,7 @@ impl Agreement {
             decided: false,
             abstains: false,
             begins: Time::ZERO,
+            began: None,
             equivocations: Vec::new(),
             forgers: Vec::new(),
         }
@@ -143,7 +146,10 @@ impl Agreement {
             let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
-                self.named.add(round, batch, |entry| pool.has_or_wants(entry));
+                // Others have made their union by now. What comes this late would only split it.
+                if round > Round(0) || self.round() == Round(0) {
+                    self.named.add(round, batch, |entry| pool.has_or_wants(entry));
+                }
             }
             self.count(cx, seat, cast, batch, seal);
         }
@@ -205,9 +211,8 @@ impl Agreement {
         intent.batch.iter().for_each(|batch| self.named.add(round, batch, |_| true));
         self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
-        let locked = phase == Phase::Precommit && head.is_some();
         self.voice.on_sealed(intent, seal);
-        self.broadcast(cx, locked && self.contested, out);
+        self.broadcast(cx, head.is_some() && self.contested, out);
     }
 
     fn broadcast(&mut self, cx: Context, with_polka: bool, out: &mut Vec<Output>) {
@@ -263,6 +268,9 @@ impl Agreement {
             self.precommit(cx, pool, peers);
         }
         self.cast(cx, pool, out);
+        if self.began.is_none() && (self.has_voted() || self.pace.has_begun(cx)) {
+            self.began = Some(cx.now);
+        }
         if self.round_is_over(cx, peers) {
             self.rules.advance_to(self.round().next());
             return true;
@@ -326,12 +334,26 @@ impl Agreement {
                 _ => {}
             }
         }
+        let entered = self.pace.entered();
         match best {
             Some((_, head)) => follow(head),
-            None if round == Round(0) && cx.now < self.begins => Choice::Wait(self.begins),
+            None if round == Round(0) && cx.now < self.begins && !self.pace.has_begun(cx) => {
+                Choice::Wait(self.begins)
+            }
             None if round == Round(0) => choice::own(cx, pool),
-            None => self.named.union(cx, pool, round, self.pace.entered()),
+            None if round == Round(2)
+                && let Some(choice) =
+                    choice::common(cx, pool, self.prevoted(Round(1)), entered) =>
+            {
+                choice
+            }
+            None => self.named.union(cx, pool, round, entered),
         }
+    }
+
+    /// The batch that each seat prevoted for.
+    fn prevoted(&self, round: Round) -> impl Iterator<Item = &Batch> {
+        self.rules.votes(round, Phase::Prevote).filter_map(|vote| self.batches.get(vote.1?))
     }
 
     fn hand_to_driver(&mut self, cx: Context, batch: &Batch) {
@@ -356,8 +378,9 @@ impl Agreement {
         }
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Prevote) else { return };
         let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
-        let hopeless =
-            leading + self.yet_to_vote(cx, peers, Phase::Prevote) < cx.chain.committee().quorum();
+        let committee = cx.chain.committee();
+        let hopeless = leading + self.yet_to_vote(cx, peers, Phase::Prevote) < committee.quorum()
+            || self.precommits_for_nothing() >= committee.plurality();
         if self.rules.step() == Step::Prevote
             && (hopeless || self.has_come(cx, Phase::Prevote, deadline))
         {
@@ -379,12 +402,28 @@ impl Agreement {
             .count()
     }
 
+    fn precommits_for_nothing(&self) -> usize {
+        self.rules.votes(self.round(), Phase::Precommit).filter(|vote| vote.1.is_none()).count()
+    }
+
+    /// Whether the precommits that are still to come can tell it of no lock. Either it knows the
+    /// round's polka, which some have missed, or too few prevotes are out for there to be one.
+    fn knows_outcome(&self, cx: Context, peers: &Peers) -> bool {
+        let (round, committee) = (self.round(), cx.chain.committee());
+        if self.rules.polkas().any(|polka| polka.0 == round) {
+            return self.precommits_for_nothing() > 0;
+        }
+        let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
+        let known = self.rules.votes(round, Phase::Prevote).filter(|vote| !peers.lies(vote.0));
+        leading + committee.size() - known.count() < committee.quorum()
+    }
+
     fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {
         // A split first round is the common failure, and leaving it at once saves a trip. Later
         // rounds wait, so that any lock taken in them is known to all before the next.
-        if self.round() == Round(0)
-            && self.rules.step() == Step::Precommit
-            && self.rules.lock().is_none()
+        let split_first = self.round() == Round(0) && self.rules.lock().is_none();
+        if self.rules.step() == Step::Precommit
+            && (split_first || (!self.pace.is_patient() && self.knows_outcome(cx, peers)))
         {
             return true;
         }

@@ -7,6 +7,8 @@
 //! - **Later rounds:** the batch of the highest polka, if there is one. Otherwise the union of
 //!   what the earlier rounds proposed. New cases stay out, so a stream of them cannot keep
 //!   members apart, and a traitor must spend a true, fresh bug to split one round.
+//! - **Round 2** first tries what f+1 seats prevoted in round 1, which leaves out such a bug
+//!   if only traitors hold it. Only once, since members can swap sides on that rule for ever.
 //! - **Rounds 3, 5, 7...** follow a leader, which is what guarantees an end. A leader who says
 //!   nothing costs one timeout, and then the round goes on without it.
 
@@ -63,6 +65,22 @@ impl Named {
         Batch::select(earlier().filter(|entry| pool.has(entry)))
             .map_or_else(|| own(cx, pool), Choice::Propose)
     }
+}
+
+/// The entries that are in f+1 of `batches`, if it has any of them or may have them in time.
+pub(crate) fn common<'a>(
+    cx: Context,
+    pool: &Pool,
+    batches: impl Iterator<Item = &'a Batch>,
+    entered: Time,
+) -> Option<Choice> {
+    let mut tally = BTreeMap::new();
+    batches.flat_map(Batch::entries).for_each(|entry| *tally.entry(entry).or_insert(0) += 1);
+    tally.retain(|_, seats| *seats >= cx.chain.committee().plurality());
+    if let Some(until) = pool.awaited(cx, tally.keys().copied(), entered) {
+        return Some(Choice::Wait(until));
+    }
+    Batch::select(tally.into_keys().filter(|entry| pool.has(entry))).map(Choice::Propose)
 }
 
 pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {

@@ -303,8 +303,9 @@ impl Member {
     ) {
         let batch = &installed.block.batch;
         self.pool.on_installed(cx, batch, out);
+        let began = self.agreement.began.unwrap_or(cx.now);
         self.agreement = Agreement::new(cx, self.seat);
-        self.agreement.begins = self.spacing.on_installed(cx.now, self.pool.oldest_case());
+        self.agreement.begins = self.spacing.on_installed(began, batch);
         self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
             self.motions.on_nominated(cx.now, drawn);

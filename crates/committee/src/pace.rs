@@ -72,6 +72,11 @@ impl Pace {
         self.positions[seat.index()] >= Some((self.round, phase))
     }
 
+    /// Whether f+1 seats, and so one correct member, have voted at this height.
+    pub fn has_begun(&self, cx: Context) -> bool {
+        self.positions.iter().flatten().count() >= cx.chain.committee().plurality()
+    }
+
     /// The highest round that f+1 seats, and so one correct member, have reached.
     pub fn round_of_plurality(&self, cx: Context) -> Round {
         let mut rounds: Vec<Round> =

@@ -84,12 +84,6 @@ impl Pool {
         self.checked.keys()
     }
 
-    /// When the case that has waited longest was admitted.
-    pub fn oldest_case(&self) -> Option<Time> {
-        let cases = self.checked.iter().filter(|(entry, _)| entry.signature().is_some());
-        cases.map(|(_, candidate)| candidate.due).min()
-    }
-
     /// The only way in for a signature.
     pub fn admit(&mut self, cx: Context, replayed: Replayed) {
         if replayed.is_still_backed(cx.chain) {

@@ -10,7 +10,7 @@ use clap::Parser;
 use cordon_sim::Broken;
 use cordon_sim::chaos::Chaos;
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
-use cordon_sim::pressure::{TRAITORS, Traitors, Worst, bugs_at_once, stream};
+use cordon_sim::pressure::{TRAITORS, Traitors, Worst, bugs_at_once, spaced_stream, stream};
 use cordon_sim::sweep::{judge, sweep};
 use rayon::prelude::*;
 
@@ -21,6 +21,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 enum Command {
     /// Run many seeds, and list those that break a promise. RAYON_NUM_THREADS limits the cores.
+    ///
+    /// Seeds from 1000000000 on have a crowded fleet, whose blocks are spaced.
     Sweep {
         #[command(flatten)]
         committee: Committee,
@@ -38,6 +40,8 @@ enum Command {
     },
     /// Time confirmation under ten bad leaders who release true bugs ever faster.
     Pressure {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
         /// For each kind of traitor and each rate.
         #[arg(long, default_value_t = 2)]
         seeds: u64,
@@ -47,6 +51,9 @@ enum Command {
         /// Bugs a second.
         #[arg(long, value_delimiter = ',', default_value = "2,20,200")]
         rates: Vec<NonZero<u32>>,
+        /// Space the blocks of each stream as far apart as they can be.
+        #[arg(long)]
+        spaced: bool,
     },
     /// Time an outbreak that meets a handover, with ten traitors in each committee.
     Handover {
@@ -83,14 +90,16 @@ fn main() -> ExitCode {
             writeln!(std::io::stdout(), "{verdict:?}").ok();
             verdict.is_ok()
         }
-        Command::Pressure { seeds, seconds, rates } => {
+        Command::Pressure { first, seeds, seconds, rates, spaced } => {
             println!("The slowest confirmation in ms (and the highest round), under {TRAITORS:?}");
             let lasts = Duration::from_secs(seconds);
+            let seeds = first..first.saturating_add(seeds);
+            let stream = if spaced { spaced_stream } else { stream };
             let mut kept =
-                row("20 at once", seeds, |traitors, seed| bugs_at_once(traitors, 20, seed));
+                row("20 at once", &seeds, |traitors, seed| bugs_at_once(traitors, 20, seed));
             for rate in rates {
                 let run = |traitors, seed| stream(traitors, rate.get(), lasts, seed);
-                kept &= row(&format!("{rate} a second"), seeds, run);
+                kept &= row(&format!("{rate} a second"), &seeds, run);
             }
             kept
         }
@@ -122,11 +131,11 @@ fn tail(name: &str, seeds: Range<u64>, restarts: Restarts) -> bool {
 /// Prints a row of a Markdown table. A missed deadline is a result, and anything else a failure.
 fn row(
     name: &str,
-    seeds: u64,
+    seeds: &Range<u64>,
     run: impl Fn(Traitors, u64) -> Result<Worst, Broken> + Sync,
 ) -> bool {
     let cell = |traitors| {
-        let runs = (0..seeds).into_par_iter().map(|seed| run(traitors, seed));
+        let runs = seeds.clone().into_par_iter().map(|seed| run(traitors, seed));
         let runs = runs.collect::<Result<Vec<_>, Broken>>()?;
         let confirmed = runs.iter().map(|run| run.confirmed).max().unwrap_or_default();
         let round = runs.iter().map(|run| run.round).max().unwrap_or_default();

@@ -35,6 +35,19 @@ fn spaced_blocks_do_not_make_a_case_wait_for_a_slow_height_and_then_a_gap() -> V
 }
 
 #[test]
+fn a_whole_gap_and_then_three_rounds_leave_a_tenth_of_the_second() -> Verdict {
+    use cordon_liars::Treason::{Partial, Slow};
+    [(Slow, 20), (Partial, 2)].into_par_iter().try_for_each(|(treason, per_s)| {
+        (25..41).into_par_iter().try_for_each(|seed| {
+            let worst = spaced_stream(Traitors::Lab(treason), per_s, ms(10_000), seed)?;
+            assert!(worst.confirmed <= ms(900), "{treason:?}, seed {seed}: {worst:?}");
+            assert!(worst.blocks <= 25, "they are still 450 ms apart: {worst:?}");
+            Ok(())
+        })
+    })
+}
+
+#[test]
 fn a_handover_during_which_f_members_die_delays_no_catch_past_a_second() -> Verdict {
     (0..20).into_par_iter().try_for_each(|seed| {
         let mut world = fleet(Plan { datacenters: 12, eligible: 72, ..Plan::new(31, seed) })?;
