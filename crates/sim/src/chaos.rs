@@ -16,6 +16,8 @@ use crate::trace::note;
 use crate::{Ailment, Dice, Loss, Plan, Promise, Tactics, Verdict, Weather, World, ms};
 
 pub const HEIGHTS: Height = Height(5);
+/// Seeds from here on have a crowded fleet, whose blocks are spaced and whose repairs wait longer.
+pub const FIRST_CROWDED_SEED: u64 = 1_000_000_000;
 /// Rounds that failed for a long time have long timeouts, and a wiped fleet is surveyed.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -83,6 +85,9 @@ impl Chaos {
         }
         if dice.random_ratio(1, 3) {
             plan.replace_after = ms(dice.random_range(1000..3000));
+        }
+        if seed >= FIRST_CROWDED_SEED {
+            plan.push_time = ms(dice.random_range(21..=250));
         }
         let count = dice.random_range(1..=6);
         let kinds = FAULTS.sample(&mut dice, count).copied().collect();

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cordon_sim::chaos::Chaos;
+use cordon_sim::chaos::{Chaos, FIRST_CROWDED_SEED};
 use cordon_sim::sweep::sweep;
 
 /// The first seeds, as many as suit the machine: 6,400 + 1,280 + 64 on 32 cores.
@@ -10,6 +10,14 @@ fn no_seed_breaks_a_promise() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).clamp(8, 32) as u64;
     for (seats, per_core) in [(4, 200), (7, 40), (31, 2)] {
         let totals = sweep(seats, 0..per_core * cores);
+        assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
+    }
+}
+
+#[test]
+fn no_seed_breaks_a_promise_where_blocks_are_spaced() {
+    for (seats, seeds) in [(4, 800), (7, 160), (31, 8)] {
+        let totals = sweep(seats, FIRST_CROWDED_SEED..FIRST_CROWDED_SEED + seeds);
         assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
     }
 }
