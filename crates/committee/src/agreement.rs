@@ -22,6 +22,8 @@ pub(crate) struct Agreement {
     rules: Rules,
     pace: Pace,
     named: Named,
+    /// What it prevoted for in round 1.
+    first_union: Option<Batch>,
     batches: Batches,
     /// The batches handed to the driver in this round.
     proposed: Vec<Digest>,
@@ -52,6 +54,7 @@ impl Agreement {
             rules: Rules::new(seats, me),
             pace: Pace::new(seats, cx.now),
             named: Named::default(),
+            first_union: None,
             batches: Batches::default(),
             proposed: Vec::new(),
             to_tally: BTreeSet::new(),
@@ -211,6 +214,9 @@ impl Agreement {
         intent.batch.iter().for_each(|batch| self.named.add(round, batch, |_| true));
         self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
+        if (round, phase) == (Round(1), Phase::Prevote) {
+            self.first_union = intent.batch.clone();
+        }
         self.voice.on_sealed(intent, seal);
         self.broadcast(cx, head.is_some() && self.contested, out);
     }
@@ -325,6 +331,7 @@ impl Agreement {
         let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
         if choice::is_led(round) && leader != self.me && !settled {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
+                Some((Some(head), _)) if self.is_censored(head) => {}
                 Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => {
                     return follow(head);
                 }
@@ -349,6 +356,17 @@ impl Agreement {
             }
             None => self.named.union(cx, pool, round, entered),
         }
+    }
+
+    /// Whether a leader has left out, with no need, something that this member's first union had.
+    /// Late rounds take any batch, so that a correct leader still ends the height.
+    fn is_censored(&self, head: Digest) -> bool {
+        let Some((own, theirs)) = self.first_union.as_ref().zip(self.batches.get(head)) else {
+            return false;
+        };
+        let both = Batch::select(own.entries().iter().chain(theirs.entries()));
+        let has_polka = self.rules.polkas().any(|polka| polka.1 == head);
+        both.as_ref() != Some(theirs) && !has_polka && !self.pace.is_patient()
     }
 
     /// The batch that each seat prevoted for.
@@ -407,15 +425,14 @@ impl Agreement {
     }
 
     /// Whether the precommits that are still to come can tell it of no lock. Either it knows the
-    /// round's polka, which some have missed, or too few prevotes are out for there to be one.
+    /// round's polka, which some have missed, or it has every seat's prevote and there is none.
     fn knows_outcome(&self, cx: Context, peers: &Peers) -> bool {
-        let (round, committee) = (self.round(), cx.chain.committee());
+        let round = self.round();
         if self.rules.polkas().any(|polka| polka.0 == round) {
             return self.precommits_for_nothing() > 0;
         }
-        let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
         let known = self.rules.votes(round, Phase::Prevote).filter(|vote| !peers.lies(vote.0));
-        leading + committee.size() - known.count() < committee.quorum()
+        known.count() == cx.chain.committee().size()
     }
 
     fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {

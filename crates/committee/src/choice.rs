@@ -10,7 +10,8 @@
 //! - **Round 2** first tries what f+1 seats prevoted in round 1, which leaves out such a bug
 //!   if only traitors hold it. Only once, since members can swap sides on that rule for ever.
 //! - **Rounds 3, 5, 7...** follow a leader, which is what guarantees an end. A leader who says
-//!   nothing costs one timeout, and then the round goes on without it.
+//!   nothing costs one timeout, and then the round goes on without it. One who leaves out
+//!   what the others have proposed is not followed.
 
 use std::collections::BTreeMap;
 

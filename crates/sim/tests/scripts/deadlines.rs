@@ -36,8 +36,8 @@ fn spaced_blocks_do_not_make_a_case_wait_for_a_slow_height_and_then_a_gap() -> V
 
 #[test]
 fn a_whole_gap_and_then_three_rounds_leave_a_tenth_of_the_second() -> Verdict {
-    use cordon_liars::Treason::{Partial, Slow};
-    [(Slow, 20), (Partial, 2)].into_par_iter().try_for_each(|(treason, per_s)| {
+    use cordon_liars::Treason::{Censor, Partial, Slow};
+    [(Slow, 20), (Partial, 2), (Censor, 20)].into_par_iter().try_for_each(|(treason, per_s)| {
         (25..41).into_par_iter().try_for_each(|seed| {
             let worst = spaced_stream(Traitors::Lab(treason), per_s, ms(10_000), seed)?;
             assert!(worst.confirmed <= ms(900), "{treason:?}, seed {seed}: {worst:?}");
