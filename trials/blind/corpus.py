@@ -9,7 +9,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 SETS = {"first": ["gateway", "events", "feeds"], "a": ["manifests", "comments"], "b": ["orders", "proxy"],
-        "c": ["readings", "metrics"], "d": ["photos", "sheets"]}
+        "c": ["readings", "metrics"], "d": ["photos", "sheets"], "e": ["blobs", "pages"]}
 LETTERS = "".join(random.Random(0).choices("abcdefghijklmnopqrstuvwxyz", k=1 << 15))
 VARIANTS = {"alone": 2, "anywhere": 8, "padded": 2, "behind": 5, "behind-many": 1, "mutated": 2}
 LEGITIMATE = {"ordinary": 500, "near": 400, "mutated": 95, "padded": 5}

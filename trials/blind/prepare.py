@@ -32,6 +32,9 @@ FETCH = {
     "metrics": "debian yajl 2.1.0; configure -Wno-dev",
     "photos": "debian libexif 0.6.24; touch lib/config.h; echo '#include <stdint.h>' > lib/libexif/_stdint.h",
     "sheets": "debian libcsv 3.0.3+dfsg",
+    "blobs": "debian protobuf-c 1.4.1",
+    "pages": "python3 -m pip download --no-deps --no-binary misaka misaka==2.1.1\n"
+             "tar xf misaka-2.1.1.tar.gz -C lib --strip-components=3 misaka-2.1.1/misaka/hoedown",
 }
 
 
