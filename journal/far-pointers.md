@@ -46,6 +46,8 @@ A request that moves a cursor to another block now always takes the thorough cop
 - The same reader found that `NULL - 8` was far, which broke `container_of`; that a distance worked out through a union marked nothing; and that 16 far offsets,
   checked once for each byte, used up the slots and hid a later bug. Each is mended.
 - A second round found that two comparisons could place one object at two addresses, and that a mark outlived its variable.
+- That reader also wrote a generator of programs whose pointers go far and come back. 2 of 2,700 still faulted, since four constant steps of 2 GB brought a far pointer
+  home unnoticed. Now only a constant under 32,768 goes unchecked, and none of 5,400 faults.
 - We removed an older patch for variables that a large index makes look stale, and had to put it back: an offset can stop just short of far, and a field's carry it over.
 
 **What is left.** An offset can still be aimed from one marked object at another, or at null, and a sender can get objects marked if the program subtracts two of the request's

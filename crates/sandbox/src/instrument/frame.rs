@@ -13,7 +13,7 @@ pub struct Frame<'a> {
     /// Pointer variables that are only ever loaded and stored whole. Each gets a twin that keeps
     /// the pointer that it started from, so that stepping it does not mean a new look-up.
     pub cursors: BTreeSet<&'a str>,
-    /// Addresses that travel, and that a variable offset could have taken anywhere.
+    /// Addresses that travel, and that a variable or large offset could have taken anywhere.
     pub leaps: HashSet<&'a str>,
     pub has_dynamic: bool,
     /// The base of each `getelementptr`.
@@ -109,7 +109,7 @@ fn travelling(instruction: &Instruction) -> Vec<&str> {
 }
 
 fn may_be_large(indices: &str) -> bool {
-    let small = |index: &str| index.rsplit(' ').next().is_some_and(|it| it.parse::<i32>().is_ok());
+    let small = |index: &str| index.rsplit(' ').next().is_some_and(|it| it.parse::<i16>().is_ok());
     !text::split(indices, b',').into_iter().all(small)
 }
 
