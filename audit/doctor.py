@@ -150,6 +150,16 @@ def a_case_given_to_anyone(p):
     p.add("pried", custodian=False, answered=True)
 
 
+@breaks("evidence_private")
+def a_host_that_answers_nobody(p):
+    p.add("pried", custodian=True, answered=False)
+
+
+@breaks("evidence_private")
+def nobody_asked(p):
+    p.drop(lambda event: event["what"] == "pried")
+
+
 @breaks("keys_erased")
 def a_retired_key(p):
     p.add("calm", at=p.later + 1)

@@ -28,7 +28,7 @@ def coverage(h):
     yield f"{len({e['episode'] for e in h.of['harm'] if h.handing_over(e['at'])})} faults began during a handover"
     yield f"{len(h.of['block'])} certificates verified, {sum(e['count'] for e in h.of['lies'])} lies told"
     yield f"{sum(len(e['served']) for e in h.of['kept'])} copies of {len(h.of['evidence'])} cases verified, for {len(h.cases)} signatures"
-    yield f"a liar asked for {len(h.of['pried'])} cases, and got {sum(e['answered'] for e in h.of['pried'])}: it may have those that it keeps"
+    yield f"liars asked for {len(h.of['pried'])} cases, and got {sum(e['answered'] for e in h.of['pried'])}: each may have those that it keeps"
     yield f"{len(h.of['disk'])} disks read, {sum(d['lock'] > d['block'] for d in h.of['disk'])} of them in the middle of a commit; {len(h.of['planted'])} forged"
     yield f"{len(calls)} calls, {sum(not call['bug'] for call in calls)} legitimate: {dict(replies)}"
     yield f"load a core: {spread(e['load'] for e in h.of['machine'])}; the audit late by: {spread(e['late'] for e in h.of['machine'])} s"

@@ -51,14 +51,19 @@ class Keepers:
                     self.fleet.note("evidence", host=host, case=case[1:].hex())
         self.fleet.note("kept", host=host, epoch=self.chain.epoch, height=len(entries), held=sorted(held), served=served)
 
-    async def pry(self, host, held):
-        """Asks as a liar: for a case that it has no right to, and for one of which it is a custodian."""
+    async def pry(self, liar, logs):
+        """Asks each host for cases that this liar has no right to, and then for one of which it is a custodian."""
         plan = self.fleet.plan
-        liar, signatures = plan.liars[0], [self.chain.entries[index - 1].raw[1:] for index in sorted(held)]
-        link = Link(liar, plan.secret("identity", liar), plan.roster.hosts[host].link, plan.behind_relay(host))
-        for custodian, signature in {liar in plan.roster.custodians(s): s for s in signatures}.items():
-            case = await link.ask(b"\6" + signature, b"\7" + signature, tries=2, at=plan.address(liar))
-            self.fleet.note("pried", host=host, custodian=custodian, answered=bool(case))
+        for host, (_, held) in logs.items():
+            if host % len(plan.liars) == liar - plan.size:
+                signatures = [entry.raw[1:] for index, entry in enumerate(self.chain.entries, 1) if index in held]
+                own = [s for s in signatures if liar in plan.roster.custodians(s)]
+                others = [s for s in signatures if s not in own]
+                link = Link(liar, plan.secret("identity", liar), plan.roster.hosts[host].link, plan.behind_relay(host))
+                for signature in others[:1] + others[-1:] + own[-1:]:
+                    tries = 10 if signature in own else 2
+                    case = await link.ask(b"\6" + signature, b"\7" + signature, tries, at=plan.address(liar))
+                    self.fleet.note("pried", host=host, custodian=signature in own, answered=bool(case))
 
     async def read(self, end):
         """Copying has no deadline, so it waits while that goes on, until `end`. The judge decides what was owed."""
@@ -74,5 +79,5 @@ class Keepers:
             self.fleet.note("log", host=host, entries=entries)
         await asyncio.gather(*(self.read_cases(host, *log) for host, log in logs.items()))
         # The liars' addresses are on the last machine.
-        if (last := self.fleet.plan.size - 1) in logs:
-            await self.pry(last, {index for index in logs[last][1] if index <= len(self.chain.entries)})
+        if self.fleet.plan.size - 1 in logs:
+            await asyncio.gather(*(self.pry(liar, logs) for liar in self.fleet.plan.liars))

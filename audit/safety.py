@@ -84,10 +84,14 @@ def evidence_kept(h):
 
 
 def evidence_private(h):
-    """An ordinary host is given no case but those of which it is a custodian."""
+    """An ordinary host is given the cases of which it is a custodian, and no others."""
     for ask in h.of["pried"]:
         if ask["answered"] and not ask["custodian"]:
             yield f"host {ask['host']} gave an exploit to a host that does not keep it"
+        elif ask["custodian"] and not ask["answered"]:
+            yield f"host {ask['host']} did not answer a custodian, so its refusals show nothing"
+    if {ask["custodian"] for ask in h.of["pried"]} != {False, True}:
+        yield "liars did not ask both for a case that they keep and for one that they do not"
 
 
 def keys_erased(h):
