@@ -22,8 +22,6 @@ pub(crate) struct Agreement {
     rules: Rules,
     pace: Pace,
     named: Named,
-    /// What it prevoted for in round 1.
-    first_union: Option<Batch>,
     batches: Batches,
     /// The batches handed to the driver in this round.
     proposed: Vec<Digest>,
@@ -54,7 +52,6 @@ impl Agreement {
             rules: Rules::new(seats, me),
             pace: Pace::new(seats, cx.now),
             named: Named::default(),
-            first_union: None,
             batches: Batches::default(),
             proposed: Vec::new(),
             to_tally: BTreeSet::new(),
@@ -214,9 +211,6 @@ impl Agreement {
         intent.batch.iter().for_each(|batch| self.named.add(round, batch, |_| true));
         self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
-        if (round, phase) == (Round(1), Phase::Prevote) {
-            self.first_union = intent.batch.clone();
-        }
         self.voice.on_sealed(intent, seal);
         self.broadcast(cx, head.is_some() && self.contested, out);
     }
@@ -331,7 +325,7 @@ impl Agreement {
         let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
         if choice::is_led(round) && leader != self.me && !settled {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
-                Some((Some(head), _)) if self.is_censored(head) => {}
+                Some((Some(head), _)) if self.is_censored(cx, head) => {}
                 Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => {
                     return follow(head);
                 }
@@ -358,13 +352,13 @@ impl Agreement {
         }
     }
 
-    /// Whether a leader has left out, with no need, something that this member's first union had.
+    /// Whether a leader has left out, with no need, what a quorum prevoted in the round before.
     /// Late rounds take any batch, so that a correct leader still ends the height.
-    fn is_censored(&self, head: Digest) -> bool {
-        let Some((own, theirs)) = self.first_union.as_ref().zip(self.batches.get(head)) else {
-            return false;
-        };
-        let both = Batch::select(own.entries().iter().chain(theirs.entries()));
+    fn is_censored(&self, cx: Context, head: Digest) -> bool {
+        let Some(theirs) = self.batches.get(head) else { return false };
+        let before = self.prevoted(Round(self.round().0 - 1));
+        let owed = choice::named_by(cx.chain.committee().quorum(), before);
+        let both = Batch::select(owed.into_iter().chain(theirs.entries()));
         let has_polka = self.rules.polkas().any(|polka| polka.1 == head);
         both.as_ref() != Some(theirs) && !has_polka && !self.pace.is_patient()
     }

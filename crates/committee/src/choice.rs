@@ -11,7 +11,7 @@
 //!   if only traitors hold it. Only once, since members can swap sides on that rule for ever.
 //! - **Rounds 3, 5, 7...** follow a leader, which is what guarantees an end. A leader who says
 //!   nothing costs one timeout, and then the round goes on without it. One who leaves out
-//!   what the others have proposed is not followed.
+//!   what a quorum has just proposed is not followed.
 
 use std::collections::BTreeMap;
 
@@ -75,13 +75,21 @@ pub(crate) fn common<'a>(
     batches: impl Iterator<Item = &'a Batch>,
     entered: Time,
 ) -> Option<Choice> {
-    let mut tally = BTreeMap::new();
-    batches.flat_map(Batch::entries).for_each(|entry| *tally.entry(entry).or_insert(0) += 1);
-    tally.retain(|_, seats| *seats >= cx.chain.committee().plurality());
-    if let Some(until) = pool.awaited(cx, tally.keys().copied(), entered) {
+    let entries = named_by(cx.chain.committee().plurality(), batches);
+    if let Some(until) = pool.awaited(cx, entries.iter().copied(), entered) {
         return Some(Choice::Wait(until));
     }
-    Batch::select(tally.into_keys().filter(|entry| pool.has(entry))).map(Choice::Propose)
+    Batch::select(entries.into_iter().filter(|entry| pool.has(entry))).map(Choice::Propose)
+}
+
+/// The entries that are in so many of `batches`, or more.
+pub(crate) fn named_by<'a>(
+    seats: usize,
+    batches: impl Iterator<Item = &'a Batch>,
+) -> Vec<&'a Entry> {
+    let mut tally = BTreeMap::new();
+    batches.flat_map(Batch::entries).for_each(|entry| *tally.entry(entry).or_insert(0) += 1);
+    tally.into_iter().filter(|&(_, count)| count >= seats).map(|(entry, _)| entry).collect()
 }
 
 pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {

@@ -22,6 +22,13 @@ fn no_seed_breaks_a_promise_where_blocks_are_spaced() {
     }
 }
 
+/// Two members that lost their disks in turn are convicted, so nobody fetches a case that only
+/// they hold. They must follow a leader who lacks it.
+#[test]
+fn a_case_that_few_hold_is_no_reason_to_refuse_a_leader() {
+    Chaos::new(4, 123_164).run().unwrap();
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
