@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bug::Tolerated;
-use crate::layout::{FIRST_GLOBAL_SLOT, FIRST_STACK_SLOT};
+use crate::layout::{FIRST_FAR_SLOT, FIRST_GLOBAL_SLOT};
 use crate::sites::Sites;
 
 /// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
 /// change there that could alter a verdict needs a new number.
 pub const FORMAT: &[u8] = b"cordon module 19\n";
+/// What aligning the variables may add to them.
+const PADDING_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
@@ -65,6 +67,15 @@ pub struct MemoryMap {
     pub heap: u32,
 }
 
+impl Executable<'_> {
+    /// The first values of the variables are in the code, and each instance keeps a copy of them.
+    fn is_possible(&self) -> bool {
+        let MemoryMap { static_slots, variables, zeroed, .. } = self.memory;
+        (FIRST_GLOBAL_SLOT..FIRST_FAR_SLOT).contains(&static_slots.into())
+            && zeroed.saturating_sub(variables) as usize <= self.wasm.len() + PADDING_BYTES_MAX
+    }
+}
+
 impl<'a> Module<'a> {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, FORMAT.to_vec()).expect("a vector takes any module")
@@ -72,9 +83,8 @@ impl<'a> Module<'a> {
 
     pub fn decode(bytes: &'a [u8]) -> Result<Module<'a>, &'static str> {
         let module: Module = decode_first(bytes)?;
-        let slots = [module.quick, module.thorough].map(|copy| u64::from(copy.memory.static_slots));
-        let possible = slots.iter().all(|n| (FIRST_GLOBAL_SLOT..FIRST_STACK_SLOT).contains(n));
-        possible.then_some(module).ok_or("its table of objects has an impossible size")
+        let possible = module.quick.is_possible() && module.thorough.is_possible();
+        possible.then_some(module).ok_or("its objects or its variables have an impossible size")
     }
 
     /// The sites come first, so that naming a bug costs no parsing.
@@ -92,12 +102,14 @@ fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, &'static s
 mod tests {
     use super::*;
 
-    /// Wiping an instance counts down from this number.
+    /// Wiping an instance counts down from one number, and copies as many bytes as the other.
     #[test]
-    fn a_module_with_an_impossible_table_of_objects_is_refused() {
+    fn a_module_with_impossibly_many_objects_or_variables_is_refused() {
         let table = crate::sites::SiteTable::default();
-        for (static_slots, possible) in [(0, false), (3, true), (u32::MAX, false)] {
-            let memory = MemoryMap { static_slots, ..MemoryMap::default() };
+        for (static_slots, zeroed, possible) in
+            [(0, 0, false), (3, 0, true), (u32::MAX, 0, false), (3, 1 << 27, false)]
+        {
+            let memory = MemoryMap { static_slots, zeroed, ..MemoryMap::default() };
             let [quick, thorough] = [Executable { wasm: &[], memory }; 2];
             let manifest = Manifest {
                 name: String::new(),

@@ -62,9 +62,11 @@ impl Judge<'_> {
     fn on_the_same_line(&self, trip: &Trip, names: &mut BTreeSet<Name>) {
         let arrays: Vec<_> = self.sites.families(Relation::Line, trip.blamed).collect();
         if trip.reads_request() {
-            let reader = self.sites.get(trip.reader).function_id;
+            // Whoever promised too much may also have other handlers, which it tells nothing.
+            let functions = [trip.reader, trip.blamed].map(|it| self.sites.get(it).function_id);
+            let unaware = functions.map(|it| self.sites.functions(Relation::Unaware, it));
             let callers = self.sites.functions(Relation::Line, trip.reader);
-            let callers = callers.chain(self.sites.functions(Relation::Unaware, reader));
+            let callers = callers.chain(unaware.into_iter().flatten());
             callers.for_each(|caller| names.extend(self.as_read_by(caller, trip)));
         } else if arrays.contains(&self.sites.family(trip.object())) {
             names.extend(arrays.into_iter().map(|family| Name("bounds", family, 0)));

@@ -44,8 +44,10 @@ fn a_small_number_in_a_function_pointer_is_the_overflow_that_put_it_there() {
 
 #[test]
 fn a_missing_check_is_one_bug_however_deep_the_reader_is() {
-    let [word, half] = [0, 1].map(|half| request(b'h', half, 0));
-    assert!(blocks(&PROGRAM, &word, &half) && blocks(&PROGRAM, &half, &word));
+    let variants = [0, 1, 2].map(|kind| request(b'h', kind, 0));
+    for catch in &variants {
+        assert!(variants.iter().all(|variant| blocks(&PROGRAM, catch, variant)), "{}", catch[1]);
+    }
 }
 
 #[test]

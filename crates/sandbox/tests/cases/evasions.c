@@ -36,11 +36,12 @@ static void nest(long depth, long state) {
     writer->print();
 }
 
-/* h: one missing check, before two readers. One of them decides by what it reads, behind a wrapper. */
+/* h: one missing check, before three readers. One decides by what it reads, behind a wrapper, and one is told a length. */
 static int load_word(const uint8_t *source) { return source[0] << 8 | source[1]; }
 static int decode_half(const uint8_t *half) { if (half[1] > 3) return half[0]; return 0; }
 static int load_half(const uint8_t *source) { return decode_half(source); }
-static void item(const uint8_t *p, long half) { if (p[0] < 9) sink = half ? load_half(p + 1) : load_word(p + 1); }
+static int load_text(const uint8_t *text, size_t length) { int n = 0; for (size_t i = 0; i < length; i++) if (text[i]) n++; return n; }
+static void item(const uint8_t *p, long kind) { if (p[0] < 9) sink = kind > 1 ? load_text(p + 1, kind) : kind ? load_half(p + 1) : load_word(p + 1); }
 
 /* t: every line is copied to a block of its own, and read a byte too far. */
 static void lines(const uint8_t *p, size_t size) {
