@@ -73,6 +73,13 @@ The 18 that remain each overrun the very buffer that an earlier bug does: 16 are
 program that is one missing check with many faulting instructions, and the table above shows what splitting it costs.
 Each new author has found a shape that the rules lacked, and we expect the next to find another.
 
+## Which variant is caught
+
+The trials hand in one catch for each bug, and that hid something. A fresh seed for an old set happened to catch libcbor's `cut` in a half-precision float, and
+**3,162 of 108,000 variants got through**: the handler suspected its caller, but the caller did not suspect its handlers. So the trial's author tried every
+distinct name that a catch can have, for all 78 bugs, and found one more. When a callback of llhttp over-read first, the parser's own over-read passed for a part of
+that fault, and got no signature: 22 of 250 catches let 153 of 250 variants through. Both were old. Now no choice of catch, among some 250 for each bug, lets another of them through.
+
 ## An overflow inside a struct
 
 An overflow from `key[12]` into the `length` after it is no fault to AddressSanitizer. The fault comes later, in whatever that length measures,

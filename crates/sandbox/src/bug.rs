@@ -93,11 +93,19 @@ impl Judge<'_> {
         run.trips.iter().copied().chain(causes).collect()
     }
 
-    /// Each trip's bug. One that only carries on where a bug left off belongs to that bug.
+    /// Each trip's bug. One that only carries on where a bug left off belongs to that bug, unless
+    /// its own function moved the cursor there: it would have faulted whoever had read first.
     fn bugs_of(&self, trips: &[Trip]) -> Vec<BugId> {
         let mut bugs: Vec<BugId> = Vec::with_capacity(trips.len());
         for trip in trips {
-            let cause = trip.follows.filter(|earlier| !self.tolerates(&trips[*earlier]));
+            let function = |site| self.sites.get(site).function_id;
+            let moved = |trip: &Trip| {
+                trip.clues.mover != 0 && function(trip.clues.mover) == function(trip.blamed)
+            };
+            let cause = trip.follows.filter(|earlier| {
+                let other = function(trips[*earlier].blamed) != function(trip.blamed);
+                !self.tolerates(&trips[*earlier]) && !(other && moved(trip))
+            });
             bugs.push(cause.map_or_else(|| self.refine(trip).id(), |earlier| bugs[earlier]));
         }
         bugs

@@ -51,6 +51,12 @@ fn a_missing_check_is_one_bug_however_deep_the_reader_is() {
 }
 
 #[test]
+fn a_cursor_that_is_moved_too_far_is_one_bug_whoever_reads_first() {
+    let [alone, behind] = [0, 1].map(|calls| request(b'c', 1000, calls));
+    assert!(blocks(&PROGRAM, &alone, &behind) && blocks(&PROGRAM, &behind, &alone));
+}
+
+#[test]
 fn a_stale_pointer_never_comes_back_to_life() {
     for calls in 0..1000 {
         assert_eq!(bugs(&PROGRAM, &request(b's', calls, 0)), bugs(&PROGRAM, &request(b's', 0, 0)));

@@ -43,6 +43,16 @@ static int load_half(const uint8_t *source) { return decode_half(source); }
 static int load_text(const uint8_t *text, size_t length) { int n = 0; for (size_t i = 0; i < length; i++) if (text[i]) n++; return n; }
 static void item(const uint8_t *p, long kind) { if (p[0] < 9) sink = kind > 1 ? load_text(p + 1, kind) : kind ? load_half(p + 1) : load_word(p + 1); }
 
+/* c: a parser moves its cursor too far and reads there. A callback, told in words that we do not know, may read first. */
+static void on_chunk(const uint8_t *from, const uint8_t *upto) { while (from < upto) if (*from++) sink++; }
+static void chunk(const uint8_t *p, long skip, long calls) {
+    const uint8_t *start = p;
+    if (*p > 9) return;
+    p += skip;
+    if (calls) on_chunk(start, p);
+    sink = *p;
+}
+
 /* t: every line is copied to a block of its own, and read a byte too far. */
 static void lines(const uint8_t *p, size_t size) {
     for (size_t n; size; p += n, size -= n) {
@@ -64,6 +74,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'g': for (char *p = malloc(1); a--;) sink = p[9]; if (sink) rebase(0, 17); break;
     case 'f': nest(a, b); break;
     case 'h': item(data + 15, a); break;
+    case 'c': chunk(data + 15, a, b); break;
     case 'o': memcpy((char *)malloc(32) + a, data, b); break;
     case 'w': *(long *)a = b; break;
     case 'p': sink = 1 / (*(long *)a != b); break;
