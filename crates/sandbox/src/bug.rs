@@ -104,7 +104,8 @@ impl Judge<'_> {
             };
             let cause = trip.follows.filter(|earlier| {
                 let other = function(trips[*earlier].blamed) != function(trip.blamed);
-                !self.tolerates(&trips[*earlier]) && !(other && moved(trip))
+                let own = other && moved(trip);
+                !own && !self.tolerates(&trips[*earlier])
             });
             bugs.push(cause.map_or_else(|| self.refine(trip).id(), |earlier| bugs[earlier]));
         }
