@@ -146,6 +146,10 @@ impl Agreement {
             let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
+                let leader = choice::leader(cx.chain.committee(), cx.chain.height().next(), round);
+                if phase == Phase::Prevote && choice::is_led(round) && seat == leader {
+                    pool.ask_first(cx, seat, batch);
+                }
                 // Others have made their union by now. What comes this late would only split it.
                 if round > Round(0) || self.round() == Round(0) {
                     self.named.add(round, batch, |entry| pool.has_or_wants(entry));
@@ -391,8 +395,9 @@ impl Agreement {
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Prevote) else { return };
         let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
         let committee = cx.chain.committee();
+        let given_up = self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1.is_none());
         let hopeless = leading + self.yet_to_vote(cx, peers, Phase::Prevote) < committee.quorum()
-            || self.precommits_for_nothing() >= committee.plurality();
+            || given_up.count() >= committee.plurality();
         if self.rules.step() == Step::Prevote
             && (hopeless || self.has_come(cx, Phase::Prevote, deadline))
         {
@@ -414,19 +419,13 @@ impl Agreement {
             .count()
     }
 
-    fn precommits_for_nothing(&self) -> usize {
-        self.rules.votes(self.round(), Phase::Precommit).filter(|vote| vote.1.is_none()).count()
-    }
-
-    /// Whether the precommits that are still to come can tell it of no lock. Either it knows the
-    /// round's polka, which some have missed, or it has every seat's prevote and there is none.
+    /// Whether the precommits that are still to come can tell it of no lock: it has every seat's
+    /// prevote, and there is no polka. Precommits for nothing would not do, since traitors' are free.
     fn knows_outcome(&self, cx: Context, peers: &Peers) -> bool {
         let round = self.round();
-        if self.rules.polkas().any(|polka| polka.0 == round) {
-            return self.precommits_for_nothing() > 0;
-        }
         let known = self.rules.votes(round, Phase::Prevote).filter(|vote| !peers.lies(vote.0));
         known.count() == cx.chain.committee().size()
+            && !self.rules.polkas().any(|polka| polka.0 == round)
     }
 
     fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {

@@ -151,6 +151,18 @@ impl Pool {
         }
     }
 
+    /// A leader has proposed `batch`, so the wait for its proofs starts again. Traitors could
+    /// otherwise use it up beforehand, by naming an entry early and never proving it.
+    pub fn ask_first(&mut self, cx: Context, leader: Seat, batch: &Batch) {
+        for entry in batch.entries() {
+            if let Some(wanted) = self.wanted.get_mut(entry) {
+                wanted.sources.sort_by_key(|&seat| seat != leader);
+                (wanted.since, wanted.ask_at, wanted.asks) = (cx.now, cx.now, 0);
+                self.ask_at = Some(cx.now);
+            }
+        }
+    }
+
     pub fn wants(&self, entry: &Entry, from: Seat) -> bool {
         self.wanted.get(entry).is_some_and(|wanted| wanted.sources.contains(&from))
     }

@@ -87,6 +87,19 @@ pub fn bugs_at_once(traitors: Traitors, bugs: u32, seed: u64) -> Result<Worst, B
     worst(world, &caught)
 }
 
+/// One catch, while traitors who are not due to lead bait the correct leaders: see `cabal/bait.rs`.
+pub fn baited(baits: u32, seed: u64) -> Result<Worst, Broken> {
+    let (mut world, mut caught) = (World::new(plan(seed)), Vec::new());
+    let first = cordon_host::committee::leader(world.chain().committee(), Height(1), Round(0));
+    let in_turn = world.members().into_iter().cycle().skip(first.index());
+    in_turn.skip(2 * world.plan.f() + 1).take(world.plan.f()).for_each(|host| world.corrupt(host));
+    world.set_tactics(Tactics { silence: 1.0, baits, ..Tactics::default() });
+    world.start_all()?;
+    world.expect("the first start", PATIENCE, |world| world.all_have(Height(0)))?;
+    catch(&mut world, &mut caught);
+    worst(world, &caught)
+}
+
 /// Traitors give true bugs to different members, while honest hosts catch two a second.
 pub fn stream(traitors: Traitors, per_s: u32, lasts: Time, seed: u64) -> Result<Worst, Broken> {
     play_stream(world(traitors, plan(seed))?, per_s, lasts)

@@ -1,6 +1,7 @@
 //! Traitors and lying hosts. Each runs honest code, whose messages the cabal bends on their way
 //! out. It sees every vote the moment that it is sealed, and it never erases a key.
 
+mod bait;
 mod cast;
 mod lies;
 mod votes;
@@ -29,6 +30,8 @@ pub struct Tactics {
     pub revelation: f64,
     /// Sends a certificate, a case, a motion or an order that is not quite what it must be.
     pub forgery: f64,
+    /// How many true bugs it spends as bait for the leaders of one height.
+    pub baits: u32,
 }
 
 impl Tactics {
@@ -40,6 +43,7 @@ impl Tactics {
             flattery: rate(),
             revelation: rate(),
             forgery: rate() * 0.3,
+            baits: 0,
         }
     }
 }
@@ -135,6 +139,7 @@ impl World {
         let Message::Committee(cordon_host::committee::Message::Ballot(ballot)) = message else {
             return;
         };
+        self.bait(ballot);
         let Tactics { flattery, revelation, forgery, .. } = self.cabal.tactics;
         if self.chance(flattery) {
             self.flatter(self.machines[at].host, ballot);

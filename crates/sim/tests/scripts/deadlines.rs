@@ -1,6 +1,6 @@
 //! In virtual time, so that a slow machine cannot fail them.
 
-use cordon_sim::pressure::{TRAITORS, Traitors, bugs_at_once, spaced_stream, stream};
+use cordon_sim::pressure::{TRAITORS, Traitors, baited, bugs_at_once, spaced_stream, stream};
 use rayon::prelude::*;
 
 use super::*;
@@ -53,6 +53,15 @@ fn a_leader_who_leaves_a_case_out_is_not_followed() -> Verdict {
     [16, 77, 162].into_par_iter().try_for_each(|seed| {
         let censors = Traitors::Lab(cordon_liars::Treason::Censor);
         let worst = spaced_stream(censors, 20, ms(10_000), seed)?;
+        assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_correct_leader_ends_a_height_though_its_entries_were_named_long_before() -> Verdict {
+    (0..20).into_par_iter().try_for_each(|seed| {
+        let worst = baited(20, seed)?;
         assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
         Ok(())
     })

@@ -13,7 +13,7 @@ use cordon_sim::{Broken, Plan, Tactics, Verdict, World, ms};
 
 const PATIENCE: Time = Time::from_secs(30);
 const EVERY_TRICK: Tactics =
-    Tactics { silence: 0.2, mutation: 0.3, flattery: 0.5, revelation: 0.5, forgery: 0.2 };
+    Tactics { silence: 0.2, mutation: 0.3, flattery: 0.5, revelation: 0.5, forgery: 0.2, baits: 0 };
 
 /// A fleet whose hosts are all ready. Set `TRACE` to see what happens in it.
 fn fleet(plan: Plan) -> Result<World, Broken> {
