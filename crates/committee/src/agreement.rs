@@ -395,9 +395,10 @@ impl Agreement {
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Prevote) else { return };
         let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
         let committee = cx.chain.committee();
-        let given_up = self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1.is_none());
+        let given_up =
+            self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1.is_none()).count();
         let hopeless = leading + self.yet_to_vote(cx, peers, Phase::Prevote) < committee.quorum()
-            || given_up.count() >= committee.plurality();
+            || given_up >= committee.plurality();
         if self.rules.step() == Step::Prevote
             && (hopeless || self.has_come(cx, Phase::Prevote, deadline))
         {
