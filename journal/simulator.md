@@ -10,7 +10,7 @@ are on the fake platter. No planted bug below had to get as far as a fork.
 
 Each seed picks only a few of the 14 kinds of fault, and strikes after a random number of *events*, so
 that faults land inside a commit. Ballots are repeated, which hides plain loss, so one kind of weather
-takes a link down for one step of one round.
+takes a link down for one step of one round. Seeds from 1,000,000,000 on also draw a push time of up to 250 ms, so that their blocks are spaced.
 
     cargo run --profile sim -p cordon-sim -- sweep --seats 7 --seeds 2000
     cargo run --profile sim -p cordon-sim -- trace --seats 7 --seed 206

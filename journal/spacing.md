@@ -28,37 +28,57 @@ It moves time from delivery to confirmation. A minute of two bugs a second, one 
 The median is worse, and the worst case, which is our number, is better.
 
 **The second block.** At first two blocks could go together. A burst of twenty then took three: one for the
-quickest case, one for the small inputs, and one, a whole gap later, for the large. Now the second waits half
-a gap, and takes all the rest. In `split-committee` the last host went from 1,493 and 3,237 to 1,073 and
+quickest case, one for the small inputs, and one, a whole gap later, for the large. Then the second waited half
+a gap from the first (it is now three quarters, from when the first began), and took all the rest. In `split-committee` the last host went from 1,493 and 3,237 to 1,073 and
 1,517, but the three slowest machines were replaced between those runs, so that is not all the change's doing.
 
 ## A slow height, and then a gap
 
 In the seventh run of `all-at-once` one outbreak took 1,064 ms to confirm. Most members had its case by 100 ms, and none voted on it until 684. A height for two new members' keys had
 just begun, and took three rounds, which a new case cannot join. Then the case waited half a gap more. We had meant 450 ms to be all that a case could wait, and had forgotten the
-wait for the height. **The simulator had never run with blocks spaced.** It shows the same, in 32 seeds of a 10 s stream under ten traitors:
+wait for the height. **The simulator had never run with blocks spaced.** It showed the same.
 
-| Traitors, and true bugs a second | Worst of a run, ms: median, worst | Runs late | Blocks | With the fix | Runs late | Blocks |
-|---|---|---|---|---|---|---|
-| `partial`, 2 | 971, 1,008 | 2 | 19.5 | 864, **1,086** | 1 | 22.3 |
-| `partial`, 20 | 786, 844 | 0 | 22.8 | 658, 691 | 0 | 22.9 |
-| `slow`, 2 | 600, 870 | 0 | 23.2 | 608, 856 | 0 | 23.2 |
-| `slow`, 20 | 884, 1,224 | 6 | 21.5 | 809, 988 | 0 | 22.2 |
-| Five other kinds, at both rates | 532 to 653, 779 | 0 | 23 to 24 | 524 to 656, 741 | 0 | 23 to 24 |
+Our first fix counted a case's wait from when it was admitted. That made late confirmations rarer and did not end them: under ten `slow` traitors and 20 true
+bugs a second, 34 of 200 seeds were late before it and 7 after. We also took the unspaced committee to be in time, at 994 ms. On 300 more seeds it was late in 3.
 
-Now a case's wait counts from when it was admitted. A stream stays spaced, since such a case arrived after the last height began. Full blocks do not: 1,500 bugs at once
-make six in 0.9 s, where they took 2.2.
+### Where the time went
 
-On real processes it costs nothing that we can see. `split-committee` with 6,500 hosts on 32 cores, three runs of each in turn, none late:
+A case that just misses a height waits for that height or the gap, whichever is longer, and then for its own. So the gap was not the main trouble. Traces showed heights of 400 to 790 ms:
 
-| | Worst to confirm, ms | Worst last host | Blocks |
+- **Members began at different times.** Each kept its own account of the gap. In one run 19 had voted, and waited 380 ms for the other two.
+- **Late prevotes split round 1.** Members with every proof voted at once. Those that waited for a proof heard the traitors' first prevotes meanwhile, and made a larger union.
+- **A split round ran two timeouts,** even when every prevote was in and there was no polka.
+
+### What we tried
+
+Each row adds to the last. `slow` at 20 a second, spaced, on seeds that we tuned on:
+
+| Rule | Seeds | Worst of a run, ms: median, worst | |
 |---|---|---|---|
-| Before | 784, 548, 508 | 1,012, 872, 786 | 111, 126, 114 |
-| After | 537, 563, 512 | 821, 868, 795 | 111, 119, 116 |
+| A member that sees f+1 vote does not wait for its own gap | 60 | 840, 1,038 | Kept |
+| The gap runs from when the last height *began*, and a full block has none | 120 | 825, 1,029 | Kept. It replaces the first fix |
+| A first prevote that comes after round 0 adds nothing to the union | 120 | 631, 924 | Kept |
+| f+1 precommits for nothing end the wait for a polka | 800 | 632, 950 | Kept: it helps against `partial` |
+| A round ends once it has a polka and one precommit for nothing | 200 | 636, 927 | Taken out again: traitors have such votes for free |
+| A round ends once every prevote is in and there is no polka | 700 | 630, 978 | Kept |
+| Round 2 proposes what f+1 prevoted in round 1 | 700 | 630, 873 | Kept |
 
-**It makes late confirmations rarer, and does not end them.** A second reader ran `slow` at 20 a second on 200 seeds: 34 were late before (1,302 ms at worst), **7 are now** (1,141),
-and none is without spacing (994). So the eight seeds of the test guard the fix, and do not show that the deadline holds. A whole gap and then a height of several rounds is more than a second.
-A shorter gap would load the fleet with more blocks, and we have not measured that trade at 40,000 hosts. None of this applies at the default `push_time_ms`, which has no gap.
+Leaving round 1 at once, as we do round 0, left locks hidden and took 1,284 ms. The rule of f+1 in *every* later round let members swap sides until round 9.
+We did not try a shorter gap, which makes more blocks, or one that gives way after a slow height: the worst case is a quick height, a gap, and then the slow one.
+
+### What we got wrong on the way
+
+- **We tuned on two kinds of traitor, and fresh seeds of a third were late in 118 runs of 300.** We had ended a round as soon as no polka was possible, so members counted different
+  prevotes, split round 2, and reached a leader. A `censor` then left the case out, and all followed it, as they always would have. Now the round waits for every prevote,
+  and before round 8 nobody follows a leader who leaves out what a quorum has just prevoted.
+- **At first a member defended all that it had proposed itself.** Random seed 123164 took 1,202 ms: two correct members had lost their disks in turn and been convicted, so
+  nobody fetched a case that only they held, and they refused every leader. That a convict's entries are never fetched is still so, and costs such a height a led round.
+- **A second reader wrote new traitors** for the new rules. One made 5 runs of 100 late where the old code had none, and cost the rule above its place. Others
+  delay the old code and the new by seconds: see [view changes](view-changes.md).
+
+### On fresh seeds
+
+At "Refuse a leader only...", none of 300 fresh seeds was late for any of the seven kinds of traitor, at 2 or 20 bugs a second with blocks spaced. The worst took 880 ms.
 
 ## Three smaller things
 
