@@ -98,8 +98,12 @@ def write_shard(work, seed, service, bug, index, count):
     path.write_bytes(pickle.dumps(list(rows)))
 
 
-def catch(work, seed, service, bug):
-    """A request that trips this bug and no other."""
+def catches(work, service, r, draws, bug):
+    """Yields requests that trip this bug and no other."""
     others = [Oracle(work, service, b) for b in inputs(service).BUGS if b != bug]
-    found = variants(work, service, random.Random(f"{seed} catch {bug}"), 1000, bug, {"anywhere": 1})
-    return next(data for _, data in found if not any(o.reports(data) for o in others))
+    found = variants(work, service, r, draws, bug, {"anywhere": 1})
+    return (data for _, data in found if not any(o.reports(data) for o in others))
+
+
+def catch(work, seed, service, bug):
+    return next(catches(work, service, random.Random(f"{seed} catch {bug}"), 1000, bug))
