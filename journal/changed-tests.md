@@ -182,3 +182,19 @@ Read by someone who wrote none of it. No load, fault, seed or deadline changed.
 That fix moves only the time at which a member first proposes, so it cannot touch safety. Seven kinds of traitor, with 20 bugs a second, got at most 25 blocks
 in 10 s. But **a backlog is no longer spaced**, once it is a gap old and more than a block's 256 entries: 1,500 bugs at once made six blocks in 0.9 s, which
 had taken 2.2 s. To keep that up would take some 570 true bugs a second (reasoned).
+
+## Quicker rounds, and far pointers
+
+Every change to a test since a004ad1, read by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| Seeds from 1,000,000,000 draw a push time, in the simulator, its tests and `scripts/million-seeds` | They only add. The draw is made for those seeds alone, so the others are dealt as before |
+| `a_whole_gap_and_then_three_rounds...` | It only adds. It has the lab's traitors on 16 seeds, and says nothing of [other tactics](review.md#quicker-rounds-from-a-traitors-side) |
+| `pressure` takes `--first` and `--spaced` | Accepted: the same runs by default |
+| `evasions.rs` probes with one more bit set, and `parity.rs` shares `lines_with` | As strict as before, by an earlier second reader |
+| `far.rs`, `spills.rs`, a very long function in `building.rs`, and two more sets in the blind trial | They only add |
+| The guard's benchmark times again 25 s later | Accepted: the row at 5 s stays. The later row is **easier**, and is not to be compared with older figures |
+
+The reader of this table changed the audit's `evidence_private`. Liars now ask every host on their machine for two cases that they may not have, and one that they may. A host that
+refuses the last fails, and so does a run in which nobody asked. The old condition stands, and `short` plants both new breaches. Nobody else has read that change yet.

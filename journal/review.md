@@ -190,3 +190,26 @@ So the worst case fell by a third at best, and **the cheaper cases rose**, since
 | Words written in a new place each time | 108, 110 | 328, 353 |
 | `memcpy` from an overflow full of gaps | 63, 63 | 244, 245 |
 | The dearest of five other library calls | 156, 196 | 282, 286 |
+
+## Quicker rounds, from a traitor's side
+
+A reader who wrote none of it attacked 7e0b0a2 and 8b41d77, which let members leave a round sooner, refuse a leader who leaves a case out, and space heights from when they began.
+
+**No fork, endless stall or split lock was found**, and no state that is unbounded or that a restart must not lose. `rules.rs` is untouched, and the model already lets a member leave any step at any time.
+Spacing held: at most 14 blocks in 5 s. But traitors supply f of the votes that end a round early, so they have new ways to cost time.
+
+These tactics were scratch code in the simulator, and see each vote as it is sealed. None equivocates. There are 31 seats and two true bugs a second from the traitors.
+Each cell is the runs that were late, and the worst confirmation in ms.
+
+| Ten traitors | Runs | At a004ad1 | At 8b41d77 |
+|---|---|---|---|
+| Precommit nothing at once, and show their prevotes to half | 100 | 0; 752 | **5; 1,187** |
+| ... with blocks spaced | 100 | 0; 997 | **5; 1,182** |
+| ... with no bugs of their own | 30 | 0; 133 | 0; 185 |
+| Name a fresh true bug in each round, which half are given, and show their prevotes to half. The leaders are correct | 40 | **20; 1,323** | **26; 1,701** |
+| ... which four are given, and they lead in turn | 10 | **10; 29,942** | **10; 20,827** |
+| The lab's `slow`, at 20 a second, with blocks spaced | 40 | 0; 954 | 0; 816 |
+
+In the first row the median fell, from 539 to 378. Without the rule that f+1 precommits for nothing end the wait for prevotes, that row had none late and the second had two,
+but the lab's `partial` went from 814 to 902. Without the refusal of leaders, the fourth row had 18 late. Those were tried on the same seeds.
+The fifth row is the old limit that the threat model admits. It takes no fine timing, only a true bug for each round, and it lasts until a correct member leads.
