@@ -193,6 +193,9 @@ Every change to a test since a004ad1, read by someone who wrote none of them.
 | `a_whole_gap_and_then_three_rounds...` | It only adds. It has the lab's traitors on 16 seeds, and says nothing of [other tactics](review.md#quicker-rounds-from-a-traitors-side) |
 | `pressure` takes `--first` and `--spaced` | Accepted: the same runs by default |
 | `evasions.rs` probes with one more bit set, and `parity.rs` shares `lines_with` | As strict as before, by an earlier second reader |
+| `a_leader_who_leaves_a_case_out...`, and seed 123164 | They only add. Each pins seeds that once failed, so a change of timing can leave them testing nothing |
+| `cabal/bait.rs` and its test | They only add: `baits` is 0 elsewhere, and draws no number. It is this reader's tactic, in another's code. Its author saw 8 of its 20 seeds late without the fix. It does not assert that a led round is reached |
+| `a_missing_check_is_one_bug...` has a third reader, `evasions.c` a cursor, and the test of impossible modules a fourth row | Stricter: the old two pairs and three rows are still there, with the same inputs |
 | `far.rs`, `spills.rs`, a very long function in `building.rs`, and two more sets in the blind trial | They only add |
 | The guard's benchmark times again 25 s later | Accepted: the row at 5 s stays. The later row is **easier**, and is not to be compared with older figures |
 

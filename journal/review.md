@@ -195,21 +195,26 @@ So the worst case fell by a third at best, and **the cheaper cases rose**, since
 
 A reader who wrote none of it attacked 7e0b0a2 and 8b41d77, which let members leave a round sooner, refuse a leader who leaves a case out, and space heights from when they began.
 
-**No fork, endless stall or split lock was found**, and no state that is unbounded or that a restart must not lose. `rules.rs` is untouched, and the model already lets a member leave any step at any time.
-Spacing held: at most 14 blocks in 5 s. But traitors supply f of the votes that end a round early, so they have new ways to cost time.
+**No fork or split lock was found**, and no state that is unbounded or that a restart must not lose. `rules.rs` is untouched, and the model already lets a member leave any step at any time.
+Spacing held: at most 14 blocks in 5 s. Two faults cost time:
 
-These tactics were scratch code in the simulator, and see each vote as it is sealed. None equivocates. There are 31 seats and two true bugs a second from the traitors.
-Each cell is the runs that were late, and the worst confirmation in ms.
+- **A correct leader did not end a height**, before these changes too. Traitors name a true bug early and never prove it, so the wait for its proof runs out. Then they give it to the next leader alone,
+  and nobody follows. That lasted as long as they had bugs. Members now ask the leader first, and wait afresh (3c61ea3).
+- **Traitors' precommits for nothing are free**, and one of them made a member with a polka leave its round. With them 5 of 100 runs were late, where none had been. That rule is gone.
 
-| Ten traitors | Runs | At a004ad1 | At 8b41d77 |
+The reader missed a third, which the random seeds found: members refused a leader over a case that nobody could fetch (43ff562).
+
+The tactics below were scratch code in the simulator, but for the third, which is now `cabal/bait.rs`. They see each vote as it is sealed, and none equivocates. There are 31 seats, and but for the third
+the traitors also release two true bugs a second. Each cell is the runs that were late, and the worst confirmation in ms, on seeds that chose no fix.
+
+| Ten traitors | Runs | At a004ad1 | At abe0a21 |
 |---|---|---|---|
-| Precommit nothing at once, and show their prevotes to half | 100 | 0; 752 | **5; 1,187** |
-| ... with blocks spaced | 100 | 0; 997 | **5; 1,182** |
-| ... with no bugs of their own | 30 | 0; 133 | 0; 185 |
-| Name a fresh true bug in each round, which half are given, and show their prevotes to half. The leaders are correct | 40 | **20; 1,323** | **26; 1,701** |
-| ... which four are given, and they lead in turn | 10 | **10; 29,942** | **10; 20,827** |
-| The lab's `slow`, at 20 a second, with blocks spaced | 40 | 0; 954 | 0; 816 |
+| Precommit nothing at once, and show their prevotes to half | 100 | **1; 1,190** | **1; 1,022** |
+| ... with blocks spaced | 100 | **1; 1,028** | **1; 1,027** |
+| Bait correct leaders with 20 bugs | 40 | **15; 7,996** | 0; 516 |
+| Name a fresh true bug in each round, and show their prevotes to half. Half are given the bug, and the leaders are correct | 40 | **19; 1,340** | **6; 1,507** |
+| ... four are given it, and they also precommit nothing | 40 | **40; 4,212** | 0; 738 |
+| ... four are given it, and the traitors lead in turn | 10 | **10; 30,698** | **10; 21,357** |
 
-In the first row the median fell, from 539 to 378. Without the rule that f+1 precommits for nothing end the wait for prevotes, that row had none late and the second had two,
-but the lab's `partial` went from 814 to 902. Without the refusal of leaders, the fourth row had 18 late. Those were tried on the same seeds.
-The fifth row is the old limit that the threat model admits. It takes no fine timing, only a true bug for each round, and it lasts until a correct member leads.
+The last row takes no fine timing, only a true bug for each round, and runs to round 23, the first with a correct leader. It is not mended.
+Nor does the wait for a leader's proof grow with the round, so a proof that always takes over a round trip and 48 ms would still defeat a leader (reasoned).
