@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use cordon_host::committee::leader;
+use cordon_host::committee::leader_by_turn;
 use cordon_host::{LoggedBlock, Message, Timeline, Waiting};
 use cordon_ledger::{Chain, Epoch, Height, HostId, LogIndex, Round};
 use serde::Serialize;
@@ -52,7 +52,8 @@ pub(crate) fn status(agent: &Agent) -> Status {
         let status = host.status();
         let round = status.round.unwrap_or_default();
         let mut leaders = committee.clone();
-        leaders.rotate_left(leader(chain.committee(), chain.height().next(), round).index());
+        leaders
+            .rotate_left(leader_by_turn(chain.committee(), chain.height().next(), round).index());
         let (paused, paused_because) = (status.waiting.is_some(), status.waiting);
         MemberStatus {
             leader: leaders[0],

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time};
+use cordon_ledger::{
+    Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Ticket, Time,
+};
 
 use crate::batches::Batches;
 use crate::choice::{self, Choice, Named};
+use crate::leaders::Leaders;
 use crate::motions::Peers;
 use crate::pace::Pace;
 use crate::pool::Pool;
@@ -22,6 +25,7 @@ pub(crate) struct Agreement {
     rules: Rules,
     pace: Pace,
     named: Named,
+    leaders: Leaders,
     batches: Batches,
     /// The batches handed to the driver in this round.
     proposed: Vec<Digest>,
@@ -52,6 +56,7 @@ impl Agreement {
             rules: Rules::new(seats, me),
             pace: Pace::new(seats, cx.now),
             named: Named::default(),
+            leaders: Leaders::default(),
             batches: Batches::default(),
             proposed: Vec::new(),
             to_tally: BTreeSet::new(),
@@ -103,6 +108,10 @@ impl Agreement {
         self.rules.round()
     }
 
+    pub fn leads(&self, cx: Context) -> bool {
+        self.leaders.of(cx, self.round()) == Some(self.me)
+    }
+
     pub fn has_voted(&self) -> bool {
         self.voice.has_voted()
     }
@@ -146,9 +155,8 @@ impl Agreement {
             let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
-                let leader = choice::leader(cx.chain.committee(), cx.chain.height().next(), round);
-                if phase == Phase::Prevote && choice::is_led(round) && seat == leader {
-                    pool.ask_first(cx, seat, batch);
+                if phase == Phase::Prevote && self.leaders.of(cx, round) == Some(seat) {
+                    pool.ask_first(cx, seat, batch, self.pace.grace(cx));
                 }
                 // Others have made their union by now. What comes this late would only split it.
                 if round > Round(0) || self.round() == Round(0) {
@@ -183,7 +191,7 @@ impl Agreement {
     }
 
     pub fn on_polka(&mut self, cx: Context, seat: Seat, polka: &Polka, pool: &mut Pool) {
-        if self.rules.polkas().any(|(round, _)| round == polka.round)
+        if self.rules.polka_of(polka.round).is_some()
             || !polka.batch.is_well_formed()
             || self.forgers.contains(&seat)
         {
@@ -205,6 +213,10 @@ impl Agreement {
         self.rules.add_polka(round, head, &polka.prevotes);
     }
 
+    pub fn on_ticket(&mut self, cx: Context, seat: Seat, round: Round, ticket: Ticket) {
+        self.leaders.on_ticket(cx, self.round(), seat, round, ticket);
+    }
+
     /// The oldest unsealed vote is on the disk. This is the only place where a vote is sealed.
     pub fn on_synced(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
         let Some(intent) = self.voice.unsynced.pop_front() else { return };
@@ -216,6 +228,7 @@ impl Agreement {
         self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
         self.voice.on_sealed(intent, seal);
+        self.leaders.draw(cx, self.me, key, round.next());
         self.broadcast(cx, head.is_some() && self.contested, out);
     }
 
@@ -223,9 +236,12 @@ impl Agreement {
         // A traitor can complete a polka at one member alone. Passing it on keeps that member's
         // lock from being a secret that splits the next round.
         let best = self.rules.polkas().max().filter(|_| with_polka);
+        let height = cx.chain.height().next();
         if let Some(polka) = best.and_then(|(round, head)| self.polka(cx, round, head)) {
-            let height = cx.chain.height().next();
             out.push(Output::to_others(cx, Message::Polka { height, polka }));
+        }
+        if let Some((round, ticket)) = self.leaders.own() {
+            out.push(Output::to_others(cx, Message::Ticket { height, round, ticket }));
         }
         out.push(Output::to_others(cx, Message::Ballot(self.voice.speak(cx))));
     }
@@ -259,7 +275,7 @@ impl Agreement {
             return false;
         }
         self.rules.advance_to(self.pace.round_of_plurality(cx));
-        if self.pace.enter(self.round(), cx.now) {
+        if self.pace.enter(cx, self.round()) {
             self.proposed.clear();
             let has_polka = |head| self.rules.polkas().any(|polka| polka.1 == head);
             self.batches.enter(self.rules.round(), has_polka);
@@ -308,7 +324,7 @@ impl Agreement {
 
     fn propose(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
         let deadline = self.pace.proposal_deadline(cx);
-        match self.choose(cx, pool, peers, deadline) {
+        match self.choose(cx, pool, peers) {
             Choice::Propose(_) if self.abstains && self.round() == Round(0) => {
                 self.rules.give_up_step()
             }
@@ -321,19 +337,20 @@ impl Agreement {
         }
     }
 
-    fn choose(&self, cx: Context, pool: &Pool, peers: &Peers, deadline: Time) -> Choice {
+    fn choose(&self, cx: Context, pool: &Pool, peers: &Peers) -> Choice {
         let (round, best) = (self.round(), self.rules.polkas().max());
-        let leader = choice::leader(cx.chain.committee(), cx.chain.height().next(), round);
         let follow =
             |head| self.batches.get(head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
         let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
-        if choice::is_led(round) && leader != self.me && !settled {
+        let (leader, deadline) = (self.leaders.of(cx, round), self.pace.leader_deadline(cx));
+        if let Some(leader) = leader.filter(|&leader| leader != self.me && !settled) {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
                 Some((Some(head), _)) if self.is_censored(cx, head) => {}
                 Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => {
                     return follow(head);
                 }
-                None if cx.now < deadline && self.expects(cx, peers, leader) => {
+                // Even one that was tardy: it may have been waiting for the last leader.
+                None if cx.now < deadline && peers.is_useful(cx, leader) => {
                     return Choice::Wait(deadline);
                 }
                 _ => {}
@@ -345,7 +362,7 @@ impl Agreement {
             None if round == Round(0) && cx.now < self.begins && !self.pace.has_begun(cx) => {
                 Choice::Wait(self.begins)
             }
-            None if round == Round(0) => choice::own(cx, pool),
+            None if round == Round(0) || leader == Some(self.me) => choice::own(cx, pool),
             None if round == Round(2)
                 && let Some(choice) =
                     choice::common(cx, pool, self.prevoted(Round(1)), entered) =>
@@ -383,11 +400,8 @@ impl Agreement {
     /// Follows a polka whatever this member prevoted, or else gives up on one in time.
     fn precommit(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
         let round = self.round();
-        let polka = self.rules.polkas().find(|polka| polka.0 == round);
-        match polka
-            .and_then(|(_, head)| self.batches.get(head))
-            .map(|b| choice::checked(cx, pool, b))
-        {
+        let polka = self.rules.polka_of(round).and_then(|head| self.batches.get(head));
+        match polka.map(|batch| choice::checked(cx, pool, batch)) {
             Some(Choice::Propose(batch)) => self.hand_to_driver(cx, &batch),
             Some(Choice::Wait(until)) => return self.wake_at(until),
             _ => {}
@@ -425,8 +439,7 @@ impl Agreement {
     fn knows_outcome(&self, cx: Context, peers: &Peers) -> bool {
         let round = self.round();
         let known = self.rules.votes(round, Phase::Prevote).filter(|vote| !peers.lies(vote.0));
-        known.count() == cx.chain.committee().size()
-            && !self.rules.polkas().any(|polka| polka.0 == round)
+        known.count() == cx.chain.committee().size() && self.rules.polka_of(round).is_none()
     }
 
     fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {
@@ -439,10 +452,14 @@ impl Agreement {
             return true;
         }
         let Some(deadline) = self.pace.vote_deadline(cx, Phase::Precommit) else { return false };
+        // A quorum has precommitted. The rest can tell of no lock but on this round's polka, and
+        // if they complete a certificate it still counts.
+        let all_told = self.rules.polka_of(self.round()).is_some()
+            && self.rules.step() == Step::Precommit
+            || self.yet_to_vote(cx, peers, Phase::Precommit) == 0;
         // Late rounds run their full time. A committee that is half connected would otherwise go
         // through thousands, and keep the votes of them all.
-        let all_in = !self.pace.is_patient() && self.yet_to_vote(cx, peers, Phase::Precommit) == 0;
-        all_in || self.has_come(cx, Phase::Precommit, deadline)
+        (all_told && !self.pace.is_patient()) || self.has_come(cx, Phase::Precommit, deadline)
     }
 
     fn has_come(&mut self, cx: Context, phase: Phase, deadline: Time) -> bool {

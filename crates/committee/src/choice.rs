@@ -9,27 +9,16 @@
 //!   members apart, and a traitor must spend a true, fresh bug to split one round.
 //! - **Round 2** first tries what f+1 seats prevoted in round 1, which leaves out such a bug
 //!   if only traitors hold it. Only once, since members can swap sides on that rule for ever.
-//! - **Rounds 3, 5, 7...** follow a leader, which is what guarantees an end. A leader who says
-//!   nothing costs one timeout, and then the round goes on without it. One who leaves out
-//!   what a quorum has just proposed is not followed.
+//! - **From round 3** they follow a leader, which is what brings an end: see `leaders`. Unless
+//!   there is a polka it proposes all that it has, so a new case need not wait for another height.
+//!   One who says nothing costs one timeout, and then the round goes on without it. One who
+//!   leaves out what a quorum has just proposed is not followed.
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Batch, Committee, Context, Entry, Height, Round, Seat, Time};
+use cordon_ledger::{Batch, Context, Entry, Round, Time};
 
 use crate::pool::Pool;
-
-const FIRST_LED_ROUND: u32 = 3;
-
-pub fn is_led(round: Round) -> bool {
-    round.0 >= FIRST_LED_ROUND && round.0 % 2 == 1
-}
-
-/// Who leads the first led round from `round` on.
-pub fn leader(committee: &Committee, height: Height, round: Round) -> Seat {
-    let turn = round.0.saturating_sub(FIRST_LED_ROUND).div_ceil(2);
-    Seat(((height.0 + u64::from(turn)) % committee.size() as u64) as u8)
-}
 
 pub(crate) enum Choice {
     Propose(Batch),

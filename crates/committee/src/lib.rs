@@ -4,10 +4,11 @@
 //! |---|---|
 //! | `rules` | Malachite's driver: Tendermint's votes and locks, which are all that safety rests on |
 //! | `choice` | what to propose, so that members agree without a leader |
+//! | `leaders` | who leads when that has failed |
 //! | `pace` | when to give up on a round |
 //! | `batches` | what the hashes in votes stand for |
 //! | `voice` | this member's own votes, and repeating them |
-//! | `agreement` | one height, from those five |
+//! | `agreement` | one height, from those six |
 //! | `pool` | the entries that this member has checked for itself |
 //! | `spacing` | how soon the next height may begin |
 //! | `motions` | who is dead or lying, and when the term is over |
@@ -16,6 +17,7 @@
 mod agreement;
 mod batches;
 mod choice;
+mod leaders;
 mod malachite;
 mod member;
 mod motions;
@@ -27,11 +29,11 @@ mod voice;
 
 use cordon_ledger::{
     Batch, Block, Case, Context, Digest, Entry, Height, HostId, Module, Phase, Quorum, Round, Seal,
-    Seat,
+    Seat, Ticket,
 };
 use serde::{Deserialize, Serialize};
 
-pub use choice::{is_led, leader};
+pub use leaders::{is_drawn, leader_by_turn};
 pub use member::{Member, Term};
 pub use pace::timeout;
 pub use spacing::Spacing;
@@ -52,6 +54,12 @@ pub enum Message {
         motions: Vec<(Entry, Seal)>,
     },
     Accuse(Equivocation),
+    /// My ticket to lead this round.
+    Ticket {
+        height: Height,
+        round: Round,
+        ticket: Ticket,
+    },
 }
 
 /// A member's latest votes at one height. Each ballot repeats the last, which repairs loss.

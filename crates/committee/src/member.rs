@@ -115,6 +115,11 @@ impl Member {
         self.agreement.round()
     }
 
+    /// Whether it leads its round, as far as it knows.
+    pub fn leads(&self, cx: Context) -> bool {
+        self.agreement.leads(cx)
+    }
+
     pub fn has_voted(&self) -> bool {
         self.agreement.has_voted()
     }
@@ -235,6 +240,11 @@ impl Member {
             }
             Message::Polka { height, polka } if height == next => {
                 self.agreement.on_polka(cx, seat, &polka, &mut self.pool);
+            }
+            Message::Ticket { height, round, ticket }
+                if height == next && !self.peers.lies(seat) =>
+            {
+                self.agreement.on_ticket(cx, seat, round, ticket);
             }
             Message::WantProofs(entries) => {
                 for entry in entries.into_iter().take(PROOFS_PER_ASK_MAX) {

@@ -28,6 +28,8 @@ pub(crate) struct Pace {
     tardy: Vec<bool>,
     round: Round,
     entered: Time,
+    /// When it would have entered, had it waited out the last round's precommits.
+    due: Time,
     /// When a quorum was first seen past each phase of the round.
     passed: [Option<Time>; 2],
 }
@@ -35,7 +37,7 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn new(seats: usize, now: Time) -> Self {
         let (positions, tardy) = (vec![None; seats], vec![false; seats]);
-        Self { positions, tardy, round: Round(0), entered: now, passed: [None; 2] }
+        Self { positions, tardy, round: Round(0), entered: now, due: now, passed: [None; 2] }
     }
 
     /// The wait for votes of `phase` has run out.
@@ -86,10 +88,12 @@ impl Pace {
     }
 
     /// Whether `round` is new.
-    pub fn enter(&mut self, round: Round, now: Time) -> bool {
+    pub fn enter(&mut self, cx: Context, round: Round) -> bool {
         let new = round != self.round;
         if new {
-            (self.round, self.entered, self.passed) = (round, now, [None; 2]);
+            let passed = self.passed[Phase::Precommit as usize].unwrap_or(cx.now);
+            self.due = cx.now.max(passed + self.timeout(cx));
+            (self.round, self.entered, self.passed) = (round, cx.now, [None; 2]);
         }
         new
     }
@@ -102,9 +106,21 @@ impl Pace {
         timeout(cx.chain.fleet().charter().round_trip, self.round)
     }
 
-    /// How long to wait for a leader, or for something to propose.
+    /// How much longer than usual to wait for a leader's proofs. It grows in late rounds, or inputs
+    /// that are always slow to fetch or replay would defeat every leader.
+    pub fn grace(&self, cx: Context) -> Time {
+        if self.is_patient() { self.timeout(cx) } else { Time::ZERO }
+    }
+
+    /// How long to wait for something to propose.
     pub fn proposal_deadline(&self, cx: Context) -> Time {
         self.entered + self.timeout(cx)
+    }
+
+    /// Traitors can let some members leave a round early while the next leader waits it out. Those
+    /// must not give up on it for that.
+    pub fn leader_deadline(&self, cx: Context) -> Time {
+        self.due + self.timeout(cx)
     }
 
     /// When to stop waiting for more votes of `phase`. No timer runs until a quorum has voted,

@@ -151,13 +151,13 @@ impl Pool {
         }
     }
 
-    /// A leader has proposed `batch`, so the wait for its proofs starts again. Traitors could
-    /// otherwise use it up beforehand, by naming an entry early and never proving it.
-    pub fn ask_first(&mut self, cx: Context, leader: Seat, batch: &Batch) {
+    /// A leader has proposed `batch`, so the wait for its proofs starts again, after `grace`. Traitors
+    /// could otherwise use it up beforehand, by naming an entry early and never proving it.
+    pub fn ask_first(&mut self, cx: Context, leader: Seat, batch: &Batch, grace: Time) {
         for entry in batch.entries() {
             if let Some(wanted) = self.wanted.get_mut(entry) {
                 wanted.sources.sort_by_key(|&seat| seat != leader);
-                (wanted.since, wanted.ask_at, wanted.asks) = (cx.now, cx.now, 0);
+                (wanted.since, wanted.ask_at, wanted.asks) = (cx.now + grace, cx.now, 0);
                 self.ask_at = Some(cx.now);
             }
         }

@@ -153,6 +153,10 @@ impl Rules {
         self.driver.polka_certificates().iter().map(|polka| (ours(polka.round), polka.value_id))
     }
 
+    pub fn polka_of(&self, round: Round) -> Option<Digest> {
+        self.polkas().find(|polka| polka.0 == round).map(|polka| polka.1)
+    }
+
     pub fn polka_seals(&self, round: Round, head: Digest) -> impl Iterator<Item = (Seat, Seal)> {
         let polka = self.driver.polka_certificate(theirs(round), &head);
         polka

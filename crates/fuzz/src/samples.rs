@@ -64,7 +64,9 @@ fn ballot(round: u32, phase: Phase, bug: Option<u8>) -> Message {
 }
 
 fn agreement(members: &[HostId]) -> Vec<Conversation> {
-    use committee::Message::{Accuse, Beat, Polka as ShowPolka, Proof as Prove, WantProofs};
+    use committee::Message::{
+        Accuse, Beat, Polka as ShowPolka, Proof as Prove, Ticket, WantProofs,
+    };
     let all = |message: Message| members.iter().map(|&m| (m, message.clone())).collect::<Vec<_>>();
     let says = |message| vec![(members[0], Message::Committee(message))];
     let admit = vec![(HostId(9), Message::Intake(intake::Message::Case(case(1))))];
@@ -83,6 +85,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         says(Prove(other, Proof::Case(case(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),
+        all(Message::Committee(Ticket { height, round: Round(4), ticket: Default::default() })),
     ];
     let motions = [
         says(Accuse(Equivocation { seat, height, round, phase, votes })),

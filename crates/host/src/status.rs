@@ -16,6 +16,8 @@ pub struct Status {
     /// For a member: the round that it is in.
     pub round: Option<Round>,
     /// Entries that this member has checked and that are not in the log yet.
+    /// Whether it leads that round, as far as it knows.
+    pub leads: bool,
     pub pending: usize,
     pub queued: usize,
     pub pursuing: usize,
@@ -69,6 +71,7 @@ impl Host {
             presence,
             waiting,
             round: self.member.as_ref().map(Member::round),
+            leads: self.member.as_ref().is_some_and(|member| member.leads(cx)),
             pending: self.member.as_ref().map_or(0, Member::pending),
             queued: self.intake.queued(),
             pursuing: self.intake.pursuing(),

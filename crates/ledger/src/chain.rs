@@ -173,6 +173,12 @@ impl Chain {
         Statement::Vote { epoch, height, round, phase, head }
     }
 
+    /// What a ticket to lead this round of the next height is drawn on. It has the log's last
+    /// hash in it, so nobody can choose a key that will win.
+    pub fn lottery(&self, round: Round) -> Digest {
+        Digest::of("cordon lottery", &(self.last().1, round))
+    }
+
     /// Checks the certificates of the blocks that come next, all in one batch.
     ///
     /// Stops after a block that may change the committee: install what is returned, then call

@@ -20,6 +20,7 @@ mod rotation;
 mod services;
 mod shuffle;
 mod statement;
+mod ticket;
 
 pub use block::{Batch, Block};
 pub use budget::Budget;
@@ -38,6 +39,7 @@ pub use rotation::Nominee;
 pub use services::{Build, Module, Service, Services};
 pub use shuffle::Shuffle;
 pub use statement::{Phase, Statement};
+pub use ticket::Ticket;
 
 /// What every part of the protocol is told at each step.
 #[derive(Clone, Copy)]

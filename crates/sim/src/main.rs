@@ -10,7 +10,9 @@ use clap::Parser;
 use cordon_sim::Broken;
 use cordon_sim::chaos::Chaos;
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
-use cordon_sim::pressure::{TRAITORS, Traitors, Worst, bugs_at_once, spaced_stream, stream};
+use cordon_sim::pressure::{
+    TRAITORS, Traitors, Worst, bugs_at_once, spaced_stream, straddled, stream,
+};
 use cordon_sim::sweep::{judge, sweep};
 use rayon::prelude::*;
 
@@ -54,6 +56,13 @@ enum Command {
         /// Space the blocks of each stream as far apart as they can be.
         #[arg(long)]
         spaced: bool,
+    },
+    /// Time catches while ten traitors spend true bugs on every round. Some will be late.
+    Straddle {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value = "100")]
+        seeds: NonZero<u64>,
     },
     /// Time an outbreak that meets a handover, with ten traitors in each committee.
     Handover {
@@ -105,26 +114,40 @@ fn main() -> ExitCode {
         }
         Command::Handover { first, seeds } => {
             let seeds = first..first.saturating_add(seeds.get());
-            tail("Nobody restarted", seeds.clone(), Restarts::None)
-                & tail("Nominees restarted", seeds, Restarts::Nominees)
+            let run = |restarts| move |seed| Ok(vec![outbreak_at_handover(restarts, seed)?]);
+            tail("Nobody restarted", &seeds, run(Restarts::None))
+                & tail("Nominees restarted", &seeds, run(Restarts::Nominees))
+        }
+        Command::Straddle { first, seeds } => {
+            let seeds = first..first.saturating_add(seeds.get());
+            tail("Not spaced", &seeds, |seed| straddled(false, seed))
+                & tail("Spaced", &seeds, |seed| straddled(true, seed))
         }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 /// Prints how long confirmation took. Returns whether it always met its deadline.
-fn tail(name: &str, seeds: Range<u64>, restarts: Restarts) -> bool {
-    let run = |seed| match outbreak_at_handover(restarts, seed) {
-        Ok(confirmed) => Ok((confirmed.as_millis(), seed)),
+fn tail(
+    name: &str,
+    seeds: &Range<u64>,
+    run: impl Fn(u64) -> Result<Vec<Duration>, Broken> + Sync,
+) -> bool {
+    let run = |seed| match run(seed) {
+        Ok(waits) => Ok(waits.iter().map(|wait| (wait.as_millis(), seed)).collect()),
         Err(broken) => Err(format!("seed {seed}: {broken:?}")),
     };
-    let times: Result<Vec<_>, _> = seeds.into_par_iter().map(run).collect();
-    let Ok(mut times) = times.inspect_err(|how| println!("{name}: {how}")) else { return false };
+    let runs: Result<Vec<Vec<_>>, _> = seeds.clone().into_par_iter().map(run).collect();
+    let Ok(runs) = runs.inspect_err(|how| println!("{name}: {how}")) else { return false };
+    let mut times = runs.concat();
     times.sort();
     let at = |percent| times[(times.len() - 1) * percent / 100];
     let ((median, _), (p99, _), (worst, seed)) = (at(50), at(99), at(100));
     let late = times.iter().filter(|time| time.0 > 1000).count();
-    println!("{name}: median {median} ms, p99 {p99}, worst {worst} (seed {seed}), {late} late");
+    let all = times.len();
+    println!(
+        "{name}: median {median} ms, p99 {p99}, worst {worst} (seed {seed}), {late} of {all} late"
+    );
     late == 0
 }
 

@@ -48,6 +48,9 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Committee(Polka { height, polka }) => {
             format!("Polka #{height} r{} {}", polka.round, batch(&polka.batch))
         }
+        Message::Committee(Ticket { height, round, ticket }) => {
+            format!("Ticket #{height} r{round} {:016x}", ticket.number().unwrap_or(u64::MAX))
+        }
         Message::Committee(WantProofs(all)) => {
             format!("WantProofs {}", list(all.iter().map(entry)))
         }

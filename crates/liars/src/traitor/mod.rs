@@ -44,8 +44,7 @@ impl Traitor {
 
     /// A stalling leader says nothing from when its round begins until the round is over.
     fn stalls(&self, scene: &Scene) -> bool {
-        self.treason == Treason::Stall
-            && scene.host.status().round.is_some_and(|round| leads(scene, round))
+        self.treason == Treason::Stall && scene.host.status().leads
     }
 
     /// Traitors in even seats "prove" what they invented. The rest say nothing, and so are never
@@ -165,9 +164,8 @@ impl Part for Traitor {
 }
 
 fn leads(scene: &Scene, round: Round) -> bool {
-    let (committee, height) = (scene.chain().committee(), scene.chain().height().next());
-    committee::is_led(round)
-        && committee.seat_of(scene.me()) == Some(committee::leader(committee, height, round))
+    let status = scene.host.status();
+    status.leads && status.round == Some(round)
 }
 
 fn just_inside_timeout(scene: &Scene, round: Round) -> Time {

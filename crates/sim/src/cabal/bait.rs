@@ -2,7 +2,7 @@
 //! hand one to each leader in turn, which proposes it in good faith.
 
 use cordon_host::committee::{self, Ballot};
-use cordon_ledger::{Batch, Entry, Phase, Round};
+use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round, Ticket};
 
 use crate::{World, sandbox};
 
@@ -17,9 +17,7 @@ impl World {
         if spent >= self.cabal.tactics.baits || round != Round(spent) {
             return;
         }
-        let seated = self.chain().committee();
-        let [last, next] =
-            [round, round.next()].map(|it| seated.host_of(committee::leader(seated, height, it)));
+        let [last, next] = [round, round.next()].map(|it| self.next_leader(height, it));
         let bug = self.release_bug(&[next]);
         // Round 2 takes what f+1 seats named in round 1. To split it, one member sees that of the first bug.
         let (first, shown) =
@@ -32,5 +30,17 @@ impl World {
                 self.ballot(traitor, height, &[(round, Phase::Prevote, Batch::select(&entries))]);
             self.say(traitor, &shown, &prevote);
         }
+    }
+
+    /// Who leads from `round` on, if traitors draw no tickets. The cabal is lent the others' keys,
+    /// to know that sooner than it could.
+    fn next_leader(&self, height: Height, round: Round) -> HostId {
+        let (seated, round) = (self.chain().committee(), round.max(Round(3)));
+        if !committee::is_drawn(round) {
+            return seated.host_of(committee::leader_by_turn(seated, height, round));
+        }
+        let lottery = self.chain().lottery(round);
+        let number = |&host: &HostId| Ticket::new(&self.term_key(host, height), lottery).number();
+        seated.hosts().filter(|&host| !self.judge.lies(host)).min_by_key(number).expect("2f+1 are")
     }
 }

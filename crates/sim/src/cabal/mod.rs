@@ -4,9 +4,10 @@
 mod bait;
 mod cast;
 mod lies;
+mod straddle;
 mod votes;
 
-use cordon_host::{Host, Message, Protocol, Setup};
+use cordon_host::{Host, Message, Protocol, Setup, committee};
 use cordon_ledger::{HostId, encode};
 use cordon_liars::{Liar, Plot, Role};
 use rand::RngExt;
@@ -32,6 +33,8 @@ pub struct Tactics {
     pub forgery: f64,
     /// How many true bugs it spends as bait for the leaders of one height.
     pub baits: u32,
+    /// Whether it spends true bugs on every round, and keeps back its honest votes.
+    pub straddles: bool,
 }
 
 impl Tactics {
@@ -43,7 +46,7 @@ impl Tactics {
             flattery: rate(),
             revelation: rate(),
             forgery: rate() * 0.3,
-            baits: 0,
+            ..Self::default()
         }
     }
 }
@@ -58,6 +61,7 @@ pub(crate) struct Cabal {
     seals: votes::Seals,
     /// How many of its own true bugs it has spent.
     released: u32,
+    straddle: straddle::Straddle,
 }
 
 impl Cabal {
@@ -115,7 +119,13 @@ impl World {
 
     /// Sends what a liar's honest code wants sent, or something like it.
     pub(crate) fn distort(&mut self, at: usize, to: &[HostId], message: Message) {
-        let Tactics { silence, mutation, .. } = self.cabal.tactics;
+        use committee::Message::{Ballot, Polka, Ticket};
+        let Tactics { silence, mutation, straddles, .. } = self.cabal.tactics;
+        if straddles
+            && matches!(message, Message::Committee(Ballot(_) | Polka { .. } | Ticket { .. }))
+        {
+            return;
+        }
         let mut to = to.to_vec();
         if self.chance(silence) {
             to = if silence < 1.0 { self.some_of(&to) } else { Vec::new() };
@@ -136,10 +146,9 @@ impl World {
 
     /// A correct member has just sealed a vote.
     pub(crate) fn conspire(&mut self, at: usize, message: &Message) {
-        let Message::Committee(cordon_host::committee::Message::Ballot(ballot)) = message else {
-            return;
-        };
+        let Message::Committee(committee::Message::Ballot(ballot)) = message else { return };
         self.bait(ballot);
+        self.straddle(ballot);
         let Tactics { flattery, revelation, forgery, .. } = self.cabal.tactics;
         if self.chance(flattery) {
             self.flatter(self.machines[at].host, ballot);

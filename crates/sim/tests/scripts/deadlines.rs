@@ -1,6 +1,8 @@
 //! In virtual time, so that a slow machine cannot fail them.
 
-use cordon_sim::pressure::{TRAITORS, Traitors, baited, bugs_at_once, spaced_stream, stream};
+use cordon_sim::pressure::{
+    TRAITORS, Traitors, baited, bugs_at_once, spaced_stream, straddled, stream,
+};
 use rayon::prelude::*;
 
 use super::*;
@@ -65,6 +67,18 @@ fn a_correct_leader_ends_a_height_though_its_entries_were_named_long_before() ->
         assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
         Ok(())
     })
+}
+
+/// Not the promise, which these traitors break when they win the lot. With leaders who took turns,
+/// nine catches in ten waited ten seconds or more.
+#[test]
+fn traitors_who_split_every_round_that_they_can_make_few_catches_late() -> Verdict {
+    let runs: Result<Vec<_>, _> =
+        (0..16).into_par_iter().map(|seed| straddled(false, seed)).collect();
+    let mut waits = runs?.concat();
+    waits.sort();
+    assert!(waits[waits.len() * 2 / 3] <= ms(1000) && waits.last() <= Some(&ms(5000)), "{waits:?}");
+    Ok(())
 }
 
 #[test]

@@ -12,8 +12,15 @@ use cordon_ledger::{Height, HostId, Time};
 use cordon_sim::{Broken, Plan, Tactics, Verdict, World, ms};
 
 const PATIENCE: Time = Time::from_secs(30);
-const EVERY_TRICK: Tactics =
-    Tactics { silence: 0.2, mutation: 0.3, flattery: 0.5, revelation: 0.5, forgery: 0.2, baits: 0 };
+const EVERY_TRICK: Tactics = Tactics {
+    silence: 0.2,
+    mutation: 0.3,
+    flattery: 0.5,
+    revelation: 0.5,
+    forgery: 0.2,
+    baits: 0,
+    straddles: false,
+};
 
 /// A fleet whose hosts are all ready. Set `TRACE` to see what happens in it.
 fn fleet(plan: Plan) -> Result<World, Broken> {

@@ -1,0 +1,62 @@
+//! Traitors spend fresh, true bugs on every round, and show their prevotes to a few members only.
+//! Whatever count of prevotes a rule asks for, some members then have it and others do not. That
+//! splits every round which no correct member leads, and takes no fine timing.
+
+use cordon_host::Message;
+use cordon_host::committee::{self, Ballot};
+use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round, Ticket};
+use rand::seq::IndexedRandom;
+
+use crate::{World, sandbox};
+
+#[derive(Default)]
+pub(super) struct Straddle {
+    /// The last round in which the traitors prevoted.
+    through: (Height, Round),
+    /// The bugs that they have spent on that height.
+    spent: Vec<Entry>,
+}
+
+impl World {
+    /// Once for each round, as the first correct member comes to it.
+    pub(super) fn straddle(&mut self, ballot: &Ballot) {
+        let Some(vote) = ballot.votes.last().filter(|_| self.cabal.tactics.straddles) else {
+            return;
+        };
+        let round = if vote.phase == Phase::Prevote { vote.round } else { vote.round.next() };
+        let (height, through) = (ballot.height, self.cabal.straddle.through);
+        if height != self.chain().height().next() || through >= (height, round) {
+            return;
+        }
+        let traitors = self.traitors(height);
+        let mut correct = self.members();
+        correct.retain(|host| !traitors.contains(host));
+        let few: Vec<_> = correct.sample(&mut self.dice, self.plan.f() * 2 / 3).copied().collect();
+        // Two, since those who follow a traitor's lead give its bug away.
+        let fresh =
+            [(); 2].map(|()| Entry::Signature(sandbox::signature(self.release_bug(&traitors))));
+        let straddle = &mut self.cabal.straddle;
+        if through.0 != height {
+            straddle.spent.clear();
+        }
+        let theirs = ballot.batches.iter().flat_map(Batch::entries);
+        let cover: Vec<_> = theirs.chain(&straddle.spent).cloned().collect();
+        straddle.through = (height, round);
+        straddle.spent.extend(fresh.clone());
+        for (traitor, bug) in traitors.into_iter().zip(fresh.iter().cycle()) {
+            let batch = Batch::select(cover.iter().chain([bug]));
+            let prevote = self.ballot(traitor, height, &[(round, Phase::Prevote, batch)]);
+            self.say(traitor, &few, &prevote);
+            self.show_ticket(traitor, height, round.next(), &correct);
+        }
+    }
+
+    /// To all, so that those who never get its prevote wait for it.
+    fn show_ticket(&mut self, traitor: HostId, height: Height, round: Round, to: &[HostId]) {
+        if committee::is_drawn(round) {
+            let ticket = Ticket::new(&self.term_key(traitor, height), self.chain().lottery(round));
+            let message = committee::Message::Ticket { height, round, ticket };
+            self.say(traitor, to, &Message::Committee(message));
+        }
+    }
+}
