@@ -1,4 +1,4 @@
-/* One height, with no leader and no timing (crates/committee: rules.rs and agreement.rs).
+/* One height, with no leader and no timing (crates/committee: rules.rs and agreement/).
  *
  * Checked: no two batches get a certificate, in any rounds.
  *

@@ -10,15 +10,15 @@
 //! - **Round 2** first tries what f+1 seats prevoted in round 1, which leaves out such a bug
 //!   if only traitors hold it. Only once, since members can swap sides on that rule for ever.
 //! - **From round 3** they follow a leader, which is what brings an end: see `leaders`. Unless
-//!   there is a polka it proposes all that it has, so a new case need not wait for another height.
-//!   One who says nothing costs one timeout, and then the round goes on without it. One who
-//!   leaves out what a quorum has just proposed is not followed.
+//!   there is a polka it adds new cases too, so that they need not wait for another height. One
+//!   who says nothing costs a timeout, and then the round goes on without it. One who leaves out
+//!   what a quorum has just proposed is not followed.
 
 use std::collections::BTreeMap;
 
 use cordon_ledger::{Batch, Context, Entry, Round, Time};
 
-use crate::pool::Pool;
+use crate::pool::{PROOFS_PER_ASK_MAX, Pool};
 
 pub(crate) enum Choice {
     Propose(Batch),
@@ -71,7 +71,25 @@ pub(crate) fn common<'a>(
     Batch::select(entries.into_iter().filter(|entry| pool.has(entry))).map(Choice::Propose)
 }
 
-/// The entries that are in so many of `batches`, or more.
+/// A leader's batch: what is in f+1 of `batches`, and as much else as the others can ask it for
+/// at once. Traitors could otherwise give it more than they can check in time.
+pub(crate) fn lead<'a>(
+    cx: Context,
+    pool: &Pool,
+    batches: impl Iterator<Item = &'a Batch>,
+    entered: Time,
+) -> Choice {
+    let mut known = named_by(cx.chain.committee().plurality(), batches);
+    if let Some(until) = pool.awaited(cx, known.iter().copied(), entered) {
+        return Choice::Wait(until);
+    }
+    known.retain(|entry| pool.has(entry));
+    let more = pool.due(cx).filter(|entry| known.binary_search(entry).is_err());
+    Batch::select(more.take(PROOFS_PER_ASK_MAX).chain(known.iter().copied()))
+        .map_or(Choice::Nothing, Choice::Propose)
+}
+
+/// The entries that are in so many of `batches`, or more, in ascending order.
 pub(crate) fn named_by<'a>(
     seats: usize,
     batches: impl Iterator<Item = &'a Batch>,

@@ -57,7 +57,7 @@ impl Leaders {
     /// This member, in seat `me`, has voted in the round before `round`.
     pub fn draw(&mut self, cx: Context, me: Seat, key: &SecretKey, round: Round) {
         if is_drawn(round) && self.own.is_none_or(|own| own.0 < round) {
-            let ticket = Ticket::new(key, cx.chain.lottery(round));
+            let ticket = Ticket::new(key, cx.chain.lottery(round, me));
             self.own = Some((round, ticket));
             self.lots.entry(round).or_default().enter(me, &ticket, || true);
         }
@@ -72,7 +72,7 @@ impl Leaders {
         self.lots.retain(|&round, _| round >= now);
         if is_drawn(round) && round >= now && round.0 - now.0 <= ROUNDS_AHEAD_MAX {
             let key = cx.chain.committee().key_of(seat);
-            let is_true = || ticket.is_true(key, cx.chain.lottery(round));
+            let is_true = || ticket.is_true(key, cx.chain.lottery(round, seat));
             self.lots.entry(round).or_default().enter(seat, &ticket, is_true);
         }
     }

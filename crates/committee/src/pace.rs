@@ -47,10 +47,11 @@ impl Pace {
         }
     }
 
-    /// The seat has sent this vote itself.
-    pub fn on_vote(&mut self, seat: Seat, position: Position) {
-        self.observe(seat, position);
-        if position.1 == Phase::Prevote && position.0 >= self.round {
+    /// The seat has sent this vote itself. It is not late for a round that this member left early.
+    pub fn on_vote(&mut self, now: Time, seat: Seat, (round, phase): Position) {
+        self.observe(seat, (round, phase));
+        let in_time = round >= self.round || (round.next() == self.round && now < self.due);
+        if phase == Phase::Prevote && in_time {
             self.tardy[seat.index()] = false;
         }
     }

@@ -40,6 +40,8 @@ struct Wanted {
     since: Time,
     ask_at: Time,
     asks: u32,
+    /// Whether the next ask goes to every source.
+    urgent: bool,
 }
 
 #[derive(Default)]
@@ -145,7 +147,14 @@ impl Pool {
                 self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
                 self.wanted.insert(
                     entry.clone(),
-                    Wanted { first: seat, sources: vec![seat], since: cx.now, ask_at, asks: 0 },
+                    Wanted {
+                        first: seat,
+                        sources: vec![seat],
+                        since: cx.now,
+                        ask_at,
+                        asks: 0,
+                        urgent: false,
+                    },
                 );
             }
         }
@@ -158,6 +167,16 @@ impl Pool {
             if let Some(wanted) = self.wanted.get_mut(entry) {
                 wanted.sources.sort_by_key(|&seat| seat != leader);
                 (wanted.since, wanted.ask_at, wanted.asks) = (cx.now + grace, cx.now, 0);
+                self.ask_at = Some(cx.now);
+            }
+        }
+    }
+
+    /// This member leads, and may be refused if it leaves these out.
+    pub fn ask_everyone(&mut self, cx: Context, entries: Vec<&Entry>) {
+        for entry in entries {
+            if let Some(wanted) = self.wanted.get_mut(entry) {
+                (wanted.since, wanted.ask_at, wanted.urgent) = (cx.now, cx.now, true);
                 self.ask_at = Some(cx.now);
             }
         }
@@ -201,7 +220,8 @@ impl Pool {
         {
             let has_room = |seat: &&Seat| asks.get(seat).map_or(0, Vec::len) < PROOFS_PER_ASK_MAX;
             // One source at first, then twice as many each time, in case traitors named it first.
-            let count = 1 << wanted.asks.min(WIDENINGS);
+            let widened = 1 << wanted.asks.min(WIDENINGS);
+            let count = if std::mem::take(&mut wanted.urgent) { usize::MAX } else { widened };
             let chosen: Vec<Seat> =
                 wanted.sources.iter().filter(has_room).take(count).copied().collect();
             // A member that is back from a cut may lack a whole batch. The rest follows shortly.

@@ -75,6 +75,8 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
     let (seat, height, round, phase) = (Seat(2), Height(1), Round(0), Phase::Prevote);
     let votes = [(None, SEAL), (Some(Digest::default()), SEAL)];
     let draw = Entry::Draw { epoch: Epoch(0), draw: 0 };
+    let key = cordon_ledger::SecretKey::from_seed([0; 32]);
+    let ticket = cordon_ledger::Ticket::new(&key, Digest::default());
     let step = |round, phase, bug| all(ballot(round, phase, bug));
     let calm = [admit.clone(), step(0, phase, Some(1)), step(0, Phase::Precommit, Some(1))];
     let contested = [
@@ -85,7 +87,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         says(Prove(other, Proof::Case(case(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),
-        all(Message::Committee(Ticket { height, round: Round(4), ticket: Default::default() })),
+        all(Message::Committee(Ticket { height, round: Round(4), ticket })),
     ];
     let motions = [
         says(Accuse(Equivocation { seat, height, round, phase, votes })),

@@ -15,9 +15,9 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// For a member: the round that it is in.
     pub round: Option<Round>,
-    /// Entries that this member has checked and that are not in the log yet.
     /// Whether it leads that round, as far as it knows.
     pub leads: bool,
+    /// Entries that this member has checked and that are not in the log yet.
     pub pending: usize,
     pub queued: usize,
     pub pursuing: usize,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use crate::rotation::Rotation;
 use crate::{
     Block, Claim, Committee, Digest, Entry, Epoch, Fleet, Height, HostId, LogIndex, Nominee, Order,
-    Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Services, Signature, SignedOrder,
-    Statement, Verifier,
+    Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Seat, Services, Signature,
+    SignedOrder, Statement, Verifier,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +60,8 @@ pub struct Chain {
     starts: Vec<LogIndex>,
     height: Height,
     last: (LogIndex, Digest),
+    /// The log's hash when the committee took its seats.
+    seated: Digest,
     serial: u64,
 }
 
@@ -80,6 +82,7 @@ impl Chain {
             starts: Vec::new(),
             height: Height(0),
             last,
+            seated: last.1,
             serial: 0,
         }
     }
@@ -173,10 +176,12 @@ impl Chain {
         Statement::Vote { epoch, height, round, phase, head }
     }
 
-    /// What a ticket to lead this round of the next height is drawn on. It has the log's last
-    /// hash in it, so nobody can choose a key that will win.
-    pub fn lottery(&self, round: Round) -> Digest {
-        Digest::of("cordon lottery", &(self.last().1, round))
+    /// What a seat's ticket to lead this round of the next height is drawn on.
+    ///
+    /// The hash was not known when keys were chosen. A later one could be steered by the choice of
+    /// bugs to log. The seat keeps a traitor who copies a member's key from using its tickets.
+    pub fn lottery(&self, round: Round, seat: Seat) -> Digest {
+        Digest::of("cordon lottery", &(self.seated, self.height.next(), round, seat))
     }
 
     /// Checks the certificates of the blocks that come next, all in one batch.
@@ -230,6 +235,9 @@ impl Chain {
             }
         }
         self.rotation.hand_over_if_complete();
+        if self.committee().epoch() != installed.committee.epoch() {
+            self.seated = self.last.1;
+        }
 
         installed
     }

@@ -14,7 +14,7 @@ use vrf_rfc9381::{Ciphersuite, Proof, Prover, Verifier};
 use crate::{Digest, PublicKey, SecretKey};
 
 /// The 80 bytes of the proof.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub [[u8; 16]; 5]);
 
 impl Ticket {

@@ -2,7 +2,7 @@
 //! hand one to each leader in turn, which proposes it in good faith.
 
 use cordon_host::committee::{self, Ballot};
-use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round, Ticket};
+use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round};
 
 use crate::{World, sandbox};
 
@@ -39,8 +39,7 @@ impl World {
         if !committee::is_drawn(round) {
             return seated.host_of(committee::leader_by_turn(seated, height, round));
         }
-        let lottery = self.chain().lottery(round);
-        let number = |&host: &HostId| Ticket::new(&self.term_key(host, height), lottery).number();
+        let number = |&host: &HostId| self.ticket(host, round).number();
         seated.hosts().filter(|&host| !self.judge.lies(host)).min_by_key(number).expect("2f+1 are")
     }
 }

@@ -49,10 +49,10 @@ fn a_whole_gap_and_then_three_rounds_leave_a_tenth_of_the_second() -> Verdict {
     })
 }
 
-/// These seeds reach a led round, and were late when members followed whatever it proposed.
+/// Each of these seeds was late, on the code of its day, when members followed whatever a leader proposed.
 #[test]
 fn a_leader_who_leaves_a_case_out_is_not_followed() -> Verdict {
-    [16, 77, 162].into_par_iter().try_for_each(|seed| {
+    [16, 77, 162, 5158, 5229, 5352, 5479].into_par_iter().try_for_each(|seed| {
         let censors = Traitors::Lab(cordon_liars::Treason::Censor);
         let worst = spaced_stream(censors, 20, ms(10_000), seed)?;
         assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");

@@ -1,5 +1,8 @@
 //! Agreement on one block.
 
+mod close;
+mod propose;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
@@ -7,7 +10,7 @@ use cordon_ledger::{
 };
 
 use crate::batches::Batches;
-use crate::choice::{self, Choice, Named};
+use crate::choice::Named;
 use crate::leaders::Leaders;
 use crate::motions::Peers;
 use crate::pace::Pace;
@@ -26,6 +29,8 @@ pub(crate) struct Agreement {
     pace: Pace,
     named: Named,
     leaders: Leaders,
+    /// The last leader that it asked for the proofs of a proposal.
+    asked: Option<(Round, Seat)>,
     batches: Batches,
     /// The batches handed to the driver in this round.
     proposed: Vec<Digest>,
@@ -57,6 +62,7 @@ impl Agreement {
             pace: Pace::new(seats, cx.now),
             named: Named::default(),
             leaders: Leaders::default(),
+            asked: None,
             batches: Batches::default(),
             proposed: Vec::new(),
             to_tally: BTreeSet::new(),
@@ -135,7 +141,9 @@ impl Agreement {
     ) {
         let heads: Vec<Digest> =
             ballot.batches.iter().map(|batch| self.batches.head(cx, batch)).collect();
-        ballot.votes.iter().for_each(|vote| self.pace.on_vote(seat, (vote.round, vote.phase)));
+        for vote in &ballot.votes {
+            self.pace.on_vote(cx.now, seat, (vote.round, vote.phase));
+        }
         for &Vote { round, phase, batch, seal } in &ballot.votes {
             let cast = Cast { round, phase, head: batch.map(|at| heads[usize::from(at)]) };
             let earlier = self.rules.vote_of(seat, round, phase);
@@ -155,9 +163,6 @@ impl Agreement {
             let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
-                if phase == Phase::Prevote && self.leaders.of(cx, round) == Some(seat) {
-                    pool.ask_first(cx, seat, batch, self.pace.grace(cx));
-                }
                 // Others have made their union by now. What comes this late would only split it.
                 if round > Round(0) || self.round() == Round(0) {
                     self.named.add(round, batch, |entry| pool.has_or_wants(entry));
@@ -320,155 +325,6 @@ impl Agreement {
             *tally.entry(head).or_insert(0) += 1;
         }
         tally.into_iter().map(|(head, votes)| (votes, head)).max()
-    }
-
-    fn propose(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
-        let deadline = self.pace.proposal_deadline(cx);
-        match self.choose(cx, pool, peers) {
-            Choice::Propose(_) if self.abstains && self.round() == Round(0) => {
-                self.rules.give_up_step()
-            }
-            Choice::Propose(batch) => self.hand_to_driver(cx, &batch),
-            Choice::Wait(until) => self.wake_at(until),
-            // Round 0 is where an idle committee rests: no timers, and no messages.
-            Choice::Nothing if self.round() == Round(0) => {}
-            Choice::Nothing if cx.now < deadline => self.wake_at(deadline),
-            Choice::Nothing => self.rules.give_up_step(),
-        }
-    }
-
-    fn choose(&self, cx: Context, pool: &Pool, peers: &Peers) -> Choice {
-        let (round, best) = (self.round(), self.rules.polkas().max());
-        let follow =
-            |head| self.batches.get(head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
-        let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
-        let (leader, deadline) = (self.leaders.of(cx, round), self.pace.leader_deadline(cx));
-        if let Some(leader) = leader.filter(|&leader| leader != self.me && !settled) {
-            match self.rules.vote_of(leader, round, Phase::Prevote) {
-                Some((Some(head), _)) if self.is_censored(cx, head) => {}
-                Some((Some(head), _)) if !matches!(follow(head), Choice::Nothing) => {
-                    return follow(head);
-                }
-                // Even one that was tardy: it may have been waiting for the last leader.
-                None if cx.now < deadline && peers.is_useful(cx, leader) => {
-                    return Choice::Wait(deadline);
-                }
-                _ => {}
-            }
-        }
-        let entered = self.pace.entered();
-        match best {
-            Some((_, head)) => follow(head),
-            None if round == Round(0) && cx.now < self.begins && !self.pace.has_begun(cx) => {
-                Choice::Wait(self.begins)
-            }
-            None if round == Round(0) || leader == Some(self.me) => choice::own(cx, pool),
-            None if round == Round(2)
-                && let Some(choice) =
-                    choice::common(cx, pool, self.prevoted(Round(1)), entered) =>
-            {
-                choice
-            }
-            None => self.named.union(cx, pool, round, entered),
-        }
-    }
-
-    /// Whether a leader has left out, with no need, what a quorum prevoted in the round before.
-    /// Late rounds take any batch, so that a correct leader still ends the height.
-    fn is_censored(&self, cx: Context, head: Digest) -> bool {
-        let Some(theirs) = self.batches.get(head) else { return false };
-        let before = self.prevoted(Round(self.round().0 - 1));
-        let owed = choice::named_by(cx.chain.committee().quorum(), before);
-        let both = Batch::select(owed.into_iter().chain(theirs.entries()));
-        let has_polka = self.rules.polkas().any(|polka| polka.1 == head);
-        both.as_ref() != Some(theirs) && !has_polka && !self.pace.is_patient()
-    }
-
-    /// The batch that each seat prevoted for.
-    fn prevoted(&self, round: Round) -> impl Iterator<Item = &Batch> {
-        self.rules.votes(round, Phase::Prevote).filter_map(|vote| self.batches.get(vote.1?))
-    }
-
-    fn hand_to_driver(&mut self, cx: Context, batch: &Batch) {
-        let head = self.batches.remember(cx, self.round(), batch);
-        if !self.proposed.contains(&head) {
-            self.proposed.push(head);
-            self.rules.propose(head);
-        }
-    }
-
-    /// Follows a polka whatever this member prevoted, or else gives up on one in time.
-    fn precommit(&mut self, cx: Context, pool: &Pool, peers: &Peers) {
-        let round = self.round();
-        let polka = self.rules.polka_of(round).and_then(|head| self.batches.get(head));
-        match polka.map(|batch| choice::checked(cx, pool, batch)) {
-            Some(Choice::Propose(batch)) => self.hand_to_driver(cx, &batch),
-            Some(Choice::Wait(until)) => return self.wake_at(until),
-            _ => {}
-        }
-        let Some(deadline) = self.pace.vote_deadline(cx, Phase::Prevote) else { return };
-        let leading = self.front_runner(round, Phase::Prevote).map_or(0, |(votes, _)| votes);
-        let committee = cx.chain.committee();
-        let given_up =
-            self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1.is_none()).count();
-        let hopeless = leading + self.yet_to_vote(cx, peers, Phase::Prevote) < committee.quorum()
-            || given_up >= committee.plurality();
-        if self.rules.step() == Step::Prevote
-            && (hopeless || self.has_come(cx, Phase::Prevote, deadline))
-        {
-            self.rules.give_up_step();
-        }
-    }
-
-    fn expects(&self, cx: Context, peers: &Peers, seat: Seat) -> bool {
-        peers.is_useful(cx, seat) && self.pace.awaits(seat)
-    }
-
-    fn yet_to_vote(&self, cx: Context, peers: &Peers, phase: Phase) -> usize {
-        let expected = |&seat: &Seat| seat == self.me || self.expects(cx, peers, seat);
-        cx.chain
-            .committee()
-            .seats()
-            .filter(expected)
-            .filter(|&seat| !self.pace.has_passed(seat, phase))
-            .count()
-    }
-
-    /// Whether the precommits that are still to come can tell it of no lock: it has every seat's
-    /// prevote, and there is no polka. Precommits for nothing would not do, since traitors' are free.
-    fn knows_outcome(&self, cx: Context, peers: &Peers) -> bool {
-        let round = self.round();
-        let known = self.rules.votes(round, Phase::Prevote).filter(|vote| !peers.lies(vote.0));
-        known.count() == cx.chain.committee().size() && self.rules.polka_of(round).is_none()
-    }
-
-    fn round_is_over(&mut self, cx: Context, peers: &Peers) -> bool {
-        // A split first round is the common failure, and leaving it at once saves a trip. Later
-        // rounds wait, so that any lock taken in them is known to all before the next.
-        let split_first = self.round() == Round(0) && self.rules.lock().is_none();
-        if self.rules.step() == Step::Precommit
-            && (split_first || (!self.pace.is_patient() && self.knows_outcome(cx, peers)))
-        {
-            return true;
-        }
-        let Some(deadline) = self.pace.vote_deadline(cx, Phase::Precommit) else { return false };
-        // A quorum has precommitted. The rest can tell of no lock but on this round's polka, and
-        // if they complete a certificate it still counts.
-        let all_told = self.rules.polka_of(self.round()).is_some()
-            && self.rules.step() == Step::Precommit
-            || self.yet_to_vote(cx, peers, Phase::Precommit) == 0;
-        // Late rounds run their full time. A committee that is half connected would otherwise go
-        // through thousands, and keep the votes of them all.
-        (all_told && !self.pace.is_patient()) || self.has_come(cx, Phase::Precommit, deadline)
-    }
-
-    fn has_come(&mut self, cx: Context, phase: Phase, deadline: Time) -> bool {
-        if cx.now < deadline {
-            self.wake_at(deadline);
-        } else {
-            self.pace.on_timeout(phase);
-        }
-        deadline <= cx.now
     }
 
     fn wake_at(&mut self, at: Time) {
