@@ -5,7 +5,8 @@
 //! grow without end. A height after a quiet time begins at once, the next three quarters of a gap
 //! later, and the rest a whole gap apart. What arrives meanwhile shares a block.
 //!
-//! A gap runs from when a height began, so a slow height uses it up and does not add to it.
+//! A gap runs from when a height began, so a slow height uses it up and does not add to it. And a
+//! case waits only after other signatures: a handover makes few blocks, and has no deadline.
 
 use cordon_ledger::{Batch, Time};
 
@@ -15,36 +16,66 @@ const GAP_MAX: Time = Time::from_millis(450);
 #[derive(Clone, Copy)]
 pub struct Spacing {
     gap: Time,
-    next: Time,
+    next: Turns,
+}
+
+/// When the next height may begin.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Turns {
+    pub with_a_case: Time,
+    pub without: Time,
 }
 
 impl Spacing {
     /// `lag` is how much longer a block takes to cross a datacenter than where each host has a
     /// machine of its own. Such a fleet keeps up with any committee.
     pub fn new(lag: Time) -> Self {
-        Self { gap: (lag * 5 / 2).min(GAP_MAX), next: Time::ZERO }
+        Self { gap: (lag * 5 / 2).min(GAP_MAX), next: Turns::default() }
     }
 
-    /// Returns when the next height may begin. A catch-up runs up no debt.
-    pub(crate) fn on_installed(&mut self, began: Time, batch: &Batch) -> Time {
-        self.next = (self.next + self.gap).clamp(began + self.gap * 3 / 4, began + self.gap);
+    /// A catch-up runs up no debt.
+    pub(crate) fn on_installed(&mut self, began: Time, batch: &Batch) -> Turns {
+        let gap = self.gap;
+        let after = |last: Time| (last + gap).clamp(began + gap * 3 / 4, began + gap);
+        self.next.without = after(self.next.without);
+        if batch.signatures().next().is_some() {
+            self.next.with_a_case = after(self.next.with_a_case);
+        }
         // Waiting would make the next block no fuller.
-        if batch.entries().len() == Batch::ENTRIES_MAX { began } else { self.next }
+        let at_once = Turns { with_a_case: began, without: began };
+        if batch.entries().len() == Batch::ENTRIES_MAX { at_once } else { self.next }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use cordon_ledger::{Entry, Epoch};
+    use cordon_ledger::{BuildId, Entry, Epoch, Signature};
 
     use super::*;
 
+    fn signatures(count: u128) -> Batch {
+        let bug = |n: u128| Entry::Signature(Signature { build: BuildId(0), bug: n.to_be_bytes() });
+        Batch((0..count).map(bug).collect())
+    }
+
     /// When the next height may begin, after heights of so many entries that began at these ms.
-    fn next_after(entries: u64, began: &[u64]) -> Vec<u128> {
-        let all: Vec<_> = (0..entries).map(|draw| Entry::Draw { epoch: Epoch(0), draw }).collect();
-        let (batch, mut spacing) = (Batch::select(&all).unwrap(), Spacing::new(GAP_MAX));
-        let next = |&at| spacing.on_installed(Time::from_millis(at), &batch).as_millis();
+    fn next_after(entries: u128, began: &[u64]) -> Vec<u128> {
+        let mut spacing = Spacing::new(GAP_MAX);
+        let next = |&at| {
+            let turns = spacing.on_installed(Time::from_millis(at), &signatures(entries));
+            assert_eq!(turns.with_a_case, turns.without);
+            turns.without.as_millis()
+        };
         began.iter().map(next).collect()
+    }
+
+    #[test]
+    fn a_block_without_signatures_holds_up_its_like_and_no_case() {
+        let mut spacing = Spacing::new(GAP_MAX);
+        spacing.on_installed(Time::from_millis(1000), &signatures(1));
+        let draw = Batch([Entry::Draw { epoch: Epoch(0), draw: 0 }].into());
+        let turns = spacing.on_installed(Time::from_millis(1337), &draw);
+        assert_eq!([turns.with_a_case, turns.without].map(|at| at.as_millis()), [1337, 1787]);
     }
 
     #[test]

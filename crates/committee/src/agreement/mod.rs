@@ -16,6 +16,7 @@ use crate::motions::Peers;
 use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::rules::{Cast, Rules, Step};
+use crate::spacing::Turns;
 use crate::voice::Voice;
 use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Polka, Vote};
 
@@ -45,7 +46,7 @@ pub(crate) struct Agreement {
     /// one could give the round two polkas, and lock correct members apart for good.
     pub abstains: bool,
     /// Until then it proposes nothing, unless the others have begun.
-    pub begins: Time,
+    pub begins: Turns,
     /// When it first voted, or saw that the others had begun.
     pub began: Option<Time>,
     equivocations: Vec<Equivocation>,
@@ -71,7 +72,7 @@ impl Agreement {
             wake: None,
             decided: false,
             abstains: false,
-            begins: Time::ZERO,
+            begins: Turns::default(),
             began: None,
             equivocations: Vec::new(),
             forgers: Vec::new(),
