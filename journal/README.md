@@ -4,6 +4,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The protocol**
 - [View changes](view-changes.md): why the first rounds have no leader
+- [Leaders by lot](leaders.md), and why the later ones do
 - [Admission](admission.md): marshals for the storm, rank for the junk
 - [Pending reports](pending-reports.md): whether a backlog slows confirmation
 - [The overlay](gossip-overlay.md), [tuning it](crowded-gossip.md) with 208 hosts to a core, and [the flood](flood.md) that did better

@@ -200,4 +200,18 @@ Every change to a test since a004ad1, read by someone who wrote none of them.
 | The guard's benchmark times again 25 s later | Accepted: the row at 5 s stays. The later row is **easier**, and is not to be compared with older figures |
 
 The reader of this table changed the audit's `evidence_private`. Liars now ask every host on their machine for two cases that they may not have, and one that they may. A host that
-refuses the last fails, and so does a run in which nobody asked. The old condition stands, and `short` plants both new breaches. Nobody else has read that change yet.
+refuses the last fails, and so does a run in which nobody asked. The old condition stands, and `short` plants both new breaches. A later reader found it stricter, and that a host which keeps none of the cases asked for can still answer nobody and pass.
+
+## Leaders by lot
+
+Read by someone who wrote none of it, at "Draw leaders by lot...". No limit or seed changed.
+
+| Change | Verdict |
+|---|---|
+| The lab's traitors play a leader's part when they win the lot | **Looser in effect.** They used to lead the first ten led rounds, and now lead one in three; those that send no ticket, none before round 9. That follows from the protocol |
+| `bait.rs` hands its bugs to the winner | As strict: it still fails without `ask_first` |
+| `straddle.rs` and its test | They only add. The test allows a third of the catches to be late, and so does not show the promise |
+| `trials/blind/hosts.py` and `catches` | A faithful move, and an addition, which does not assert that it drew any request |
+
+The reader found two rules that no test needed. `a_leader_who_leaves_a_case_out...` now has four more seeds, which fail without its rule, and one straddling traitor shows a false ticket, which fails
+the new test if tickets are not checked.

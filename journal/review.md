@@ -216,5 +216,5 @@ the traitors also release two true bugs a second. Each cell is the runs that wer
 | ... four are given it, and they also precommit nothing | 40 | **40; 4,212** | 0; 738 |
 | ... four are given it, and the traitors lead in turn | 10 | **10; 30,698** | **10; 21,357** |
 
-The last row takes no fine timing, only a true bug for each round, and runs to round 23, the first with a correct leader. It is not mended.
-Nor does the wait for a leader's proof grow with the round, so a proof that always takes over a round trip and 48 ms would still defeat a leader (reasoned).
+The last row takes no fine timing, only a true bug for each round, and runs to round 23, the first with a correct leader. It led to [leaders by lot](leaders.md).
+The wait for a leader's proof did not grow with the round either, so one that always took over a round trip and 48 ms would defeat every leader (reasoned). It now grows from round 8.

@@ -16,6 +16,7 @@ takes a link down for one step of one round. Seeds from 1,000,000,000 on also dr
     cargo run --profile sim -p cordon-sim -- trace --seats 7 --seed 206
     cargo run --profile sim -p cordon-sim -- pressure
     cargo run --profile sim -p cordon-sim -- handover
+    cargo run --profile sim -p cordon-sim -- straddle
     scripts/plant-bugs
     scripts/million-seeds
 

@@ -74,7 +74,7 @@ We did not try a shorter gap, which makes more blocks, or one that gives way aft
 - **At first a member defended all that it had proposed itself.** Random seed 123164 took 1,202 ms: two correct members had lost their disks in turn and been convicted, so
   nobody fetched a case that only they held, and they refused every leader. That a convict's entries are never fetched is still so, and costs such a height a led round.
 - **A second reader wrote new traitors** for the new rules. One made 5 runs of 100 late where the old code had none, and cost the rule above its place. Others
-  delay the old code and the new by seconds: see [view changes](view-changes.md).
+  delay the old code and the new by seconds: see [leaders by lot](leaders.md).
 
 ### On fresh seeds
 

@@ -29,7 +29,7 @@ Malachite's driver decides every vote and lock. We supply only what safety does 
 |---|---|---|
 | What does round 0 propose? | All that this member has replayed | One candidate at a time: 20 bugs would take 20 heights |
 | And after a split? | The union of what earlier rounds named | A leader at once, as the prototype did: ten bad ones cost ten rounds. "All I know now": a steady stream of bugs keeps members apart for ever |
-| Who guarantees an end? | A leader, in rounds 3, 5, 7... | No leaders at all: a leaderless rule can always be split by a well-timed traitor |
+| Who guarantees an end? | A leader, from round 3. At first they took turns; now [they are drawn](leaders.md) | No leaders at all: a leaderless rule can always be split by a well-timed traitor |
 | How do members stay in step? | A member seen at a later step counts as past the earlier ones | Forwarding round certificates: more messages to lose, and more to store |
 | What is a view-change message? | There is none. A ballot is a member's last four votes, resent with back-off | Anything that mentions pending reports |
 | Hidden locks? | A member that locks in a contested height sends its polka | Sending it always: 930 more full packets in every quiet outbreak |
@@ -41,6 +41,6 @@ entries that members have replayed count.
 
 No deterministic protocol finishes in fewer than f+1 rounds against a perfect adversary, and ours
 is no exception. Once a round has split, traitors can complete a polka in private and show it to
-some members just before they prevote, and so spoil each leaderless round. Then the first honest
-leader ends the height, up to f led rounds later. A leader drawn by a common coin would make that
-tail geometric; it needs a VRF and one more exchange, and we have not built it.
+some members just before they prevote, and so spoil each leaderless round. With true bugs to spend they
+need no timing at all. Then the first correct leader ends the height. We left that for later, and it
+turned out to mean 21 s: see [leaders by lot](leaders.md).
