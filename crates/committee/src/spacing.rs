@@ -58,12 +58,16 @@ mod tests {
         Batch((0..count).map(bug).collect())
     }
 
-    /// When the next height may begin, after heights of so many entries that began at these ms.
-    fn next_after(entries: u128, began: &[u64]) -> Vec<u128> {
+    fn draws(count: u128) -> Batch {
+        Batch((0..count as u64).map(|draw| Entry::Draw { epoch: Epoch(0), draw }).collect())
+    }
+
+    /// When the next such height may begin, after heights of this batch that began at these ms.
+    fn next_after(batch: Batch, began: &[u64]) -> Vec<u128> {
         let mut spacing = Spacing::new(GAP_MAX);
         let next = |&at| {
-            let turns = spacing.on_installed(Time::from_millis(at), &signatures(entries));
-            assert_eq!(turns.with_a_case, turns.without);
+            let turns = spacing.on_installed(Time::from_millis(at), &batch);
+            assert!(batch.signatures().next().is_none() || turns.with_a_case == turns.without);
             turns.without.as_millis()
         };
         began.iter().map(next).collect()
@@ -73,15 +77,16 @@ mod tests {
     fn a_block_without_signatures_holds_up_its_like_and_no_case() {
         let mut spacing = Spacing::new(GAP_MAX);
         spacing.on_installed(Time::from_millis(1000), &signatures(1));
-        let draw = Batch([Entry::Draw { epoch: Epoch(0), draw: 0 }].into());
-        let turns = spacing.on_installed(Time::from_millis(1337), &draw);
-        assert_eq!([turns.with_a_case, turns.without].map(|at| at.as_millis()), [1337, 1787]);
+        let turns = spacing.on_installed(Time::from_millis(1100), &draws(1));
+        assert_eq!([turns.with_a_case, turns.without].map(|at| at.as_millis()), [1337, 1550]);
     }
 
     #[test]
     fn a_stream_is_a_gap_apart_and_a_catch_up_or_a_full_block_runs_up_no_debt() {
-        assert_eq!(next_after(1, &[1000, 1337, 1787, 9000]), [1337, 1787, 2237, 9337]);
-        assert_eq!(next_after(1, &[1000, 1000, 1000]), [1337, 1450, 1450]);
-        assert_eq!(next_after(256, &[1000, 1100]), [1000, 1100]);
+        for of in [signatures, draws] {
+            assert_eq!(next_after(of(1), &[1000, 1337, 1787, 9000]), [1337, 1787, 2237, 9337]);
+            assert_eq!(next_after(of(1), &[1000, 1000, 1000]), [1337, 1450, 1450]);
+            assert_eq!(next_after(of(256), &[1000, 1100]), [1000, 1100]);
+        }
     }
 }
