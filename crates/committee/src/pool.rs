@@ -66,11 +66,6 @@ impl Pool {
         batch.entries().iter().all(|entry| self.has(entry))
     }
 
-    /// Signatures sort first.
-    pub fn has_a_case(&self) -> bool {
-        self.entries().next().is_some_and(|entry| entry.signature().is_some())
-    }
-
     pub fn holds(&self, signature: Signature) -> bool {
         self.has(&Entry::Signature(signature))
     }

@@ -16,7 +16,6 @@ use crate::motions::Peers;
 use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::rules::{Cast, Rules, Step};
-use crate::spacing::Turns;
 use crate::voice::Voice;
 use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Polka, Vote};
 
@@ -46,7 +45,7 @@ pub(crate) struct Agreement {
     /// one could give the round two polkas, and lock correct members apart for good.
     pub abstains: bool,
     /// Until then it proposes nothing, unless the others have begun.
-    pub begins: Turns,
+    pub begins: Time,
     /// When it first voted, or saw that the others had begun.
     pub began: Option<Time>,
     equivocations: Vec<Equivocation>,
@@ -72,7 +71,7 @@ impl Agreement {
             wake: None,
             decided: false,
             abstains: false,
-            begins: Turns::default(),
+            begins: Time::ZERO,
             began: None,
             equivocations: Vec::new(),
             forgers: Vec::new(),

@@ -61,11 +61,10 @@ impl Agreement {
             }
         }
         let entered = self.pace.entered();
-        let begins = if pool.has_a_case() { self.begins.with_a_case } else { self.begins.without };
         match best {
             Some((_, head)) => follow(head),
-            None if round == Round(0) && cx.now < begins && !self.pace.has_begun(cx) => {
-                Choice::Wait(begins)
+            None if round == Round(0) && cx.now < self.begins && !self.pace.has_begun(cx) => {
+                Choice::Wait(self.begins)
             }
             None if round == Round(0) => choice::own(cx, pool),
             None if leader == Some(self.me) => {
