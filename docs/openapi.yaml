@@ -175,7 +175,7 @@ components:
         nominees: { $ref: "#/components/schemas/Hosts", description: "The next committee, during a handover" }
         services: { type: array, items: { type: string } }
         overrides: { $ref: "#/components/schemas/Overrides" }
-        leader: { type: integer, description: "Given by members, as is all below: who leads the next round that goes by turn. Rounds 3 to 8 are drawn by lot, and nobody knows their leaders in advance" }
+        leader: { type: integer, description: "Given by members, as is all below: who leads the next round that goes by turn. Rounds 3 to 8 are drawn by lot, a round ahead" }
         leaders: { $ref: "#/components/schemas/Hosts", description: That leader and those whose turns follow }
         round: { type: integer }
         pending: { type: integer }

@@ -214,4 +214,4 @@ Read by someone who wrote none of it, at "Draw leaders by lot...". No limit or s
 | `trials/blind/hosts.py` and `catches` | A faithful move, and an addition, which does not assert that it drew any request |
 
 The reader found two rules that no test needed. `a_leader_who_leaves_a_case_out...` now has four more seeds, which fail without its rule, and one straddling traitor shows a false ticket, which fails
-the new test if tickets are not checked.
+the new test if tickets are not checked. Another reader found those two changes stricter.

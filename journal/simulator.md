@@ -98,6 +98,9 @@ busy machine: 5.8 billion steps, 10.0 million faults, 1.73 million handovers and
 [a check of the evidence](evidence.md). The run before it was stopped at 830,000 seeds, because that check had found a real bug in one. The same seeds were used again, after the fix.
 They are no proof: the last million had missed [a wrong answer](restarts.md#a-third-way-which-the-model-found) that a small model showed at once.
 
+**With leaders by lot** ("Mend five ways for traitors to spoil the lot"), the million and 100,000 crowded seeds all passed. So had the code before it, which traitors could
+[hold up for 21 s](leaders.md): random faults do not find an attack that takes a plan.
+
 **Found and left.** A member that abstains names no entry. If a traitor gives its acceptance to that member alone, it is neither
 proposed nor replaced until something else begins a block (reasoned). The sitting committee works on.
 

@@ -80,6 +80,19 @@ We did not try a shorter gap, which makes more blocks, or one that gives way aft
 
 At "Refuse a leader only...", none of 300 fresh seeds was late for any of the seven kinds of traitor, at 2 or 20 bugs a second with blocks spaced. The worst took 880 ms.
 
+### A case behind a handover
+
+At 6,500 real hosts the slowest confirmations of `all-at-once` all met a handover, whose blocks have no deadline and each start a gap. One took 1,085 ms on a quiet machine, though we did not keep its record.
+"A case does not wait out the gap after a handover's blocks" exempts a case from those gaps, and "Space a case after every block again" removes that, since we could show no gain. Worst of each run, in ms:
+
+| | Confirmed: as it is | Exempt | Last host: as it is | Exempt |
+|---|---|---|---|---|
+| `storm-at-handover` | 534, 547, 642 | 611, 667, 520 | 950, 901, 1,086 | 1,047, 1,212, 1,083 |
+| `all-at-once`, with a whole rotation before each of 16 outbreaks | 6,180, 1,126, 1,484 | 1,216, 1,260, 815 | 22,550, 5,636, 4,881 | 5,500, 10,992, 3,509 |
+
+The second row is more than the machine can do: **every run broke a deadline**, and the times follow what the hypervisor stole. Plain `all-at-once` is the test that would tell, and we spoiled it:
+both commits were built into one folder, so all six runs were of the same program. The idea is untried there, and is the next thing to try.
+
 ## Three smaller things
 
 - **A conviction made two more blocks** (the motion, and the new member's key) in the middle of the outbreak
