@@ -41,7 +41,7 @@ pub(crate) struct Leaders {
 #[derive(Default)]
 struct Lot {
     lowest: Option<(u64, Seat)>,
-    /// A ticket costs 200 µs to check, so a seat gets one try.
+    /// A ticket is dear to check, so a seat gets one try.
     entered: Vec<Seat>,
 }
 

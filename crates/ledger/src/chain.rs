@@ -178,8 +178,8 @@ impl Chain {
 
     /// What a seat's ticket to lead this round of the next height is drawn on.
     ///
-    /// The hash was not known when keys were chosen. A later one could be steered by the choice of
-    /// bugs to log. The seat keeps a traitor who copies a member's key from using its tickets.
+    /// Only the last to accept a seat can steer this hash, where any traitor could steer a later one
+    /// by the bugs that it logs. The seat keeps one who copies a member's key from using its tickets.
     pub fn lottery(&self, round: Round, seat: Seat) -> Digest {
         Digest::of("cordon lottery", &(self.seated, self.height.next(), round, seat))
     }

@@ -1,4 +1,4 @@
-//! Tickets in a lottery that nobody can foresee or rig: a verifiable random function (RFC 9381,
+//! Tickets in a lottery that only their maker can foresee: a verifiable random function (RFC 9381,
 //! ECVRF-EDWARDS25519-SHA512-TAI) under the keys that seal.
 //!
 //! A seal will not do, since its maker can try nonces until it likes the result. The two share a

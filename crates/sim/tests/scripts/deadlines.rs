@@ -70,7 +70,7 @@ fn a_correct_leader_ends_a_height_though_its_entries_were_named_long_before() ->
 }
 
 /// Not the promise, which these traitors break when they win the lot. With leaders who took turns,
-/// nine catches in ten waited ten seconds or more.
+/// nine catches in ten were late, and the median took 22 s.
 #[test]
 fn traitors_who_split_every_round_that_they_can_make_few_catches_late() -> Verdict {
     let runs: Result<Vec<_>, _> =
