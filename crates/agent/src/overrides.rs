@@ -13,6 +13,7 @@ use cordon_ledger::LogIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::setup::parse_toml;
 
 const FILE: &str = "override.toml";
 
@@ -38,7 +39,7 @@ impl Overrides {
         let advice = || format!("cannot use {}; run `cordon override --clear`", path.display());
         match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            text => toml::from_str(&text.with_context(advice)?).with_context(advice),
+            text => parse_toml(&text.with_context(advice)?).with_context(advice),
         }
     }
 

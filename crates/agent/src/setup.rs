@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cordon_ledger::{
     Charter, Digest, HostRecord, LinkKey, Module, Operator, PublicKey, Roster, SecretKey, Statement,
@@ -29,7 +29,8 @@ impl Secret {
         let text = std::fs::read_to_string(path).with_context(|| {
             format!("cannot read the key {}; make it with `cordon keygen`", path.display())
         })?;
-        let secret = hex::FromHex::from_hex(text.trim());
+        // The decoder's own error would quote part of the file.
+        let secret = hex::FromHex::from_hex(text.trim()).ok();
         Ok(Self(
             secret.with_context(|| {
                 format!("{} is not a key: expected 64 hex digits", path.display())
@@ -123,7 +124,7 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
     let id = roster.id();
     ensure!(
         id.to_string() == fleet,
-        "{}: it is fleet {id}, and the configuration says `fleet = \"{fleet}\"`",
+        "{}: it is fleet {id}, and `fleet` in the configuration names another",
         advice()
     );
     Ok(roster)
@@ -144,10 +145,67 @@ pub fn module_path(folder: &Path, digest: Digest) -> PathBuf {
 pub fn read_toml<T: DeserializeOwned>(path: &Path, advice: &str) -> Result<T> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read {}; {advice}", path.display()))?;
-    toml::from_str(&text).with_context(|| format!("fix {}", path.display()))
+    parse_toml(&text).with_context(|| format!("fix {}", path.display()))
+}
+
+/// The error gives the position of a mistake and never quotes the line, because the user may have
+/// named a key file by mistake or pasted a secret into the wrong place.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
+    ensure!(
+        <[u8; 32] as hex::FromHex>::from_hex(text.trim()).is_err(),
+        "it holds a secret key, and a TOML file such as a card belongs here"
+    );
+    toml::from_str(text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let line = 1 + before.matches('\n').count();
+        anyhow!("line {line}: {}", hide_long_words(error.message()))
+    })
+}
+
+/// The parser's messages name unknown keys and values of the wrong type.
+fn hide_long_words(message: &str) -> String {
+    const SECRET_CHARS_MIN: usize = 32;
+    let is_separator = |c: char| c.is_whitespace() || "\"`".contains(c);
+    let hide = |piece: &str| match piece.trim_end_matches(is_separator).len() {
+        length @ SECRET_CHARS_MIN.. => format!("[hidden]{}", &piece[length..]),
+        _ => piece.to_owned(),
+    };
+    message.split_inclusive(is_separator).map(hide).collect()
 }
 
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     std::fs::write(path, toml::to_string(value)?)
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn no_mistake_in_a_toml_file_shows_a_secret() {
+        let secret = hex::encode(Secret::random().0);
+        for form in [
+            "SECRET\n",
+            "fleet = 'x'\nSECRET\n",
+            "SECRET = 1",
+            "SECRET = 1\nSECRET = 2",
+            "[SECRET]",
+            "host = 'SECRET'",
+            "host = SECRET",
+            "listen = 'SECRET'",
+            "keys = 'SECRET",
+        ] {
+            let error = parse_toml::<Config>(&form.replace("SECRET", &secret)).unwrap_err();
+            let message = format!("{error:#}");
+            assert!((0..56).all(|at| !message.contains(&secret[at..at + 8])), "{message}");
+        }
+    }
+
+    #[test]
+    fn a_mistake_is_still_named_and_placed() {
+        let error = parse_toml::<Config>("fleet = 'x'\n\ndetekt = 1.0").unwrap_err().to_string();
+        assert!(error.starts_with("line 3: unknown field `detekt`"), "{error}");
+    }
 }

@@ -80,7 +80,7 @@ impl Shell {
 
     pub fn file(&self) -> Vec<u8> {
         let disk = Arc::new(Memory::default());
-        let mut store = Store::open(disk.clone(), [0; 32], drop).expect("it is empty");
+        let mut store = Store::open(disk.clone(), [0; 32], |_| false).expect("it is empty");
         self.saved.iter().for_each(|record| store.append(record));
         store.flush().run(true).expect("memory takes any write");
         std::mem::take(&mut disk.0.lock().expect("one thread"))

@@ -37,13 +37,15 @@ impl Recovery {
         }
     }
 
-    pub fn add(&mut self, record: Record) {
+    /// Returns whether the record extended the log.
+    pub fn add(&mut self, record: Record) -> bool {
+        let height = self.chain().height();
         self.cases.add(&record, ());
         match record {
             Record::Block(logged) if logged.height == self.chain().height().next() => {
                 self.install(logged)
             }
-            // Blocks after a gap are of no use; they will be fetched again.
+            // An old block is in the log already, and one after a gap will be fetched again.
             Record::Block(_) => {}
             // Evidence from a member that had the block before it could vote.
             Record::Note(height, Note::Proof(..)) if height <= self.chain().height() => {}
@@ -66,6 +68,7 @@ impl Recovery {
             Record::Lost(lost) => self.lost = lost,
             Record::Case(..) | Record::UndatedCase(_) => {}
         }
+        self.chain().height() > height
     }
 
     /// The log so far. Nothing in it may be enforced until [`crate::Host::new`] has taken it.

@@ -11,8 +11,8 @@ pub struct Fleet {
     /// `None` is a host that left. Its id is never used again for a position.
     changed: BTreeMap<HostId, Option<HostRecord>>,
     joined: BTreeMap<u8, Vec<HostId>>,
-    /// Identities that were given up, each by the entry at that index. Old reports bear them.
-    former: BTreeMap<(HostId, LogIndex), PublicKey>,
+    /// Records that were given up, each by the entry at that index. Old reports bear their keys.
+    former: BTreeMap<(HostId, LogIndex), HostRecord>,
     ids: u32,
 }
 
@@ -55,7 +55,13 @@ impl Fleet {
     /// The identity that `host` had when the entry at `index` was certified.
     pub fn identity_at(&self, host: HostId, index: LogIndex) -> Option<PublicKey> {
         let given_up = self.former.range((host, index)..=(host, LogIndex(u64::MAX))).next();
-        given_up.map(|(_, &key)| key).or_else(|| Some(self.get(host)?.identity()))
+        given_up.map(|(_, record)| record).or_else(|| self.get(host)).map(HostRecord::identity)
+    }
+
+    /// The records that `host` had before it was updated or removed, oldest first.
+    pub fn former(&self, host: HostId) -> impl Iterator<Item = &HostRecord> {
+        let all = self.former.range((host, LogIndex(0))..=(host, LogIndex(u64::MAX)));
+        all.map(|(_, record)| record)
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
@@ -128,8 +134,8 @@ impl Fleet {
     }
 
     pub(crate) fn change(&mut self, at: LogIndex, host: HostId, record: Option<HostRecord>) {
-        let identity = self.get(host).map(HostRecord::identity);
-        self.former.extend(identity.map(|identity| ((host, at), identity)));
+        let former = self.get(host).copied();
+        self.former.extend(former.map(|former| ((host, at), former)));
         self.changed.insert(host, record);
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::founding::Listed;
+use crate::founding::{Changes, Listed};
 
 #[derive(clap::Args)]
 pub struct FleetOptions {
@@ -185,11 +185,11 @@ pub struct Index {
 pub enum Host {
     /// Enrol a new host. Put the id that is printed in its agent.toml
     Join(With<Listed>),
-    /// Give a host new keys, another address or another eligibility
+    /// Give a host new keys, another address or another eligibility. The rest stays as it is
     Update {
         id: u32,
         #[command(flatten)]
-        host: With<Listed>,
+        host: With<Changes>,
     },
     /// Remove a host for good
     Leave {

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use cordon_agent::KeyFolder;
 use cordon_agent::setup::{Card, Secret, add_seal, module_path, read_toml, sign_roster};
 use cordon_ledger::{
-    Charter, Digest, HostRecord, LinkKey, Operator, PublicKey, Roster, chance_of_capture,
+    Charter, Digest, Fleet, HostId, HostRecord, LinkKey, Operator, PublicKey, Roster,
+    chance_of_capture,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +74,44 @@ impl Listed {
             format!("no datacenter is named {}; use one of {datacenters:?}", self.datacenter)
         })?;
         Ok(card.record(self.address, datacenter as u8, self.eligible.unwrap_or(true)))
+    }
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct Changes {
+    /// The file that `cordon keygen host --renew` printed
+    #[arg(long, value_name = "FILE")]
+    card: Option<PathBuf>,
+    /// The UDP address at which other hosts are to reach it
+    #[arg(long, value_name = "IP:PORT")]
+    address: Option<SocketAddr>,
+    /// Refuse unless the host is in this datacenter. A host cannot move to another
+    #[arg(long, value_name = "NAME")]
+    datacenter: Option<String>,
+    /// Whether it may be drawn for the committee
+    #[arg(long, value_name = "BOOL")]
+    eligible: Option<bool>,
+}
+
+impl Changes {
+    pub(crate) fn apply(&self, fleet: &Fleet, host: HostId) -> Result<HostRecord> {
+        let old = fleet.get(host).context("that host is not enrolled")?;
+        let datacenter = &fleet.charter().datacenters[usize::from(old.datacenter())];
+        ensure!(
+            self.datacenter.as_ref().is_none_or(|name| name == datacenter),
+            "host {host} is in {datacenter}; to move it, have it leave and join again"
+        );
+        let card = match &self.card {
+            Some(path) => read_toml(path, "`cordon keygen host` prints a card")?,
+            None => Card {
+                identity: old.identity().0,
+                link: old.link(),
+                first_term: old.first_term().0,
+            },
+        };
+        let address = self.address.unwrap_or(old.address());
+        Ok(card.record(address, old.datacenter(), self.eligible.unwrap_or(old.eligible())))
     }
 }
 

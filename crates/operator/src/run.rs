@@ -5,15 +5,14 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{Fleet, HostId, LogIndex, Order};
+use cordon_ledger::{Fleet, HostId, HostRecord, LogIndex, Order};
 use serde::Serialize;
 
 use crate::audit::{Export, audit_export};
 use crate::cli::{Act, Command, FleetOptions, Host, Keygen, Roster, See, With};
 use crate::file::{self, Format};
-use crate::founding::{self, Listed};
 use crate::orders::Proposal;
-use crate::{Session, dashboard};
+use crate::{Session, dashboard, founding};
 
 pub fn run(command: Command) -> Result<()> {
     let text = match command {
@@ -85,10 +84,12 @@ fn act(command: Act) -> Result<()> {
         Act::Rotate(fleet) => fleet.saved(Session::rotate),
         Act::Host(Host::Join(With { args, fleet })) => fleet.order(|hosts| {
             let first = HostId(hosts.ids());
-            Ok(Order::Join { first, hosts: vec![record(hosts, first, &args)?] })
+            let record = args.record(Path::new(""), &hosts.charter().datacenters)?;
+            Ok(Order::Join { first, hosts: vec![distinct(hosts, first, record)?] })
         }),
         Act::Host(Host::Update { id, host: With { args, fleet } }) => fleet.order(|hosts| {
-            Ok(Order::Update { host: HostId(id), record: record(hosts, HostId(id), &args)? })
+            let host = HostId(id);
+            Ok(Order::Update { host, record: distinct(hosts, host, args.apply(hosts, host)?)? })
         }),
         Act::Host(Host::Leave { id, fleet }) => fleet.order(|_| Ok(Order::Leave(HostId(id)))),
         Act::Approve { order, show: true, fleet } => {
@@ -101,8 +102,8 @@ fn act(command: Act) -> Result<()> {
     }
 }
 
-fn record(fleet: &Fleet, id: HostId, host: &Listed) -> Result<cordon_ledger::HostRecord> {
-    let record = host.record(Path::new(""), &fleet.charter().datacenters)?;
+/// Returns `record`, unless a host other than `id` has its card or its address.
+fn distinct(fleet: &Fleet, id: HostId, record: HostRecord) -> Result<HostRecord> {
     let others = fleet.hosts().filter(|&other| other != id).filter_map(|other| fleet.get(other));
     founding::check_distinct(others.chain([&record])).map(|()| record)
 }

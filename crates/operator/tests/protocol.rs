@@ -146,7 +146,7 @@ fn the_code_makes_the_vector() {
     };
     log.note("present", encode(&Message::Present { nonce: 1, presence }));
     let file = Rc::default();
-    let mut store = Store::open(Tape(Rc::clone(&file)).into(), [1; 32], drop).unwrap();
+    let mut store = Store::open(Tape(Rc::clone(&file)).into(), [1; 32], |_| false).unwrap();
     store.append(&Record::Lost(true));
     store.flush().run(true).unwrap();
     log.note("store-frame", file.take());

@@ -69,7 +69,14 @@ impl<D: Disk> Store<D> {
     /// Damage with sound records after it is reported as [`Record::Lost`]. Damage at the end is
     /// not: that is what a power cut leaves of a write that nobody was told had succeeded.
     /// `key` must be secret, or a captured input could pass itself off as a record.
-    pub fn open(disk: Arc<D>, key: [u8; 32], mut each: impl FnMut(Record)) -> io::Result<Self> {
+    ///
+    /// `each` returns whether the record extended the host's log. The store serves exactly those
+    /// blocks, so it agrees with the host in whatever order the records lie on the disk.
+    pub fn open(
+        disk: Arc<D>,
+        key: [u8; 32],
+        mut each: impl FnMut(Record) -> bool,
+    ) -> io::Result<Self> {
         let size = disk.size()?;
         let mut store = Self {
             disk,
@@ -99,8 +106,11 @@ impl<D: Disk> Store<D> {
                     if std::mem::take(&mut damaged) {
                         each(Record::Lost(true));
                     }
-                    store.index(&record, Place { offset, bytes: bytes as u32 });
-                    each(*record);
+                    let place = Place { offset, bytes: bytes as u32 };
+                    store.cases.add(&record, place);
+                    if each(*record) {
+                        store.blocks.push(place);
+                    }
                     at += bytes;
                 }
             }
@@ -108,21 +118,14 @@ impl<D: Disk> Store<D> {
         Ok(store)
     }
 
-    fn index(&mut self, record: &Record, place: Place) {
-        if let Record::Block(logged) = record
-            && let Some(before) =
-                (logged.height.0 as usize).checked_sub(1).filter(|&n| n <= self.blocks.len())
-        {
-            self.blocks.truncate(before);
-            self.blocks.push(place);
-        }
-        self.cases.add(record, place);
-    }
-
+    /// A block must be the next one of the log.
     pub fn append(&mut self, record: &Record) {
         let offset = self.written + self.unflushed.len() as u64;
-        let bytes = self.key.write(record, &mut self.unflushed) as u32;
-        self.index(record, Place { offset, bytes });
+        let place = Place { offset, bytes: self.key.write(record, &mut self.unflushed) as u32 };
+        self.cases.add(record, place);
+        if matches!(record, Record::Block(_)) {
+            self.blocks.push(place);
+        }
     }
 
     pub fn unflushed_bytes(&self) -> usize {

@@ -69,8 +69,14 @@ fn records() -> Vec<Record> {
 
 fn open(bytes: &[u8], key: [u8; 32]) -> (Store<Memory>, Arc<Memory>, Vec<Record>) {
     let disk = Arc::new(Memory { bytes: Mutex::new(bytes.to_vec()), ..Memory::default() });
-    let mut read = Vec::new();
-    (Store::open(disk.clone(), key, |record| read.push(record)).unwrap(), disk, read)
+    let (mut read, mut next) = (Vec::new(), Height(1));
+    let each = |record| {
+        let extends = matches!(&record, Record::Block(logged) if logged.height == next);
+        next.0 += u64::from(extends);
+        read.push(record);
+        extends
+    };
+    (Store::open(disk.clone(), key, each).unwrap(), disk, read)
 }
 
 /// `bytes`, after a store has been opened on them and `records` saved in it.
@@ -180,4 +186,17 @@ fn blocks_after_a_gap_are_not_served_until_the_gap_is_filled() {
     let served = |file| (0..5).filter(|&n| open(file, KEY).0.block(Height(n)).is_some()).count();
     let filled = extended(&file, KEY, &[block(2), block(3)]);
     assert_eq!((served(&file), served(&filled)), (1, 3));
+}
+
+#[test]
+fn old_records_after_newer_ones_hide_no_block() {
+    let old = extended(&[], KEY, &[block(1), block(2)]);
+    let file = [extended(&old, KEY, &[block(3), block(4)]), old].concat();
+    let (mut store, ..) = open(&file, KEY);
+    store.append(&block(5));
+    for store in [store, open(&extended(&file, KEY, &[block(5)]), KEY).0] {
+        for height in 1..=5 {
+            assert_eq!(store.block(Height(height)).map(Record::Block), Some(block(height)));
+        }
+    }
 }

@@ -106,7 +106,7 @@ impl Scenario {
     }
 
     pub fn parse(name: &str, text: &str, overrides: Overrides) -> Result<Self> {
-        let mut scenario: Self = toml::from_str(text)?;
+        let mut scenario: Self = cordon_agent::setup::parse_toml(text)?;
         (scenario.name, scenario.text) = (name.into(), text.into());
         scenario.hosts = overrides.hosts.unwrap_or(scenario.hosts);
         scenario.seed = overrides.seed.unwrap_or(scenario.seed);
