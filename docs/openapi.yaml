@@ -32,7 +32,7 @@ paths:
                     description: The signature that would, but for observe-only mode or an override
                   unchecked:
                     type: boolean
-                    description: Too large or over budget. It is blocked if the service has `block_unchecked`, or if it first tripped a real fault
+                    description: It is over 16 MiB or over budget, or trips a fault and is too large to report. Treat `allow` as no verdict. It is blocked if the service has `block_unchecked`, or if it first tripped a real fault
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }

@@ -60,7 +60,7 @@ impl Agent {
         self.ready_at_us.load(SeqCst) != 0
     }
 
-    /// The largest request of `service` that the sandbox takes, if the service is known.
+    /// The largest request of `service` that may be reported, if the service is known.
     pub fn request_bytes_max(&self, service: &str) -> Option<usize> {
         Some(self.programs.get(self.guard.target(service)?.module)?.max_request_bytes())
     }
@@ -82,6 +82,7 @@ impl Agent {
     pub fn sample(self: &Arc<Self>, service: &str, request: Body) {
         if self.config.detect > 0.0
             && rand::random_bool(self.config.detect)
+            && request.within(self.request_bytes_max(service).unwrap_or(0)).is_ok()
             && let Some(place) = self.detections.place_for_sample()
         {
             let (agent, service) = (self.clone(), service.to_owned());

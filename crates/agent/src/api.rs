@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_host::Reply;
 use cordon_ledger::LogIndex;
-use http_body_util::{BodyExt, Full};
+use cordon_sandbox::REQUEST_BYTES_MAX;
+use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Method, Request, StatusCode};
@@ -68,20 +69,11 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
     match (&head.method, path.as_slice()) {
-        (&Method::POST, ["v1", "services", service, call @ ("check" | "detections")]) => {
-            match read(body, agent.request_bytes_max(service).unwrap_or(0)).await {
-                Ok(body) if *call == "check" => {
-                    let verdict = agent.check(service, &body);
-                    agent.sample(service, body);
-                    checked(service, verdict)
-                }
-                Ok(body) => detected(service, agent.detect(service, &body).await),
-                Err(_) => refuse(
-                    StatusCode::BAD_REQUEST,
-                    "bad_request",
-                    "the body was cut short; send it again",
-                ),
-            }
+        (&Method::POST, ["v1", "services", service, "check"]) => check(agent, service, body).await,
+        (&Method::POST, ["v1", "services", service, "detections"]) => {
+            let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
+            let Ok((body, _)) = Body::read(body, bytes_max).await else { return cut_short() };
+            detected(service, agent.detect(service, &body).await)
         }
         (&Method::GET, ["v1", "log"]) => log(agent, head.uri.query().unwrap_or("")),
         (&Method::GET, ["v1", "status"]) => reply(StatusCode::OK, &views::status(agent)),
@@ -109,19 +101,19 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     }
 }
 
-/// A body over `bytes_max` is read to its end all the same, so that the client gets its answer and
-/// not a broken pipe.
-async fn read(mut body: Incoming, bytes_max: usize) -> Result<Body, hyper::Error> {
-    let (mut kept, mut bytes) = (Vec::new(), 0);
-    while let Some(frame) = body.frame().await {
-        if let Some(data) = frame?.data_ref() {
-            bytes += data.len();
-            if bytes <= bytes_max {
-                kept.extend_from_slice(data);
-            }
+async fn check(agent: &Arc<Agent>, service: &str, body: Incoming) -> Response {
+    let Ok((body, large)) = Body::read(body, REQUEST_BYTES_MAX).await else { return cut_short() };
+    let verdict = match large {
+        None => agent.check(service, &body),
+        // Replaying megabytes can take seconds, and ordinary requests must not wait behind that.
+        Some(permit) => {
+            let (agent, service, body) = (agent.clone(), service.to_owned(), body.clone());
+            let replay = move || (agent.check(&service, &body), permit).0;
+            tokio::task::spawn_blocking(replay).await.unwrap_or(Verdict::CatchingUp)
         }
-    }
-    Ok(if bytes <= bytes_max { Body::Whole(kept.into()) } else { Body::Dropped { bytes } })
+    };
+    agent.sample(service, body);
+    checked(service, verdict)
 }
 
 fn checked(service: &str, verdict: Verdict) -> Response {
@@ -200,6 +192,10 @@ fn retry_later(status: StatusCode, name: &str) -> Response {
     let mut response = reply(status, &json!({"status": name}));
     response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     response
+}
+
+fn cut_short() -> Response {
+    refuse(StatusCode::BAD_REQUEST, "bad_request", "the body was cut short; send it again")
 }
 
 fn catching_up() -> Response {

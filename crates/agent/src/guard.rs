@@ -8,7 +8,7 @@ use std::sync::RwLock;
 use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Standing};
 
 use crate::Overrides;
-use crate::body::{Body, Unusable};
+use crate::body::Body;
 use crate::programs::Programs;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,12 +135,10 @@ impl Guard {
         let Some(program) = programs.get(target.module) else { return Verdict::CatchingUp };
         let overrides = self.overrides.read().expect("a panic aborts");
         let observes = target.observe_only || overrides.covers(service);
-        let unchecked = Verdict::Unchecked { block: program.blocks_unchecked() && !observes };
-        let request = match request.within(program.max_request_bytes()) {
-            Ok(request) => request,
-            Err(Unusable::TooLarge) => return unchecked,
-            Err(Unusable::SendAgain) => return Verdict::CatchingUp,
-        };
+        // A proxy that fails closed refuses an unchecked request, and observing must refuse nothing.
+        let unchecked =
+            |block| if observes { Verdict::Allow } else { Verdict::Unchecked { block } };
+        let Body::Whole(request) = request else { return unchecked(program.blocks_unchecked()) };
         let outcome = match program.screen(request) {
             Ok(outcome) => outcome,
             Err(error) => {
@@ -152,11 +150,15 @@ impl Guard {
         let is_lifted = |bug: &BugId| self.is_in_the_log(target.build, bug);
         let entries = self.entries(target.build, outcome.names(is_lifted));
         let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
+        // A fault in a request too large to report can never be decided. It may be a padded
+        // variant of a certified bug, or the harness may not be made for so large a request.
+        let unreportable =
+            || request.len() > program.max_request_bytes() && !outcome.bugs.iter().all(is_lifted);
         match (entries.iter().filter(blocks).min(), entries.iter().min()) {
             (Some(&entry), _) => Verdict::Block(entry),
             (None, Some(&entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
-            _ if outcome.may_hide_a_bug(is_lifted) => Verdict::Unchecked { block: !observes },
-            _ if outcome.over_budget => unchecked,
+            _ if outcome.may_hide_a_bug(is_lifted) => unchecked(true),
+            _ if outcome.over_budget || unreportable() => unchecked(program.blocks_unchecked()),
             _ => Verdict::Allow,
         }
     }

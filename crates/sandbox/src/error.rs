@@ -40,7 +40,7 @@ pub enum Error {
         "the module of {0} tolerates faults other than those of its benign requests. Build it again"
     )]
     Tolerance(String),
-    #[error("the request has {size} bytes, and the service's max_request_bytes is {limit}")]
+    #[error("the request has {size} bytes, and the limit is {limit}: see max_request_bytes")]
     TooLarge { size: usize, limit: usize },
     #[error("the sandbox failed on this machine: {0}")]
     Engine(String),

@@ -19,5 +19,5 @@ mod suspects;
 pub use bug::{BugId, Fault};
 pub use build::{Built, Config, build};
 pub use error::Error;
-pub use program::{Outcome, Program};
+pub use program::{Outcome, Program, REQUEST_BYTES_MAX};
 pub use replay::TRIPS_MAX as BUGS_MAX;

@@ -9,6 +9,9 @@ use crate::bug::{BugId, Fault, Judge, Name};
 use crate::module::{Manifest, Module};
 use crate::replay::{self, Attempt, Run, Runner};
 
+/// The largest request that the sandbox can run, for any service.
+pub const REQUEST_BYTES_MAX: usize = 16 << 20;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     /// Every distinct bug that the request tripped and that is not tolerated: sorted, and at most
@@ -118,6 +121,7 @@ impl Program {
 
     /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
+        fits(input, self.manifest.max_request_bytes)?;
         let run = self.replay(input)?;
         match run.trips.is_empty() {
             true => Ok(Outcome::faultless(&run)),
@@ -127,6 +131,9 @@ impl Program {
 
     /// Like `run`, for the guard: faster for a clean request, and slower for an exploit. The two
     /// find different bugs only for a request that comes close to its budget.
+    ///
+    /// It takes up to [`REQUEST_BYTES_MAX`], whatever the service's `max_request_bytes`, because an
+    /// attacker could otherwise pad a request until it was too large to check.
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         let steps = self.budget(request)?;
         let run = self.runner.screen(request, steps)?;
@@ -163,11 +170,8 @@ impl Program {
     }
 
     fn budget(&self, input: &[u8]) -> Result<i64, Error> {
-        let (size, limit) = (input.len(), self.manifest.max_request_bytes);
-        if size > limit {
-            return Err(Error::TooLarge { size, limit });
-        }
-        Ok(self.manifest.budget.for_request(size))
+        fits(input, REQUEST_BYTES_MAX)?;
+        Ok(self.manifest.budget.for_request(input.len()))
     }
 
     fn module(&self) -> Result<Module<'_>, Error> {
@@ -180,5 +184,12 @@ impl Program {
         let sites =
             sites.map_err(|problem| Error::BadModule { path: self.path.clone(), problem })?;
         Ok(Judge { sites, tolerated: &self.manifest.tolerated })
+    }
+}
+
+fn fits(input: &[u8], limit: usize) -> Result<(), Error> {
+    match input.len() {
+        size if size > limit => Err(Error::TooLarge { size, limit }),
+        _ => Ok(()),
     }
 }

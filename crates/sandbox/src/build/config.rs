@@ -4,10 +4,8 @@ use std::path::Path;
 
 use serde::Deserialize;
 
-use crate::Error;
 use crate::module::Budget;
-
-const REQUEST_BYTES_MAX: usize = 16 << 20;
+use crate::{Error, REQUEST_BYTES_MAX};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
