@@ -5,6 +5,7 @@ import ctypes
 import os
 import socket
 import struct
+import time
 
 from chain import read_block
 from codec import Reader, number
@@ -27,20 +28,20 @@ class Link:
     def __init__(self, sender, secret, peer_key, address):
         self.sender, self.address = sender, address
         self.key = box("beforenm", 32, peer_key, secret.link_secret)
-        self.session, self.counter, self.parcels = os.urandom(8), 0, {}
+        self.stamp, self.parcels = 0, {}
 
     def send(self, udp, message):
         """For messages of one group of shards at most. It sends no parity."""
         if len(message) <= 1418:
             return self.send_frame(udp, b"\0" + message)
-        parcel = self.counter
+        parcel = self.stamp % 2**32
         for index, at in enumerate(range(0, len(message), SHARD)):
             shard = message[at : at + SHARD].ljust(SHARD, b"\0")
             self.send_frame(udp, struct.pack("<BIIHB", 1, parcel, len(message), 0, index) + shard)
 
     def send_frame(self, udp, frame):
-        self.counter += 1
-        header = struct.pack("<BI8sI", 1, self.sender, self.session, self.counter)
+        self.stamp = max(self.stamp + 1, time.time_ns())
+        header = struct.pack("<BI4sQ", 2, self.sender, os.urandom(4), self.stamp)
         sealed = box("easy_afternm", len(frame) + 16, frame, ctypes.c_uint64(len(frame)), header + bytes(7), self.key)
         udp.sendto(header + sealed, self.address)
 
@@ -52,6 +53,9 @@ class Link:
         )
         if not frame or frame[0] == 0:
             return frame and frame[1:]
+        if frame[0] == 2:
+            self.stamp = max(self.stamp, int.from_bytes(frame[1:], "little"))
+            return None
         parcel, size, group, index = struct.unpack("<IIHB", frame[1:12])
         shards, needed = self.parcels.setdefault((parcel, size), {}), -(-size // SHARD)
         if index >= min(32, needed - 32 * group):

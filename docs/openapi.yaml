@@ -165,8 +165,11 @@ components:
       required: [host, ready, height, head, certificates, epoch, committee, nominees, services]
       properties:
         host: { type: integer }
-        ready: { type: boolean, description: It has caught up since it started }
-        ready_at_us: { type: integer }
+        ready: { type: boolean, description: It can be relied on to block what the fleet blocks }
+        not_ready_because:
+          enum: [catching_up, removed, no_module, isolated]
+          description: The first two get 503 for any check that they would allow. An isolated host goes on giving verdicts
+        ready_at_us: { type: integer, description: When it caught up after its start }
         height: { type: integer, description: Entries in the log }
         head: { type: string }
         certificates: { type: integer }

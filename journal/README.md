@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Spacing](spacing.md): a stream of true bugs
 - [Catching up](catching-up.md): a whole datacenter at once
 - [The link](link.md): boxes and parity instead of connections
+- [Replays](replays.md): refusing them without a handshake
 - [Certificates](certificates.md): 21 Ed25519 seals, or one BLS seal
 - [Rotation](rotation.md): a draw that nobody can grind
 - [Two backlogs](backlogs.md): a host far behind, and a committee with a thousand bugs
@@ -28,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Operating it**
 - [The operator is a peer](operator-as-peer.md), and believes no host
+- [A blind guard must say so](blind-guards.md): ports, readiness, bad disks and moves
 - [In front of a server](front.md)
 
 **Finding out that we were wrong**

@@ -215,3 +215,11 @@ Read by someone who wrote none of it, at "Draw leaders by lot...". No limit or s
 
 The reader found two rules that no test needed. `a_leader_who_leaves_a_case_out...` now has four more seeds, which fail without its rule, and one straddling traitor shows a false ticket, which fails
 the new test if tickets are not checked. Another reader found those two changes stricter.
+
+## Readiness and replays
+
+| Change | Why |
+|---|---|
+| The lab reads a host's log if it has `ready_at_us`, where it asked for `ready` | `ready` used to mean just that. A host that is cut off now withdraws it, and the lab would have stopped reading such hosts |
+| `audit/link.py` stamps its datagrams and obeys a notice | The header changed. No check did |
+| The link's `a_restarted_sender_is_heard_at_once` became `each_run_of_a_sender...` | 300 runs in place of 5, on a clock that moves, and each is also replayed |

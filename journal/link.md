@@ -15,8 +15,8 @@ box (`crypto_box`) and the code (`reed-solomon-erasure`) are libraries; we wrote
 
 **What it costs.** No forward secrecy: whoever records traffic and later steals a host's link key
 reads the exploits that were sent to that host. No congestion control: a host's large answers are
-rate-limited, and a detector's burst is bounded by its input. Replay protection lasts only while a
-peer is cached, so every message is idempotent.
+rate-limited, and a detector's burst is bounded by its input. Replay protection lasted only while a
+peer was cached, until [an audit showed that this was not enough](replays.md).
 
 A certificate of 21 seals is 1,344 bytes, which leaves 74 in a datagram. So a block travels
 without its epoch or previous hash. The seals cover both, and a host that can install it knows them.

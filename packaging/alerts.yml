@@ -21,9 +21,9 @@ groups:
         expr: cordon_log_entries < scalar(quantile(0.5, cordon_log_entries)) or cordon_ready == 0 or cordon_modules_missing == 1
         for: 2m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} is not current" }
+        annotations: { summary: "{{ $labels.instance }} is not current, or not ready" }
       - alert: CordonDisk
-        expr: increase(cordon_disk_errors_total[5m]) > 0 or min_over_time(cordon_disk_lost[5m]) == 1
+        expr: cordon_disk_failing == 1 or increase(cordon_disk_errors_total[5m]) > 0 or min_over_time(cordon_disk_lost[5m]) == 1
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot write its log, or has not recovered it" }
       - alert: CordonLiars

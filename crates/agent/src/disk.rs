@@ -2,11 +2,12 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use cordon_ledger::Time;
 
 use crate::predecessor::outwait;
@@ -19,9 +20,16 @@ const LAZY: Time = Time::from_secs(2);
 const LAZY_SPREAD: f32 = 50.0;
 const LAZY_BYTES_MAX: usize = 256 << 10;
 const RETRY: Time = Time::from_millis(250);
+/// Each retry copies all that is unwritten, so it waits a millisecond more for this many bytes.
+const RETRY_BYTES_PER_MS: usize = 32 << 10;
+/// While the disk fails, this much may wait in memory. Past it, only the log's blocks are kept.
+const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
+/// On a full or read-only disk it reads whatever is there, and its writes fail until that is mended.
 pub(crate) struct FileDisk {
-    file: File,
+    /// The file as it was found at the start, if it was. It holds the lock against other agents.
+    found: Option<File>,
+    writable: OnceLock<File>,
     folder: PathBuf,
     name_is_durable: AtomicBool,
     synced: Option<Box<dyn Fn(u64) + Send + Sync>>,
@@ -29,40 +37,85 @@ pub(crate) struct FileDisk {
 
 impl FileDisk {
     pub fn open(folder: &Path, synced: Option<Box<dyn Fn(u64) + Send + Sync>>) -> Result<Self> {
+        use io::ErrorKind::{NotFound, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
         let path = folder.join(STORE_FILE);
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(folder)
-            .and_then(|()| options.open(&path));
-        let file = file.with_context(|| {
-            format!("cannot open {}; check `data` and its owner", path.display())
-        })?;
+        let (found, writable) = match open_to_write(folder) {
+            Ok(file) => (None, OnceLock::from(file)),
+            Err(error) => {
+                let is_the_disks =
+                    [ReadOnlyFilesystem, StorageFull, QuotaExceeded].contains(&error.kind());
+                match File::open(&path) {
+                    Ok(file) => (Some(file), OnceLock::new()),
+                    Err(absent) if absent.kind() == NotFound && is_the_disks => {
+                        (None, OnceLock::new())
+                    }
+                    Err(_) => {
+                        bail!("cannot open {}; check `data` and its owner: {error}", path.display())
+                    }
+                }
+            }
+        };
+        let disk = Self {
+            found,
+            writable,
+            folder: folder.to_owned(),
+            name_is_durable: false.into(),
+            synced,
+        };
         let held = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
-        if outwait(|| file.try_lock(), held).is_err_and(|error| held(&error)) {
+        if let Some(file) = disk.readable()
+            && outwait(|| file.try_lock(), held).is_err_and(|error| held(&error))
+        {
             bail!("another agent is using {}; stop it first", folder.display());
         }
-        Ok(Self { file, folder: folder.to_owned(), name_is_durable: false.into(), synced })
+        Ok(disk)
     }
+
+    fn readable(&self) -> Option<&File> {
+        self.writable.get().or(self.found.as_ref())
+    }
+
+    fn writable(&self) -> io::Result<&File> {
+        if let Some(file) = self.writable.get() {
+            return Ok(file);
+        }
+        let file = open_to_write(&self.folder)?;
+        let now = file.metadata()?;
+        let is_as_found = match &self.found {
+            Some(found) => {
+                found.metadata().map(|then| (then.dev(), then.ino()))? == (now.dev(), now.ino())
+            }
+            None => now.len() == 0 && file.try_lock().is_ok(),
+        };
+        if !is_as_found {
+            return Err(io::Error::other("the store has been replaced; restart the agent"));
+        }
+        Ok(self.writable.get_or_init(|| file))
+    }
+}
+
+fn open_to_write(folder: &Path) -> io::Result<File> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).truncate(false).mode(0o600);
+    options.open(folder.join(STORE_FILE))
 }
 
 impl cordon_store::Disk for FileDisk {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        self.readable().map_or(Ok(0), |file| Ok(file.metadata()?.len()))
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(into, offset)
+        self.readable().ok_or(io::ErrorKind::NotFound)?.read_exact_at(into, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.writable()?.write_all_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()?;
+        self.writable()?.sync_data()?;
         if !self.name_is_durable.load(Relaxed) {
             for folder in fs::canonicalize(&self.folder)?.ancestors().take(2) {
                 File::open(folder)?.sync_all()?;
@@ -84,9 +137,27 @@ pub(crate) struct Flusher {
     waiting: usize,
     due: Option<Time>,
     retry_at: Time,
+    /// The last flush failed.
+    failing: bool,
+    /// A record was dropped. No sync may be reported after that, since it would vouch for the record.
+    has_dropped: bool,
 }
 
 impl Flusher {
+    /// Whether there is room for a record that is not a block.
+    pub fn admit(&mut self, unflushed_bytes: usize) -> bool {
+        let full = self.failing && unflushed_bytes >= UNFLUSHED_BYTES_MAX;
+        if full && !std::mem::replace(&mut self.has_dropped, true) {
+            tracing::error!("too much is unwritten; mend the disk, and then restart the agent");
+        }
+        !full
+    }
+
+    /// Whether syncs are going unanswered, so that this host cannot vote or take a detection.
+    pub fn is_failing(&self) -> bool {
+        self.failing || self.has_dropped
+    }
+
     pub fn on_append(&mut self, now: Time, push_time: Time, unflushed_bytes: usize) {
         let spread = || push_time.mul_f32(rand::random_range(0.0..LAZY_SPREAD));
         let lazy = self.due.unwrap_or_else(|| now + LAZY + spread());
@@ -106,13 +177,15 @@ impl Flusher {
     }
 
     /// Returns how many syncs are now done.
-    pub fn finish(&mut self, now: Time, succeeded: bool) -> usize {
+    pub fn finish(&mut self, now: Time, succeeded: bool, unflushed_bytes: usize) -> usize {
         let syncs = self.running.take().unwrap_or(0);
+        self.failing = !succeeded;
         if succeeded {
-            return syncs;
+            return if self.has_dropped { 0 } else { syncs };
         }
         self.waiting += syncs;
-        (self.due, self.retry_at) = (Some(now), now + RETRY);
+        let wait = RETRY + Time::from_millis((unflushed_bytes / RETRY_BYTES_PER_MS) as u64);
+        (self.due, self.retry_at) = (Some(now), now + wait);
         0
     }
 
@@ -122,5 +195,30 @@ impl Flusher {
 
     pub fn next_tick(&self) -> Option<Time> {
         self.due.filter(|_| self.running.is_none()).map(|due| due.max(self.retry_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn flush(flusher: &mut Flusher, seconds: u64, succeeded: bool) -> usize {
+        let now = Time::from_secs(seconds);
+        flusher.on_sync(now);
+        assert_eq!(flusher.start(now), Some(true));
+        flusher.finish(now, succeeded, 0)
+    }
+
+    #[test]
+    fn records_are_dropped_only_while_the_disk_fails_and_no_sync_vouches_for_them() {
+        let flusher = &mut Flusher::default();
+        assert!(flusher.admit(UNFLUSHED_BYTES_MAX), "the disk may only be slow");
+        assert_eq!(flush(flusher, 0, false), 0);
+        assert!(flusher.admit(UNFLUSHED_BYTES_MAX - 1));
+        assert_eq!(flush(flusher, 1, true), 2);
+        assert_eq!(flush(flusher, 2, false), 0);
+        assert!(!flusher.admit(UNFLUSHED_BYTES_MAX));
+        assert_eq!(flush(flusher, 3, true), 0);
+        assert!(flusher.is_failing());
     }
 }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
-use cordon_host::{Action, Input, LoggedBlock, Protocol, Query, Record, Reply, Ticket};
+use anyhow::Result;
+use cordon_host::{
+    Action, Host, Input, LoggedBlock, NotReady, Protocol, Query, Record, Reply, Ticket,
+};
 use cordon_ledger::{Chain, Epoch, Installed, LogIndex, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
@@ -24,8 +26,6 @@ use crate::timeline::wall_clock_us;
 const DATAGRAMS_PER_TURN: usize = 16;
 /// With no votes to wait for, a host reads more, and so learns who needs no copy of a new block.
 const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
-/// An agent whose disk has refused this much stops, rather than grow without bound.
-const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
 const URGENT_PRIORITY: i32 = 15;
 
@@ -51,6 +51,7 @@ pub(crate) struct State {
     followed: Option<(Epoch, u64)>,
     /// Blocks to be logged once the hurry is over.
     unlogged: Option<(u64, u64)>,
+    not_ready: Option<NotReady>,
     usual_niceness: Option<i32>,
     urgent: bool,
     stopping: bool,
@@ -69,7 +70,7 @@ impl Engine {
                 _ => events.iter().for_each(|event| self.net.on_readable(event.token())),
             }
             let mut protocol = lock(&agent.protocol);
-            self.turn(&mut **protocol)?;
+            self.turn(&mut **protocol);
             let others = [self.net.next_tick(self.now()), self.state.flusher.next_tick()];
             due = others.into_iter().flatten().fold(protocol.next_tick(), Time::min);
         }
@@ -82,10 +83,10 @@ impl Engine {
         self.started.elapsed()
     }
 
-    fn turn(&mut self, protocol: &mut dyn Protocol) -> Result<()> {
+    fn turn(&mut self, protocol: &mut dyn Protocol) {
         let events = std::mem::take(&mut *lock(&self.agent.events));
         for event in events {
-            self.on_event(protocol, event)?;
+            self.on_event(protocol, event);
         }
         // Members' own sockets come after the first, and are read before it.
         let inlets = self.net.inlets();
@@ -110,15 +111,29 @@ impl Engine {
         self.flush();
         let version = Some((host.chain().committee().epoch(), host.chain().serial()));
         if std::mem::replace(&mut self.state.followed, version) != version {
-            self.net.follow_committee(host.chain(), host.id(), self.poll.registry());
+            self.net.follow_committee(host.chain(), host.id());
             self.members_keys.follow(host.chain().committee());
         }
         self.set_urgent(host.chain().committee().has(host.id()) || host.is_pursuing());
-        if host.is_ready() && !self.agent.is_ready() {
+        self.follow_health(host);
+    }
+
+    /// Only a host that is catching up, or has been removed, withholds its verdicts. One that is
+    /// merely cut off goes on giving them, or a broken network would take the servers down too.
+    fn follow_health(&mut self, host: &Host) {
+        let not_ready = host.not_ready();
+        if not_ready == Some(NotReady::Removed) {
+            self.agent.ready_at_us.store(0, SeqCst);
+        } else if host.is_ready() && !self.agent.is_ready() {
             self.agent.ready_at_us.store(wall_clock_us(), SeqCst);
             tracing::info!(host = host.id().0, entries = host.chain().last().0.0, "caught up");
         }
-        Ok(())
+        match (std::mem::replace(&mut self.state.not_ready, not_ready), not_ready) {
+            (before, now) if before == now => {}
+            (_, Some(NotReady::CatchingUp)) | (Some(NotReady::CatchingUp), None) => {}
+            (_, Some(because)) => tracing::warn!(?because, "this host is not ready"),
+            (_, None) => tracing::info!("this host is ready again"),
+        }
     }
 
     /// The whole fleet waits for its members, for a host with a catch, and for one that is checking
@@ -136,7 +151,7 @@ impl Engine {
         setpriority_process(None, if urgent { usual - URGENT_PRIORITY } else { usual }).ok();
     }
 
-    fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) -> Result<()> {
+    fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) {
         match event {
             Event::Input(input) => self.step(protocol, input),
             Event::Caught(catch, reply) => {
@@ -146,13 +161,12 @@ impl Engine {
                 self.step(protocol, Input::Caught { ticket, catch });
             }
             Event::Flushed(outcome) => {
-                for _ in 0..self.on_flushed(outcome)? {
+                for _ in 0..self.on_flushed(outcome) {
                     self.step(protocol, Input::Synced);
                 }
             }
             Event::Stop => self.state.stopping = true,
         }
-        Ok(())
     }
 
     fn step(&mut self, protocol: &mut dyn Protocol, input: Input) {
@@ -167,17 +181,22 @@ impl Engine {
                     self.agent.programs.unload(module);
                 }
             }
-            inputs.extend(actions.drain(..).filter_map(|action| self.act(chain, action)));
+            inputs.extend(actions.drain(..).filter_map(|action| self.act(protocol.host(), action)));
         }
     }
 
     /// Returns the action's answer, if it has one at once.
-    fn act(&mut self, chain: &Chain, action: Action) -> Option<Input> {
-        let (agent, keys) = (&self.agent, &self.keys);
+    fn act(&mut self, host: &Host, action: Action) -> Option<Input> {
+        let (agent, keys, chain) = (&self.agent, &self.keys, host.chain());
         match action {
             Action::Send { to, message } => self.net.send(self.now(), chain.fleet(), &to, &message),
             Action::Warm(peers) => self.net.warm(self.now(), peers),
-            Action::Install(installed) => self.install(chain, &installed),
+            Action::Install(installed) => {
+                self.install(chain, &installed);
+                if installed.committee.has(host.id()) {
+                    self.net.tell_changed_host(self.now(), chain.fleet(), &installed);
+                }
+            }
             Action::Save(record) => self.save(&record),
             Action::Sync => {
                 self.state.flusher.on_sync(self.now());
@@ -260,6 +279,10 @@ impl Engine {
             tracing::warn!("this host's disk has lost data; recovering it from peers");
         }
         let mut store = lock(&self.agent.store);
+        if !matches!(record, Record::Block(_)) && !self.state.flusher.admit(store.unflushed_bytes())
+        {
+            return;
+        }
         store.append(record);
         let (now, push_time) = (self.started.elapsed(), self.agent.config.push_time());
         self.state.flusher.on_append(now, push_time, store.unflushed_bytes());
@@ -273,28 +296,33 @@ impl Engine {
             let (agent, flush) = (self.agent.clone(), lock(&self.agent.store).flush());
             let unlogged = self.state.unlogged.take();
             self.workers.spawn_blocking(move || {
-                agent.post(Event::Flushed(flush.run(sync)));
+                let outcome = flush.run(sync);
+                let has_room = outcome.is_ok();
+                agent.post(Event::Flushed(outcome));
+                if has_room {
+                    agent.programs.save_those_in_memory();
+                }
                 unlogged.inspect(|(first, last)| tracing::info!(first, last, "installed entries"));
             });
         }
     }
 
     /// Returns how many syncs are done.
-    fn on_flushed(&mut self, outcome: io::Result<Flushed>) -> Result<usize> {
-        let syncs = self.state.flusher.finish(self.now(), outcome.is_ok());
-        let mut store = lock(&self.agent.store);
+    fn on_flushed(&mut self, outcome: io::Result<Flushed>) -> usize {
+        let (now, flusher, metrics) = (self.now(), &mut self.state.flusher, &self.agent.metrics);
+        let (mut store, was_failing) = (lock(&self.agent.store), flusher.is_failing());
+        let syncs = flusher.finish(now, outcome.is_ok(), store.unflushed_bytes());
+        metrics.disk_failing.set(flusher.is_failing().into());
         match outcome {
             Ok(flushed) => store.on_flushed(flushed),
             Err(error) => {
-                self.agent.metrics.disk_errors.inc();
-                tracing::error!(%error, "cannot write the store; still guarding, but not voting");
-                ensure!(
-                    store.unflushed_bytes() < UNFLUSHED_BYTES_MAX,
-                    "the disk keeps failing: {error}; repair it"
-                );
+                metrics.disk_errors.inc();
+                if !was_failing {
+                    tracing::error!(%error, "cannot write the store; still guarding, but not voting");
+                }
             }
         }
-        Ok(syncs)
+        syncs
     }
 }
 

@@ -7,7 +7,7 @@
 //! | Modules | Their part |
 //! |---|---|
 //! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
-//! | `engine`, `net`, `disk`, `visitors` | doing what the protocol asks |
+//! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
 //! | `api`, `body`, `views`, `metrics`, `timeline` | HTTP, and what it shows |
 //! | `guard`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
@@ -31,6 +31,7 @@ mod overrides;
 mod predecessor;
 mod programs;
 pub mod setup;
+mod sockets;
 mod start;
 mod timeline;
 mod verifier;
@@ -43,4 +44,5 @@ pub use hooks::{Datagram, Hooks, Wire};
 pub use keys::KeyFolder;
 pub use overrides::Overrides;
 pub use start::{run, start_logging};
+pub use timeline::wall_clock;
 pub use verifier::Parallel;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cordon_host::Status;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 type Labelled<T> = Family<[(&'static str, T); 1], Counter>;
@@ -40,6 +40,7 @@ impl Traffic {
 pub(crate) struct Metrics {
     pub traffic: Arc<Traffic>,
     pub disk_errors: Counter,
+    pub disk_failing: Gauge,
     checks: Labelled<&'static str>,
     detections: Labelled<&'static str>,
 }
@@ -67,6 +68,11 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
+        registry.register(
+            "disk_failing",
+            "Whether the store cannot be written",
+            self.disk_failing.clone(),
+        );
         registry.register("packets_dropped", "Datagrams dropped unread", traffic.dropped.clone());
         registry.register("checks", "Requests put to the guard", self.checks.clone());
         registry.register("detections", "Inputs handed in by detectors", self.detections.clone());
@@ -102,7 +108,12 @@ fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
         registry.register(name, help, ConstCounter::new(value));
     }
     for (name, help, value) in [
-        ("ready", "Whether this host has caught up since it started", presence.ready.into()),
+        (
+            "ready",
+            "Whether this host is enrolled, current and in touch",
+            status.not_ready.is_none().into(),
+        ),
+        ("isolated", "Whether this host hears from no other", presence.isolated.into()),
         ("log_entries", "Entries in the log", presence.entries.0),
         ("log_certificates", "Certificates in the log", presence.height.0),
         ("epoch", "The sitting committee's number", presence.epoch.0),

@@ -1,30 +1,22 @@
-//! The agent's UDP sockets, with the link's encryption on top.
-//!
-//! A member also opens a connected socket, on the same port, for each fellow member. The kernel
-//! then queues each one's packets apart, so no flood of reports can crowd out a vote (Aardvark).
+//! Messages over the agent's sockets, with the link's encryption in between.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use cordon_host::{Host, Message};
-use cordon_ledger::{Budget, Chain, Fleet, HostId, Time, encode};
+use cordon_host::{Host, Message, gossip};
+use cordon_ledger::{Budget, Chain, Fleet, HostId, Installed, Order, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
-use mio::net::UdpSocket;
-use mio::{Interest, Registry, Token};
-use socket2::{Domain, SockRef, Socket, Type};
+use mio::Token;
 
 use crate::metrics::Traffic;
-use crate::predecessor::outwait;
+use crate::sockets::Sockets;
 use crate::visitors::Visitors;
 use crate::warming::Warming;
-use crate::{Datagram, Wire};
+use crate::{Datagram, Wire, wall_clock};
 
-/// As far as the system allows. It costs nothing until it fills.
-const BUFFER_BYTES: usize = 4 << 20;
 const PEERS_CACHED: usize = 384;
 /// Any host may report to a member.
 const PEERS_CACHED_BY_MEMBER: usize = 1 << 16;
@@ -42,15 +34,8 @@ const SWEEP_EVERY: Time = Time::from_secs(5);
 const STRANGER_COST: Time = Time::from_micros(500);
 const STRANGERS_BURST: Time = Time::from_millis(250);
 
-struct Inlet {
-    socket: UdpSocket,
-    peer: Option<SocketAddr>,
-    readable: bool,
-}
-
 pub(crate) struct Net {
-    /// The first takes packets from anyone, and sends them all.
-    inlets: Vec<Inlet>,
+    sockets: Sockets,
     link: Link,
     sweep_at: Time,
     wire: Option<Box<dyn Wire>>,
@@ -60,27 +45,22 @@ pub(crate) struct Net {
     blocked: VecDeque<Datagram>,
     warming: Warming,
     operators: Visitors,
+    /// Hosts that last spoke from an address which the log has since changed. They are answered
+    /// there, or a host that was down for its own move could never learn of it.
+    yet_to_move: BTreeMap<HostId, SocketAddr>,
     strangers: Budget,
     traffic: Arc<Traffic>,
 }
 
 impl Net {
-    pub fn bind(
-        address: SocketAddr,
+    pub fn new(
+        sockets: Sockets,
         link: Link,
         wire: Option<Box<dyn Wire>>,
         traffic: Arc<Traffic>,
-        registry: &Registry,
-    ) -> Result<Self> {
-        let held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        let mut socket = outwait(|| open(address, None), held).with_context(|| {
-            format!("cannot listen on {address}; free that UDP port, or set `listen`")
-        })?;
-        // Only now, so that a second agent on this address fails above and does not share it.
-        SockRef::from(&socket).set_reuse_address(true)?;
-        registry.register(&mut socket, Token(0), Interest::READABLE)?;
-        Ok(Self {
-            inlets: vec![Inlet { socket, peer: None, readable: true }],
+    ) -> Self {
+        Self {
+            sockets,
             link,
             sweep_at: SWEEP_EVERY,
             wire,
@@ -89,35 +69,37 @@ impl Net {
             blocked: VecDeque::new(),
             warming: Warming::default(),
             operators: Visitors::new(),
+            yet_to_move: BTreeMap::new(),
             strangers: Budget::new(STRANGERS_BURST),
             traffic,
-        })
+        }
     }
 
-    pub fn follow_committee(&mut self, chain: &Chain, me: HostId, registry: &Registry) {
+    pub fn follow_committee(&mut self, chain: &Chain, me: HostId) {
         let seated = chain.committee().has(me);
         self.link.set_peers_max(if seated { PEERS_CACHED_BY_MEMBER } else { PEERS_CACHED });
         let cached = chain.fleet().ids().min(PEERS_CACHED_BY_MEMBER as u32);
         self.warming.set_roster(if seated { cached } else { 0 });
         let others = chain.committee().hosts().filter(|&host| seated && host != me);
-        let mut peers: Vec<_> =
-            others.filter_map(|host| Some(chain.fleet().get(host)?.address())).collect();
-        self.inlets.retain(|inlet| inlet.peer.is_none_or(|peer| peers.contains(&peer)));
-        peers.retain(|&peer| self.inlets.iter().all(|inlet| inlet.peer != Some(peer)));
-        for peer in peers {
-            match self.inlets[0].socket.local_addr().and_then(|local| open(local, Some(peer))) {
-                Ok(mut socket) => {
-                    registry.register(&mut socket, Token(0), Interest::READABLE).ok();
-                    self.inlets.push(Inlet { socket, peer: Some(peer), readable: true });
-                }
-                Err(error) => {
-                    tracing::warn!(%peer, %error, "a member's votes will share the main socket")
-                }
-            }
-        }
-        for (token, inlet) in self.inlets.iter_mut().enumerate() {
-            registry.reregister(&mut inlet.socket, Token(token), Interest::READABLE).ok();
-            inlet.readable = true;
+        let fellows = others.filter_map(|host| Some(chain.fleet().get(host)?.address()));
+        self.yet_to_move.retain(|&host, &mut at| has_left_behind(chain.fleet(), host, at));
+        self.sockets.follow(chain.fleet(), me, fellows.collect());
+    }
+
+    /// Once a block has changed or removed a host, nobody sends to that host as it was. So the
+    /// members send it this one block, at its old address and under its old key.
+    pub fn tell_changed_host(&mut self, now: Time, fleet: &Fleet, installed: &Installed) {
+        let (Some(&Order::Leave(to)) | Some(&Order::Update { host: to, .. })) =
+            installed.block.batch.order()
+        else {
+            return;
+        };
+        let Some(former) = fleet.former(to).last() else { return };
+        let (first, blocks) = (installed.height, vec![installed.block.clone()]);
+        let message = Message::Gossip(gossip::Message::Blocks { first, blocks, more: false });
+        for frame in Frame::split(&encode(&message)) {
+            let bytes = self.link.seal(wall_clock(), to, former.link(), &frame);
+            self.post(now, Datagram { to, address: former.address(), bytes });
         }
     }
 
@@ -127,11 +109,11 @@ impl Net {
     }
 
     pub fn on_readable(&mut self, Token(inlet): Token) {
-        self.inlets.get_mut(inlet).into_iter().for_each(|inlet| inlet.readable = true);
+        self.sockets.inlets.get_mut(inlet).into_iter().for_each(|inlet| inlet.readable = true);
     }
 
     pub fn inlets(&self) -> usize {
-        self.inlets.len()
+        self.sockets.inlets.len()
     }
 
     /// Reads one datagram. `None` if there is none; `Some(None)` if it completed no message.
@@ -141,7 +123,7 @@ impl Net {
         inlet: usize,
         host: &Host,
     ) -> Option<Option<(HostId, Message)>> {
-        let inlet = self.inlets.get_mut(inlet).filter(|inlet| inlet.readable)?;
+        let inlet = self.sockets.inlets.get_mut(inlet).filter(|inlet| inlet.readable)?;
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
         let (length, source) = match inlet.socket.recv_from(&mut buffer) {
             Ok(received) => received,
@@ -177,11 +159,20 @@ impl Net {
             self.link.open(datagram, |peer| fleet.link_key(peer)).and_then(|(from, message)| {
                 if from.as_operator().is_some() {
                     self.operators.on_datagram(from, source, length);
+                } else if has_left_behind(fleet, from, source) {
+                    self.yet_to_move.insert(from, source);
+                } else {
+                    self.yet_to_move.remove(&from);
                 }
                 message
                     .map(|bytes| Ok((from, Message::decode(&bytes).ok_or(Dropped::Malformed)?)))
                     .transpose()
             });
+        if let Some((to, bytes)) = self.link.take_notice() {
+            let at_source = to.as_operator().is_some() || has_left_behind(fleet, to, source);
+            let address = self.address(fleet, to).filter(|_| !at_source).unwrap_or(source);
+            self.post(now, Datagram { to, address, bytes });
+        }
         if let Ok(Some((from, Message::Echo(cookie)))) = opened {
             for frame in self.operators.on_echo(from, cookie) {
                 self.bulk_frames += 1;
@@ -209,16 +200,28 @@ impl Net {
         }
     }
 
+    fn address(&self, fleet: &Fleet, peer: HostId) -> Option<SocketAddr> {
+        let logged = || fleet.get(peer).map(|host| host.address());
+        self.yet_to_move
+            .get(&peer)
+            .copied()
+            .or_else(logged)
+            .or_else(|| self.operators.address(peer))
+    }
+
     fn send_frame(&mut self, now: Time, fleet: &Fleet, to: HostId, frame: &Frame) {
-        let address =
-            fleet.get(to).map(|host| host.address()).or_else(|| self.operators.address(to));
-        let (Some(address), Some(key)) = (address, fleet.link_key(to)) else { return };
+        let (Some(address), Some(key)) = (self.address(fleet, to), fleet.link_key(to)) else {
+            return;
+        };
         let bytes = match to.as_operator().map(|_| self.operators.clear(to, frame)) {
-            None => self.link.seal(to, key, frame),
-            Some(Some(cleared)) => self.link.seal(to, key, &cleared),
+            None => self.link.seal(wall_clock(), to, key, frame),
+            Some(Some(cleared)) => self.link.seal(wall_clock(), to, key, &cleared),
             Some(None) => return,
         };
-        let datagram = Datagram { to, address, bytes };
+        self.post(now, Datagram { to, address, bytes });
+    }
+
+    fn post(&mut self, now: Time, datagram: Datagram) {
         self.traffic.on_sent(datagram.bytes.len());
         let datagram = match &mut self.wire {
             Some(wire) => wire.outgoing(now, datagram),
@@ -228,7 +231,7 @@ impl Net {
     }
 
     fn transmit(&mut self, datagram: Datagram) {
-        match self.inlets[0].socket.send_to(&datagram.bytes, datagram.address) {
+        match self.sockets.inlets[0].socket.send_to(&datagram.bytes, datagram.address) {
             Ok(_) => {}
             Err(error)
                 if error.kind() == io::ErrorKind::WouldBlock
@@ -257,6 +260,7 @@ impl Net {
         if self.sweep_at <= now {
             self.sweep_at = now + SWEEP_EVERY;
             self.link.sweep();
+            self.sockets.retry();
         }
         for peer in self.warming.take(now) {
             fleet.link_key(peer).into_iter().for_each(|key| self.link.warm(peer, key));
@@ -264,7 +268,7 @@ impl Net {
     }
 
     pub fn next_tick(&self, now: Time) -> Option<Time> {
-        let busy = self.inlets.iter().any(|inlet| inlet.readable)
+        let busy = self.sockets.inlets.iter().any(|inlet| inlet.readable)
             || (self.blocked.is_empty() && !self.bulk.is_empty());
         let times = [
             busy.then_some(now),
@@ -276,17 +280,10 @@ impl Net {
     }
 }
 
-fn open(address: SocketAddr, peer: Option<SocketAddr>) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_nonblocking(true)?;
-    socket.set_reuse_address(peer.is_some())?;
-    socket.set_recv_buffer_size(BUFFER_BYTES)?;
-    socket.set_send_buffer_size(BUFFER_BYTES)?;
-    socket.bind(&address.into())?;
-    if let Some(peer) = peer {
-        socket.connect(&peer.into())?;
-    }
-    Ok(UdpSocket::from_std(socket.into()))
+/// Whether `address` was once the host's, and is no longer.
+fn has_left_behind(fleet: &Fleet, host: HostId, address: SocketAddr) -> bool {
+    fleet.former(host).any(|former| former.address() == address)
+        && fleet.get(host).is_some_and(|host| host.address() != address)
 }
 
 fn is_push(message: &Message) -> bool {

@@ -2,24 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{Chain, Digest, Module};
 use cordon_sandbox::Program;
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::Config;
+use crate::agent::lock;
 use crate::setup::module_path;
 
 pub(crate) struct Programs {
     /// The first is this host's own, where fetched modules go.
     folders: Vec<PathBuf>,
     code_cache: PathBuf,
-    loaded: RwLock<BTreeMap<Digest, (Arc<Program>, PathBuf)>>,
+    loaded: RwLock<BTreeMap<Digest, (Arc<Program>, File)>>,
+    /// Fetched modules that the disk refused. They are run from memory meanwhile.
+    unsaved: Mutex<BTreeMap<Digest, Bytes>>,
 }
 
 impl Programs {
@@ -32,6 +38,7 @@ impl Programs {
                 .collect(),
             code_cache: config.code_cache.clone().unwrap_or_else(|| config.data.join("code")),
             loaded: RwLock::default(),
+            unsaved: Mutex::default(),
         };
         for (_, build) in chain.services().live().filter(|(_, build)| !build.enforced.is_empty()) {
             // The host asks for every module again, and fetches those that fail.
@@ -46,16 +53,16 @@ impl Programs {
 
     /// Whether the module is now loaded. It may have to be compiled first, which takes a while.
     pub fn load(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
-        if let Some(bytes) = fetched {
-            let path = module_path(&self.folders[0], module.digest);
-            let partial = path.with_added_extension("part");
-            fs::create_dir_all(&self.folders[0])?;
-            fs::write(&partial, bytes)?;
-            if vet {
-                // A member's vote to enrol it is a promise that it can be had.
-                File::open(&partial)?.sync_all()?;
-            }
-            fs::rename(partial, path)?;
+        // A member's vote to enrol a module is a promise that it can be had, so that one is synced.
+        if let Some(bytes) = fetched
+            && let Err(error) = self.save(module.digest, &bytes, vet)
+        {
+            tracing::warn!(service = module.name, %error, "cannot save a module; keeping it in memory");
+            let mut file = File::from(memfd_create("module", MemfdFlags::CLOEXEC)?);
+            file.write_all(&bytes)?;
+            self.load_file(module, format!("/proc/self/fd/{}", file.as_raw_fd()).into(), vet)?;
+            lock(&self.unsaved).insert(module.digest, bytes);
+            return Ok(true);
         }
         let mut outcome = Ok(false);
         for path in self.places(module.digest).filter(|path| path.exists()) {
@@ -65,6 +72,27 @@ impl Programs {
             }
         }
         outcome
+    }
+
+    fn save(&self, digest: Digest, bytes: &[u8], durably: bool) -> io::Result<()> {
+        fs::create_dir_all(&self.folders[0])?;
+        let path = module_path(&self.folders[0], digest);
+        let partial = path.with_added_extension("part");
+        let write = || {
+            fs::write(&partial, bytes)?;
+            if durably {
+                File::open(&partial)?.sync_all()?;
+            }
+            fs::rename(&partial, &path)
+        };
+        write().inspect_err(|_| _ = fs::remove_file(&partial))
+    }
+
+    /// Call it when the disk has taken a write.
+    pub fn save_those_in_memory(&self) {
+        let mut unsaved = std::mem::take(&mut *lock(&self.unsaved));
+        unsaved.retain(|&digest, bytes| self.save(digest, bytes, true).is_err());
+        lock(&self.unsaved).append(&mut unsaved);
     }
 
     fn places(&self, digest: Digest) -> impl Iterator<Item = PathBuf> {
@@ -86,19 +114,20 @@ impl Programs {
         self.loaded
             .write()
             .expect("a panic aborts")
-            .insert(module.digest, (Arc::new(program), path));
+            .insert(module.digest, (Arc::new(program), File::open(path)?));
         Ok(())
     }
 
     pub fn unload(&self, digest: Digest) {
         self.loaded.write().expect("a panic aborts").remove(&digest);
+        lock(&self.unsaved).remove(&digest);
     }
 
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
-        let loaded = self.loaded.read().expect("a panic aborts").get(&digest).map(|m| m.1.clone());
+        let loaded = self.loaded.read().expect("a panic aborts");
+        let file = loaded.get(&digest).and_then(|(_, file)| file.try_clone().ok());
         // An audit asks for retired builds too.
-        let file =
-            loaded.into_iter().chain(self.places(digest)).find_map(|p| File::open(p).ok())?;
+        let file = file.or_else(|| self.places(digest).find_map(|path| File::open(path).ok()))?;
         let mut bytes = vec![0; CHUNK_BYTES];
         let length = file.read_at(&mut bytes, offset.into()).ok()?;
         bytes.truncate(length);

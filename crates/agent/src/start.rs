@@ -24,7 +24,8 @@ use crate::members_keys::MembersKeys;
 use crate::metrics::Metrics;
 use crate::net::Net;
 use crate::programs::Programs;
-use crate::{Config, Hooks, KeyFolder, api, setup};
+use crate::sockets::Sockets;
+use crate::{Config, Hooks, KeyFolder, api, setup, wall_clock};
 
 const WORKERS_MAX: usize = 16;
 const WORKER_LINGER: Duration = Duration::from_millis(150);
@@ -46,13 +47,12 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         "this host's key is not in the roster; if it joined later, set `host` to its id",
     )?;
     let disk = Arc::new(FileDisk::open(&config.data, hooks.synced)?);
+    // An earlier agent has let go of the store, so it can accept no datagram from now on.
+    let link = Link::new(me, secret.link(), usize::MAX, wall_clock());
     let members_keys = Arc::new(MembersKeys::default());
     let mut recovery = Recovery::new(Chain::new(Arc::new(roster), members_keys.clone()));
     let store = Store::open(disk, keys.disk_key()?, |record| recovery.add(record))
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
-    let address = config.listen.or_else(|| Some(recovery.chain().fleet().get(me)?.address()));
-    let address =
-        address.context("this host is not in the roster; set `listen` to its UDP address")?;
 
     let setup = Setup {
         me,
@@ -75,8 +75,10 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
 
     let poll = Poll::new()?;
     let metrics = Metrics::default();
-    let link = Link::new(me, secret.link(), usize::MAX);
-    let net = Net::bind(address, link, hooks.wire, metrics.traffic.clone(), poll.registry())?;
+    let sockets =
+        Sockets::bind(config.listen, protocol.host().chain().fleet(), me, poll.registry())?;
+    let address = sockets.bound;
+    let net = Net::new(sockets, link, hooks.wire, metrics.traffic.clone());
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),
         store: Mutex::new(store),

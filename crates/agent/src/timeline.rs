@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cordon_host::Stage;
-use cordon_ledger::Signature;
+use cordon_ledger::{Signature, Time};
 
 const SIGNATURES_MAX: usize = 512;
 
@@ -32,7 +32,11 @@ impl Timeline {
     }
 }
 
-/// Only ever shown, never acted on.
+/// The time since 1970, by the system's clock.
+pub fn wall_clock() -> Time {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
 pub(crate) fn wall_clock_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
+    wall_clock().as_micros() as u64
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leader_by_turn;
-use cordon_host::{LoggedBlock, Message, Timeline, Waiting};
+use cordon_host::{LoggedBlock, Message, NotReady, Timeline, Waiting};
 use cordon_ledger::{Chain, Epoch, Height, HostId, LogIndex, Round};
 use serde::Serialize;
 
@@ -17,6 +17,8 @@ const PAGE_ENTRIES: usize = 500;
 pub(crate) struct Status {
     host: HostId,
     ready: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    not_ready_because: Option<NotReady>,
     /// Counts entries. `certificates` counts blocks.
     height: LogIndex,
     head: String,
@@ -66,7 +68,8 @@ pub(crate) fn status(agent: &Agent) -> Status {
     });
     Status {
         host: host.id(),
-        ready: agent.is_ready(),
+        ready: host.not_ready().is_none(),
+        not_ready_because: host.not_ready(),
         height: chain.last().0,
         head: chain.last().1.to_string(),
         certificates: chain.height(),

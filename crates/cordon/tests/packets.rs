@@ -3,17 +3,18 @@
 
 mod common;
 
+use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use common::Standing;
 use cordon_agent::setup::{Secret, load_roster};
-use cordon_agent::{Config, KeyFolder};
+use cordon_agent::{Config, KeyFolder, wall_clock};
 use cordon_host::Message;
-use cordon_ledger::{HostId, LinkKey, Roster, encode};
-use cordon_link::{Frame, Link};
+use cordon_ledger::{HostId, LinkKey, Roster, Time, encode};
+use cordon_link::{Dropped, Frame, Link};
 
 const TARGET: HostId = HostId(0);
 
@@ -48,16 +49,21 @@ impl Attack {
 
     fn as_host(&self, host: u32) -> Link {
         let secret = KeyFolder::at(&config(self.fleet.dir(), host).keys).identity().unwrap();
-        Link::new(HostId(host), secret.link(), 8)
+        Link::new(HostId(host), secret.link(), 8, Time::ZERO)
     }
 
     fn as_operator(&self) -> Link {
         let config = cordon_operator::Config::load(&self.fleet.dir().join("fleet/operator.toml"));
-        Link::new(HostId::of_operator(0), Secret::load(&config.unwrap().key).unwrap().link(), 8)
+        Link::new(
+            HostId::of_operator(0),
+            Secret::load(&config.unwrap().key).unwrap().link(),
+            8,
+            Time::ZERO,
+        )
     }
 
     fn seal(&self, link: &mut Link, message: &[u8]) -> Vec<u8> {
-        link.seal(TARGET, self.target().1, &Frame::split(message)[0])
+        link.seal(wall_clock(), TARGET, self.target().1, &Frame::split(message)[0])
     }
 
     fn send(&mut self, datagram: &[u8]) {
@@ -112,7 +118,7 @@ fn bad_packets_are_counted_and_get_no_answer() {
         change(&mut datagram);
         datagram
     };
-    let mut impostor = Link::new(HostId(1), Secret([7; 32]).link(), 8);
+    let mut impostor = Link::new(HostId(1), Secret([7; 32]).link(), 8, Time::ZERO);
     for (reason, datagram) in [
         ("replayed", good.clone()),
         ("truncated", Vec::new()),
@@ -130,6 +136,29 @@ fn bad_packets_are_counted_and_get_no_answer() {
         assert_eq!(attack.call_roll(&mut operator).len(), 1, "a {reason} packet was answered");
         assert_eq!(attack.dropped(reason), before + 1, "{reason}");
     }
+}
+
+#[test]
+fn a_datagram_from_before_a_restart_is_refused_after_it() {
+    let mut attack = Attack::new();
+    let mut operator = attack.as_operator();
+    let recorded = attack.seal(&mut operator, &encode(&Message::Roll { nonce: 7 }));
+    attack.send(&recorded);
+    attack.socket.recv(&mut [0; 2048]).unwrap();
+    common::signal("KILL", &attack.fleet.host(0)["pid"]);
+    let mut again = attack.fleet.command(0).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(again.stderr.take().unwrap()).lines();
+    log.find(|line| line.as_ref().unwrap().contains("started")).unwrap().unwrap();
+
+    attack.send(&recorded);
+    let mut buffer = [0; 2048];
+    let length = attack.socket.recv(&mut buffer).unwrap();
+    let answer = operator.open(&mut buffer[..length], |_| Some(attack.target().1));
+    assert_eq!(answer, Err(Dropped::ClockNotice));
+    let answers = attack.call_roll(&mut operator);
+    assert!(matches!(answers[..], [Message::Present { nonce: 1, .. }]), "{answers:?}");
+    again.kill().unwrap();
+    again.wait().unwrap();
 }
 
 /// The attacker's socket stands for a victim, in whose name recorded packets are sent again.

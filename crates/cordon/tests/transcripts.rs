@@ -77,6 +77,11 @@ fn a_fleet_can_be_seen_and_rescued() {
 }
 
 #[test]
+fn a_host_guards_through_moves_and_bad_disks_and_says_when_it_cannot() {
+    run("crates/cordon/tests/transcripts/health.md");
+}
+
+#[test]
 fn the_package_holds_what_a_host_needs() {
     run("crates/cordon/tests/transcripts/package.md");
 }

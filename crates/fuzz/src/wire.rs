@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::LazyLock;
 
 use cordon_host::Message;
-use cordon_ledger::{HostId, LinkKey, encode};
+use cordon_ledger::{HostId, LinkKey, Time, encode};
 use cordon_link::{Frame, Link};
 
 use crate::fleet::{HOSTS, ROSTER, secret};
@@ -22,7 +22,7 @@ thread_local! {
 }
 
 fn link(host: u8) -> Link {
-    let mut link = Link::new(HostId(host.into()), secret(host).link(), usize::MAX);
+    let mut link = Link::new(HostId(host.into()), secret(host).link(), usize::MAX, Time::ZERO);
     (0..).map(HostId).zip(ROSTER.hosts()).for_each(|(peer, record)| link.warm(peer, record.link()));
     link
 }
@@ -32,7 +32,9 @@ fn key(host: HostId) -> Option<LinkKey> {
 }
 
 fn seal(from: usize, frame: &Frame) -> Vec<u8> {
-    LINKS.with_borrow_mut(|links| links[from].seal(HostId(0), ROSTER.hosts()[0].link(), frame))
+    LINKS.with_borrow_mut(|links| {
+        links[from].seal(Time::ZERO, HostId(0), ROSTER.hosts()[0].link(), frame)
+    })
 }
 
 pub fn datagrams() -> Vec<Vec<u8>> {

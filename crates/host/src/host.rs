@@ -91,6 +91,8 @@ pub struct Host {
     /// It has been sure of its log, with every module that the log names.
     pub(crate) may_sit: bool,
     pub(crate) ready: bool,
+    /// When a message last came from another host.
+    pub(crate) last_heard: Time,
     pub(crate) forged_blocks: u64,
     pub(crate) overridden: bool,
 }
@@ -149,6 +151,7 @@ impl Host {
             drawn: now,
             may_sit: false,
             ready: false,
+            last_heard: now,
             overridden: false,
             forged_blocks: 0,
             chain,
@@ -167,7 +170,7 @@ impl Host {
         self.gossip.overlay()
     }
 
-    /// Whether it has caught up since it started. Once true, always true.
+    /// Whether it has caught up since it started. Once true, always true: see also [`Host::not_ready`].
     pub fn is_ready(&self) -> bool {
         self.ready
     }
@@ -199,7 +202,12 @@ impl Host {
                     self.sync(AfterSync::Reply(tickets));
                 }
             }
-            Input::Message { from, message } => self.on_message(from, message),
+            Input::Message { from, message } => {
+                if from.as_operator().is_none() {
+                    self.last_heard = self.now;
+                }
+                self.on_message(from, message);
+            }
             Input::Caught { ticket, catch } => self.on_caught(ticket, catch),
             Input::Replayed { job: Job::Intake(job), bugs } => {
                 self.intake.on_replayed(cx, job, bugs.as_deref(), &mut self.out.intake);
@@ -237,7 +245,7 @@ impl Host {
         };
         let new: Vec<Signature> =
             open.iter().copied().filter(|&s| !self.intake.pursues(s)).collect();
-        let stuck = self.syncs.len() >= SYNCS_MAX;
+        let stuck = self.syncs.len() >= SYNCS_MAX || self.is_removed();
         if stuck || !self.catches.has_room() || !self.intake.has_room(new.len(), catch.input.len())
         {
             return self.out.actions.push(Action::Reply(ticket, Reply::Busy));

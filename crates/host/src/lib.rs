@@ -18,6 +18,7 @@ mod archive;
 mod calls;
 mod cases;
 mod catches;
+mod health;
 mod host;
 mod install;
 mod io;
@@ -38,6 +39,7 @@ pub use cordon_gossip as gossip;
 pub use cordon_intake as intake;
 
 pub use cases::Cases;
+pub use health::NotReady;
 pub use host::{Host, Setup};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
 pub use message::{Message, Presence, Timeline};

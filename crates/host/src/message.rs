@@ -86,6 +86,8 @@ pub struct Presence {
     pub overridden: bool,
     /// It lacks a module that the log names.
     pub fetching: bool,
+    /// It hears from no other host.
+    pub isolated: bool,
     /// Random at each start, which tells an asker that the host has restarted between answers.
     pub run: u64,
 }

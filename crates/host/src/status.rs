@@ -5,12 +5,13 @@ use cordon_intake as intake;
 use cordon_ledger::Round;
 use serde::Serialize;
 
-use crate::Presence;
 use crate::host::{Host, cx};
+use crate::{NotReady, Presence};
 
 #[derive(Clone, Debug)]
 pub struct Status {
     pub presence: Presence,
+    pub not_ready: Option<NotReady>,
     /// For a member that cannot confirm anything: why.
     pub waiting: Option<Waiting>,
     /// For a member: the round that it is in.
@@ -65,10 +66,12 @@ impl Host {
             paused: waiting.is_some(),
             overridden: self.overridden,
             fetching: !self.modules.has_all(cx),
+            isolated: self.is_isolated(),
             run: self.roll.run,
         };
         Status {
             presence,
+            not_ready: self.not_ready(),
             waiting,
             round: self.member.as_ref().map(Member::round),
             leads: self.member.as_ref().is_some_and(|member| member.leads(cx)),

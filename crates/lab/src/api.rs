@@ -44,6 +44,13 @@ pub struct Status {
     pub ready_at_us: Option<i64>,
 }
 
+impl Status {
+    /// A host that is cut off stops calling itself ready, but still shows its log.
+    pub fn has_caught_up(&self) -> bool {
+        self.ready_at_us.is_some()
+    }
+}
+
 #[derive(Debug, Deserialize)]
 pub struct Entry {
     #[serde(flatten)]

@@ -8,9 +8,11 @@
 //! Like the protocol, this crate does no I/O.
 
 mod parcel;
-mod session;
+mod replay;
 
-use cordon_ledger::{HostId, LinkKey};
+use std::collections::BTreeMap;
+
+use cordon_ledger::{HostId, LinkKey, Time};
 use crypto_box::aead::AeadInPlace;
 use crypto_box::{ChaChaBox, Nonce, PublicKey, SecretKey};
 use lru::LruCache;
@@ -19,16 +21,18 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use parcel::Parcels;
 pub use parcel::{Frame, MESSAGE_BYTES_MAX};
-use session::Seen;
+use replay::{Freshness, Seen, Stamp};
 
 /// Fits an MTU of 1500 under IPv6 too.
 pub const DATAGRAM_BYTES_MAX: usize = 1452;
 /// Changes whenever an older host would misread a packet rather than ignore it.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const TAG_BYTES: usize = 16;
 /// What a datagram adds to its frame.
 pub const OVERHEAD_BYTES: usize = size_of::<Header>() + TAG_BYTES;
 const FRAME_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - OVERHEAD_BYTES;
+/// Begins a frame that tells a peer which stamp its datagrams must exceed.
+const NOTICE: u8 = 2;
 
 /// Sent in the clear, and authenticated by being the nonce.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -36,9 +40,9 @@ const FRAME_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - OVERHEAD_BYTES;
 struct Header {
     version: u8,
     sender: U32,
-    /// Random, and drawn again whenever the counter starts over.
-    session: U64,
-    counter: U32,
+    /// Random. It keeps the nonce unique if a sender's clock repeats itself across a restart.
+    salt: U32,
+    stamp: U64,
 }
 
 impl Header {
@@ -63,6 +67,9 @@ pub enum Dropped {
     Forged,
     #[error("replayed")]
     Replayed,
+    /// The peer refused a datagram of ours as too old. Later ones will be stamped to suit it.
+    #[error("clock_notice")]
+    ClockNotice,
     #[error("malformed")]
     Malformed,
 }
@@ -83,36 +90,80 @@ impl LinkSecret {
 struct Peer {
     key: LinkKey,
     shared: ChaChaBox,
-    session: u64,
-    counter: u32,
+    last_sent: Stamp,
     seen: Seen,
 }
 
 impl Peer {
-    /// Costs one X25519 multiplication, about 50 µs: the reason why peers are cached.
-    fn new(key: LinkKey, secret: &LinkSecret) -> Self {
-        let shared = ChaChaBox::new(&PublicKey::from_bytes(key), &secret.0);
-        Self { key, shared, session: rand::random(), counter: 0, seen: Seen::default() }
+    fn seal(&self, sender: HostId, stamp: Stamp, frame: &[u8]) -> Vec<u8> {
+        let (sender, salt) = (sender.0.into(), rand::random::<u32>().into());
+        let header = Header { version: VERSION, sender, salt, stamp: stamp.into() };
+        let mut datagram = [header.as_bytes(), &[0; TAG_BYTES], frame].concat();
+        let (tag, body) = datagram[size_of::<Header>()..].split_at_mut(TAG_BYTES);
+        let sealed = self.shared.encrypt_in_place_detached(&header.nonce(), &[], body);
+        tag.copy_from_slice(&sealed.expect("a box without associated data cannot fail"));
+        datagram
     }
 }
 
 pub struct Link {
     me: HostId,
     secret: LinkSecret,
+    started: Stamp,
     peers: LruCache<HostId, Peer>,
     peers_max: usize,
+    /// The highest stamp from each peer that has left the cache: at most one for each key that was
+    /// ever enrolled. The key is part of the name, so a thief's stamps do not outlast a renewal.
+    floors: BTreeMap<(HostId, KeyPrefix), Stamp>,
+    notice: Option<(HostId, Vec<u8>)>,
     parcels: Parcels,
 }
 
+type KeyPrefix = [u8; 4];
+
+fn prefix([a, b, c, d, ..]: LinkKey) -> KeyPrefix {
+    [a, b, c, d]
+}
+
+fn stamp_of(clock: Time) -> Stamp {
+    clock.as_nanos().try_into().unwrap_or(Stamp::MAX)
+}
+
 impl Link {
-    pub fn new(me: HostId, secret: LinkSecret, peers_max: usize) -> Self {
-        Self { me, secret, peers: LruCache::unbounded(), peers_max, parcels: Parcels::default() }
+    /// Datagrams that were stamped before `started` are refused. Like every time that a link is
+    /// given, it is by the system's clock, since 1970.
+    pub fn new(me: HostId, secret: LinkSecret, peers_max: usize, started: Time) -> Self {
+        Self {
+            me,
+            secret,
+            started: stamp_of(started),
+            peers: LruCache::unbounded(),
+            peers_max,
+            floors: BTreeMap::new(),
+            notice: None,
+            parcels: Parcels::default(),
+        }
+    }
+
+    /// Costs one X25519 multiplication, about 50 µs: the reason why peers are cached.
+    fn derive(&self, id: HostId, key: LinkKey) -> Peer {
+        let shared = ChaChaBox::new(&PublicKey::from_bytes(key), &self.secret.0);
+        let floor = self.floors.get(&(id, prefix(key))).copied().unwrap_or(self.started);
+        Peer { key, shared, last_sent: 0, seen: Seen::above(floor) }
+    }
+
+    fn forget(&mut self, id: HostId, peer: &Peer) {
+        if peer.seen.highest() != self.started {
+            self.floors.insert((id, prefix(peer.key)), peer.seen.highest());
+        }
     }
 
     pub fn set_peers_max(&mut self, peers_max: usize) {
         self.peers_max = peers_max;
-        while self.peers.len() > peers_max.max(1) {
-            self.peers.pop_lru();
+        while self.peers.len() > peers_max.max(1)
+            && let Some((id, peer)) = self.peers.pop_lru()
+        {
+            self.forget(id, &peer);
         }
     }
 
@@ -124,7 +175,7 @@ impl Link {
     /// Derives the key for a peer now, so that an outbreak will not have to.
     pub fn warm(&mut self, peer: HostId, key: LinkKey) {
         if !self.knows(peer, key) {
-            self.remember(peer, Peer::new(key, &self.secret));
+            self.remember(peer, self.derive(peer, key));
         }
     }
 
@@ -138,7 +189,9 @@ impl Link {
     }
 
     fn remember(&mut self, id: HostId, peer: Peer) {
-        self.peers.put(id, peer);
+        if let Some(with_old_key) = self.peers.put(id, peer) {
+            self.forget(id, &with_old_key);
+        }
         self.set_peers_max(self.peers_max);
     }
 
@@ -147,24 +200,19 @@ impl Link {
         self.parcels.sweep();
     }
 
-    pub fn seal(&mut self, to: HostId, key: LinkKey, frame: &Frame) -> Vec<u8> {
+    pub fn seal(&mut self, now: Time, to: HostId, key: LinkKey, frame: &Frame) -> Vec<u8> {
+        // A clock that was far ahead at the start, and has been corrected, must not shut peers out.
+        self.started = self.started.min(stamp_of(now));
         self.warm(to, key);
         let peer = self.peers.get_mut(&to).expect("warmed just now");
-        if peer.counter == u32::MAX {
-            (peer.session, peer.counter) = (rand::random(), 0);
-        }
-        peer.counter += 1;
-        let header = Header {
-            version: VERSION,
-            sender: self.me.0.into(),
-            session: peer.session.into(),
-            counter: peer.counter.into(),
-        };
-        let mut datagram = [header.as_bytes(), &[0; TAG_BYTES], frame.bytes()].concat();
-        let (tag, body) = datagram[size_of::<Header>()..].split_at_mut(TAG_BYTES);
-        let sealed = peer.shared.encrypt_in_place_detached(&header.nonce(), &[], body);
-        tag.copy_from_slice(&sealed.expect("a box without associated data cannot fail"));
-        datagram
+        peer.last_sent = stamp_of(now).max(peer.last_sent.saturating_add(1));
+        peer.seal(self.me, peer.last_sent, frame.bytes())
+    }
+
+    /// A datagram to send back, if [`Link::open`] has just refused one as too old. If that was no
+    /// replay, the sender's clock is behind, and this lets its next datagram through.
+    pub fn take_notice(&mut self) -> Option<(HostId, Vec<u8>)> {
+        self.notice.take()
     }
 
     /// The sender, and the message if this datagram completes one.
@@ -184,12 +232,26 @@ impl Link {
         let from = HostId(header.sender.get());
         let key = key_of(from).filter(|_| from != self.me).ok_or(Dropped::Stranger)?;
         // A forgery must not push a real peer out of the cache, so a new one waits outside it.
-        let mut newcomer = (!self.knows(from, key)).then(|| Peer::new(key, &self.secret));
+        let mut newcomer = (!self.knows(from, key)).then(|| self.derive(from, key));
         let peer = newcomer.as_mut().or(self.peers.peek_mut(&from)).expect("new or known");
         peer.shared
             .decrypt_in_place_detached(&header.nonce(), &[], frame, (&*tag).into())
             .map_err(|_| Dropped::Forged)?;
-        if !peer.seen.first_time(header.session.get(), header.counter.get()) {
+        // A notice needs no check for freshness, since a second copy changes nothing.
+        if let [NOTICE, floor @ ..] = frame {
+            let floor = Stamp::from_le_bytes((*floor).try_into().map_err(|_| Dropped::Malformed)?);
+            if peer.last_sent <= floor {
+                // Apart from any other program that uses this operator's key at the same time.
+                peer.last_sent = floor.saturating_add(rand::random::<u16>().into());
+            }
+            return Err(Dropped::ClockNotice);
+        }
+        let freshness = peer.seen.admit(header.stamp.get());
+        if freshness == Freshness::TooOld {
+            let notice = [&[NOTICE], &peer.seen.highest().to_le_bytes()[..]].concat();
+            self.notice = Some((from, peer.seal(self.me, rand::random(), &notice)));
+        }
+        if freshness != Freshness::Fresh {
             return Err(Dropped::Replayed);
         }
         if let Some(peer) = newcomer {

@@ -8,13 +8,29 @@ fn key(host: HostId) -> Option<LinkKey> {
     (host.0 < 3).then(|| LinkSecret::from_seed([host.0 as u8 + 1; 32]).public())
 }
 
+const NOW: Time = Time::from_secs(1_000_000);
+const SECOND: Time = Time::from_secs(1);
+
 fn link(host: u32) -> Link {
-    Link::new(HostId(host), LinkSecret::from_seed([host as u8 + 1; 32]), 8)
+    started_at(host, Time::ZERO)
+}
+
+fn started_at(host: u32, started: Time) -> Link {
+    Link::new(HostId(host), LinkSecret::from_seed([host as u8 + 1; 32]), 8, started)
 }
 
 fn send(from: &mut Link, to: u32, message: &[u8]) -> Vec<Vec<u8>> {
     let key = key(HostId(to)).unwrap();
-    Frame::split(message).iter().map(|frame| from.seal(HostId(to), key, frame)).collect()
+    Frame::split(message).iter().map(|frame| from.seal(NOW, HostId(to), key, frame)).collect()
+}
+
+/// One datagram for host 1, stamped by a clock that says `now`.
+fn beat(from: &mut Link, now: Time) -> Vec<u8> {
+    from.seal(now, HostId(1), key(HostId(1)).unwrap(), &Frame::split(b"beat")[0])
+}
+
+fn accepts(receiver: &mut Link, datagram: &[u8]) -> bool {
+    receiver.open(&mut datagram.to_vec(), key).is_ok()
 }
 
 #[test]
@@ -62,12 +78,56 @@ fn bad_packets_are_dropped_for_the_right_reason() {
 }
 
 #[test]
-fn a_restarted_sender_is_heard_at_once() {
+fn each_run_of_a_sender_is_heard_at_once_and_never_again() {
     let mut receiver = link(1);
-    for _ in 0..5 {
-        let mut datagram = send(&mut link(0), 1, b"again").remove(0);
-        assert_eq!(receiver.open(&mut datagram, key), Ok((HostId(0), Some(b"again".to_vec()))));
+    let recorded: Vec<_> = (0..300).map(|run| beat(&mut link(0), NOW + SECOND * run)).collect();
+    assert!(recorded.iter().all(|datagram| accepts(&mut receiver, datagram)));
+    assert!(recorded.iter().all(|datagram| !accepts(&mut receiver, datagram)));
+}
+
+#[test]
+fn a_peer_that_has_left_the_cache_cannot_be_replayed() {
+    let (mut sender, mut receiver) = (link(0), link(1));
+    receiver.set_peers_max(1);
+    let recorded = beat(&mut sender, NOW);
+    assert!(accepts(&mut receiver, &recorded) && accepts(&mut receiver, &beat(&mut link(2), NOW)));
+    assert!(!accepts(&mut receiver, &recorded));
+    assert!(receiver.is_warm(HostId(2)), "a replay pushes nobody out of the cache");
+    assert!(accepts(&mut receiver, &beat(&mut sender, NOW)));
+}
+
+#[test]
+fn a_restarted_receiver_refuses_what_was_sent_before_and_needs_no_handshake() {
+    let mut sender = link(0);
+    let recorded = beat(&mut sender, NOW);
+    let mut receiver = started_at(1, NOW + SECOND);
+    assert!(!accepts(&mut receiver, &recorded));
+    assert!(accepts(&mut receiver, &beat(&mut link(2), NOW + SECOND * 2)));
+    assert!(accepts(&mut receiver, &beat(&mut sender, NOW + SECOND * 2)));
+}
+
+#[test]
+fn a_clock_that_is_behind_costs_one_datagram() {
+    let (mut sender, mut receiver) = (link(0), started_at(1, NOW * 2));
+    let refused = beat(&mut sender, NOW);
+    assert!(!accepts(&mut receiver, &refused));
+    let (to, notice) = receiver.take_notice().unwrap();
+    assert_eq!(to, HostId(0));
+    for _ in 0..3 {
+        assert_eq!(sender.open(&mut notice.clone(), key), Err(Dropped::ClockNotice));
+        assert_eq!(sender.take_notice(), None);
+        assert!(accepts(&mut receiver, &beat(&mut sender, NOW)));
     }
+    assert!(!accepts(&mut receiver, &refused));
+}
+
+#[test]
+fn stamps_under_a_stolen_key_do_not_shut_out_its_successor() {
+    let mut receiver = link(1);
+    assert!(accepts(&mut receiver, &beat(&mut link(0), Time::MAX)));
+    let renewed = LinkSecret::from_seed([9; 32]);
+    let mut datagram = beat(&mut Link::new(HostId(0), renewed.clone(), 8, Time::ZERO), NOW);
+    assert!(receiver.open(&mut datagram, |_| Some(renewed.public())).is_ok());
 }
 
 #[test]

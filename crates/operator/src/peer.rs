@@ -4,8 +4,9 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use cordon_agent::wall_clock;
 use cordon_host::Message;
-use cordon_ledger::{Fleet, HostId, encode};
+use cordon_ledger::{Fleet, HostId, Time, encode};
 use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::set_socket_recv_buffer_size;
@@ -28,7 +29,10 @@ impl Peer {
         };
         let socket = UdpSocket::bind(local).context("cannot open a UDP socket")?;
         set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
-        Ok(Self { socket, link: Link::new(HostId::of_operator(operator), secret, usize::MAX) })
+        // Answers from before this run are harmless: each has a nonce or a certificate. Refusing
+        // them would make every command depend on the clock of the operator's machine.
+        let link = Link::new(HostId::of_operator(operator), secret, usize::MAX, Time::ZERO);
+        Ok(Self { socket, link })
     }
 
     /// A packet that cannot be sent is a packet lost, and every caller asks again.
@@ -36,7 +40,8 @@ impl Peer {
         let frames = Frame::split(&encode(message));
         for (id, host) in to.into_iter().filter_map(|id| Some((id, fleet.get(id)?))) {
             for frame in &frames {
-                self.socket.send_to(&self.link.seal(id, host.link(), frame), host.address()).ok();
+                let datagram = self.link.seal(wall_clock(), id, host.link(), frame);
+                self.socket.send_to(&datagram, host.address()).ok();
             }
         }
     }
@@ -57,6 +62,11 @@ impl Peer {
                     Message::Challenge(cookie) => self.send(fleet, [from], &Message::Echo(cookie)),
                     message => return Some((from, message)),
                 }
+            }
+            if let Some((to, notice)) = self.link.take_notice()
+                && let Some(host) = fleet.get(to)
+            {
+                self.socket.send_to(&notice, host.address()).ok();
             }
         }
     }

@@ -69,7 +69,10 @@ impl Session {
         let (chain, fleet) = (self.chain(), self.chain().fleet());
         let is_current = |host| {
             answers.get(&host).is_some_and(|answer| {
-                answer.ready && !answer.fetching && answer.height >= chain.height()
+                answer.ready
+                    && !answer.fetching
+                    && !answer.isolated
+                    && answer.height >= chain.height()
             })
         };
         let those = |test: &dyn Fn(HostId) -> bool| {

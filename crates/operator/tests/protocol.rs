@@ -165,7 +165,7 @@ fn published(name: &str) -> impl Iterator<Item = Vec<u8>> {
     values.map(|value| hex::decode(value).unwrap())
 }
 
-/// Sessions and parcels are numbered at random, so datagrams are opened and not made again.
+/// Salts and the numbers of parcels are random, so datagrams are opened and not made again.
 #[test]
 fn the_code_opens_the_datagrams() {
     let (host, operator) = (HostId(0), HostId::of_operator(0));
@@ -173,11 +173,12 @@ fn the_code_opens_the_datagrams() {
     let (host_key, operator_key) = (host_secret.public(), operator_secret.public());
 
     let mut pull = published("datagram-pull").next().unwrap();
-    let opened = Link::new(host, host_secret, 1).open(&mut pull, |_| Some(operator_key));
+    let opened =
+        Link::new(host, host_secret, 1, Time::ZERO).open(&mut pull, |_| Some(operator_key));
     let message = Message::Gossip(gossip::Message::Pull { first: Height(1) });
     assert_eq!(opened, Ok((operator, Some(encode(&message)))));
 
-    let mut link = Link::new(operator, operator_secret, 1);
+    let mut link = Link::new(operator, operator_secret, 1, Time::ZERO);
     let open = |mut shard: Vec<u8>| link.open(&mut shard, |_| Some(host_key)).unwrap().1;
     assert_eq!(published("datagram-page").find_map(open), published("page").next());
 }

@@ -29,6 +29,8 @@ start() { for n; do cordon agent --config host$n/agent.toml 2>>host$n/log & pid[
 stop() { for n; do kill ${pid[$n]}; wait ${pid[$n]} || true; done; }
 settle() { cordon status --wait "$@" >status || { cat status; false; }; }
 fails() { if "$@"; then echo "should have failed: $*"; false; fi; }
+# eventually COMMAND...: waits for it to succeed. The limit only keeps a failure from hanging.
+eventually() { local end=$((SECONDS + 120)); until "$@"; do ((SECONDS < end)) || return; sleep 0.1; done; }
 get() { curl -sS --unix-socket host$1/api.sock http://host$2; echo; }
 # post HOST SERVICE check|detections FILE
 post() { curl -sS --unix-socket host$1/api.sock --data-binary @$4 http://host/v1/services/$2/$3; echo; }

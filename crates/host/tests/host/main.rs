@@ -2,6 +2,7 @@
 
 mod archive;
 mod handover;
+mod health;
 mod hostile;
 mod paging;
 mod patience;

@@ -14,6 +14,7 @@ use futures_util::{StreamExt, stream};
 use super::stage::Stage;
 use super::world::World;
 use crate::api;
+use crate::api::Status;
 use crate::history::{Entry, HostId, Micros, Reading, Record, View};
 
 /// The last sweep reads whole logs up to this many entries a machine. Beyond that it does so for
@@ -46,7 +47,9 @@ impl Stage {
         let cursor = self.seen.cursor(host);
         let mut read_to = cursor.lock().await;
         let t = self.now();
-        let Some(status) = self.fleet.api.status(host).await.filter(|s| s.ready) else { return };
+        let Some(status) = self.fleet.api.status(host).await.filter(Status::has_caught_up) else {
+            return;
+        };
         let (height, last) = (status.height, depth == Depth::Last);
         let share = (self.fleet.layout.local().len() as u64 * height).div_ceil(WHOLE_ENTRIES_MAX);
         let whole = last && (u64::from(host) % share.max(1) == 0 || self.world.lock().member(host));
@@ -164,7 +167,7 @@ impl Stage {
 
     /// The host's view, after recording the entries in it that nobody has told of yet.
     async fn look(&self, host: HostId) -> Option<View> {
-        let status = self.fleet.api.status(host).await.filter(|status| status.ready)?;
+        let status = self.fleet.api.status(host).await.filter(Status::has_caught_up)?;
         let mut from = self.world.lock().view.height + 1;
         while from <= status.height {
             let page = self.fleet.api.log(host, from).await.filter(|page| !page.is_empty())?;
