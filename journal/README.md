@@ -25,6 +25,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Overruns that AddressSanitizer misses](far-overruns.md): why they are blocked
 - [Naming a bug](naming-bugs.md)
 - [The engine](engine.md): wasmi against wasmtime
+- [Start up once](start-up.md): a snapshot and a card table
 - [Upgrades](upgrades.md): each known bug is proved again
 
 **Operating it**

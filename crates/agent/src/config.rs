@@ -29,7 +29,8 @@ pub struct Config {
     /// Folders that may hold modules already. Others are fetched from peers into `data`.
     #[serde(default)]
     pub modules: Vec<PathBuf>,
-    /// Where modules are compiled to, if not under `data`. Hosts on one machine may share it.
+    /// Where modules are compiled to, if not under `keys`. Hosts on one machine may share it. The
+    /// host runs what it finds there as native code, so it must not be under `data`.
     pub code_cache: Option<PathBuf>,
     /// How many requests the guard can run at once. One, if not given.
     pub api_threads: Option<usize>,
@@ -58,7 +59,16 @@ impl Config {
         for path in [roster, keys, data, api].into_iter().chain(modules).chain(code_cache) {
             *path = base.join(&path);
         }
+        ensure!(
+            !resolve(&config.code_folder()).starts_with(resolve(&config.data)),
+            "fix {}: compiled code must not be kept under `data`; move `code_cache` or `keys`",
+            path.display()
+        );
         Ok(config)
+    }
+
+    pub(crate) fn code_folder(&self) -> PathBuf {
+        self.code_cache.clone().unwrap_or_else(|| self.keys.join("code"))
     }
 
     pub(crate) fn push_time(&self) -> Time {
@@ -67,5 +77,39 @@ impl Config {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         write_toml(path, self)
+    }
+}
+
+/// Follows the links and `..` in a path, of which only the start need exist.
+fn resolve(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_path_buf());
+    let resolved = path
+        .ancestors()
+        .find_map(|start| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?)));
+    resolved.unwrap_or(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn native_code_is_never_taken_from_the_data_folder() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::create_dir(home.path().join("data")).unwrap();
+        std::os::unix::fs::symlink("data", home.path().join("link")).unwrap();
+        let load = |keys: &str, code_cache: Option<&str>| {
+            let (keys, data, code_cache) = (keys.into(), "data".into(), code_cache.map(Into::into));
+            let path = home.path().join("agent.toml");
+            std::fs::remove_file(&path).ok();
+            Config { keys, data, code_cache, ..Config::default() }.save(&path).unwrap();
+            Config::load(&path).map(|config| config.code_folder())
+        };
+        assert_eq!(load("keys", None).unwrap(), home.path().join("keys/code"));
+        assert_eq!(load("keys", Some("shared")).unwrap(), home.path().join("shared"));
+        for (keys, cache) in [("keys", Some("data/code")), ("keys", Some("link")), ("data/k", None)]
+        {
+            assert!(load(keys, cache).unwrap_err().to_string().contains("under `data`"));
+        }
     }
 }

@@ -36,7 +36,7 @@ impl Programs {
                 .into_iter()
                 .chain(config.modules.iter().cloned())
                 .collect(),
-            code_cache: config.code_cache.clone().unwrap_or_else(|| config.data.join("code")),
+            code_cache: config.code_folder(),
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
         };

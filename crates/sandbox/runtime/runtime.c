@@ -28,10 +28,13 @@ struct {
     u32 cut_short;    /* A loop has been ended early. */
     u32 restarts;     /* The host counts how often the request has had to start again. */
     u32 fars_made;
+    u32 said;
+    char output[OUTPUT_BYTES];
 } cordon_state;
 
 extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;
 void cordon_construct(void);
+void cordon_initialize(void);
 void cordon_main(const uint8_t *data, size_t size);
 
 /* The host notes the fault, and returns a harmless address to use in place of the bad one. */
@@ -57,7 +60,7 @@ static INLINE void be_thorough(void) {
 #define cordon_misuse(...) (be_thorough(), cordon_misuse(__VA_ARGS__))
 
 static u32 heap_slot, stack_slots, spare_slots;
-static u64 request, request_size;
+static u64 request, request_size; /* There is no request during start-up. */
 
 static INLINE struct object *in_slot(u64 slot) {
     return (struct object *)(DATA_START + 16 * (u64)(cordon_static_slots - 1)) - slot;
@@ -83,13 +86,30 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 #include "checks/stack.h"
 #include "checks/heap.h"
 #include "checks/aftermath.h"
+#include "checks/output.h"
 
-/* The host has written the request at the start of the heap, where the first block goes. */
-void cordon_run(u32 size) {
+/* Runs once. The host then takes a snapshot of the variables and the heap, but not of the stack. */
+void cordon_start(void) {
     heap_slot = cordon_static_slots;
-    cordon_state.heap_top = (u64)__heap_base + 16;
-    request = (u64)enrol(carve(size ? size : 1, 16), size ? size : 1, REQUEST);
-    request_size = size;
+    heap_floor = cordon_state.heap_top = (u64)__heap_base + 16;
+    /* No sender has chosen any offset yet, so plain sums will do: see far.h. */
+    cordon_state.restarts = 1;
     cordon_construct();
+    cordon_initialize();
+    if (!leaves_room_for_requests(0)) cordon_exhausted();
+
+    /* Requests get new memory, which is quicker to wipe than the snapshot is to restore. */
+    __builtin_memset(free_lists, 0, sizeof free_lists);
+    heap_floor = cordon_state.heap_top + REQUEST_ROOM;
+    zeroed_again = spare_slots = 0;
+    if (cordon_thorough) forget_spills();
+    cordon_state = (typeof(cordon_state)){.heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow};
+}
+
+/* The host has written the request after the blocks of start-up. */
+void cordon_run(u32 size) {
+    request = (u64)enrol(cordon_state.heap_top, size ? size : 1, REQUEST);
+    request_size = size;
+    cordon_state.heap_top = heap_floor;
     cordon_main((const uint8_t *)request, size);
 }

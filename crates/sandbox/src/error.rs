@@ -32,8 +32,15 @@ pub enum Error {
         "{file} uses something that the sandbox cannot check; rewrite it in plain C: {construct}"
     )]
     UnsupportedConstruct { file: String, construct: String },
+    #[error("start-up (the constructors and LLVMFuzzerInitialize) did not finish: {0}")]
+    StartUp(String),
+    #[error(
+        "no benign request returns from the harness, so the guard would see no fault. With {}, {why}",
+        path.display()
+    )]
+    NeverReturns { path: PathBuf, why: String },
     #[error("the benign request {} {problem}", path.display())]
-    Benign { path: PathBuf, problem: &'static str },
+    Benign { path: PathBuf, problem: String },
     #[error("{} is not a usable module: {problem}. Build or fetch it again", path.display())]
     BadModule { path: PathBuf, problem: &'static str },
     #[error(

@@ -7,7 +7,8 @@
 //! ```text
 //! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
 //! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
-//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | clues | fars
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | clues | fars | cards
+//! heap      | blocks from start-up | the request | blocks from this request -> |
 //! ```
 
 pub const SLOT_SHIFT: u64 = 42;
@@ -36,14 +37,23 @@ pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
 pub const STACK_TOP: u64 = 32 << 20;
 /// The objects of globals are the first constants, and the table grows down from them.
 pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
-pub const HEAP_END: u64 = 384 << 20;
+/// The request has this much of the heap whatever its size, so that no address depends on the size.
+/// It is the size class of the largest request.
+pub const REQUEST_ROOM: u64 = 20 << 20;
+pub const HEAP_END: u64 = (384 << 20) + REQUEST_ROOM;
 pub const SHADOW_START: u64 = HEAP_END;
 /// Two rings, of this many clues each: see `clues.h`.
 pub const CLUES_START: u64 = SHADOW_START + HEAP_END / 8;
 pub const MOVES: u64 = 8;
 pub const BUFFERS: u64 = 1 << 16;
 pub const FARS_START: u64 = CLUES_START + (2 << 20);
-pub const MEMORY_BYTES: u64 = FARS_START + 16 * (FIRST_STACK_SLOT - FIRST_FAR_SLOT);
+/// The card table has a byte for each KB of memory, which is set when that KB is written to.
+pub const CARDS_START: u64 = FARS_START + 16 * (FIRST_STACK_SLOT - FIRST_FAR_SLOT);
+pub const CARD_SHIFT: u32 = 10;
+pub const MEMORY_BYTES: u64 = CARDS_START + (1 << 19);
+const _: () = assert!(CARDS_START >> CARD_SHIFT < MEMORY_BYTES - CARDS_START);
+/// How much of the program's output is kept: see `output.h`.
+pub const OUTPUT_BYTES: u64 = 512;
 /// The stack that Linux gives a program by default.
 pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
 /// About where it puts that, and the other objects. This decides how large an offset wraps.
@@ -114,7 +124,9 @@ pub fn defines() -> Vec<String> {
         ("FIRST_CALLEE", FIRST_CALLEE),
         ("STACK_TOP", STACK_TOP),
         ("DATA_START", DATA_START),
+        ("REQUEST_ROOM", REQUEST_ROOM),
         ("HEAP_END", HEAP_END),
+        ("OUTPUT_BYTES", OUTPUT_BYTES),
         ("SHADOW_START", SHADOW_START),
         ("CLUES_START", CLUES_START),
         ("MOVES", MOVES),

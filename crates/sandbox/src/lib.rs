@@ -13,6 +13,7 @@ mod layout;
 mod module;
 mod program;
 mod replay;
+mod session;
 mod sites;
 mod suspects;
 
@@ -21,3 +22,4 @@ pub use build::{Built, Config, build};
 pub use error::Error;
 pub use program::{Outcome, Program, REQUEST_BYTES_MAX};
 pub use replay::TRIPS_MAX as BUGS_MAX;
+pub use session::Session;

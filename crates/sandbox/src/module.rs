@@ -1,16 +1,16 @@
 //! The module file: everything that a host needs to judge a service's requests. It is read in place.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::bug::Tolerated;
-use crate::layout::{FIRST_FAR_SLOT, FIRST_GLOBAL_SLOT};
+use crate::layout::{DATA_START, FIRST_FAR_SLOT, FIRST_GLOBAL_SLOT, OBJECT_BYTES};
 use crate::sites::Sites;
 
 /// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
 /// change there that could alter a verdict needs a new number.
-pub const FORMAT: &[u8] = b"cordon module 19\n";
-/// What aligning the variables may add to them.
-const PADDING_BYTES_MAX: usize = 4 << 20;
+pub const FORMAT: &[u8] = b"cordon module 20\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
@@ -36,6 +36,7 @@ pub struct Manifest {
     pub name: String,
     pub max_request_bytes: usize,
     pub blocks_unchecked: bool,
+    pub session: bool,
     pub budget: Budget,
     pub tolerated: Vec<Tolerated>,
 }
@@ -61,18 +62,30 @@ pub struct MemoryMap {
     pub static_slots: u32,
     /// `cordon_state` in `runtime.c`.
     pub state: u32,
-    /// Variables with initial values run from here, then those that start as zero, then the heap.
+    /// The variables run from here to the heap.
     pub variables: u32,
-    pub zeroed: u32,
     pub heap: u32,
+    /// Whether the code marks the card table. If not, the whole snapshot is copied after a request.
+    pub marks_cards: bool,
+}
+
+impl MemoryMap {
+    /// Tells apart the snapshots of modules that have the same code, of which one may be damaged.
+    pub fn digest(&self) -> String {
+        let bytes = postcard::to_extend(self, FORMAT.to_vec()).expect("a vector takes any map");
+        hex::encode(&blake3::hash(&bytes).as_bytes()[..8])
+    }
+
+    /// Where the objects of these slots are. The table grows downwards.
+    pub fn objects(&self, slots: Range<u64>) -> Range<usize> {
+        let top = DATA_START + OBJECT_BYTES * u64::from(self.static_slots);
+        (top - OBJECT_BYTES * slots.end) as usize..(top - OBJECT_BYTES * slots.start) as usize
+    }
 }
 
 impl Executable<'_> {
-    /// The first values of the variables are in the code, and each instance keeps a copy of them.
     fn is_possible(&self) -> bool {
-        let MemoryMap { static_slots, variables, zeroed, .. } = self.memory;
-        (FIRST_GLOBAL_SLOT..FIRST_FAR_SLOT).contains(&static_slots.into())
-            && zeroed.saturating_sub(variables) as usize <= self.wasm.len() + PADDING_BYTES_MAX
+        (FIRST_GLOBAL_SLOT..FIRST_FAR_SLOT).contains(&self.memory.static_slots.into())
     }
 }
 
@@ -84,7 +97,7 @@ impl<'a> Module<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Module<'a>, &'static str> {
         let module: Module = decode_first(bytes)?;
         let possible = module.quick.is_possible() && module.thorough.is_possible();
-        possible.then_some(module).ok_or("its objects or its variables have an impossible size")
+        possible.then_some(module).ok_or("it has an impossible number of objects")
     }
 
     /// The sites come first, so that naming a bug costs no parsing.
@@ -102,19 +115,18 @@ fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, &'static s
 mod tests {
     use super::*;
 
-    /// Wiping an instance counts down from one number, and copies as many bytes as the other.
+    /// Wiping an instance counts down from that number.
     #[test]
-    fn a_module_with_impossibly_many_objects_or_variables_is_refused() {
+    fn a_module_with_impossibly_many_objects_is_refused() {
         let table = crate::sites::SiteTable::default();
-        for (static_slots, zeroed, possible) in
-            [(0, 0, false), (3, 0, true), (u32::MAX, 0, false), (3, 1 << 27, false)]
-        {
-            let memory = MemoryMap { static_slots, zeroed, ..MemoryMap::default() };
+        for (static_slots, possible) in [(0, false), (3, true), (u32::MAX, false)] {
+            let memory = MemoryMap { static_slots, ..MemoryMap::default() };
             let [quick, thorough] = [Executable { wasm: &[], memory }; 2];
             let manifest = Manifest {
                 name: String::new(),
                 max_request_bytes: 1,
                 blocks_unchecked: false,
+                session: false,
                 budget: Budget { steps: 1, steps_per_byte: 1 },
                 tolerated: Vec::new(),
             };

@@ -62,7 +62,8 @@ pub struct Program {
 }
 
 impl Program {
-    /// Loads a module. Its native code is compiled here, once for each machine, into `code_cache`.
+    /// Loads a module. It is compiled and started up here, once for each machine, and the results go
+    /// in `code_cache`. Whoever can write to that folder can run code in this process.
     pub fn load(module: &Path, code_cache: &Path) -> Result<Program, Error> {
         let bad = |problem| Error::BadModule { path: module.to_path_buf(), problem };
         let bytes = std::fs::File::open(module).and_then(|file| replay::map(&file));
@@ -73,8 +74,9 @@ impl Program {
         if matches!(claimed, Some(Ok(claimed)) if claimed != digest) {
             return Err(bad("its contents do not match its name"));
         }
-        let Module { manifest, quick, thorough, .. } = Module::decode(&bytes).map_err(bad)?;
-        let runner = Runner::new(quick, thorough, code_cache)?;
+        let Module { sites, manifest, quick, thorough, .. } =
+            Module::decode(&bytes).map_err(bad)?;
+        let runner = Runner::new(quick, thorough, &sites, code_cache)?;
         Ok(Program { path: module.to_path_buf(), bytes, digest: digest.into(), manifest, runner })
     }
 
@@ -93,6 +95,11 @@ impl Program {
     /// Whether the owner wants requests that are too large or over budget to be blocked.
     pub fn blocks_unchecked(&self) -> bool {
         self.manifest.blocks_unchecked
+    }
+
+    /// Whether an input is all that a client has sent so far: see [`Program::session`].
+    pub fn has_sessions(&self) -> bool {
+        self.manifest.session
     }
 
     /// Replays the benign requests, and confirms that exactly their faults are tolerated.
@@ -119,7 +126,7 @@ impl Program {
         Ok(None)
     }
 
-    /// Runs a request in a fresh state. Every host gets the same outcome, or a local error.
+    /// Runs a request from the state that start-up left. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
         fits(input, self.manifest.max_request_bytes)?;
         let run = self.replay(input)?;

@@ -2,6 +2,7 @@
 
 enum { LINK_BYTES = 4, FILLED_BYTES = 4096, BACKED_BYTES = 32 << 20 };
 static u32 free_lists[96];
+static u32 heap_floor; /* Where the blocks of this request, or of start-up, begin. */
 static u64 zeroed_again;
 extern char __heap_base[];
 
@@ -16,7 +17,7 @@ static INLINE u64 quarantine(void) { return cordon_thorough && cordon_state.deto
 
 static u32 carve(u64 size, u64 alignment) {
     u32 *list = &free_lists[class_of(size)], address = *list;
-    if (address && alignment <= 16 && cordon_state.heap_top > (u64)__heap_base + quarantine()) {
+    if (address && alignment <= 16 && cordon_state.heap_top > heap_floor + quarantine()) {
         *list = ((u32 *)address_of(address))[-1];
         return address;
     }
@@ -33,13 +34,17 @@ static INLINE void *enrol(u32 address, u64 size, u32 label) {
     return (void *)tag(heap_slot++, address);
 }
 
-/* The most memory that a new block may have. It halves with each 12 MB that the heap fills, down to
+/* The most memory that a new block may have. It halves with each 24th that the heap fills, down to
  * 1 KB, so that no run of huge requests can end the replay; nor can zeroing the same one for ever. */
 static u64 allowance(u64 size, int zeroed) {
     int reusable = free_lists[class_of(size)];
     if (reusable && zeroed && size > 64 << 10 && (zeroed_again += size) > 64 << 20) return 64 << 10;
-    u64 bytes = 1024ull << (HEAP_END - cordon_state.heap_top) / (12 << 20);
+    u64 bytes = 1024ull << 24 * (HEAP_END - cordon_state.heap_top) / (HEAP_END - heap_floor);
     return reusable || bytes > BACKED_BYTES ? BACKED_BYTES : bytes;
+}
+
+static INLINE int leaves_room_for_requests(u64 size) {
+    return cordon_state.heap_top + size + REQUEST_ROOM + 2 * BACKED_BYTES <= HEAP_END;
 }
 
 static INLINE u64 *true_size(struct object *partial) { return address_of(partial->start + partial->size); }
@@ -61,12 +66,13 @@ INLINE size_t cordon_left(const void *pointer) {
 
 /* As under AddressSanitizer, an empty block has one byte and a new one starts as 0xbe. A block that
  * is larger than its allowance is PARTIAL: only the start is backed, and its true size follows.
- * `kept` bytes must be backed whatever the allowance. */
+ * `kept` bytes must be backed whatever the allowance. A snapshot holds only backed bytes, so during
+ * start-up every block that fits is backed. */
 static INLINE void *allocate(u64 size, u64 alignment, int zeroed, u64 kept) {
     if (size > 1ull << 40 || alignment > BACKED_BYTES) return 0;
     u32 label = cordon_thorough ? cordon_state.at : 0;
     u64 backed = size ? size : 1;
-    if (!LIKELY(size <= 1024)) {
+    if (!LIKELY(size <= 1024) && (request || !leaves_room_for_requests(capacity(size)))) {
         u64 most = allowance(size > BACKED_BYTES ? BACKED_BYTES - 16 : size, zeroed);
         u64 part = (most < kept + 16 ? capacity(kept + 16) : most) - 16;
         if (size > most && size > part) backed = part, label |= PARTIAL;

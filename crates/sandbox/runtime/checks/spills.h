@@ -6,6 +6,11 @@
 static struct array { u64 start, end, next; } lent[2];
 static u32 told[32];
 
+static void forget_spills(void) {
+    __builtin_memset(lent, 0, sizeof lent);
+    __builtin_memset(told, 0, sizeof told);
+}
+
 /* A clean request may spill again and again, so the host hears once of each site and struct. */
 static INLINE void spill(u64 base, u32 label, u32 access) {
     u64 site = access >> SITE_SHIFT ? access >> SITE_SHIFT : cordon_state.at;

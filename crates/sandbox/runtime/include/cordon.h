@@ -24,6 +24,10 @@ void cordon_unwatched(int calls);
 size_t cordon_room(const void *pointer);
 size_t cordon_find(const void *from, int byte, size_t size);
 void cordon_longjmp(long frame, int place, int value);
+/* Output goes nowhere, but `build` shows the end of it if the harness does not return. */
+void cordon_say(const void *text, size_t size);
+/* Adds a line to that output, about a call that failed or that ends the program. */
+void cordon_tell(const char *call, const char *detail);
 
 _Noreturn void cordon_exit(void);
 /* Ends the replay as over budget. */

@@ -9,12 +9,13 @@ enum { _SC_PAGESIZE = 30 };
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 int LLVMFuzzerInitialize(int *count, char ***arguments) { return 0; }
 
-void cordon_main(const uint8_t *data, size_t size) {
+void cordon_initialize(void) {
     static char *words[] = {"service", 0}, **arguments = words;
     static int count = 1;
     LLVMFuzzerInitialize(&count, &arguments);
-    LLVMFuzzerTestOneInput(data, size);
 }
+
+void cordon_main(const uint8_t *data, size_t size) { LLVMFuzzerTestOneInput(data, size); }
 
 int *__errno_location(void) {
     static int error;
@@ -22,14 +23,15 @@ int *__errno_location(void) {
 }
 
 /* Giving up is not a memory fault. */
-void abort(void) { cordon_exit(); }
-void exit(int status) { cordon_exit(); }
-void _exit(int status) { cordon_exit(); }
-void _Exit(int status) { cordon_exit(); }
-int raise(int signal) { cordon_exit(); }
-void __assert_fail(char *claim, char *file, unsigned line, char *function) { cordon_exit(); }
-void err(int status, char *format, ...) { cordon_exit(); }
-void errx(int status, char *format, ...) { cordon_exit(); }
+#define ENDS(detail, name, ...) void name(__VA_ARGS__) { cordon_tell(#name "() ", detail), cordon_exit(); }
+ENDS("", abort, void)
+ENDS("", exit, int status)
+ENDS("", _exit, int status)
+ENDS("", _Exit, int status)
+ENDS(claim, __assert_fail, char *claim, char *file, unsigned line, char *function)
+ENDS(format, err, int status, char *format, ...)
+ENDS(format, errx, int status, char *format, ...)
+int raise(int signal) { cordon_tell("raise()", ""), cordon_exit(); }
 
 /* The instrumenter turns setjmp into a call of this, and a place to resume at. */
 void cordon_setjmp(long *buffer, void *frame, int place) { buffer[0] = (long)frame, buffer[1] = place; }

@@ -17,6 +17,9 @@ pub struct Config {
     #[serde(default)]
     pub defines: Vec<String>,
     pub max_request_bytes: usize,
+    /// An input is all that a client has sent so far on one connection.
+    #[serde(default)]
+    pub session: bool,
     /// Whether to block requests that are too large or over budget.
     #[serde(default)]
     pub block_unchecked: bool,

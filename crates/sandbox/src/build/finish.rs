@@ -2,6 +2,7 @@
 //!
 //! - The program counts its own steps, so a verdict does not depend on any engine's idea of fuel.
 //! - It keeps the lowest point that its stack reached, so the host wipes only what was used.
+//! - If it has much memory to restore after a request, each store marks the card table.
 //! - Its table of functions starts at 0, though their numbers do not.
 //! - Its memory becomes a 32-bit one. Pointers stay 64 bits wide, but the engine can then rely on
 //!   guard pages instead of checking every access a second time.
@@ -10,12 +11,12 @@ use std::collections::HashMap;
 
 use wasm_encoder::reencode::{self, Reencode, utils};
 use wasm_encoder::{
-    BlockType, ConstExpr, ExportKind, Function, GlobalType, InstructionSink, ValType,
+    BlockType, ConstExpr, ExportKind, Function, GlobalType, InstructionSink, MemArg, ValType,
 };
 use wasmparser::{DataKind, Operator, Parser, Payload};
 
 use crate::Error;
-use crate::layout::{DATA_START, FIRST_CALLEE};
+use crate::layout::{CARD_SHIFT, CARDS_START, DATA_START, FIRST_CALLEE};
 use crate::module::MemoryMap;
 
 type Result<T = ()> = std::result::Result<T, reencode::Error>;
@@ -23,9 +24,16 @@ type Result<T = ()> = std::result::Result<T, reencode::Error>;
 /// The linker makes the stack pointer the first global.
 const STACK: u32 = 0;
 const BYTES_PER_STEP: i64 = 128;
+/// With no start-up and no more data than this, copying all the variables is cheaper than marking cards.
+const UNMARKED_BYTES_MAX: u64 = 128 << 10;
+const CARDS: MemArg = MemArg { offset: CARDS_START, align: 0, memory_index: 0 };
 
-pub fn finish(wasm: &[u8], static_slots: u64) -> std::result::Result<(Vec<u8>, MemoryMap), Error> {
-    let mut finisher = Finisher::default();
+pub fn finish(
+    wasm: &[u8],
+    static_slots: u64,
+    starts_up: bool,
+) -> std::result::Result<(Vec<u8>, MemoryMap), Error> {
+    let mut finisher = Finisher { starts_up, ..Finisher::default() };
     let mut module = wasm_encoder::Module::new();
     finisher.read_signatures(wasm).map_err(Error::engine)?;
     finisher.parse_core_module(&mut module, Parser::new(0), wasm).map_err(Error::engine)?;
@@ -37,14 +45,15 @@ pub fn finish(wasm: &[u8], static_slots: u64) -> std::result::Result<(Vec<u8>, M
         static_slots: static_slots as u32,
         state: symbol("cordon_state"),
         variables: finisher.segment_ends.first().copied().unwrap_or(0),
-        zeroed: finisher.segment_ends.last().copied().unwrap_or(0),
         heap: symbol("__heap_base"),
+        marks_cards: finisher.marks_cards(),
     };
     Ok((module.finish(), map))
 }
 
 #[derive(Default)]
 struct Finisher {
+    starts_up: bool,
     /// How many parameters each function still to be rewritten has.
     parameters: std::collections::VecDeque<u32>,
     globals: Vec<u32>,
@@ -81,6 +90,11 @@ impl Finisher {
         Ok(())
     }
 
+    fn marks_cards(&self) -> bool {
+        let heap = self.symbols.get("__heap_base").copied().unwrap_or(0);
+        self.starts_up || u64::from(heap) > DATA_START + UNMARKED_BYTES_MAX
+    }
+
     fn steps(&self) -> u32 {
         self.globals.len() as u32
     }
@@ -97,7 +111,8 @@ impl Finisher {
 
     /// Narrows the addresses that an instruction is about to take. `spare` is the first of our locals.
     fn narrow(&self, code: &mut InstructionSink, operator: &Operator, opcode: u8, spare: u32) {
-        let [wide, size, int, float, double] = std::array::from_fn(|index| spare + index as u32);
+        let [wide, size, int, address, float, double] =
+            std::array::from_fn(|index| spare + index as u32);
         match (operator, opcode) {
             (Operator::MemoryCopy { .. } | Operator::MemoryFill { .. }, _) => {
                 code.local_tee(size).i64_const(-BYTES_PER_STEP).i64_div_s();
@@ -105,7 +120,11 @@ impl Finisher {
                 if let Operator::MemoryCopy { .. } = operator {
                     code.i32_wrap_i64();
                 }
-                code.local_set(int).i32_wrap_i64().local_get(int).local_get(size).i32_wrap_i64();
+                code.local_set(int).i32_wrap_i64();
+                if self.marks_cards() {
+                    mark_range(code.local_tee(address), address, size);
+                }
+                code.local_get(int).local_get(size).i32_wrap_i64();
             }
             (Operator::CallIndirect { .. }, _) => _ = code.i64_const(FIRST_CALLEE as i64).i64_sub(),
             // Loads and stores have two runs of opcodes.
@@ -119,11 +138,49 @@ impl Finisher {
                     Operator::F64Store { .. } => double,
                     _ => wide,
                 };
-                code.local_set(value).i32_wrap_i64().local_get(value);
+                code.local_set(value).i32_wrap_i64();
+                if self.marks_cards() {
+                    code.local_tee(address).local_get(address);
+                    mark(code.i32_const(offset_of(operator) as i32).i32_add());
+                }
+                code.local_get(value);
             }
             _ => {}
         }
     }
+}
+
+/// The constant that a store adds to its address.
+fn offset_of(store: &Operator) -> u64 {
+    use Operator::*;
+    match store {
+        I32Store { memarg }
+        | I32Store8 { memarg }
+        | I32Store16 { memarg }
+        | I64Store { memarg }
+        | I64Store8 { memarg }
+        | I64Store16 { memarg }
+        | I64Store32 { memarg }
+        | F32Store { memarg }
+        | F64Store { memarg } => memarg.offset,
+        _ => 0,
+    }
+}
+
+/// Takes an address from the operand stack, and marks its card.
+fn mark(code: &mut InstructionSink) {
+    code.i32_const(CARD_SHIFT as i32).i32_shr_u().i32_const(1).i32_store8(CARDS);
+}
+
+/// Marks the cards at both ends of a range, and any that lie between. It takes two locals.
+fn mark_range(code: &mut InstructionSink, address: u32, size: u32) {
+    mark(code.local_get(address));
+    code.local_get(size).i64_const(1 << CARD_SHIFT).i64_ge_u().if_(BlockType::Empty);
+    code.local_get(address).i32_const(CARD_SHIFT as i32).i32_shr_u();
+    code.i32_const(CARDS_START as i32 + 1).i32_add().i32_const(1);
+    code.local_get(size).i32_wrap_i64().i32_const(CARD_SHIFT as i32).i32_shr_u();
+    code.memory_fill(0).end();
+    mark(code.local_get(address).local_get(size).i32_wrap_i64().i32_add());
 }
 
 impl Reencode for Finisher {
@@ -211,7 +268,7 @@ impl Reencode for Finisher {
         }
         let spare = self.parameters.pop_front().unwrap_or(0)
             + locals.iter().map(|(count, _)| count).sum::<u32>();
-        locals.extend([(2, ValType::I64), (1, ValType::I32), (1, ValType::F32), (1, ValType::F64)]);
+        locals.extend([(2, ValType::I64), (2, ValType::I32), (1, ValType::F32), (1, ValType::F64)]);
         let mut function = Function::new(locals);
         self.charge(function.instructions().i64_const(-1), spare);
         for operator in body.get_operators_reader()?.into_iter_with_offsets() {

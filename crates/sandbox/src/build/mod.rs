@@ -16,6 +16,7 @@ use crate::bug::Judge;
 use crate::instrument::{Instrumented, instrument};
 use crate::module::{Budget, Executable, FORMAT, Manifest, Module};
 use crate::replay::{Run, Runner};
+use crate::sites::Sites;
 use toolchain::Toolchain;
 
 /// Parsers take 1 to 30 steps a byte, so padding cannot exhaust this.
@@ -94,30 +95,27 @@ fn assemble(
     benign: &[Benign],
 ) -> Result<(Vec<u8>, Vec<String>), Error> {
     let copies = toolchain::in_parallel(&[false, true], |thorough| {
-        finish::finish(&toolchain.back_end(&program.ir(*thorough))?, program.static_slots)
+        let wasm = toolchain.back_end(&program.ir(*thorough))?;
+        finish::finish(&wasm, program.static_slots, program.starts_up)
     })?;
     let [quick, thorough] =
         [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
-    let runner = Runner::new(quick, thorough, toolchain.folder())?;
-    // Even with no benign request, find out now if the module cannot run.
-    runner.run(&[], 1)?;
-    let mut runs = Vec::new();
-    for Benign { path, bytes } in benign {
-        let steps =
-            config.budget.map_or(BENIGN_STEPS_MAX, |budget| budget.for_request(bytes.len()));
-        let problem =
-            "cannot be replayed to its end. Remove it, or see the limits in docs/signatures.md";
-        let run = Some(runner.run(bytes, steps)?).filter(|run| run.finished);
-        runs.push(run.ok_or_else(|| Error::Benign { path: path.clone(), problem })?);
-    }
+    let runner = Runner::new(quick, thorough, &program.sites.sites(), toolchain.folder())?;
+    let runs = replay_benign(&runner, &program.sites.sites(), config, benign)?;
 
     let judge = Judge { sites: program.sites.sites(), tolerated: &[] };
     let tolerated = judge.tolerance(runs.iter().flat_map(Run::slips));
-    let warnings = warnings(&judge, benign, &runs);
+    let mut warnings = warnings(&judge, benign, &runs);
+    warnings.extend(judge.explain(&runner.start_up_trips()?).first().map(|fault| {
+        format!(
+            "start-up trips a fault, so the guard must use its slower copy of the program: {fault}"
+        )
+    }));
     let manifest = Manifest {
         name: config.name.clone(),
         max_request_bytes: config.max_request_bytes,
         blocks_unchecked: config.block_unchecked,
+        session: config.session,
         budget: config.budget.unwrap_or_else(|| budget_for(benign, &runs)),
         tolerated,
     };
@@ -126,6 +124,33 @@ fn assemble(
         Module { sites: program.sites.sites(), manifest, quick, thorough, benign }.encode(),
         warnings,
     ))
+}
+
+/// A harness that always dies early would call every request clean, so one must return from it.
+fn replay_benign(
+    runner: &Runner,
+    sites: &Sites,
+    config: &Config,
+    benign: &[Benign],
+) -> Result<Vec<Run>, Error> {
+    let mut runs = Vec::new();
+    for Benign { path, bytes } in benign {
+        let steps =
+            config.budget.map_or(BENIGN_STEPS_MAX, |budget| budget.for_request(bytes.len()));
+        let run = runner.run(bytes, steps)?;
+        if !run.finished {
+            let why = run.why_it_ended(sites);
+            let problem = format!("cannot be replayed to its end, so fix or remove it: {why}");
+            return Err(Error::Benign { path: path.clone(), problem });
+        }
+        runs.push(run);
+    }
+    match benign.first().filter(|_| runs.iter().all(|run| run.ending.is_some())) {
+        Some(Benign { path, .. }) => {
+            Err(Error::NeverReturns { path: path.clone(), why: runs[0].why_it_ended(sites) })
+        }
+        None => Ok(runs),
+    }
 }
 
 fn budget_for(benign: &[Benign], runs: &[Run]) -> Budget {
@@ -195,7 +220,7 @@ fn read_benign(service: &Path, config: &Config) -> Result<Vec<Benign>, Error> {
         bytes if bytes.len() <= config.max_request_bytes => Ok(Benign { path, bytes }),
         _ => Err(Error::Benign {
             path,
-            problem: "is larger than max_request_bytes. Raise that, or remove it",
+            problem: "is larger than max_request_bytes. Raise that, or remove it".into(),
         }),
     });
     read.collect()

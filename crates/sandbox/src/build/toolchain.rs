@@ -21,7 +21,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "runtime.c"
     "checks/access.h" "checks/aftermath.h" "checks/blame.h" "checks/heap.h" "checks/poison.h"
-    "checks/clues.h" "checks/far.h" "checks/spills.h" "checks/stack.h"
+    "checks/clues.h" "checks/far.h" "checks/output.h" "checks/spills.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
     "libc/regex.c" "libc/search.c"
@@ -120,7 +120,8 @@ impl Toolchain {
             "program.o -o program.wasm -mwasm64 --no-entry --import-undefined --strip-all \
              --stack-first -zstack-size={STACK_TOP} --global-base={DATA_START} --table-base={FIRST_CALLEE} \
              --initial-memory={MEMORY_BYTES} --max-memory={MEMORY_BYTES} \
-             --export=cordon_run --export=cordon_state --export=cordon_objects --export=__heap_base"
+             --export=cordon_start --export=cordon_run \
+             --export=cordon_state --export=cordon_objects --export=__heap_base"
         );
         let mut linker = Command::new(LINKER);
         run(linker.current_dir(&folder).args(flags.split_whitespace()), LINKER, "the service")?;

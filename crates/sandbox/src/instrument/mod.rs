@@ -97,6 +97,8 @@ pub struct Instrumented {
     ir: String,
     pub sites: SiteTable,
     pub static_slots: u64,
+    /// Whether the service has constructors or an `LLVMFuzzerInitialize`.
+    pub starts_up: bool,
 }
 
 impl Instrumented {
@@ -154,7 +156,10 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     let constructors: String = reveals.chain(constructors).collect();
     ir.push(format!("define internal void @cordon_construct() #0 {{\n{constructors}ret void\n}}"));
     let static_slots = FIRST_GLOBAL_SLOT + globals.len() as u64;
-    Ok(Instrumented { ir: ir.join("\n"), sites, static_slots })
+    let mut services = linked.functions.values().filter(|f| f.origin == Origin::Service);
+    let starts_up = !linked.constructors.is_empty()
+        || services.any(|function| function.source_name == "LLVMFuzzerInitialize");
+    Ok(Instrumented { ir: ir.join("\n"), sites, static_slots, starts_up })
 }
 
 fn check_supported(linked: &Linked) -> Result<(), Error> {
@@ -245,7 +250,8 @@ fn declare(function: &Function) -> Option<String> {
 }
 
 fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> String {
-    let linkage = if function.name == "@cordon_run" { "" } else { "internal" };
+    let exported = ["@cordon_start", "@cordon_run"].contains(&function.name.as_str());
+    let linkage = if exported { "" } else { "internal" };
     let signature = function.signature();
     if function.origin != Origin::Runtime {
         let body = rewrite::rewrite(function, context, sites);

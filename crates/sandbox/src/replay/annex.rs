@@ -29,6 +29,10 @@ pub struct Annex {
 }
 
 impl Annex {
+    pub fn holds_a_huge_block(&self) -> bool {
+        matches!(self.pages.last_key_value(), Some(((Owner::Huge(_), _), _)))
+    }
+
     /// Fills in the bytes that have a value. Like `write`, it returns how many pages that took.
     pub fn read(&self, memory: &Memory, region: &Region, offset: i64, out: &mut [u8]) -> u64 {
         let wanted = offset..offset + out.len() as i64;

@@ -2,13 +2,12 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use memmap2::Mmap;
 use wasmtime::{Config, Engine, Module};
 
+use super::cache;
 use crate::Error;
 use crate::layout::MEMORY_BYTES;
 
@@ -49,42 +48,27 @@ impl Stack {
 /// A file of native code followed by its own hash.
 pub struct Code {
     file: File,
+    pub path: PathBuf,
     module: OnceLock<Module>,
 }
 
 impl Code {
-    pub fn cached(wasm: &[u8], cache: &Path) -> Result<Code, Error> {
+    pub fn cached(wasm: &[u8], folder: &Path) -> Result<Code, Error> {
         let engine = Stack::Callers.engine()?;
         let target = BuildHasherDefault::<DefaultHasher>::new()
             .hash_one(engine.precompile_compatibility_hash());
-        let path = cache.join(format!("{}-{target:016x}.code", blake3::hash(wasm)));
-        if let Some(code) = Code::open(&path) {
-            return Ok(code);
-        }
-        std::fs::create_dir_all(cache).map_err(Error::file(cache))?;
-        let lock = File::create(path.with_extension("lock")).map_err(Error::file(cache))?;
-        lock.lock().map_err(Error::file(cache))?;
-        if let Some(code) = Code::open(&path) {
-            return Ok(code);
-        }
-        super::metering::check(wasm).map_err(Error::engine)?;
-        let mut native = engine.precompile_module(wasm).map_err(Error::engine)?;
-        native.extend(blake3::hash(&native).as_bytes());
-        // Other hosts may have the old file mapped, so it is replaced and never overwritten.
-        let (draft, mut options) = (path.with_extension("new"), File::options());
-        let file = options.read(true).write(true).create(true).truncate(true).open(&draft);
-        let mut file = file.map_err(Error::file(cache))?;
-        file.write_all(&native)
-            .and_then(|()| std::fs::rename(&draft, &path))
-            .map_err(Error::file(&path))?;
-        Ok(Code { file, module: OnceLock::new() })
-    }
-
-    fn open(path: &Path) -> Option<Code> {
-        let file = File::open(path).ok()?;
-        let bytes = map(&file).ok()?;
-        let (native, hash) = bytes.split_last_chunk::<32>()?;
-        (blake3::hash(native) == *hash).then_some(Code { file, module: OnceLock::new() })
+        let digest = blake3::hash(wasm);
+        let path = folder.join(format!("{digest}-{target:016x}.code"));
+        let file = cache::open(&path, || {
+            // The module is mapped from a folder that is not trusted, and could change under the compiler.
+            let wasm = wasm.to_vec();
+            if blake3::hash(&wasm) != digest {
+                return Err(Error::engine("the module changed while it was being loaded"));
+            }
+            super::metering::check(&wasm).map_err(Error::engine)?;
+            engine.precompile_module(&wasm).map_err(Error::engine)
+        })?;
+        Ok(Code { file, path, module: OnceLock::new() })
     }
 
     pub fn module(&self, stack: Stack) -> Result<Module, Error> {
@@ -100,14 +84,8 @@ impl Code {
     #[expect(unsafe_code)]
     fn map(&self, stack: Stack) -> Result<Module, Error> {
         let file = self.file.try_clone().map_err(Error::engine)?;
-        // SAFETY: this machine compiled the file, its hash was checked, and it is never rewritten.
+        // SAFETY: this machine compiled the file into a cache that only its hosts can write to.
+        // Its hash was checked, and it is never rewritten.
         unsafe { Module::deserialize_open_file(stack.engine()?, file) }.map_err(Error::engine)
     }
-}
-
-/// Maps a content-addressed file, so that all the hosts on a machine share one copy.
-#[expect(unsafe_code)]
-pub fn map(file: &File) -> std::io::Result<Mmap> {
-    // SAFETY: such files are replaced by renaming, and never changed in place.
-    unsafe { Mmap::map(file) }
 }

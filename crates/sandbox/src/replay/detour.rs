@@ -73,6 +73,10 @@ impl Detour {
         self.annex.lossy
     }
 
+    pub fn holds_a_huge_block(&self) -> bool {
+        self.annex.holds_a_huge_block()
+    }
+
     /// Whether this is a load, all of whose bytes outside the object were written before.
     pub fn reads_back(&self, spot: &Spot, access: &Access) -> bool {
         let is_load = access.flags & (access::WRITE | access::RANGE) == 0;

@@ -1,24 +1,29 @@
-//! One running copy of a module. It is wiped after each request, which is much cheaper than a new one.
+//! One running copy of a module. It is restored after each request, which is much cheaper than a new one.
 
 use wasmtime::{Global, Module, Store, Trap, TypedFunc, ensure, format_err};
 
 use super::detour::Attempt;
+use super::ending::{Cause, Ending};
 use super::imports::{self, Host};
 use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
+use super::snapshot::Snapshot;
 use super::trip::{Spill, Stop, Trip};
 use crate::Error;
 use crate::layout::{MEMORY_BYTES, STACK_TOP};
 use crate::module::MemoryMap;
+use crate::sites::Sites;
 
-/// From the start of the heap to its first block.
-const REQUEST_OFFSET: u64 = 16;
+/// About ten seconds of work.
+const START_UP_STEPS_MAX: i64 = 4_000_000_000;
 
 pub struct Run {
     pub trips: Vec<Trip>,
     pub spills: Vec<Spill>,
     pub steps: u64,
     pub finished: bool,
+    /// `None` if the harness returned.
+    pub ending: Option<Ending>,
     /// A stray read was given a number that we made up.
     pub guessed: bool,
     pub checks_left: u64,
@@ -29,6 +34,17 @@ impl Run {
     pub fn slips(&self) -> impl Iterator<Item = &Trip> {
         self.trips.iter().chain(self.spills.iter().map(|spill| &spill.trip))
     }
+
+    pub fn why_it_ended(&self, sites: &Sites) -> String {
+        let lossy = || "the program strayed too far outside an object to be followed".to_string();
+        self.ending.as_ref().map_or_else(lossy, |ending| ending.describe(sites))
+    }
+}
+
+pub struct StartUp {
+    pub run: Run,
+    /// The contents of a [`Snapshot`], if start-up finished.
+    pub snapshot: Option<Vec<u8>>,
 }
 
 /// Why a request must be run again.
@@ -37,22 +53,22 @@ pub enum Undecided {
     GaveUp,
     /// The machine's stack was too small.
     TooDeep,
+    /// It must be run with plain sums: see `far.h`.
+    Again,
 }
 
 pub struct Instance {
     store: Store<Host>,
     memory: wasmtime::Memory,
+    start: TypedFunc<(), ()>,
     entry: TypedFunc<u32, ()>,
     stack: Global,
     lowest_stack: Global,
     steps: Global,
-    /// The initial values of the service's variables.
-    variables: Vec<u8>,
-    /// A request starts again once at most, whatever the module asks.
-    restarting: bool,
 }
 
 impl Instance {
+    /// A program that has not yet started up.
     pub fn new(module: &Module, map: MemoryMap) -> wasmtime::Result<Instance> {
         let mut store =
             Store::new(module.engine(), Host { recorder: Recorder::default(), map, memory: None });
@@ -66,70 +82,115 @@ impl Instance {
         let memory = instance.get_memory(&mut store, "memory").ok_or_else(missing)?;
         ensure!(memory.data_size(&store) as u64 == MEMORY_BYTES, "its memory has the wrong size");
         store.data_mut().memory = Some(memory);
-        let variables = memory.data(&store).get(map.variables as usize..map.zeroed as usize);
         Ok(Instance {
-            variables: variables.ok_or_else(missing)?.to_vec(),
+            start: instance.get_typed_func(&mut store, "cordon_start")?,
             entry: instance.get_typed_func(&mut store, "cordon_run")?,
             stack: instance.get_global(&mut store, "stack").ok_or_else(missing)?,
             lowest_stack: instance.get_global(&mut store, "lowest_stack").ok_or_else(missing)?,
             steps: instance.get_global(&mut store, "steps").ok_or_else(missing)?,
             memory,
             store,
-            restarting: false,
         })
+    }
+
+    /// Runs the constructors and `LLVMFuzzerInitialize`.
+    pub fn start_up(mut self) -> Result<Result<StartUp, Undecided>, Error> {
+        self.prepare(START_UP_STEPS_MAX, Recorder::new(0, Attempt::First))?;
+        let mut result = self.start.call(&mut self.store, ());
+        // What the host keeps for the program is no part of a snapshot.
+        if self.store.data().recorder.detour.holds_a_huge_block() {
+            result = Err(Stop::Exhausted.into());
+        }
+        Ok(self.conclude(result, START_UP_STEPS_MAX)?.map(|run| {
+            let started = run.finished && run.ending.is_none();
+            StartUp { run, snapshot: started.then(|| Snapshot::take(&self.memory())).flatten() }
+        }))
+    }
+
+    /// Skips start-up, by taking on the memory that it would leave.
+    pub fn started(mut self, snapshot: &Snapshot) -> Result<Instance, Error> {
+        snapshot.map_into(self.memory().bytes).map_err(Error::engine)?;
+        Ok(self)
     }
 
     pub fn run(
         &mut self,
+        snapshot: &Snapshot,
         request: &[u8],
         steps: i64,
         attempt: Attempt,
     ) -> Result<Result<Run, Undecided>, Error> {
+        match self.run_once(snapshot, request, steps, attempt)? {
+            Err(Undecided::Again) => {
+                self.memory().count(Counter::Restarts);
+                self.run_once(snapshot, request, steps, attempt)
+            }
+            run => Ok(run),
+        }
+    }
+
+    fn run_once(
+        &mut self,
+        snapshot: &Snapshot,
+        request: &[u8],
+        steps: i64,
+        attempt: Attempt,
+    ) -> Result<Result<Run, Undecided>, Error> {
+        self.prepare(steps, Recorder::new(request.len(), attempt))?;
+        let address = snapshot.request_address();
+        self.memory.write(&mut self.store, address, request).map_err(Error::engine)?;
+        let result = self.entry.call(&mut self.store, request.len() as u32);
+        let run = self.conclude(result, steps);
+        let lowest_stack = self.lowest_stack.get(&mut self.store).unwrap_i64();
+        snapshot.restore(&mut self.memory(), request.len(), lowest_stack as u64);
+        run
+    }
+
+    fn memory(&mut self) -> Memory<'_> {
+        let (bytes, host) = self.memory.data_and_store_mut(&mut self.store);
+        Memory { bytes, map: host.map }
+    }
+
+    fn prepare(&mut self, steps: i64, recorder: Recorder) -> Result<(), Error> {
         let top = STACK_TOP as i64;
         for (global, value) in [(self.stack, top), (self.lowest_stack, top), (self.steps, steps)] {
             global.set(&mut self.store, value.into()).map_err(Error::engine)?;
         }
-        let map = self.store.data().map;
-        let start = u64::from(map.heap) + REQUEST_OFFSET;
-        self.memory.write(&mut self.store, start as usize, request).map_err(Error::engine)?;
-        self.store.data_mut().recorder = Recorder::new(request.len(), attempt);
+        self.store.data_mut().recorder = recorder;
+        Ok(())
+    }
 
-        let result = self.entry.call(&mut self.store, request.len() as u32);
-
-        let [lowest_stack, left] =
-            [self.lowest_stack, self.steps].map(|global| global.get(&mut self.store).unwrap_i64());
-        let (bytes, host) = self.memory.data_and_store_mut(&mut self.store);
-        let mut memory = Memory { bytes, map };
-        let cut_short = memory.state().cut_short;
-        memory.reset(&self.variables, lowest_stack as u64);
-        let finished = match result {
-            Ok(()) => true,
-            Err(error) => match (error.downcast_ref(), error.downcast_ref()) {
+    fn conclude(
+        &mut self,
+        result: wasmtime::Result<()>,
+        steps: i64,
+    ) -> Result<Result<Run, Undecided>, Error> {
+        let left = self.steps.get(&mut self.store).unwrap_i64();
+        let Recorder { trips, spills, detour, .. } =
+            std::mem::take(&mut self.store.data_mut().recorder);
+        let memory = self.memory();
+        let state = memory.state();
+        let cause = match result {
+            Ok(()) => None,
+            Err(error) => Some(match (error.downcast_ref(), error.downcast_ref()) {
                 (Some(Trap::StackOverflow), _) => return Ok(Err(Undecided::TooDeep)),
                 (_, Some(Stop::GaveUp)) => return Ok(Err(Undecided::GaveUp)),
-                (_, Some(Stop::Again)) if !std::mem::replace(&mut self.restarting, true) => {
-                    memory.count(Counter::Restarts);
-                    let run = self.run(request, steps, attempt);
-                    self.restarting = false;
-                    return run;
-                }
-                // Natively these kill the program too, but they are not memory faults.
-                (
-                    Some(
-                        Trap::UnreachableCodeReached
-                        | Trap::IntegerDivisionByZero
-                        | Trap::IntegerOverflow,
-                    ),
-                    _,
-                ) => left >= 0,
-                (_, Some(Stop::Exit)) => true,
-                (Some(_), _) | (_, Some(Stop::Exhausted | Stop::Again)) => false,
+                (_, Some(Stop::Again)) if !state.restarted => return Ok(Err(Undecided::Again)),
+                (Some(_), _) if left < 0 => Cause::OutOfSteps,
+                (Some(trap), _) => Cause::Trap(*trap),
+                (_, Some(Stop::Exit)) => Cause::Exit,
+                (_, Some(Stop::Exhausted | Stop::Again)) => Cause::Exhausted,
                 (None, None) => return Err(Error::engine(error)),
-            },
+            }),
         };
-        let Recorder { trips, spills, detour, .. } = std::mem::take(&mut host.recorder);
-        let finished = finished && !cut_short && !detour.is_lossy();
-        let (guessed, checks_left) = (detour.guessed, detour.checks_left);
-        Ok(Ok(Run { trips, spills, steps: steps.abs_diff(left), finished, guessed, checks_left }))
+        Ok(Ok(Run {
+            trips,
+            spills,
+            steps: steps.abs_diff(left),
+            finished: cause.is_none_or(Cause::is_native) && !state.cut_short && !detour.is_lossy(),
+            ending: cause.map(|cause| Ending::new(cause, &memory)),
+            guessed: detour.guessed,
+            checks_left: detour.checks_left,
+        }))
     }
 }

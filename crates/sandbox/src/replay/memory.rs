@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CLUES_START, DATA_START, FARS_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT, FIRST_STACK_SLOT,
-    OBJECT_BYTES, SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
+    CARD_SHIFT, CARDS_START, CLUES_START, FIRST_FAR_SLOT, OUTPUT_BYTES, SCRATCH, SHADOW_START,
+    STACK_TOP, label,
 };
 use crate::module::MemoryMap;
 
@@ -12,6 +12,8 @@ use crate::module::MemoryMap;
 const RESIDENT_BYTES: usize = 512 << 10;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
+/// The words of `cordon_state` that come before the output.
+const STATE_WORDS: usize = 14;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -44,8 +46,9 @@ pub struct State {
     pub given: u32,
     /// A runaway loop was ended early.
     pub cut_short: bool,
-    has_shadow: bool,
-    fars_made: u32,
+    pub has_shadow: bool,
+    pub restarted: bool,
+    pub fars_made: u32,
 }
 
 /// The words of `cordon_state` that the host counts in.
@@ -56,17 +59,33 @@ pub enum Counter {
     Restarts = 12,
 }
 
+/// Where the poison of a range is recorded: see `poison.h`.
+pub fn shadow_of(range: Range<usize>) -> Range<usize> {
+    SHADOW_START as usize + range.start / 8..SHADOW_START as usize + range.end.div_ceil(8)
+}
+
 impl Memory<'_> {
     /// The bytes that a pointer leads to, whatever its tag.
     pub fn at(&mut self, pointer: u64, size: u64) -> Option<&mut [u8]> {
-        self.bytes.get_mut(pointer as u32 as usize..)?.get_mut(..size as usize)
+        let start = pointer as u32 as usize;
+        self.marked(start..start.checked_add(size as usize)?)
     }
 
     /// Constants are not restored between requests, so nothing may be written to them.
     pub fn writable(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
         let on_the_stack = (SCRATCH.end..STACK_TOP as usize).contains(&range.start);
         let allowed = on_the_stack || range.start >= self.map.variables as usize;
-        self.bytes.get_mut(range).filter(|_| allowed)
+        self.marked(range).filter(|_| allowed)
+    }
+
+    /// The host marks the cards of what it may write, as the program does.
+    fn marked(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
+        let (bytes, cards) = self.bytes.split_at_mut(CARDS_START as usize);
+        let bytes = bytes.get_mut(range.clone())?;
+        if self.map.marks_cards {
+            cards[range.start >> CARD_SHIFT..=range.end >> CARD_SHIFT].fill(1);
+        }
+        Some(bytes)
     }
 
     fn words<const N: usize>(&self, address: usize) -> [u32; N] {
@@ -76,8 +95,8 @@ impl Memory<'_> {
 
     pub fn state(&self) -> State {
         let [at, caller, heap_top, has_shadow, _, _, liar, promised, rest @ ..] =
-            self.words::<14>(self.map.state as usize);
-        let [unwatched, moved, given, cut, _, fars_made] = rest;
+            self.words::<STATE_WORDS>(self.map.state as usize);
+        let [unwatched, moved, given, cut, restarts, fars_made] = rest;
         State {
             at: at & label::SITE_MASK,
             caller,
@@ -89,8 +108,19 @@ impl Memory<'_> {
             moved,
             given,
             cut_short: cut != 0,
+            restarted: restarts != 0,
             fars_made,
         }
+    }
+
+    /// The ring that `output.h` fills, from its oldest byte.
+    pub fn last_output(&self) -> String {
+        let start = self.map.state as usize + 4 * STATE_WORDS;
+        let ([said], size) = (self.words(start), OUTPUT_BYTES as usize);
+        let Some(ring) = self.bytes.get(start + 4..start + 4 + size) else { return String::new() };
+        let kept = (said as usize).saturating_sub(size)..said as usize;
+        let bytes: Vec<_> = kept.map(|at| ring[at % size]).collect();
+        String::from_utf8_lossy(&bytes).replace(|it: char| it.is_control() && it != '\n', " ")
     }
 
     pub fn count(&mut self, counter: Counter) {
@@ -108,13 +138,8 @@ impl Memory<'_> {
         u64::from(high) << 32 | u64::from(low)
     }
 
-    fn address_of(&self, slot: u64) -> usize {
-        (DATA_START + OBJECT_BYTES * u64::from(self.map.static_slots) - OBJECT_BYTES * (slot + 1))
-            as usize
-    }
-
     pub fn object(&self, slot: u64) -> Object {
-        let [low, high, size, label] = self.words(self.address_of(slot));
+        let [low, high, size, label] = self.words(self.map.objects(slot..slot + 1).start);
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
     }
 
@@ -128,34 +153,14 @@ impl Memory<'_> {
         (self.map.static_slots.into()..FIRST_FAR_SLOT).contains(&slot).then_some(slot)
     }
 
-    /// Undoes all that a request can have written, so that the next one sees nothing of it.
-    pub fn reset(&mut self, variables: &[u8], lowest_stack: u64) {
-        let State { heap_top, has_shadow, fars_made, .. } = self.state();
-        let heap_top = heap_top.max(self.map.heap) as usize;
-        let lowest_stack = lowest_stack.min(STACK_TOP) as usize;
-        if has_shadow {
-            for used in [lowest_stack..STACK_TOP as usize, DATA_START as usize..heap_top] {
-                let shadow = SHADOW_START as usize;
-                self.clear(shadow + used.start / 8..shadow + used.end.div_ceil(8));
-            }
-        }
-        let heap_slots = self.map.static_slots.into()..FIRST_FAR_SLOT;
-        for slots in [heap_slots, FIRST_STACK_SLOT..FIRST_SPARE_SLOT, FIRST_SPARE_SLOT..SLOTS] {
-            let unused =
-                slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end);
-            self.clear(self.address_of(unused - 1)..self.address_of(slots.start - 1));
-        }
-        self.clear(FARS_START as usize..FARS_START as usize + 16 * fars_made as usize);
-        self.clear(lowest_stack..STACK_TOP as usize);
-        self.clear(self.map.zeroed as usize..self.map.heap as usize);
-        self.clear(self.map.heap as usize..heap_top);
-        if let Some(bytes) = self.at(self.map.variables.into(), variables.len() as u64) {
-            bytes.copy_from_slice(variables);
-        }
+    /// Slots are taken in order, so those from this one on have never held an object.
+    pub fn first_unused(&self, slots: Range<u64>) -> u64 {
+        slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end)
     }
 
+    /// Zeroes a range that is no part of the snapshot.
     #[expect(unsafe_code)]
-    fn clear(&mut self, range: Range<usize>) {
+    pub fn clear(&mut self, range: Range<usize>) {
         let Some(bytes) = self.bytes.get_mut(range) else { return };
         if bytes.len() <= RESIDENT_BYTES + PAGE_BYTES {
             return bytes.fill(0);

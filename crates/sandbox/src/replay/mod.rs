@@ -2,9 +2,11 @@
 
 mod access;
 mod annex;
+mod cache;
 mod clues;
 mod code;
 mod detour;
+mod ending;
 mod imports;
 mod instance;
 mod memory;
@@ -13,9 +15,10 @@ mod numbers;
 mod recorder;
 mod region;
 mod runner;
+mod snapshot;
 mod trip;
 
-pub use code::map;
+pub use cache::map;
 pub use detour::Attempt;
 pub use instance::Run;
 pub use numbers::is_math;

@@ -3,11 +3,15 @@
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use super::cache;
 use super::code::{Code, Stack};
 use super::detour::Attempt;
-use super::instance::{Instance, Run, Undecided};
+use super::instance::{Instance, Run, StartUp, Undecided};
+use super::snapshot::Snapshot;
+use super::trip::Trip;
 use crate::Error;
 use crate::module::{Executable, MemoryMap};
+use crate::sites::Sites;
 
 const IDLE_INSTANCES_MAX: usize = 8;
 
@@ -17,8 +21,19 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub fn new(quick: Executable, thorough: Executable, cache: &Path) -> Result<Runner, Error> {
-        Ok(Runner { quick: Pool::new(quick, cache)?, thorough: Pool::new(thorough, cache)? })
+    pub fn new(
+        quick: Executable,
+        thorough: Executable,
+        sites: &Sites,
+        cache: &Path,
+    ) -> Result<Runner, Error> {
+        let thorough = Pool::new(thorough, sites, cache)?;
+        Ok(Runner { quick: Pool::new(quick, sites, cache)?, thorough })
+    }
+
+    /// Starts the program up again, to see which faults that trips.
+    pub fn start_up_trips(&self) -> Result<Vec<Trip>, Error> {
+        Ok(self.thorough.start_up()?.map(|start_up| start_up.run.trips).unwrap_or_default())
     }
 
     pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
@@ -42,36 +57,66 @@ impl Runner {
 struct Pool {
     code: Code,
     memory: MemoryMap,
+    /// `None` for a quick copy that gave up during start-up.
+    snapshot: Option<Snapshot>,
     idle: Mutex<Vec<Instance>>,
 }
 
 impl Pool {
-    fn new(Executable { wasm, memory }: Executable, cache: &Path) -> Result<Pool, Error> {
-        Ok(Pool { code: Code::cached(wasm, cache)?, memory, idle: Mutex::default() })
+    fn new(
+        Executable { wasm, memory }: Executable,
+        sites: &Sites,
+        cache: &Path,
+    ) -> Result<Pool, Error> {
+        let code = Code::cached(wasm, cache)?;
+        let path = code.path.with_extension(format!("{}.snapshot", memory.digest()));
+        let pool = Pool { code, memory, snapshot: None, idle: Mutex::default() };
+        let file = cache::open(&path, || match pool.start_up()? {
+            Some(StartUp { run, snapshot }) => {
+                snapshot.ok_or_else(|| Error::StartUp(run.why_it_ended(sites)))
+            }
+            None => Ok(Vec::new()),
+        })?;
+        Ok(Pool { snapshot: Snapshot::open(file, memory)?, ..pool })
+    }
+
+    /// Returns `None` if this copy cannot tell.
+    fn start_up(&self) -> Result<Option<StartUp>, Error> {
+        match self.instantiate(Stack::Callers)?.start_up()? {
+            Err(Undecided::TooDeep) => self.on_a_deep_stack(Instance::start_up),
+            started => Ok(started.ok()),
+        }
     }
 
     /// Returns `None` if this copy cannot tell.
     fn run(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Option<Run>, Error> {
+        let Some(snapshot) = &self.snapshot else { return Ok(None) };
         let idle = self.idle().pop();
-        let mut instance = idle.map_or_else(|| self.instantiate(Stack::Callers), Ok)?;
-        let run = instance.run(request, steps, attempt)?;
+        let mut instance =
+            idle.map_or_else(|| self.instantiate(Stack::Callers)?.started(snapshot), Ok)?;
+        let run = instance.run(snapshot, request, steps, attempt)?;
         let mut idle = self.idle();
         if idle.len() < IDLE_INSTANCES_MAX {
             idle.push(instance);
         }
         drop(idle);
         match run {
-            Err(Undecided::TooDeep) => self.run_deep(request, steps, attempt),
+            Err(Undecided::TooDeep) => self.on_a_deep_stack(|instance| {
+                instance.started(snapshot)?.run(snapshot, request, steps, attempt)
+            }),
             run => Ok(run.ok()),
         }
     }
 
     /// How soon the machine's stack runs out depends on the machine, so it must never decide a
     /// verdict. The rare deep request gets a stack on which the module's own count ends it first.
-    fn run_deep(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Option<Run>, Error> {
+    fn on_a_deep_stack<T: Send>(
+        &self,
+        work: impl FnOnce(Instance) -> Result<Result<T, Undecided>, Error> + Send,
+    ) -> Result<Option<T>, Error> {
         let thread = std::thread::Builder::new().stack_size(Stack::Deep.bytes() + (1 << 20));
         std::thread::scope(|scope| {
-            let deep = || Ok(self.instantiate(Stack::Deep)?.run(request, steps, attempt)?.ok());
+            let deep = || Ok(work(self.instantiate(Stack::Deep)?)?.ok());
             let thread = thread.spawn_scoped(scope, deep).map_err(Error::engine)?;
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })

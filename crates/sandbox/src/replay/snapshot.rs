@@ -1,0 +1,162 @@
+//! A program's memory after start-up. Every request begins from it.
+//!
+//! It is a file in the cache, which each instance maps copy-on-write, so an instance owns only the
+//! pages that its requests have written to. After a request, what it wrote is copied back.
+
+use std::fs::File;
+use std::ops::Range;
+
+use memmap2::Mmap;
+use rustix::mm::{MapFlags, ProtFlags};
+
+use super::cache;
+use super::memory::{Memory, shadow_of};
+use crate::Error;
+use crate::layout::{
+    CARD_SHIFT, CARDS_START, DATA_START, FARS_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT,
+    FIRST_STACK_SLOT, REQUEST_ROOM, SLOTS, STACK_TOP,
+};
+use crate::module::MemoryMap;
+
+/// A store marks the card of its first byte only, so this much of the next card is restored too.
+const STORE_BYTES_MAX: usize = 8;
+/// How many cards are tested at once.
+const CARDS_AT_ONCE: usize = 128;
+
+/// The file holds the pages of each of [`Extent::parts`], and then the extent itself.
+pub struct Snapshot {
+    file: File,
+    bytes: Mmap,
+    extent: Extent,
+    /// Each part of the memory, with the offset in the file of its first byte.
+    parts: [(Range<usize>, usize); 3],
+}
+
+/// How much of the heap the start-up used.
+#[derive(Clone, Copy)]
+struct Extent {
+    heap_top: u32,
+    next_slot: u32,
+}
+
+impl Extent {
+    /// The objects of the heap's blocks; the variables and the heap; and their poison.
+    fn parts(self, map: MemoryMap) -> [Range<usize>; 3] {
+        let heap_top = self.heap_top as usize;
+        [
+            map.objects(map.static_slots.into()..self.next_slot.into()),
+            map.variables as usize..heap_top,
+            shadow_of(DATA_START as usize..heap_top),
+        ]
+    }
+}
+
+fn pages(range: &Range<usize>) -> Range<usize> {
+    let page = rustix::param::page_size();
+    range.start / page * page..range.end.next_multiple_of(page)
+}
+
+impl Snapshot {
+    /// The contents of the file, from the memory of an instance that has just started up.
+    pub fn take(memory: &Memory) -> Option<Vec<u8>> {
+        let next_slot = memory.first_unused(memory.map.static_slots.into()..FIRST_FAR_SLOT) as u32;
+        let extent = Extent { heap_top: memory.state().heap_top, next_slot };
+        let mut bytes = Vec::new();
+        for part in extent.parts(memory.map) {
+            bytes.extend_from_slice(
+                memory.bytes.get(pages(&part)).filter(|_| part.start <= part.end)?,
+            );
+        }
+        bytes.extend([extent.heap_top, extent.next_slot].map(u32::to_le_bytes).as_flattened());
+        Some(bytes)
+    }
+
+    /// A file with no contents stands for a copy of the program that could not start up.
+    pub fn open(file: File, map: MemoryMap) -> Result<Option<Snapshot>, Error> {
+        let bytes = cache::map(&file).map_err(Error::engine)?;
+        let (words, _) = bytes[..bytes.len() - cache::HASH_BYTES].as_chunks();
+        let Some(words) = words.last_chunk() else { return Ok(None) };
+        let [heap_top, next_slot] = words.map(u32::from_le_bytes);
+        let (extent, mut offset) = (Extent { heap_top, next_slot }, 0);
+        let parts = extent.parts(map).map(|part| {
+            let first = offset + part.start - pages(&part).start;
+            offset += pages(&part).len();
+            (part, first)
+        });
+        Ok(Some(Snapshot { file, bytes, extent, parts }))
+    }
+
+    /// Where `cordon_run` expects the request.
+    pub fn request_address(&self) -> usize {
+        self.extent.heap_top as usize
+    }
+
+    /// Gives a new instance its memory.
+    #[expect(unsafe_code)]
+    pub fn map_into(&self, memory: &mut [u8]) -> std::io::Result<()> {
+        for (part, first) in self.parts.iter().filter(|(part, _)| !part.is_empty()) {
+            let offset = first - (part.start - pages(part).start);
+            let target = &mut memory[pages(part)];
+            let (start, size) = (target.as_mut_ptr().cast(), target.len());
+            let (access, flags) =
+                (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED);
+            // SAFETY: we hold the only reference to these whole pages, and they stay readable,
+            // writable and private, so this is no more than a write to them.
+            unsafe { rustix::mm::mmap(start, size, access, flags, &self.file, offset as u64) }?;
+        }
+        Ok(())
+    }
+
+    /// Undoes all that a request can have written, so that the next one sees nothing of it.
+    pub fn restore(&self, memory: &mut Memory, request_bytes: usize, lowest_stack: u64) {
+        let (state, request) = (memory.state(), self.request_address());
+        let heap = request + REQUEST_ROOM as usize;
+        let fresh = [
+            lowest_stack.min(STACK_TOP) as usize..STACK_TOP as usize,
+            // A program that frees the request may use the whole of its size class again.
+            request..request + request_bytes + request_bytes / 4 + 128,
+            heap..heap.max(state.heap_top as usize),
+        ];
+        for used in fresh {
+            if state.has_shadow {
+                memory.clear(shadow_of(used.clone()));
+            }
+            memory.clear(used);
+        }
+        let heap_slots = self.extent.next_slot.into()..FIRST_FAR_SLOT;
+        for slots in [heap_slots, FIRST_STACK_SLOT..FIRST_SPARE_SLOT, FIRST_SPARE_SLOT..SLOTS] {
+            memory.clear(memory.map.objects(slots.start..memory.first_unused(slots)));
+        }
+        memory.clear(FARS_START as usize..FARS_START as usize + 16 * state.fars_made as usize);
+
+        let [objects, data, shadow] = &self.parts;
+        for (part, first) in [objects, data].into_iter().chain(state.has_shadow.then_some(shadow)) {
+            let original = &self.bytes[*first..][..part.len()];
+            match memory.map.marks_cards {
+                true => restore_marked(memory.bytes, part.start, original),
+                false => memory.bytes[part.clone()].copy_from_slice(original),
+            }
+        }
+    }
+}
+
+/// Copies back the parts of `original`, which belongs at `start`, whose cards are marked.
+fn restore_marked(memory: &mut [u8], start: usize, original: &[u8]) {
+    let (memory, cards) = memory.split_at_mut(CARDS_START as usize);
+    let (end, first) =
+        (start + original.len(), start.saturating_sub(STORE_BYTES_MAX) >> CARD_SHIFT);
+    let (groups, _) = cards[first..].as_chunks_mut::<CARDS_AT_ONCE>();
+    let firsts = (first..end.div_ceil(1 << CARD_SHIFT)).step_by(CARDS_AT_ONCE);
+    for (first, group) in firsts.zip(groups) {
+        if group.iter().fold(0, |any, card| any | card) == 0 {
+            continue;
+        }
+        for (card, mark) in (first..end.div_ceil(1 << CARD_SHIFT)).zip(group) {
+            if std::mem::take(mark) != 0 {
+                let from = (card << CARD_SHIFT).max(start);
+                let to = (((card + 1) << CARD_SHIFT) + STORE_BYTES_MAX).min(end);
+                memory[from..to].copy_from_slice(&original[from - start..to - start]);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Start-up runs once, and every request begins from the state that it left.
+
+mod common;
+
+use std::fs;
+
+use common::outcome;
+use cordon_sandbox::{Outcome, Program, build};
+
+const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
+const INITIALIZE: &str = "int LLVMFuzzerInitialize(int *count, char ***words)";
+
+#[test]
+fn every_request_finds_the_state_of_start_up_whatever_came_before() {
+    let program = common::load(common::folder(include_str!("cases/start_up.c"), &[b"-"]).path());
+    let request = |letter: u8| vec![letter; 2500];
+    let faults = b"1234".map(|letter| outcome(&program, &request(letter)));
+    assert!(faults.iter().all(|fault| fault.bugs.len() == 1));
+    for &letter in b"sfcpFRPXL1234" {
+        let first = outcome(&program, &request(letter));
+        assert_eq!(first.bugs.is_empty(), letter.is_ascii_alphabetic(), "{}", letter as char);
+        // Start-up is not counted in the budget, so it adds no room for a loop.
+        assert_eq!(first.over_budget, letter == b'L');
+        assert_eq!(outcome(&program, b"-"), Outcome::default(), "after {}", letter as char);
+        outcome(&program, &request(letter));
+        assert_eq!(b"1234".map(|letter| outcome(&program, &request(letter))), faults);
+    }
+}
+
+#[test]
+fn a_harness_that_never_returns_fails_the_build_with_the_reason() {
+    let refusal = |source: String| {
+        let source = format!("#include <assert.h>\n{source}");
+        build(common::folder(&source, &[b"a", b"b"]).path()).unwrap_err().to_string()
+    };
+    for (source, reasons) in [
+        (format!("{INITIALIZE} {{ abort(); }} {HARNESS} {{}}"), ["start-up", "abort()"]),
+        (format!("{HARNESS} {{\nexit(1); }}"), ["no benign request returns", "harness.c:3"]),
+        (format!("{HARNESS} {{ assert(size > 1); }}"), ["benign/0", "size > 1"]),
+        (format!("{HARNESS} {{ __builtin_trap(); }}"), ["no benign request returns", "crashed"]),
+        (
+            format!("{INITIALIZE} {{ ((char *)malloc(1 << 30))[1 << 29] = 1; }} {HARNESS} {{}}"),
+            ["start-up", "more memory"],
+        ),
+    ] {
+        let refusal = refusal(source);
+        assert!(reasons.iter().all(|reason| refusal.contains(reason)), "{refusal}");
+    }
+    let sometimes = format!("{HARNESS} {{ if (*data == 'a') exit(0); return 0; }}");
+    build(common::folder(&sometimes, &[b"a", b"b"]).path()).unwrap();
+}
+
+#[test]
+fn a_fault_during_start_up_is_a_warning_and_no_fault_of_any_request() {
+    let source = format!(
+        "static char *name; static int ready;
+         {INITIALIZE} {{ name = malloc(4); return ready = 1 + name[4]; }}
+         {HARNESS} {{ return name[size * ready]; }}"
+    );
+    let dir = common::folder(&source, &[b"a"]);
+    assert!(build(dir.path()).unwrap().warnings[0].starts_with("start-up trips a fault"));
+    let program = common::load(dir.path());
+    assert_eq!([&b"abc"[..], b"abcd"].map(|request| outcome(&program, request).bugs.len()), [0, 1]);
+}
+
+#[test]
+fn a_program_loads_even_if_its_cache_cannot_be_written() {
+    let (module, dir) =
+        (build(&common::stock("mailgate")).unwrap().path, tempfile::tempdir().unwrap());
+    fs::write(dir.path().join("file"), "").unwrap();
+    let program = Program::load(&module, &dir.path().join("file/code")).unwrap();
+    let attack = cordon_stock::service("mailgate").unwrap().attack("long-header", 0);
+    assert_eq!(outcome(&program, &attack).bugs.len(), 1);
+}

@@ -1,0 +1,50 @@
+# Start up once
+
+A module's constructors and `LLVMFuzzerInitialize` run once on each machine, when the module is compiled, and the memory
+that they leave is saved beside the native code. Each instance maps that snapshot copy-on-write. The program marks a card
+table as it stores, and after a request only the marked kilobytes are copied back.
+
+**The problem.** Start-up ran again for every request. An outside trial measured nginx at 311 µs a request with one site
+and 20 ms with 300, so its first signature would have been an outage.
+
+## Where start-up runs
+
+| Option | For | Against |
+|---|---|---|
+| In `build`, stored in the module, as Wizer does | Hosts run nothing | The module would hold the heap twice, once for each copy of the program, and 40,000 hosts fetch it |
+| In each process | No new file | The first replay of an outbreak pays for it, and the lab's hosts cannot share the pages |
+| **Once on each machine, into the code cache** | A small module, and shared pages | Loading a new module takes longer |
+
+Start-up is deterministic for the same reasons as a replay, so every machine gets the same snapshot.
+
+## How to find what a request wrote
+
+These were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Copy the whole snapshot back | The cost follows the heap. It is still the best for a small program with no start-up, which therefore marks no cards |
+| Drop the private pages with `madvise` | Every page that the next request writes then costs a page fault, about 1 µs or more in a virtual machine |
+| Write-protect the pages, and keep a set of hot ones, as Nyx does | It needs our own signal handler beside the engine's, and splits the mapping into many |
+| Mark in the bounds check, which already tests whether an object is writable | The runtime's own stores have no check, so each would need marking by hand, and one omission leaks between requests |
+| **Mark at every WebAssembly store** | It costs three instructions a store. It is added last, so no store can escape it |
+
+The card table is still scanned, at one byte for each KB of the snapshot.
+
+## What we had not foreseen
+
+- A block over 32 MB was backed only in part, with the rest kept by the host, outside the snapshot. During start-up every block that fits
+  is now backed whole, and a start-up that writes to one that does not fit fails the build.
+- A fault during start-up used to be tripped by every request, and so tolerated. Now it belongs to no request. The quick copy cannot get past
+  it, so `build` warns that such a service runs on the thorough copy alone.
+
+## A harness that dies, and native code in `data`
+
+An outside audit found both. Dovecot's harness exited for want of `/dev/null`, and since `exit` is a clean end, every request was
+`clean`. `build` now fails unless a benign request returns, and shows the last library call and the end of the program's output.
+All our own harnesses returned, so no test had asked.
+
+The code cache was under `data`, which the threat model does not trust, and a file in it was believed on an unkeyed hash. A keyed hash was the obvious
+repair, but the file is mapped, so it could be changed after the check; and the hosts of one machine would need a shared key. So the cache moved to `keys/code`,
+which is trusted already, and a configuration that puts it under `data` is refused. The simulator has no native code, and our own audit
+damaged the disk only at random, which the hash did catch.
