@@ -71,7 +71,8 @@ class Chain:
     def __init__(self, roster):
         self.roster, self.seed = roster, roster.seed
         self.entries, self.height, self.draws, self.serial = [], 0, 0, 0
-        self.taken, self.nominees = self.whole(), {}
+        self.nominees, self.drawn_substitutes, self.redrawn = {}, None, False
+        self.taken, self.substitutes = self.whole()
         self.committees = [{host: roster.hosts[host].first_term for host in self.taken}]
 
     @property
@@ -109,6 +110,8 @@ class Chain:
         if self.nominees and all(self.nominees.values()):
             self.committees.append(self.nominees)
             self.nominees = {}
+            if self.drawn_substitutes is not None:
+                self.substitutes, self.drawn_substitutes = self.drawn_substitutes, None
 
     def apply(self, kind, fields):
         if kind == "accept":
@@ -131,33 +134,46 @@ class Chain:
                 self.draw(argument)
 
     def draw(self, entropy):
-        self.draws, self.seed = self.draws + 1, H("cordon draw", self.seed, entropy)
-        self.taken = self.whole()
+        self.draws, self.seed, self.redrawn = self.draws + 1, H("cordon draw", self.seed, entropy), False
+        self.taken, self.drawn_substitutes = self.whole()
         self.nominees = dict.fromkeys(self.taken)
 
     def replace(self, old):
-        seats, new = self.nominees or self.committees[-1], self.one(self.taken)
-        if old in seats and new is not None:
-            self.nominees = dict((new, None) if host == old else (host, key) for host, key in seats.items())
-            self.taken = self.taken + [new]
+        committee, drawn = self.committees[-1], self.drawn_substitutes is not None
+        seats, left = self.nominees or committee, self.drawn_substitutes if drawn else self.substitutes
+        if old not in seats:
+            return
+        if left:
+            self.nominees = dict((left.pop(0), None) if host == old else (host, key) for host, key in seats.items())
+        elif not self.redrawn:
+            self.draw(bytes(32))
+            self.redrawn = True
+        elif drawn:
+            self.nominees, self.drawn_substitutes = {}, None
+        else:
+            kept = dict(holder if seat[0] == old else seat for seat, holder in zip(seats.items(), committee.items()))
+            self.nominees = {} if kept == committee else kept
 
     def whole(self):
-        taken = []
-        for _ in range(self.roster.seats):
-            taken.append(self.one(taken))
-        return taken
+        """The nominees and the substitutes of the draw with the present seed."""
+        taken, seats = [], self.roster.seats
+        while len(taken) < seats + self.roster.f + 1 and (host := self.one(taken)) is not None:
+            taken.append(host)
+        return taken[:seats], taken[seats:]
 
     def one(self, taken):
-        hosts, s = self.roster.hosts, H("cordon seat", self.seed, number(len(taken)))
+        """The candidate that follows those in `taken`."""
+        hosts = self.roster.hosts
         free = [n for n, host in enumerate(hosts) if host.eligible and n not in taken]
         if not free:
             return None
         held = Counter(hosts[n].datacenter for n in taken)
-        chosen = min({hosts[n].datacenter for n in free}, key=lambda d: (held[d], H("cordon tie", s, bytes([d]))))
-        there = [n for n, host in enumerate(hosts) if host.datacenter == chosen]
+        chosen = min({hosts[n].datacenter for n in free}, key=lambda d: (held[d], H("cordon tie", self.seed, bytes([d]))))
+        first, second = (int.from_bytes(self.seed[at : at + 8], "little") for at in (0, 8))
+        return min((n for n in free if hosts[n].datacenter == chosen), key=lambda n: mix(mix(n ^ first) ^ second))
 
-        def pick(among, k):
-            return among[int.from_bytes(H("cordon try", s, number(k))[:8], "little") % len(among)]
 
-        tries = (pick(there, k) for k in range(64))
-        return next((n for n in tries if n in free), pick([n for n in there if n in free], 64))
+def mix(x):
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    x = (x ^ x >> 27) * 0x94D049BB133111EB % 2**64
+    return x ^ x >> 31

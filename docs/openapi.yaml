@@ -162,7 +162,7 @@ components:
           additionalProperties: { type: integer }
     Status:
       type: object
-      required: [host, ready, height, head, certificates, epoch, committee, nominees, services]
+      required: [host, ready, height, head, certificates, epoch, committee, nominees, rotation_stalled, services]
       properties:
         host: { type: integer }
         ready: { type: boolean, description: It can be relied on to block what the fleet blocks }
@@ -176,6 +176,7 @@ components:
         epoch: { type: integer }
         committee: { $ref: "#/components/schemas/Hosts" }
         nominees: { $ref: "#/components/schemas/Hosts", description: "The next committee, during a handover" }
+        rotation_stalled: { type: boolean, description: "The committee sits beyond its term, because a draw could not fill its seats" }
         services: { type: array, items: { type: string } }
         overrides: { $ref: "#/components/schemas/Overrides" }
         leader: { type: integer, description: "Given by members, as is all below: who leads the next round that goes by turn. Rounds 3 to 8 are drawn by lot, a round ahead" }

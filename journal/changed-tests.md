@@ -223,3 +223,13 @@ the new test if tickets are not checked. Another reader found those two changes 
 | The lab reads a host's log if it has `ready_at_us`, where it asked for `ready` | `ready` used to mean just that. A host that is cut off now withdraws it, and the lab would have stopped reading such hosts |
 | `audit/link.py` stamps its datagrams and obeys a notice | The header changed. No check did |
 | The link's `a_restarted_sender_is_heard_at_once` became `each_run_of_a_sender...` | 300 runs in place of 5, on a clock that moves, and each is also replayed |
+
+## Bounded substitutions
+
+Not yet read by a second person. No limit, timing or seed changed.
+
+| Change | Why |
+|---|---|
+| The simulator's judge accepts a whole new committee after a `Replace` or a `Leave` that found no substitute | The protocol now draws again there. In return it checks that at most 4f+2 hosts sit under one draw, and that failed seats cause one draw in a term at most |
+| `replacement_is_rate_limited...` has 13 seats and 29 hosts, where it had 4 and 20 | It makes five replacements with no draw, and four seats now have two substitutes. With four, the second draw seated liars from earlier in the test, more than f of them. Its assertions are unchanged |
+| `a_replacement_changes_one_seat...` makes two replacements, not four | The same. Three new tests in that file cover what follows |

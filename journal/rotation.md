@@ -22,5 +22,7 @@ So a member seals a *motion*, and 2f+1 such seals are a proof that anyone can ch
 that fills the last seat is the handover. Acceptances wait up to 600 ms for each other, because every block
 costs 40,000 checks. The old committee works on meanwhile, so a dead nominee delays no outbreak.
 
+The number of substitutions was at first unbounded, which [let an attacker choose the committee](capture.md).
+
 **What we missed.** A member counted silence that it had slept through, so a committee that was paused
 woke up and voted to replace itself. The audit and the review found that separately.

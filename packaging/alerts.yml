@@ -7,6 +7,10 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Over a third of the committee cannot vote, so nothing new is confirmed" }
+      - alert: CordonRotationStalled
+        expr: count(cordon_rotation_stalled == 1) > count(cordon_rotation_stalled) / 2
+        labels: { severity: page }
+        annotations: { summary: "Too many drawn hosts did not answer, so the committee sits beyond its term" }
       - alert: CordonCatchStuck
         expr: min_over_time(cordon_pursuits[1m]) > 0 and changes(cordon_log_entries[1m]) == 0
         labels: { severity: page }

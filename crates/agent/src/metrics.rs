@@ -119,6 +119,7 @@ fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
         ("epoch", "The sitting committee's number", presence.epoch.0),
         ("member", "Whether this host has a seat", member.into()),
         ("paused", "Whether this host is a member that cannot confirm", presence.paused.into()),
+        ("rotation_stalled", "Whether the last draw was given up", status.rotation_stalled.into()),
         ("overridden", "Whether a local override is in force", presence.overridden.into()),
         ("modules_missing", "Whether this host lacks an enrolled module", presence.fetching.into()),
         ("disk_lost", "Whether this host is recovering from a loss of data", presence.lost.into()),

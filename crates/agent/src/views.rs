@@ -26,6 +26,7 @@ pub(crate) struct Status {
     epoch: Epoch,
     committee: Vec<HostId>,
     nominees: Vec<HostId>,
+    rotation_stalled: bool,
     services: Vec<String>,
     #[serde(skip_serializing_if = "Overrides::is_empty")]
     overrides: Overrides,
@@ -76,6 +77,7 @@ pub(crate) fn status(agent: &Agent) -> Status {
         epoch: chain.committee().epoch(),
         committee,
         nominees: chain.nominees().iter().map(|nominee| nominee.host).collect(),
+        rotation_stalled: chain.is_rotation_stalled(),
         services: chain.services().iter().map(|(name, _)| name.to_owned()).collect(),
         overrides: agent.guard.overrides(),
         ready_at_us: Some(agent.ready_at_us.load(SeqCst)).filter(|&at| at != 0),

@@ -41,8 +41,6 @@ pub struct Member {
 pub struct Term {
     pub seat: Seat,
     pub key: SecretKey,
-    /// When the host saw the last whole draw.
-    pub drawn: Time,
     /// The last height at which it may have cast a first prevote that its disk does not show.
     pub forgetful_through: Height,
     pub spacing: Spacing,
@@ -51,7 +49,7 @@ pub struct Term {
 impl Member {
     /// `notes` is what the disk holds for the next height.
     pub fn new(cx: Context, term: Term, notes: Vec<Note>, out: &mut Vec<Output>) -> Self {
-        let Term { seat, key, drawn, forgetful_through, spacing } = term;
+        let Term { seat, key, forgetful_through, spacing } = term;
         let seats = cx.chain.committee().size();
         let mut member = Self {
             seat,
@@ -59,7 +57,7 @@ impl Member {
             agreement: Agreement::new(cx, seat),
             pool: Pool::default(),
             peers: Peers::new(seats, cx.now),
-            motions: Motions::new(cx.now, drawn),
+            motions: Motions::new(cx.now),
             spacing,
             ballots: vec![None; seats],
             syncs: VecDeque::new(),
@@ -167,6 +165,11 @@ impl Member {
     pub fn convicts(&self, committee: &Committee) -> Vec<HostId> {
         let seats = committee.seats().filter(|&seat| self.peers.lies(seat));
         seats.map(|seat| committee.host_of(seat)).collect()
+    }
+
+    /// The host says how long ago the last whole draw was. Call it before [`Member::advance`].
+    pub fn set_term_age(&mut self, age: Time) {
+        self.motions.term_age = age;
     }
 
     pub fn convict(&mut self, cx: Context, host: HostId) {
@@ -307,7 +310,6 @@ impl Member {
         &mut self,
         cx: Context,
         installed: &Installed,
-        drawn: Time,
         notes: Vec<Note>,
         out: &mut Vec<Output>,
     ) {
@@ -318,7 +320,7 @@ impl Member {
         self.agreement.begins = self.spacing.on_installed(began, batch);
         self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
-            self.motions.on_nominated(cx.now, drawn);
+            self.motions.on_nominated(cx.now);
         }
         self.read_ballots(cx);
     }

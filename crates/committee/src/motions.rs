@@ -85,8 +85,8 @@ impl Peers {
 /// This member's own motions.
 pub(crate) struct Motions {
     seated: Time,
-    /// When this host saw the last whole draw, or else when it started.
-    drawn: Time,
+    /// How long ago the last whole draw was.
+    pub term_age: Time,
     /// When the list of nominees last changed.
     nominated: Time,
     /// When this member was last cut off or paused. Others' silence counts only from then: a
@@ -96,12 +96,12 @@ pub(crate) struct Motions {
 }
 
 impl Motions {
-    pub fn new(now: Time, drawn: Time) -> Self {
-        Self { seated: now, drawn, nominated: now, cut_off: now, sealed: Vec::new() }
+    pub fn new(now: Time) -> Self {
+        Self { seated: now, term_age: Time::ZERO, nominated: now, cut_off: now, sealed: Vec::new() }
     }
 
-    pub fn on_nominated(&mut self, now: Time, drawn: Time) {
-        (self.nominated, self.drawn) = (now, drawn);
+    pub fn on_nominated(&mut self, now: Time) {
+        self.nominated = now;
     }
 
     /// What this member supports now. `accepted` says whose acceptance it already holds.
@@ -137,7 +137,7 @@ impl Motions {
             failed.into_iter().map(|host| Entry::Replace { epoch, draw, host }).collect();
         // A short term must not cancel each handover before its dead nominees are replaced.
         let grace = if cx.chain.nominees().is_empty() { Time::ZERO } else { 10 * ACCEPT_WITHIN };
-        if cx.now >= self.drawn + charter.rotate_every.max(grace) {
+        if self.term_age >= charter.rotate_every.max(grace) {
             entries = vec![Entry::Draw { epoch, draw }];
         }
         entries.retain(|entry| cx.chain.admits(entry).is_ok());

@@ -17,6 +17,7 @@ use crate::catches::Catches;
 use crate::modules::Modules;
 use crate::roll::{Past, RollCall};
 use crate::term::TermKeys;
+use crate::term_clock::TermClock;
 use crate::vouch::Collector;
 use crate::{Action, Catch, Input, Job, Message, Protocol, Record, Recovery, Reply, Stage, Ticket};
 
@@ -86,8 +87,7 @@ pub struct Host {
     pub(crate) seated_for: Option<Epoch>,
     /// Members who lied in this host's last term, until it takes its seat in the next.
     pub(crate) convicts: Vec<HostId>,
-    /// When the host saw the last whole draw.
-    pub(crate) drawn: Time,
+    pub(crate) term_clock: TermClock,
     /// It has been sure of its log, with every module that the log names.
     pub(crate) may_sit: bool,
     pub(crate) ready: bool,
@@ -148,7 +148,7 @@ impl Host {
             saved_lost: None,
             seated_for: None,
             convicts: Vec::new(),
-            drawn: now,
+            term_clock: TermClock::new(cx, disk.term_age),
             may_sit: false,
             ready: false,
             last_heard: now,
@@ -305,6 +305,7 @@ impl Protocol for Host {
             self.roll.next_tick(cx!(self)),
             self.collector.next_tick(),
             self.keys.next_tick(),
+            self.term_clock.next_tick(),
             self.catches.next_tick(),
             self.modules.next_tick(),
             self.archive.next_tick(),

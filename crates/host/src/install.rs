@@ -20,11 +20,8 @@ impl Host {
                 break;
             };
             for certified in run {
-                let draws = self.chain.draws();
                 let installed = self.chain.install(certified);
-                if draws != self.chain.draws() {
-                    self.drawn = self.now;
-                }
+                self.term_clock.follow_log(cx!(self));
                 reporters_changed |= self.on_installed(installed);
                 done += 1;
             }
@@ -75,7 +72,7 @@ impl Host {
                 self.member = None;
             } else {
                 let notes = self.notes.remove(&installed.height.next()).unwrap_or_default();
-                member.on_installed(cx, &installed, self.drawn, notes, &mut self.out.committee);
+                member.on_installed(cx, &installed, notes, &mut self.out.committee);
             }
         }
         self.archive.on_installed(cx, &installed, self.member.is_some());

@@ -10,6 +10,7 @@
 //! | `recovery`, `roll`, `standing`, `status` | from a start to being ready, and seated |
 //! | `calls`, `answers`, `search`, `vouch` | the roll call's parts: whom it asks, and what counts |
 //! | `catches`, `archive`, `cases`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
+//! | `term_clock` | when the next draw is due |
 //! | `allowance` | how much it sends to those who ask |
 
 mod allowance;
@@ -32,6 +33,7 @@ mod search;
 mod standing;
 mod status;
 mod term;
+mod term_clock;
 pub mod vouch;
 
 pub use cordon_committee as committee;
@@ -47,3 +49,4 @@ pub use modules::CHUNK_BYTES;
 pub use record::{Catch, LoggedBlock, Record};
 pub use recovery::Recovery;
 pub use status::{Status, Waiting};
+pub use term_clock::TermAge;

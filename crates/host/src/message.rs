@@ -44,6 +44,8 @@ pub enum Message {
     Challenge(u64),
     Echo(u64),
     Vouch(crate::vouch::Message),
+    /// From one member to another.
+    TermAge(crate::TermAge),
 }
 
 /// In microseconds since 1970, by the sender's own clock.

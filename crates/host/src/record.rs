@@ -19,6 +19,8 @@ pub enum Record {
     Lost(bool),
     /// A copy of the evidence for a signature that the block at this height certified.
     Case(Height, Case),
+    /// How far a member had counted through the term. The last one holds.
+    TermAge(crate::TermAge),
 }
 
 /// A block, with what it takes to show it without reading the log before it.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cordon_committee::{Intent, Note};
 use cordon_ledger::{Chain, Entry, Height, HostId, Recall, Standing};
 
-use crate::{Cases, Catch, LoggedBlock, Record};
+use crate::{Cases, Catch, LoggedBlock, Record, TermAge};
 
 /// Bounds memory when the log has a gap. More heights than this are never left unsynced.
 const NOTED_HEIGHTS_MAX: usize = 16;
@@ -21,6 +21,7 @@ pub struct Recovery {
     pub(crate) catches: Vec<Catch>,
     pub(crate) cases: Cases<()>,
     pub(crate) lost: bool,
+    pub(crate) term_age: TermAge,
 }
 
 impl Recovery {
@@ -34,6 +35,7 @@ impl Recovery {
             catches: Vec::new(),
             cases: Cases::default(),
             lost: false,
+            term_age: TermAge::default(),
         }
     }
 
@@ -66,6 +68,7 @@ impl Recovery {
             }
             Record::Catch(catch) => self.catches.push(catch),
             Record::Lost(lost) => self.lost = lost,
+            Record::TermAge(age) => self.term_age = age,
             Record::Case(..) | Record::UndatedCase(_) => {}
         }
         self.chain().height() > height

@@ -45,6 +45,7 @@ impl Host {
                     member.on_message(cx, from, message, &mut self.out.committee);
                 }
             }
+            Message::TermAge(age) => self.term_clock.on_claim(cx, from, age, &mut self.out.actions),
             Message::Roll { nonce } => self.answer_roll(from, nonce),
             Message::Vouch(message) if !operator => self.on_vouch(from, message),
             Message::Present { nonce, presence }
@@ -154,7 +155,9 @@ impl Host {
             self.route_committee();
             self.take_stock();
             self.intake.dispatch(cx!(self), &Sitting(self.member.as_ref()), &mut self.out.intake);
+            self.term_clock.advance(cx!(self), self.member.is_some(), &mut self.out.actions);
             if let Some(member) = &mut self.member {
+                member.set_term_age(self.term_clock.age(self.now));
                 member.advance(cx!(self), &mut self.out.committee);
             }
             again = height != self.chain.height();

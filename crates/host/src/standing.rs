@@ -49,8 +49,7 @@ impl Host {
         self.member = self.keys.seat(cx).map(|(seat, key)| {
             let forgetful_through =
                 if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
-            let (drawn, spacing) = (self.drawn, self.spacing);
-            let term = Term { seat, key, drawn, forgetful_through, spacing };
+            let term = Term { seat, key, forgetful_through, spacing: self.spacing };
             let mut member = Member::new(cx, term, notes, &mut self.out.committee);
             // Or a liar would be pardoned whenever some other seat changed hands first.
             convicts.into_iter().for_each(|host| member.convict(cx, host));

@@ -26,6 +26,8 @@ pub struct Status {
     pub cases_missing: usize,
     pub counts: intake::Counts,
     pub forged_blocks: u64,
+    /// The committee is sitting beyond its term, because a draw could not fill its seats.
+    pub rotation_stalled: bool,
 }
 
 /// Why a member is not voting.
@@ -81,6 +83,7 @@ impl Host {
             cases_missing: self.archive.missing(),
             counts: self.intake.counts(),
             forged_blocks: self.forged_blocks,
+            rotation_stalled: self.chain.is_rotation_stalled(),
         }
     }
 }

@@ -134,6 +134,16 @@ impl Chain {
         self.rotation.draws
     }
 
+    /// The hosts that can still take the place of a nominee or a member before there is a new draw.
+    pub fn substitutes(&self) -> impl Iterator<Item = HostId> {
+        self.rotation.substitutes(&self.fleet)
+    }
+
+    /// Whether the committee is sitting beyond its term, because a draw could not fill its seats.
+    pub fn is_rotation_stalled(&self) -> bool {
+        self.rotation.stalled
+    }
+
     pub fn height(&self) -> Height {
         self.height
     }
@@ -252,7 +262,7 @@ impl Chain {
                 accept.epoch == self.committee().epoch().next() && self.awaits(accept.host)
             }
             Entry::Replace { epoch, draw, host } => {
-                current(*epoch, *draw) && self.rotation.substitute(&self.fleet, *host).is_some()
+                current(*epoch, *draw) && self.rotation.can_replace(&self.fleet, *host)
             }
             Entry::Draw { epoch, draw } => current(*epoch, *draw),
         };
@@ -328,7 +338,7 @@ impl Chain {
             Order::Update { host, record } => self.fleet.change(self.last.0, *host, Some(*record)),
             Order::Leave(host) => {
                 self.fleet.change(self.last.0, *host, None);
-                self.rotation.replace(&self.fleet, *host);
+                self.rotation.on_left(&self.fleet, *host);
             }
             order => self.services.obey(order),
         }

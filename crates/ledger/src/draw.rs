@@ -1,59 +1,66 @@
-//! Who gets a seat.
+//! Who may get a seat.
 //!
-//! A draw depends only on the operators' seed and on how many draws came before. Nothing that a
-//! member or a host chooses (a batch, a key, a time) goes into it, so there is nothing to grind.
-
-use std::collections::BTreeSet;
+//! A draw depends only on the operators' seed, on how many draws came before, and on who is
+//! eligible. Nothing that a member chooses (a batch, a key, a time) goes into it. It yields a fixed
+//! list of candidates, and whoever sits under that draw comes from that list. An attacker who can
+//! have hosts passed over therefore gains at most the bad hosts that the list already holds.
 
 use crate::{Digest, Fleet, HostId};
 
-/// Random tries in a datacenter before walking it. Only matters when few hosts are eligible.
-const TRIES: u32 = 64;
+/// How many draws there can be in one `rotate_every`: the scheduled one, and one more if the first
+/// runs out of substitutes.
+pub const DRAWS_PER_TERM_MAX: u32 = 2;
 
-/// A whole committee, or fewer hosts if too few are eligible.
-pub(crate) fn committee(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
-    let mut taken = BTreeSet::new();
-    let mut draw = || {
-        let host = one(fleet, seed, &taken)?;
-        taken.insert(host);
-        Some(host)
-    };
-    (0..fleet.charter().committee).map_while(|_| draw()).collect()
-}
-
-/// An eligible host outside `taken`, from the datacenter that has the fewest in it.
+/// How many candidates a draw has: one for each seat, and f+1 substitutes.
 ///
-/// Hosts that were passed over stay in `taken`, so a dead datacenter soon stops being tried.
-pub(crate) fn one(fleet: &Fleet, seed: Digest, taken: &BTreeSet<HostId>) -> Option<HostId> {
-    let seed = Digest::of("cordon seat", &(seed, taken.len() as u64));
-    let mut load = vec![0; usize::from(fleet.datacenters())];
-    for datacenter in taken.iter().filter_map(|&host| fleet.datacenter_of(host)) {
-        load[usize::from(datacenter)] += 1;
-    }
-    let mut datacenters: Vec<u8> = (0..fleet.datacenters()).collect();
-    datacenters
-        .sort_by_cached_key(|&dc| (load[usize::from(dc)], Digest::of("cordon tie", &(seed, dc))));
-    let free = |host: &HostId| {
-        !taken.contains(host) && fleet.get(*host).is_some_and(|record| record.eligible())
-    };
-    datacenters.into_iter().find_map(|datacenter| {
-        let positions = u64::from(fleet.positions(datacenter));
-        let random = |attempt: u32| Digest::of("cordon try", &(seed, attempt)).word(0);
-        let at = |position: u64| fleet.at(datacenter, (position % positions) as u32);
-        if positions == 0 {
-            return None;
-        }
-        (0..TRIES).map(|attempt| at(random(attempt))).find(free).or_else(|| {
-            let all: Vec<HostId> = (0..positions).map(at).filter(free).collect();
-            all.get(random(TRIES) as usize % all.len().max(1)).copied()
-        })
-    })
+/// With f+1, traitors who never accept a seat cannot use the substitutes up unless they would
+/// have captured the committee anyway.
+pub fn candidates_per_draw(seats: u8) -> usize {
+    usize::from(seats) + usize::from(seats / 3) + 1
 }
 
-/// The chance that one draw seats more than f bad hosts, when `bad` of the eligible hosts in
-/// every datacenter are.
+/// The candidates of the draw with this seed, in order. There are fewer if too few are eligible.
+///
+/// Each host is ranked by itself (rendezvous hashing), and the datacenters take turns to give their
+/// best. So a host that joins or leaves changes nobody else's rank, and delaying joins or departures
+/// does not reshuffle the draw.
+pub(crate) fn candidates(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
+    let wanted = candidates_per_draw(fleet.charter().committee);
+    let mut ranked = vec![Vec::new(); usize::from(fleet.datacenters())];
+    for host in fleet.hosts() {
+        if let Some(record) = fleet.get(host).filter(|record| record.eligible()) {
+            ranked[usize::from(record.datacenter())].push((rank(seed, host.0.into()), host));
+        }
+    }
+    let mut turns = Vec::new();
+    for (datacenter, mut hosts) in (0..=u8::MAX).zip(ranked) {
+        if hosts.len() > wanted {
+            hosts.select_nth_unstable(wanted);
+            hosts.truncate(wanted);
+        }
+        hosts.sort_unstable();
+        let tie = Digest::of("cordon tie", &(seed, datacenter));
+        turns.extend(hosts.into_iter().enumerate().map(|(turn, (_, host))| (turn, tie, host)));
+    }
+    turns.sort_unstable();
+    turns.into_iter().take(wanted).map(|(_, _, host)| host).collect()
+}
+
+/// Two keyed rounds of SplitMix64's finalizer. Every host ranks the whole fleet at each draw, and
+/// BLAKE3 would cost a hundred times as much. Nobody chooses the input, so it need not be one-way.
+fn rank(seed: Digest, number: u64) -> u64 {
+    let mix = |mut x: u64| {
+        x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ (x >> 31)
+    };
+    mix(mix(number ^ seed.word(0)) ^ seed.word(1))
+}
+
+/// The chance that one draw has more than f bad hosts among its candidates, when the share `bad` of
+/// the eligible hosts in every datacenter are. It bounds the chance that they are ever seated.
 pub fn chance_of_capture(seats: u8, bad: f64) -> f64 {
-    let seats = i32::from(seats);
-    let ways = |k: i32| (0..k).map(|i| f64::from(seats - i) / f64::from(i + 1)).product::<f64>();
-    (seats / 3 + 1..=seats).map(|k| ways(k) * bad.powi(k) * (1.0 - bad).powi(seats - k)).sum()
+    let (f, n) = (i32::from(seats / 3), candidates_per_draw(seats) as i32);
+    let ways = |k: i32| (0..k).map(|i| f64::from(n - i) / f64::from(i + 1)).product::<f64>();
+    (f + 1..=n).map(|k| ways(k) * bad.powi(k) * (1.0 - bad).powi(n - k)).sum()
 }

@@ -27,7 +27,7 @@ pub use budget::Budget;
 pub use case::{Backed, Case, Replayed, Report};
 pub use chain::{Certified, Chain, Installed, Standing};
 pub use committee::{Committee, Member, Quorum};
-pub use draw::chance_of_capture;
+pub use draw::{DRAWS_PER_TERM_MAX, candidates_per_draw, chance_of_capture};
 pub use entry::{Accept, Entry, Signature};
 pub use fleet::Fleet;
 pub use ids::{BugId, BuildId, Digest, Epoch, Height, HostId, LogIndex, Round, Seat, Time};

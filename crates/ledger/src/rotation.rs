@@ -3,8 +3,11 @@
 //! A draw or a replacement nominates hosts. Each nominee, once caught up, accepts with a fresh
 //! key. The block that fills the last seat is the handover: the old committee certifies it, and
 //! the new one certifies the block after it. Until then the old committee keeps working.
+//!
+//! A draw has a fixed number of substitutes, which its nominees and later its members share. When
+//! one more is needed there is a second draw, once in a term. When that runs out too, the committee
+//! stays as it is until the next scheduled draw.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{Accept, Committee, Digest, Epoch, Fleet, HostId, Member, PublicKey, draw};
@@ -24,51 +27,113 @@ pub(crate) struct Rotation {
     /// Empty unless a handover is under way.
     pub nominees: Vec<Nominee>,
     pub draws: u64,
+    /// A draw has been given up, and none has been seated since.
+    pub stalled: bool,
     seed: Digest,
-    /// Everyone seated, nominated or passed over since the last whole draw.
-    taken: BTreeSet<HostId>,
+    /// What is left of the substitutes of the draw that the committee came from.
+    substitutes: Vec<HostId>,
+    /// The same for the nominees, if they come from a new draw.
+    drawn_substitutes: Option<Vec<HostId>>,
+    /// Whether this term has had its second draw.
+    redrawn: bool,
 }
 
 impl Rotation {
     pub fn first(fleet: &Fleet) -> Self {
         let seed = fleet.charter().seed;
-        let hosts = draw::committee(fleet, seed);
+        let mut hosts = draw::candidates(fleet, seed);
+        let substitutes = hosts.split_off(hosts.len().min(fleet.charter().committee.into()));
         let member = |&host: &HostId| Some(Member { host, key: fleet.get(host)?.first_term() });
         let members = hosts.iter().filter_map(member).collect();
         let committee = Arc::new(Committee::new(Epoch(0), members));
-        let (outgoing, taken) = (committee.clone(), hosts.into_iter().collect());
-        Self { committee, outgoing, nominees: Vec::new(), draws: 0, seed, taken }
+        Self {
+            outgoing: committee.clone(),
+            committee,
+            nominees: Vec::new(),
+            draws: 0,
+            stalled: false,
+            seed,
+            substitutes,
+            drawn_substitutes: None,
+            redrawn: false,
+        }
     }
 
+    /// Begins a term, on schedule or at an operator's command.
     pub fn draw(&mut self, fleet: &Fleet, entropy: Digest) {
-        self.draws += 1;
+        (self.draws, self.redrawn) = (self.draws + 1, false);
         self.seed = Digest::of("cordon draw", &(self.seed, entropy));
-        let hosts = draw::committee(fleet, self.seed);
-        if hosts.len() == self.committee.size() {
-            self.nominees = hosts.iter().map(|&host| Nominee { host, key: None }).collect();
-            self.taken = hosts.into_iter().collect();
+        let mut hosts = draw::candidates(fleet, self.seed);
+        if hosts.len() < self.committee.size() {
+            return self.give_up_draw();
+        }
+        self.drawn_substitutes = Some(hosts.split_off(self.committee.size()));
+        self.nominees = hosts.into_iter().map(|host| Nominee { host, key: None }).collect();
+    }
+
+    fn give_up_draw(&mut self) {
+        (self.nominees, self.drawn_substitutes, self.stalled) = (Vec::new(), None, true);
+    }
+
+    /// Who can still be called on for a seat in the next committee, in order.
+    pub fn substitutes<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = HostId> {
+        let all = self.drawn_substitutes.as_ref().unwrap_or(&self.substitutes);
+        all.iter().copied().filter(|&host| fleet.get(host).is_some_and(|record| record.eligible()))
+    }
+
+    /// `host`'s place in the next committee.
+    fn seat_of(&self, host: HostId) -> Option<usize> {
+        match self.nominees.as_slice() {
+            [] => self.committee.seat_of(host).map(|seat| seat.index()),
+            nominees => nominees.iter().position(|nominee| nominee.host == host),
         }
     }
 
-    /// Who would take `host`'s place in the next committee, if it has one there to lose.
-    pub fn substitute(&self, fleet: &Fleet, host: HostId) -> Option<HostId> {
-        let in_next = match self.nominees.as_slice() {
-            [] => self.committee.has(host),
-            nominees => nominees.iter().any(|nominee| nominee.host == host),
-        };
-        in_next.then(|| draw::one(fleet, self.seed, &self.taken))?
+    /// Whether [`Rotation::replace`] would change anything.
+    pub fn can_replace(&self, fleet: &Fleet, host: HostId) -> bool {
+        let is_nominated = self.drawn_substitutes.is_some() || !self.committee.has(host);
+        self.seat_of(host).is_some()
+            && (self.substitutes(fleet).next().is_some() || !self.redrawn || is_nominated)
     }
 
+    /// 2f+1 members have found `host` dead or lying.
     pub fn replace(&mut self, fleet: &Fleet, host: HostId) {
-        let Some(substitute) = self.substitute(fleet, host) else { return };
+        let Some(seat) = self.seat_of(host) else { return };
+        if self.substitute(fleet, seat) {
+            return;
+        }
+        if !self.redrawn {
+            self.draw(fleet, Digest::default());
+            self.redrawn = true;
+        } else if self.drawn_substitutes.is_some() {
+            self.give_up_draw();
+        } else if !self.nominees.is_empty() {
+            // The seat stays with its holder, so that the other seats can still change hands.
+            self.nominees[seat] = staying(&self.committee.members()[seat]);
+            if self.nominees.iter().map(|nominee| nominee.host).eq(self.committee.hosts()) {
+                self.nominees.clear();
+            }
+        }
+    }
+
+    /// An operator has removed `host`. Its seat must be filled, so if no substitute is left the
+    /// command has the effect of `cordon rotate`.
+    pub fn on_left(&mut self, fleet: &Fleet, host: HostId) {
+        if self.seat_of(host).is_some_and(|seat| !self.substitute(fleet, seat)) {
+            self.draw(fleet, Digest::default());
+        }
+    }
+
+    /// Nominates the next substitute for `seat`. Returns whether there was one.
+    fn substitute(&mut self, fleet: &Fleet, seat: usize) -> bool {
+        let Some(host) = self.substitutes(fleet).next() else { return false };
+        let left = self.drawn_substitutes.as_mut().unwrap_or(&mut self.substitutes);
+        left.retain(|&other| other != host);
         if self.nominees.is_empty() {
-            let stay = |member: &Member| Nominee { host: member.host, key: Some(member.key) };
-            self.nominees = self.committee.members().iter().map(stay).collect();
+            self.nominees = self.committee.members().iter().map(staying).collect();
         }
-        for nominee in self.nominees.iter_mut().filter(|nominee| nominee.host == host) {
-            *nominee = Nominee { host: substitute, key: None };
-        }
-        self.taken.insert(substitute);
+        self.nominees[seat] = Nominee { host, key: None };
+        true
     }
 
     pub fn awaits(&self, host: HostId) -> bool {
@@ -90,6 +155,13 @@ impl Rotation {
             self.outgoing = self.committee.clone();
             self.committee = Committee::new(self.committee.epoch().next(), members).into();
             self.nominees.clear();
+            if let Some(substitutes) = self.drawn_substitutes.take() {
+                (self.substitutes, self.stalled) = (substitutes, false);
+            }
         }
     }
+}
+
+fn staying(member: &Member) -> Nominee {
+    Nominee { host: member.host, key: Some(member.key) }
 }

@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use cordon_agent::KeyFolder;
 use cordon_agent::setup::{Card, Secret, add_seal, module_path, read_toml, sign_roster};
 use cordon_ledger::{
-    Charter, Digest, Fleet, HostId, HostRecord, LinkKey, Operator, PublicKey, Roster,
-    chance_of_capture,
+    Charter, DRAWS_PER_TERM_MAX, Digest, Fleet, HostId, HostRecord, LinkKey, Operator, PublicKey,
+    Roster, candidates_per_draw, chance_of_capture,
 };
 use serde::{Deserialize, Serialize};
 
@@ -231,17 +231,23 @@ fn describe(roster: &Roster) -> Result<String> {
     let mut text = format!("fleet {}\n", roster.id());
     let (count, f) = (eligible.clone().count(), seats / 3);
     writeln!(text, "{} hosts in {datacenters} datacenters, {count} eligible", hosts.len())?;
+    let substitutes = candidates_per_draw(charter.committee) - seats;
     writeln!(
         text,
-        "A committee of {seats} withstands {f} bad. The chance that a draw seats more:"
+        "A committee of {seats} withstands {f} bad. A draw also names {substitutes} substitutes, and \
+         a term has {DRAWS_PER_TERM_MAX} draws at most.\n\
+         The chance that more than {f} bad hosts can be seated, whoever is cut off or silenced:"
     )?;
-    let draws_a_year = 365.25 * 86_400.0 / charter.rotate_every.as_secs_f64();
+    // The term that is under way when the year begins counts too.
+    let terms_a_year = (365.25 * 86_400.0 / charter.rotate_every.as_secs_f64()).ceil() + 1.0;
+    let draws_a_year = f64::from(DRAWS_PER_TERM_MAX) * terms_a_year;
     for percent in [1, 5, 10, 20] {
         let chance = chance_of_capture(charter.committee, f64::from(percent) / 100.0);
         let yearly = -(draws_a_year * (-chance).ln_1p()).exp_m1();
-        let share = format!("{percent:2}% of the eligible hosts bad");
+        let share = format!("{percent:2}% of each datacenter's eligible hosts bad");
         writeln!(text, "  {share}: {chance:.1e} a draw, {yearly:.1e} in a year of draws")?;
     }
+    writeln!(text, "`cordon rotate` begins another term, and so may removing a member.")?;
     let seated: BTreeSet<u8> = eligible.map(HostRecord::datacenter).collect();
     if seats.div_ceil(seated.len().max(1)) > f {
         writeln!(

@@ -32,6 +32,10 @@ pub struct Status {
     pub members: Vec<Member>,
     /// The next committee's hosts that have yet to accept.
     pub awaited: Vec<HostId>,
+    /// How many more members or nominees can be replaced before there is a new draw.
+    pub substitutes: usize,
+    /// The committee is sitting beyond its term, because a draw could not fill its seats.
+    pub rotation_stalled: bool,
     pub datacenters: Vec<Datacenter>,
     pub services: Vec<Service>,
 }
@@ -99,6 +103,8 @@ impl Session {
             committee: self.members(),
             members,
             awaited: nominees.filter(|n| n.key.is_none()).map(|nominee| nominee.host).collect(),
+            substitutes: chain.substitutes().count(),
+            rotation_stalled: chain.is_rotation_stalled(),
             datacenters: (0..=u8::MAX).zip(&fleet.charter().datacenters).map(datacenter).collect(),
             services: self.services(),
         }
@@ -186,6 +192,13 @@ impl fmt::Display for Status {
             if !hosts.is_empty() {
                 writeln!(f, "  {state:11} {}", hosts.join(" "))?;
             }
+        }
+        writeln!(f, "  substitutes {} left", self.substitutes)?;
+        if self.rotation_stalled {
+            writeln!(
+                f,
+                "rotation     STALLED: too few drawn hosts answered, so the committee stays"
+            )?;
         }
         for Datacenter { name, hosts, current } in &self.datacenters {
             writeln!(f, "datacenter   {name}: {current} of {hosts} current")?;

@@ -13,7 +13,7 @@ use cordon_ledger::{
     LogIndex, Module, Order, Phase, Roster, Round, SecretKey, Signature, SignedOrder, Statement,
     Time, encode,
 };
-use cordon_link::Link;
+use cordon_link::{Frame, Link};
 use cordon_store::{Disk, Store};
 
 const VECTOR: &str = include_str!("../../../docs/protocol-vector.txt");
@@ -180,5 +180,15 @@ fn the_code_opens_the_datagrams() {
 
     let mut link = Link::new(operator, operator_secret, 1, Time::ZERO);
     let open = |mut shard: Vec<u8>| link.open(&mut shard, |_| Some(host_key)).unwrap().1;
-    assert_eq!(published("datagram-page").find_map(open), published("page").next());
+    let (opened, page) =
+        (published("datagram-page").find_map(open), published("page").next().unwrap());
+    let mut sender = Link::new(host, secret(host).link(), 1, Time::ZERO);
+    let shards = Frame::split(&page).into_iter().skip(1);
+    let line = |shard| {
+        format!(
+            "datagram-page {}\n",
+            hex::encode(sender.seal(Time::from_secs(1), operator, operator_key, &shard))
+        )
+    };
+    assert!(opened == Some(page), "the code now makes:\n{}", shards.map(line).collect::<String>());
 }

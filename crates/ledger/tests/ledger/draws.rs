@@ -56,29 +56,110 @@ fn the_last_acceptance_is_the_handover() {
     assert!(chain.admits(&Entry::Draw { epoch: Epoch(0), draw: 0 }).is_err());
 }
 
+fn replace(chain: &Chain, host: HostId) -> Entry {
+    Entry::Replace { epoch: chain.committee().epoch(), draw: chain.draws(), host }
+}
+
+fn pass_over(chain: &mut Chain, host: HostId) {
+    let entry = replace(chain, host);
+    append(chain, &[entry]);
+}
+
+fn hand_over(chain: &mut Chain) {
+    let accepted = acceptances(chain);
+    append(chain, &accepted);
+}
+
 #[test]
 fn a_replacement_changes_one_seat_and_never_brings_back_who_was_passed_over() {
     let mut chain = chain(4, 2, 16, 3);
     let kept = chain.committee().members()[1..].to_vec();
     let mut sat = BTreeSet::from_iter(chain.committee().hosts());
-    let replace = |chain: &Chain| {
-        let committee = chain.committee();
-        Entry::Replace { epoch: committee.epoch(), draw: 0, host: committee.members()[0].host }
-    };
-    for _ in 0..4 {
-        let entry = replace(&chain);
-        append(&mut chain, &[entry]);
-        let accepted = acceptances(&chain);
-        append(&mut chain, &accepted);
+    for _ in 0..2 {
+        let first = chain.committee().members()[0].host;
+        pass_over(&mut chain, first);
+        hand_over(&mut chain);
         assert!(sat.insert(chain.committee().members()[0].host));
         assert_eq!(chain.committee().members()[1..], kept);
     }
-    assert!(chain.admits(&replace(&chain)).is_err(), "all eight eligible hosts have sat");
+    assert_eq!((chain.substitutes().count(), chain.draws()), (0, 0));
 }
 
 #[test]
-fn the_chance_of_capture_is_the_binomial_tail() {
-    assert!((chance_of_capture(4, 0.5) - 11.0 / 16.0).abs() < 1e-12);
-    assert!((1.2e-4..1.4e-4).contains(&chance_of_capture(31, 0.1)));
-    assert_eq!((chance_of_capture(31, 0.0), chance_of_capture(31, 1.0)), (0.0, 1.0));
+fn nominees_and_members_share_the_substitutes_and_a_term_has_one_further_draw() {
+    let mut chain = chain(7, 3, 200, 4);
+    draw(&mut chain);
+    for draws in [1, 2] {
+        let candidates =
+            BTreeSet::from_iter(nominees(&chain).into_iter().chain(chain.substitutes()));
+        assert_eq!((candidates.len(), chain.draws()), (candidates_per_draw(7), draws));
+        for turn in 0..3 {
+            let host = nominees(&chain).first().copied();
+            let host = host.unwrap_or(chain.committee().members()[turn].host);
+            pass_over(&mut chain, host);
+            hand_over(&mut chain);
+            assert!(chain.committee().hosts().all(|host| candidates.contains(&host)));
+        }
+        let member = chain.committee().members()[0].host;
+        assert_eq!(chain.admits(&replace(&chain, member)).is_ok(), draws == 1);
+        pass_over(&mut chain, member);
+    }
+    assert!(chain.nominees().is_empty() && chain.draws() == 2);
+}
+
+#[test]
+fn a_draw_that_is_given_up_leaves_the_committee_its_own_substitutes() {
+    let mut chain = chain(4, 2, 200, 5);
+    let (members, substitutes) = (chain.committee().clone(), Vec::from_iter(chain.substitutes()));
+    draw(&mut chain);
+    while let Some(&first) = nominees(&chain).first() {
+        pass_over(&mut chain, first);
+    }
+    assert!(chain.is_rotation_stalled() && chain.draws() == 2 && *chain.committee() == members);
+
+    // The second substitute does not answer either, so its seat stays with its holder.
+    members.hosts().take(2).for_each(|host| pass_over(&mut chain, host));
+    assert_eq!(nominees(&chain)[..2], substitutes);
+    let accepted = acceptances(&chain);
+    append(&mut chain, &accepted[..1]);
+    pass_over(&mut chain, substitutes[1]);
+    assert_eq!(chain.committee().members()[0].host, substitutes[0]);
+    assert_eq!(chain.committee().members()[1..], members.members()[1..]);
+    assert!(chain.is_rotation_stalled());
+    draw(&mut chain);
+    hand_over(&mut chain);
+    assert!(!chain.is_rotation_stalled());
+}
+
+#[test]
+fn a_host_that_leaves_reshuffles_nobody() {
+    let (mut one, mut other) = (chain(7, 3, 200, 6), chain(7, 3, 200, 6));
+    draw(&mut one);
+    let spared = |host: &HostId| !nominees(&one).contains(host) && !other.committee().has(*host);
+    for host in (0..200).step_by(7).map(HostId).filter(spared).collect::<Vec<_>>() {
+        let leave = order(&other, OPERATOR, Order::Leave(host));
+        append(&mut other, &[leave]);
+    }
+    draw(&mut other);
+    assert_eq!(nominees(&one), nominees(&other));
+}
+
+#[test]
+fn the_chance_of_capture_is_the_binomial_tail_over_all_candidates() {
+    assert!((chance_of_capture(4, 0.5) - 57.0 / 64.0).abs() < 1e-12);
+    assert!((2.2e-3..2.3e-3).contains(&chance_of_capture(31, 0.1)));
+    assert!(chance_of_capture(31, 0.0) == 0.0 && (chance_of_capture(31, 1.0) - 1.0).abs() < 1e-12);
+}
+
+#[test]
+fn real_draws_are_no_worse_than_the_printed_chance() {
+    let (mut chain, mut captured) = (chain(7, 2, 400, 7), 0);
+    for _ in 0..2000 {
+        draw(&mut chain);
+        let candidates = nominees(&chain).into_iter().chain(chain.substitutes());
+        captured += u32::from(candidates.filter(|host| host.0 % 20 == 0).count() > 2);
+    }
+    // The printed chance expects 140, and drawing without replacement 130, give or take 11.
+    let printed = 2000.0 * chance_of_capture(7, 0.1);
+    assert!((0.6 * printed..1.2 * printed).contains(&f64::from(captured)), "{captured}");
 }

@@ -84,10 +84,15 @@ impl Judge {
         }
         let run = self.chain.certify(std::slice::from_ref(&new.block));
         let run = run.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)));
+        let draws = self.chain.draws();
         self.chain.install(run?.remove(0));
+        self.check_draws(new, self.chain.draws() - draws)?;
         self.log.push(Logged { at: now, installed: new.clone() });
         self.tallies.push(Tally::default());
         if new.committee == *self.chain.committee() {
+            if self.chain.nominees().is_empty() {
+                self.unseated = Some(BTreeSet::new());
+            }
             return Ok(());
         }
         self.open_handovers.insert(new.height);
@@ -112,16 +117,37 @@ impl Judge {
         }
     }
 
+    /// The block has led to this many draws.
+    fn check_draws(&mut self, new: &Installed, draws: u64) -> Verdict {
+        if draws == 0 {
+            return Ok(());
+        }
+        self.unseated = None;
+        let (entries, order) = (new.block.batch.entries(), new.block.batch.order());
+        let begins_term = entries.iter().any(|entry| matches!(entry, Entry::Draw { .. }))
+            || matches!(order, Some(Order::Rotate { .. } | Order::Leave(_)));
+        let a_seat_failed = entries.iter().any(|entry| matches!(entry, Entry::Replace { .. }));
+        let again = std::mem::replace(&mut self.redrawn, !begins_term);
+        Promise::Seats.holds(begins_term || (a_seat_failed && draws == 1 && !again), || {
+            format!("#{} has a draw that the term does not allow", new.height)
+        })
+    }
+
     fn check_handover(&mut self, handover: &Installed) -> Verdict {
         let (old, new) = (&handover.committee, self.chain.committee());
         let hosts: BTreeSet<_> = new.hosts().collect();
         // A host that has left may still be seated, if there was nobody to take its place.
         let eligible = |host| self.chain.fleet().get(host).is_none_or(|record| record.eligible());
+        if self.unseated.is_none() {
+            self.sat.clear();
+        }
+        self.sat.extend(&hosts);
         let kept_or_failed = self.unseated.replace(BTreeSet::new()).is_none_or(|unseated| {
             old.hosts().zip(new.hosts()).all(|(old, new)| old == new || unseated.contains(&old))
         });
         let sound = new.epoch() == old.epoch().next()
             && hosts.len() == 3 * self.f() + 1
+            && self.sat.len() <= 4 * self.f() + 2
             && new.hosts().all(eligible);
         Promise::Seats.holds(sound && kept_or_failed, || format!("{old:?} handed over to {new:?}"))
     }

@@ -33,6 +33,7 @@ pub enum Promise {
     /// A host that is ready has all that was saved before it started.
     CaughtUp,
     /// Seats go to distinct, eligible hosts, and a replacement changes only the failed ones.
+    /// At most 4f+2 hosts sit under one draw, and failed seats lead to one draw in a term at most.
     Seats,
     /// Signers, members and custodians keep each signature's case, and nobody offers a stale one.
     Evidence,
@@ -109,11 +110,17 @@ pub(crate) struct Judge {
     open_handovers: BTreeSet<Height>,
     /// Who has been replaced or has left since the last handover. `None` after a whole draw.
     unseated: Option<BTreeSet<HostId>>,
+    /// Everyone who has sat under the draw that the committee came from.
+    sat: BTreeSet<HostId>,
+    /// Whether a failed seat has already led to a draw in this term.
+    redrawn: bool,
 }
 
 impl Judge {
     pub fn new(chain: Chain) -> Self {
         Self {
+            sat: chain.committee().hosts().collect(),
+            redrawn: false,
             chain,
             log: Vec::new(),
             certified: BTreeMap::new(),

@@ -1,5 +1,6 @@
 //! The hard cases, by hand, and then at random. The judge checks every step of each.
 
+mod capture;
 mod deadlines;
 mod disks;
 mod evidence;

@@ -122,7 +122,8 @@ fn replacement_changes_only_the_dead_and_the_proved_liars() -> Verdict {
 #[test]
 fn replacement_is_rate_limited_though_each_substitute_lies_at_once() -> Verdict {
     let replace_after = ms(9000);
-    let mut world = fleet(Plan { replace_after, eligible: 20, ..Plan::new(4, 6) })?;
+    // Thirteen seats have five substitutes.
+    let mut world = fleet(Plan { replace_after, eligible: 29, ..Plan::new(13, 6) })?;
     world.set_tactics(Tactics { mutation: 0.5, flattery: 1.0, ..Tactics::default() });
     let (mut bug, mut seated) = (0, Time::ZERO);
     for epoch in (0..5).map(Epoch) {

@@ -1,0 +1,104 @@
+//! How long ago the last draw was, in a way that outlasts restarts and trusts no wall clock.
+//!
+//! A host counts from when it saw the draw. A member also saves its count now and then, and tells
+//! the other members. One that has restarted takes up what its disk says, or what f+1 members say
+//! if that is more. One of those is correct, so traitors cannot make a term pass sooner than the
+//! clock of some correct host does.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{Context, HostId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Message, Record};
+
+/// Counts that differ by less than this are not worth a message.
+const PRECISION: Time = Time::from_millis(500);
+/// A member saves its count this many times in a term, and more often just after it has started.
+const SAVES_PER_TERM: u32 = 32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermAge {
+    /// The number of the draw.
+    pub draw: u64,
+    /// At least this long has passed since.
+    pub age: Time,
+}
+
+pub(crate) struct TermClock {
+    /// What the age was at `at`.
+    known: TermAge,
+    at: Time,
+    /// The latest age that each member has given for this draw.
+    claims: BTreeMap<HostId, Time>,
+    started: Time,
+    /// `None` while the host has no seat.
+    announce_at: Option<Time>,
+}
+
+impl TermClock {
+    pub fn new(cx: Context, saved: TermAge) -> Self {
+        let (at, claims) = (cx.now, BTreeMap::new());
+        let mut clock = Self { known: saved, at, claims, started: cx.now, announce_at: None };
+        clock.follow_log(cx);
+        clock
+    }
+
+    pub fn age(&self, now: Time) -> Time {
+        self.known.age.saturating_add(now - self.at)
+    }
+
+    fn reading(&self, now: Time) -> TermAge {
+        TermAge { draw: self.known.draw, age: self.age(now) }
+    }
+
+    pub fn follow_log(&mut self, cx: Context) {
+        if self.known.draw != cx.chain.draws() {
+            (self.known, self.at) = (TermAge { draw: cx.chain.draws(), age: Time::ZERO }, cx.now);
+            self.claims.clear();
+        }
+    }
+
+    /// Takes another member's count, and answers it if it is behind this one.
+    pub fn on_claim(&mut self, cx: Context, from: HostId, claim: TermAge, out: &mut Vec<Action>) {
+        let committee = cx.chain.committee();
+        if claim.draw != self.known.draw || !committee.has(from) || !committee.has(cx.me) {
+            return;
+        }
+        self.claims.retain(|&host, _| committee.has(host));
+        self.claims.insert(from, claim.age);
+        let mut ages: Vec<Time> = self.claims.values().copied().collect();
+        ages.sort_unstable_by(|a, b| b.cmp(a));
+        if let Some(&age) = ages.get(committee.plurality() - 1)
+            && age > self.age(cx.now)
+        {
+            (self.known.age, self.at) = (age, cx.now);
+        }
+        let transit = cx.chain.fleet().charter().round_trip;
+        if claim.age.saturating_add(transit + PRECISION) < self.age(cx.now) {
+            let message = Message::TermAge(self.reading(cx.now));
+            out.push(Action::Send { to: vec![from], message });
+        }
+    }
+
+    /// Saves and announces a member's count when that is due.
+    pub fn advance(&mut self, cx: Context, seated: bool, out: &mut Vec<Action>) {
+        if !seated {
+            self.announce_at = None;
+        } else if self.announce_at.is_none_or(|at| at <= cx.now) {
+            let (term, reading) = (cx.chain.fleet().charter().rotate_every, self.reading(cx.now));
+            // The wait doubles after a start, so a run loses at most half of its own time.
+            let wait = (cx.now - self.started).min(term / SAVES_PER_TERM).max(PRECISION);
+            self.announce_at = Some(cx.now + wait);
+            if reading.age < term + wait {
+                out.push(Action::Save(Record::TermAge(reading)));
+            }
+            let to = cx.chain.committee().others(cx.me).collect();
+            out.push(Action::Send { to, message: Message::TermAge(reading) });
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.announce_at
+    }
+}
