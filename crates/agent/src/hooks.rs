@@ -1,6 +1,8 @@
 //! Where the lab wraps an agent: around its sockets, its protocol, its syncs and its guard.
 
+use std::io;
 use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 
 use cordon_host::{Host, Protocol, Setup};
 use cordon_ledger::{HostId, LogIndex, Time};
@@ -18,6 +20,9 @@ pub trait Wire {
     /// A held datagram whose time has come.
     fn release(&mut self, now: Time) -> Option<Datagram>;
     fn next_release(&self) -> Option<Time>;
+    /// Reads a datagram from one of the agent's sockets, as `recv_from` does.
+    fn receive(&mut self, socket: BorrowedFd, buffer: &mut [u8])
+    -> io::Result<(usize, SocketAddr)>;
     fn admits(&mut self, from: HostId) -> bool;
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -125,7 +126,11 @@ impl Net {
     ) -> Option<Option<(HostId, Message)>> {
         let inlet = self.sockets.inlets.get_mut(inlet).filter(|inlet| inlet.readable)?;
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
-        let (length, source) = match inlet.socket.recv_from(&mut buffer) {
+        let received = match &mut self.wire {
+            Some(wire) => wire.receive(inlet.socket.as_fd(), &mut buffer),
+            None => inlet.socket.recv_from(&mut buffer),
+        };
+        let (length, source) = match received {
             Ok(received) => received,
             Err(error) => {
                 // Any other error is the echo of a packet to a dead peer.

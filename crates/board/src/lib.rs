@@ -4,6 +4,7 @@
 //! fleet, so a change costs the lab a few stores however many hosts it touches, and a host pays
 //! no system call to look. Hosts write back only their own counters.
 
+mod arrivals;
 mod cell;
 mod role;
 pub mod wan;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use memmap2::MmapRaw;
 use serde::{Deserialize, Serialize};
 
+pub use arrivals::{Arrival, Arrivals, Packet};
 pub use role::{BadRelay, Junk, JunkKind, Role, Treason};
 
 /// What never changes during a run.
@@ -233,12 +235,16 @@ impl Board {
         &self.words()[TIPS + outbreak as usize * TIP_WORDS..][..TIP_WORDS]
     }
 
-    #[allow(unsafe_code)]
     fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned and lives as long as `self`; any bytes are valid
-        // atomics; every process touches the file only through these, and none truncates it.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / 8) }
+        words(&self.map)
     }
+}
+
+#[allow(unsafe_code)]
+fn words(map: &MmapRaw) -> &[AtomicU64] {
+    // SAFETY: the mapping is page-aligned and outlives the slice; any bytes are valid atomics;
+    // every process touches the file only through these, and none truncates it while it is mapped.
+    unsafe { std::slice::from_raw_parts(map.as_ptr().cast(), map.len() / 8) }
 }
 
 #[cfg(test)]

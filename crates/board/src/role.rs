@@ -8,6 +8,11 @@ pub enum Role {
     #[default]
     Honest,
     Traitor(Treason),
+    /// A `straddle` traitor. With its fellows it spends the stock's bugs `first_bug..end_bug`.
+    Straddler {
+        first_bug: u32,
+        end_bug: u32,
+    },
     Junk(Junk),
     BadRelay(BadRelay),
 }
@@ -30,7 +35,9 @@ pub enum Treason {
     Fake,
     /// Keeps its keys, and offers another history after it retires.
     Fork,
-    /// Only in scenarios: the lab deals out the others in turn.
+    /// Splits every round with true bugs. It needs some to spend, so its role is `Straddler`.
+    Straddle,
+    /// Only in scenarios: the lab deals out the others, except `Straddle`, in turn.
     Mixed,
 }
 

@@ -109,6 +109,12 @@ fn hosts_that_turn_bad_later_still_count_in_an_earlier_outbreak() {
            { at = "3s", do = "bad-relays", count = 2, behaviour = "swallow" }"#,
     );
     assert_eq!(result["outbreaks"][0]["installed"], 24);
+    let slowest = result["outbreaks"][0]["slowest"].as_array().unwrap();
+    let explained = |host: &Value| {
+        let times = ["received_ms", "read_ms", "immunity_ms"].map(|name| host[name].as_f64());
+        times[0].is_some() && times.is_sorted()
+    };
+    assert!(slowest.iter().any(explained), "{slowest:?}");
 }
 
 #[test]

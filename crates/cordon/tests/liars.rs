@@ -66,6 +66,17 @@ fn true_bugs_given_to_some_members_only_are_all_confirmed() {
 }
 
 #[test]
+fn the_true_bugs_of_straddling_traitors_are_ordered_beside_the_outbreaks() {
+    let result = play_on(
+        FLEET,
+        2,
+        r#"{ at = "0s", do = "traitors", who = "committee", count = "f", behaviour = "straddle" },
+           { at = "0.2s", every = "0.3s", times = 4, do = "outbreak", reporters = 1 }"#,
+    );
+    assert!(result["signatures"].as_u64() > Some(4));
+}
+
+#[test]
 fn a_build_for_production_holds_no_liar() {
     let tree = "tree --offline --locked -p cordon --no-default-features -e normal --prefix none";
     let tree = Command::new(env!("CARGO")).args(tree.split(' ')).output().unwrap();

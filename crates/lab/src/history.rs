@@ -8,6 +8,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since the run began, on the clock of the machine in place 0.
@@ -105,6 +106,7 @@ pub enum Record {
         hosts: Vec<HostId>,
         height: u64,
     },
+    Delivery(Delivery),
     /// A host says that the signature at `index` reached `stage` at `t`.
     Milestone {
         host: HostId,
@@ -336,12 +338,25 @@ pub struct Reading {
     pub last: bool,
 }
 
+/// How an outbreak's signature reached one of a machine's slowest hosts, which enforced it at `t`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub outbreak: u32,
+    pub host: HostId,
+    /// When the kernel received the packet that brought it, and when the host read that packet.
+    pub received: Option<Micros>,
+    pub read: Option<Micros>,
+    /// How long the host's engine waited for a core, from the start of the outbreak until `t`.
+    pub core_wait_us: Option<u64>,
+}
+
 pub fn read(path: &Path) -> Result<Vec<Line>> {
-    let parse = |(number, text): (usize, std::io::Result<String>)| {
+    let parse = |(number, text): (usize, String)| {
         let damaged = || format!("line {} of {} is damaged", number + 1, path.display());
-        serde_json::from_str(&text?).with_context(damaged)
+        serde_json::from_str(&text).with_context(damaged)
     };
-    open(path)?.lines().enumerate().map(parse).collect()
+    let texts: Vec<_> = open(path)?.lines().collect::<Result<_, _>>()?;
+    texts.into_par_iter().enumerate().map(parse).collect()
 }
 
 /// Writes the lines of several histories, each once: place 0's holds the others' too.

@@ -45,7 +45,7 @@ impl Stock {
         }
     }
 
-    fn bugs(self) -> u32 {
+    pub fn bugs(self) -> u32 {
         match self {
             Self::Toy => fresh::BUGS,
             Self::Real => parser::BUGS,

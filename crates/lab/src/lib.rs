@@ -2,7 +2,7 @@
 //!
 //! A `scenario` is played (`run`) on a `fleet`, through the same `api` as any client has. What
 //! happens becomes a `history`. Indexed, that is the `facts`, which the `judge` turns into an
-//! `outcome` and a `report`. Only `wire` and `plot` run inside a host.
+//! `outcome` and a `report`. Only `wire`, `trace` and `plot` run inside a host.
 //! `docs/lab.md` is the guide.
 
 mod api;
@@ -17,7 +17,10 @@ mod plot;
 mod report;
 mod run;
 mod scenario;
+mod trace;
 mod wire;
+
+use std::time::SystemTime;
 
 use anyhow::{Result, anyhow};
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +30,11 @@ pub use wire::hooks;
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// This machine's wall clock, in the unit that hosts report their times in.
+fn wall_us() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
 /// Few threads, so that the lab cannot crowd out the hosts that it measures.

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::{Counters, Micros, Run};
+use crate::history::{Counters, HostId, Micros, Run};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,6 +68,8 @@ pub struct Outbreak {
     pub bug: String,
     pub healthy: usize,
     pub installed: usize,
+    /// Healthy hosts that took over two seconds to enforce it, or never did.
+    pub late: usize,
     pub confirm_ms: Option<f64>,
     pub immunity_ms: Spread,
     pub deadline_applies: bool,
@@ -90,9 +92,26 @@ pub struct Outbreak {
     pub faults: BTreeMap<String, u32>,
     pub stages_ms: BTreeMap<String, f64>,
     pub probed_ms: Option<f64>,
+    /// Every late host and at least the three slowest healthy ones, the slowest first.
+    pub slowest: Vec<SlowHost>,
     /// Time to immunity at each hundredth of the healthy hosts, for the report's plot.
     #[serde(skip)]
     pub curve_ms: Vec<f64>,
+}
+
+/// Where a host's time went. Times count from the start of the outbreak. This excuses nothing.
+#[derive(Debug, Serialize)]
+pub struct SlowHost {
+    pub host: HostId,
+    /// Its machine.
+    pub place: u32,
+    pub immunity_ms: Option<f64>,
+    /// When the packet that brought the signature reached its socket.
+    pub received_ms: Option<f64>,
+    /// When it read that packet.
+    pub read_ms: Option<f64>,
+    /// How long its engine had waited for a core by the time that it was immune.
+    pub core_wait_ms: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]

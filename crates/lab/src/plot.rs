@@ -26,18 +26,24 @@ pub struct BoardPlot {
     modules: Vec<PathBuf>,
     code_cache: Option<PathBuf>,
     tolerated: OnceCell<Option<(Signature, Bytes)>>,
+    /// The stock service with the fresh bugs.
+    stock: OnceCell<Option<Program>>,
 }
 
 impl BoardPlot {
     pub fn new(board: Arc<Board>, me: u32, config: &Config, dir: &Path) -> Self {
         let (modules, code_cache) = (config.modules.clone(), config.code_cache.clone());
         let (homes, tolerated) = (layout::homes(dir), OnceCell::new());
-        Self { board, me, homes, modules, code_cache, tolerated }
+        Self { board, me, homes, modules, code_cache, tolerated, stock: OnceCell::new() }
+    }
+
+    fn load(&self, build: &Build) -> Option<Program> {
+        let path = module_path(self.modules.first()?, build.module.digest);
+        Program::load(&path, self.code_cache.as_ref()?).ok()
     }
 
     fn find_tolerated(&self, (build, state): (BuildId, &Build)) -> Option<(Signature, Bytes)> {
-        let path = module_path(self.modules.first()?, state.module.digest);
-        let program = Program::load(&path, self.code_cache.as_ref()?).ok()?;
+        let program = self.load(state)?;
         let (bug, request) = program.tolerated_request().ok()??;
         Some((Signature { build, bug }, Bytes::copy_from_slice(request)))
     }
@@ -80,6 +86,13 @@ impl Plot for BoardPlot {
             Sample::Exploit(bug) => (stock?, fresh::variant(bug, seed)),
         };
         Some((build, input.into()))
+    }
+
+    fn exploit(&self, chain: &Chain, bug: u32) -> Option<(Signature, Bytes)> {
+        let (build, input) = self.sample(chain, Sample::Exploit(bug), 0)?;
+        let program = self.stock.get_or_init(|| self.load(chain.services().build(build)?));
+        let bug = *program.as_ref()?.run(&input).ok()?.bugs.first()?;
+        Some((Signature { build, bug }, input))
     }
 
     fn tolerated(&self, chain: &Chain) -> Option<(Signature, Bytes)> {

@@ -5,18 +5,22 @@
 //! Around its protocol goes a liar, which is honest until the board gives it a role.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, Result, ensure};
 use cordon_agent::{Config, Datagram, Hooks, Wire};
-use cordon_board::{Board, Counter};
+use cordon_board::{Arrivals, Board, Counter};
 use cordon_ledger::{HostId, Time};
 use cordon_liars::Liar;
 use nix::sys::signal::Signal;
 
 use crate::plot::BoardPlot;
+use crate::trace::Trace;
 
 /// A long link holds only so much: this is about 90 MB, or 18 Gbit/s at 80 ms.
 const HELD_MAX: usize = 1 << 16;
@@ -32,7 +36,9 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
         ensure!(std::os::unix::process::parent_id() == lab, "the lab has gone");
     }
     let board = Arc::new(board);
-    let wire = Wan { board: board.clone(), me, held: BTreeMap::new(), sent: 0 };
+    let trace = Trace::new(me, Arrivals::open(dir)?);
+    let wire =
+        Wan { board: board.clone(), trace: trace.clone(), me, held: BTreeMap::new(), sent: 0 };
     let plot = Box::new(BoardPlot::new(board.clone(), me, config, dir));
     let post = |counter| {
         let board = board.clone();
@@ -41,7 +47,7 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
     let enforced = post(Counter::Enforced);
     Ok(Hooks {
         wire: Some(Box::new(wire)),
-        protocol: Some(Box::new(|host, setup| Box::new(Liar::new(host, setup, plot)))),
+        protocol: Some(Box::new(|host, setup| trace.wrap(Box::new(Liar::new(host, setup, plot))))),
         synced: Some(Box::new(post(Counter::SyncedBytes))),
         enforced: Some(Box::new(move |index| enforced(index.0))),
     })
@@ -49,6 +55,7 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
 
 struct Wan {
     board: Arc<Board>,
+    trace: Trace,
     me: u32,
     /// By when each arrives, then in the order sent.
     held: BTreeMap<(Time, u64), Datagram>,
@@ -74,12 +81,22 @@ impl Wire for Wan {
         None
     }
 
+    /// The engine calls this at the end of each turn.
     fn release(&mut self, now: Time) -> Option<Datagram> {
+        self.trace.write();
         Some(self.held.first_entry().filter(|first| first.key().0 <= now)?.remove())
     }
 
     fn next_release(&self) -> Option<Time> {
         self.held.first_key_value().map(|((at, _), _)| *at)
+    }
+
+    fn receive(
+        &mut self,
+        socket: BorrowedFd,
+        buffer: &mut [u8],
+    ) -> io::Result<(usize, SocketAddr)> {
+        self.trace.receive(socket, buffer)
     }
 
     /// A cut also takes the packets that were on their way.

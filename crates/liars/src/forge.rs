@@ -29,6 +29,12 @@ impl Gang {
         Self::of(scene, liars.map(|host| (host, plot.identity(host))))
     }
 
+    /// The sender's assigned witnesses. Use it only for a true bug: any correct host would report
+    /// that if asked, so this stands for reports that were gathered beforehand.
+    pub fn witnesses(scene: &Scene) -> Self {
+        Self::of(scene, by_rank(scene).map(|host| (host, scene.kit.plot.identity(host))))
+    }
+
     /// The hosts that rank best of all, honest or not. This host seals in their names.
     pub fn impersonated(scene: &Scene) -> Self {
         let key = scene.kit.plot.identity(scene.me());

@@ -60,6 +60,9 @@ impl Liar {
                 Role::Honest => None,
                 Role::Traitor(Treason::Fork) => Some(Box::new(fork::Forker::default())),
                 Role::Traitor(treason) => Some(Box::new(traitor::Traitor::new(treason))),
+                Role::Straddler { first_bug, end_bug } => {
+                    Some(Box::new(traitor::Traitor::straddling(first_bug..end_bug)))
+                }
                 Role::Junk(junk) => Some(Box::new(junk::Flood::new(now, junk, &mut self.kit.rng))),
                 Role::BadRelay(lie) => Some(Box::new(relay::Relay::new(lie))),
             };

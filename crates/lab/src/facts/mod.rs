@@ -7,7 +7,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::history::{Call, FaultKind, HostId, Line, Micros, Reading, Record, Run, SECOND};
+use crate::history::{
+    Call, Delivery, FaultKind, HostId, Line, Micros, Reading, Record, Run, SECOND,
+};
 use crate::outcome::round;
 use faults::Faults;
 use log::Log;
@@ -22,6 +24,8 @@ pub struct Facts<'a> {
     pub log: Log<'a>,
     milestones: HashMap<u64, Vec<(HostId, &'a str, Micros)>>,
     checks: Vec<(Micros, &'a Call)>,
+    /// By outbreak and host.
+    pub deliveries: HashMap<(u32, HostId), &'a Delivery>,
 }
 
 impl<'a> Facts<'a> {
@@ -32,6 +36,7 @@ impl<'a> Facts<'a> {
         let lines = &*lines;
         let (mut run, mut began, mut finished) = (None, None, BTreeSet::new());
         let (mut milestones, mut checks) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        let mut deliveries = HashMap::new();
         for line in lines {
             match &line.record {
                 Record::Run(first) => run = Some(first),
@@ -41,6 +46,7 @@ impl<'a> Facts<'a> {
                     milestones.entry(*index).or_default().push((*host, stage.as_str(), line.t));
                 }
                 Record::Check { call } => checks.push((line.t, call)),
+                Record::Delivery(it) => drop(deliveries.insert((it.outbreak, it.host), it)),
                 _ => {}
             }
         }
@@ -55,7 +61,8 @@ impl<'a> Facts<'a> {
         let missing: Vec<_> =
             (0..run.machines).filter(|place| !finished.contains(place) && !lost(place)).collect();
         ensure!(missing.is_empty(), "the history of places {missing:?} is missing or cut short");
-        Ok(Self { run, lines, began, end, faults, log: Log::new(lines), milestones, checks })
+        let log = Log::new(lines);
+        Ok(Self { run, lines, began, end, faults, log, milestones, checks, deliveries })
     }
 
     /// `at` as seconds since the scenario began.

@@ -45,7 +45,6 @@ pub fn found(
         roster: shared.join("roster"),
         modules: vec![shared.join("modules")],
         code_cache: Some(shared.join("code")),
-        push_time_ms: Some(push_time_ms(layout)),
         ..Config::default()
     };
     fs::write(&common.roster, roster.to_bytes())?;
@@ -62,11 +61,6 @@ pub fn found(
     })?;
     let chain = Chain::new(Arc::new(roster), Arc::new(Ed25519));
     Ok((common.fleet, chain.committee().hosts().map(|host| host.0).collect()))
-}
-
-/// A push costs each host about a millisecond of a core that it shares with the others.
-fn push_time_ms(layout: &Layout) -> u16 {
-    (layout.local().len() / crate::cores()).clamp(20, 250) as u16
 }
 
 /// Also copies the modules to where the hosts will look for them.

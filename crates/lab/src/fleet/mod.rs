@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use cordon_board::Board;
+use cordon_board::{Arrivals, Board};
 use tokio::task::block_in_place;
 
 use crate::api::Api;
@@ -166,7 +166,7 @@ pub fn clear(dir: &Path) {
 }
 
 fn parts(dir: &Path) -> Vec<PathBuf> {
-    let names = [MARKER, Board::FILE, "fleet.json", "operator.toml", "shared"];
+    let names = [MARKER, Board::FILE, Arrivals::FILE, "fleet.json", "operator.toml", "shared"];
     let parts = names.into_iter().map(|name| dir.join(name));
     parts.chain([layout::homes(dir), layout::sockets(dir)]).collect()
 }

@@ -127,6 +127,12 @@ impl Processes {
         running + self.spent_us.load(Relaxed)
     }
 
+    /// How long the host's engine has waited for a core since the host started.
+    pub fn core_wait_us(&self, host: HostId) -> Option<u64> {
+        let schedstat = File::open(format!("/proc/{}/schedstat", self.pid(host)?));
+        crate::trace::core_wait_us(&schedstat.ok()?)
+    }
+
     pub fn memory_kb(&self, host: HostId, field: Memory) -> Option<u64> {
         memory_kb(self.pid(host)?, field)
     }

@@ -52,6 +52,7 @@ pub fn up(options: Up) -> Result<()> {
     let services = Inputs::load(&options.services, &stock, &layout.shared())?.built();
     if options.wan_rtt.is_some() {
         super::board(&scenario, &layout, None)?.set_weather(scenario.wan_rtt, 0.0);
+        cordon_board::Arrivals::create(&dir, layout.local(), std::iter::empty())?;
     }
     let fleet = Fleet::found(&scenario, layout, &services, options.wan_rtt.is_some())?;
     crate::block_on(async {

@@ -15,7 +15,7 @@ use crate::facts::Facts;
 use crate::history::{FaultKind, HostId, Record};
 use crate::outcome::{Outcome, Promise};
 pub use catch_up::CATCH_UP_WITHIN;
-pub use outbreaks::Outbreak;
+pub use outbreaks::{IMMUNE_WITHIN, Outbreak, SLOWEST_LISTED};
 use verdict::Verdict;
 
 pub fn judge(facts: &Facts) -> Outcome {

@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cordon_board::wan;
+
 use super::verdict::Verdict;
 use crate::facts::Facts;
 use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, SECOND};
-use crate::outcome::{self, Promise, Spread, millis};
+use crate::outcome::{self, Promise, SlowHost, Spread, millis};
 
 const CONFIRM_WITHIN: Micros = SECOND;
-const IMMUNE_WITHIN: Micros = 2 * SECOND;
+pub const IMMUNE_WITHIN: Micros = 2 * SECOND;
+/// The result describes this many of each outbreak's slowest hosts, and all that were late.
+pub const SLOWEST_LISTED: usize = 3;
 
 /// An outbreak of which at least one input was handed to a correct host.
 pub struct Outbreak<'a> {
@@ -66,7 +70,10 @@ impl<'a> Outbreak<'a> {
     pub fn judge(&self, facts: &Facts, verdict: &mut Verdict) -> outcome::Outbreak {
         let covered = self.covered(facts);
         let confirm = if covered { Some(0) } else { self.confirmed(facts) };
-        let times = self.immunities(facts, covered);
+        let (healthy, times): (Vec<_>, Vec<_>) =
+            self.immunities(facts, covered).into_iter().unzip();
+        let late = times.iter().filter(|took| took.is_none_or(|us| us > IMMUNE_WITHIN)).count();
+        let slowest = healthy.iter().zip(&times).rev().take(late.max(SLOWEST_LISTED));
         let worst = times.last().copied().unwrap_or(Some(0));
         let confirm_end = self.start + confirm.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
         let faulty_members = facts.faults.most_faulty_members(self.start, confirm_end);
@@ -98,6 +105,7 @@ impl<'a> Outbreak<'a> {
             bug: self.bug.into(),
             healthy: times.len(),
             installed,
+            late,
             confirm_ms: confirm.map(millis),
             immunity_ms: Spread::of(&times),
             deadline_applies: excuse.is_none(),
@@ -115,6 +123,7 @@ impl<'a> Outbreak<'a> {
             stages_ms: self.stages(facts, &entries),
             probed_ms: self.probed(facts).map(millis),
             entries,
+            slowest: slowest.map(|(&host, &took)| self.explain(facts, host, took)).collect(),
             curve_ms: Spread::curve(&times),
         }
     }
@@ -143,18 +152,31 @@ impl<'a> Outbreak<'a> {
     ///
     /// For a host the outbreak lasts until it is immune or the deadline passes. Harm that comes
     /// later excuses nothing, and nor does harm that was over before the start.
-    fn immunities(&self, facts: &Facts, covered: bool) -> Vec<Option<Micros>> {
+    fn immunities(&self, facts: &Facts, covered: bool) -> Vec<(HostId, Option<Micros>)> {
         let mut times = Vec::new();
         for host in 0..facts.run.hosts {
             let took = self.immune_at(facts, host).map(|at| (at - self.start).max(0));
             let took = took.map(|took| if covered { 0 } else { took });
             let end = self.start + took.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
             if facts.faults.untouched(host, self.start, end) {
-                times.push(took);
+                times.push((host, took));
             }
         }
-        times.sort_unstable_by_key(|took| took.unwrap_or(Micros::MAX));
+        times.sort_unstable_by_key(|(_, took)| took.unwrap_or(Micros::MAX));
         times
+    }
+
+    fn explain(&self, facts: &Facts, host: HostId, took: Option<Micros>) -> SlowHost {
+        let delivery = facts.deliveries.get(&(self.id, host));
+        let since_start = |at: Micros| millis(at - self.start);
+        SlowHost {
+            host,
+            place: wan::part_of(host, facts.run.hosts, facts.run.machines),
+            immunity_ms: took.map(millis),
+            received_ms: delivery.and_then(|it| it.received).map(since_start),
+            read_ms: delivery.and_then(|it| it.read).map(since_start),
+            core_wait_ms: delivery.and_then(|it| it.core_wait_us).map(|us| millis(us as Micros)),
+        }
     }
 
     fn excuse(

@@ -5,7 +5,9 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::{Call, Cause, Entry, Line, Micros, Purpose, Reading, Reply, Run, View};
+use crate::history::{
+    Call, Cause, Delivery, Entry, Line, Micros, Purpose, Reading, Reply, Run, View,
+};
 
 const MS: Micros = 1000;
 
@@ -204,6 +206,19 @@ fn the_deadline_is_one_second_to_confirm_and_two_to_the_last_host() {
     let outcome = Story::new().enforces(&[7], None).breaks(&[Deadline]);
     let outbreak = &outcome.outbreaks[0];
     assert_eq!((outbreak.healthy, outbreak.installed, outbreak.immunity_ms.max), (8, 7, None));
+}
+
+#[test]
+fn a_wait_for_a_core_explains_a_late_host_and_does_not_excuse_it() {
+    let (received, read, core_wait_us) = (Some(1150 * MS), Some(3400 * MS), Some(2_240_000));
+    let delivery =
+        Record::Delivery(Delivery { outbreak: 0, host: 7, received, read, core_wait_us });
+    let mut story = Story::new();
+    story.enforces(&[4, 5, 6], Some(3100)).enforces(&[7], Some(3500)).at(3500, delivery);
+    let outbreak = &story.breaks(&[Deadline]).outbreaks[0];
+    assert_eq!((outbreak.late, outbreak.slowest.len()), (4, 4));
+    let last = &outbreak.slowest[0];
+    assert_eq!((last.host, last.received_ms, last.core_wait_ms), (7, Some(150.0), Some(2240.0)));
 }
 
 #[test]

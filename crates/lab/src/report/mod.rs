@@ -27,7 +27,7 @@ pub fn page(facts: &Facts, outcome: &Outcome) -> String {
                     (figure.unwrap_or_default())
                 }
                 (tables::promises(outcome))
-                @if !outcome.outbreaks.is_empty() { (tables::outbreaks(outcome)) }
+                @if !outcome.outbreaks.is_empty() { (tables::outbreaks(outcome)) (tables::slowest(outcome)) }
                 (tables::costs(outcome))
                 footer { "Every host was a real process. The bugs are planted, and the worm is bookkeeping." }
             }

@@ -3,7 +3,8 @@
 use maud::{Markup, html};
 
 use super::{milliseconds, number};
-use crate::outcome::{Outbreak, Outcome, Promise};
+use crate::judge::IMMUNE_WITHIN;
+use crate::outcome::{Outbreak, Outcome, Promise, SlowHost, millis};
 
 fn wording(promise: Promise) -> (&'static str, &'static str) {
     match promise {
@@ -55,6 +56,41 @@ pub fn outbreaks(outcome: &Outcome) -> Markup {
                         td { (milliseconds(outbreak.immunity_ms.p50)) }
                         td { (milliseconds(outbreak.immunity_ms.p99)) }
                         td { b { (milliseconds(outbreak.immunity_ms.max)) } }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The slowest hosts of the whole run, among the outbreaks that have no excuse.
+pub fn slowest(outcome: &Outcome) -> Markup {
+    const ROWS_MAX: usize = 12;
+    let timed = (1..).zip(&outcome.outbreaks).filter(|(_, o)| o.deadline_applies && !o.covered);
+    let mut rows: Vec<(u32, &SlowHost)> = timed
+        .flat_map(|(n, outbreak)| outbreak.slowest.iter().map(move |host| (n, host)))
+        .collect();
+    let took = |host: &SlowHost| host.immunity_ms.unwrap_or(f64::INFINITY);
+    rows.sort_by(|a, b| took(b.1).total_cmp(&took(a.1)));
+    let known = |ms: Option<f64>| ms.map_or("–".into(), |ms| milliseconds(Some(ms)));
+    let headings = ["Host", "Machine", "Packet reached its socket", "Packet read", "Protected"];
+    html! {
+        @if !rows.is_empty() {
+            section {
+                h2 { "The slowest hosts" }
+                p { "Times count from the first catch. They explain a delay and never excuse it. result.json lists every late host." }
+                table {
+                    tr { th.text { "Outbreak" } @for heading in headings { th { (heading) } } th { "Waited for a core" } }
+                    @for (outbreak, host) in rows.into_iter().take(ROWS_MAX) {
+                        tr.bad[took(host) > millis(IMMUNE_WITHIN)] {
+                            td.text { "#" (outbreak) }
+                            td { (host.host) }
+                            td { (host.place) }
+                            td { (known(host.received_ms)) }
+                            td { (known(host.read_ms)) }
+                            td { b { (milliseconds(host.immunity_ms)) } }
+                            td { (known(host.core_wait_ms)) }
+                        }
                     }
                 }
             }

@@ -71,6 +71,7 @@ impl Stage {
 
     /// Checks the hosts' own account of an outbreak from outside, on a sample.
     pub async fn probe(self: Arc<Self>, outbreak: u32, over: Duration) {
+        self.tasks.spawn(self.clone().watch_stragglers(outbreak));
         let strain = &self.plan.strains[outbreak as usize];
         let deadline = self.now() + micros(over) + 2 * SECOND;
         let rng = &mut self.local_rng("probes", outbreak as usize);

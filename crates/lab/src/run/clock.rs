@@ -1,15 +1,11 @@
 //! One clock for all machines: place 0's wall clock, counted from the start of the run.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 
 use crate::history::Micros;
-
-/// This machine's wall clock, in the unit that hosts report their times in.
-pub fn wall_us() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
-}
+use crate::wall_us;
 
 pub fn micros(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX / 2)

@@ -138,7 +138,7 @@ impl Conductor {
         let hosts = Casting { scenario: &stage.scenario, world: &self.world, step }.cast();
         self.progress.step(action, hosts.len());
         self.cue(Cue::Start { step, at, hosts });
-        self.declare(step)?;
+        self.declare(step);
         match action {
             Action::Rotate(_) => {
                 let stage = stage.clone();
@@ -158,8 +158,8 @@ impl Conductor {
     }
 
     /// Puts on record which real bugs the step lets loose.
-    fn declare(&self, step: usize) -> Result<()> {
-        let Stage { plan, scenario, inputs, .. } = &*self.stage;
+    fn declare(&self, step: usize) {
+        let Stage { plan, scenario, .. } = &*self.stage;
         let truth = |service: &str, bugs: &[String]| {
             self.stage.record(Record::Truth { service: service.into(), bugs: bugs.into() });
         };
@@ -173,11 +173,9 @@ impl Conductor {
             truth(&service, &strain.bugs);
             self.stage.record(Record::Outbreak { outbreak, service, bug, doubling_ms });
         }
-        for number in plan.spare[step].clone() {
-            let strain = inputs.fresh(Stock::Toy, number)?;
-            truth(&strain.service, &strain.bugs);
+        if !plan.spare_bugs[step].is_empty() {
+            truth(Stock::Toy.service(), &plan.spare_bugs[step]);
         }
-        Ok(())
     }
 
     async fn backlog(&mut self, step: usize, backlog: &Backlog) -> Result<()> {

@@ -96,7 +96,10 @@ impl Stage {
     /// Reads every correct host, tries every guard, and weighs everything.
     pub async fn finish(&self, meter: &Meter) {
         meter.stop();
-        let flooders = self.board.liars().filter(|(_, role)| matches!(role, Role::Junk(_)));
+        let flooders = self
+            .board
+            .liars()
+            .filter(|(_, role)| matches!(role, Role::Junk(_) | Role::Straddler { .. }));
         self.board.cast(flooders.map(|(host, _)| (host, Role::Honest)).collect::<Vec<_>>());
         self.tasks.close();
         self.tasks.wait().await;
@@ -116,6 +119,7 @@ impl Stage {
         let incorrect = self.local(|world, host| world.answers(host) && !world.correct(host));
         sweep(incorrect, |host| self.read(host, Depth::News)).await;
         self.test_guards(&hosts).await;
+        self.record_stragglers();
         meter.report().await;
         self.lift_faults();
         self.record(Record::Finished {});

@@ -15,9 +15,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::codec::{Framed, LinesCodec};
 
-use super::clock::{Sounding, wall_us};
+use super::clock::Sounding;
 use super::{feed::Feed, recorder::Recorder, world::Cue};
 use crate::history::{Micros, Record, SECOND};
+use crate::wall_us;
 
 const PORT: u16 = 3999;
 const LINE_BYTES_MAX: usize = 64 << 20;

@@ -11,7 +11,7 @@
 //! | Every machine | `stage`, `world`, `plan` | what its tasks share: the fleet, who is harmed, the bugs |
 //! | | `player`, `roles`, `takedown`, `endings` | starting faults and ending them |
 //! | | `attacks` | what clients send |
-//! | | `reader`, `seen`, `meter`, `recorder` | what goes into the history |
+//! | | `reader`, `seen`, `meter`, `stragglers`, `recorder` | what goes into the history |
 //! | Between them | `link`, `feed`, `clock` | cues out, records back, and one time for all |
 
 mod attacks;
@@ -31,6 +31,7 @@ mod roles;
 mod seen;
 mod sight;
 mod stage;
+mod stragglers;
 mod takedown;
 mod world;
 
@@ -40,6 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cordon_board::Arrivals;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -132,7 +134,13 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         let _ = std::fs::remove_file(options.out.join(stale));
     }
     let inputs = Inputs::load(&scenario.services, &Plan::services(&scenario), &layout.shared())?;
-    let plan = Plan::new(&scenario, &inputs)?;
+    let mut plan = Plan::new(&scenario, &inputs)?;
+    if layout.place == 0 {
+        plan.name_spare_bugs(&inputs)?;
+    }
+    let wanted = plan.wanted.iter();
+    let wanted = wanted.filter_map(|(service, bug)| Some((&service[..], hex::decode(bug).ok()?)));
+    let arrivals = Arrivals::create(&layout.dir, layout.local(), wanted)?;
     let recorder = Recorder::create(&options.out.join(HISTORY), layout.place)?;
     let board = fleet::board(&scenario, &layout, Some(std::process::id()))?;
     let fleet = Fleet::found(&scenario, layout, &inputs.built(), true)?;
@@ -146,6 +154,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         link: Arc::new(Link::new(recorder, fleet.layout.machines(), fingerprint)),
         world: Mutex::new(World::new(scenario.hosts)),
         seen: Default::default(),
+        stragglers: Default::default(),
         tasks: Default::default(),
         wan_outside: options.wan_outside,
         outside_faults: options.outside_faults,
@@ -154,6 +163,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         plan,
         fleet,
         board,
+        arrivals,
     };
     stage.set_weather(true);
     Ok(Arc::new(stage))

@@ -2,12 +2,17 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cordon_board::JunkKind;
+use rayon::prelude::*;
 
 use crate::inputs::{Inputs, Stock, Strain};
 use crate::scenario::{Action, Scenario, Step, event};
+
+/// More than straddling traitors can spend: they use about ten on each height.
+const STRADDLE_BUGS_PER_SECOND: f64 = 200.0;
 
 #[derive(Default)]
 pub struct Plan {
@@ -17,6 +22,8 @@ pub struct Plan {
     pub outbreaks: Vec<Range<u32>>,
     /// By step: the fresh bugs set aside for its backlog or its liars.
     pub spare: Vec<Range<u32>>,
+    /// By step, and at place 0 only: the log's names for those bugs.
+    pub spare_bugs: Vec<Vec<String>>,
     /// The service and bug of every signature that an outbreak may need.
     pub wanted: HashSet<(String, String)>,
     toys_used: u32,
@@ -35,7 +42,7 @@ impl Plan {
                 }
                 Action::Traffic(traffic) => Some(traffic.service.as_str()),
                 Action::Backlog(_) | Action::Junk(_) => Some(Stock::Toy.service()),
-                _ => None,
+                action => action.straddles().then_some(Stock::Toy.service()),
             });
             if let Action::Outbreak(event::Outbreak { real_every: Some(_), .. }) = step.action {
                 names.insert(Stock::Real.service());
@@ -54,10 +61,21 @@ impl Plan {
             plan.outbreaks.push(first..plan.strains.len() as u32);
             plan.spare.push(spare);
         }
+        plan.supply_straddlers(scenario);
         for strain in &plan.strains {
             plan.wanted.extend(strain.bugs.iter().map(|bug| (strain.service.clone(), bug.clone())));
         }
         Ok(plan)
+    }
+
+    /// Replays every spare bug now, so that the scenario's clock never waits for that.
+    pub fn name_spare_bugs(&mut self, inputs: &Inputs) -> Result<()> {
+        let name = |number| Ok(inputs.fresh(Stock::Toy, number)?.bugs);
+        for spare in &self.spare {
+            let names: Result<Vec<_>> = spare.clone().into_par_iter().map(name).collect();
+            self.spare_bugs.push(names?.concat());
+        }
+        Ok(())
     }
 
     /// Adds the step's outbreaks, and returns its spare bugs.
@@ -102,6 +120,20 @@ impl Plan {
             inputs.fresh(Stock::Toy, self.toys_used - 1)?;
         }
         Ok(first..self.toys_used)
+    }
+
+    /// Shares the bugs that no other step needs among the steps with straddling traitors.
+    fn supply_straddlers(&mut self, scenario: &Scenario) {
+        let steps = || scenario.steps.iter().enumerate().filter(|(_, it)| it.action.straddles());
+        let share = (Stock::Toy.bugs() - self.toys_used) / steps().count().max(1) as u32;
+        for (number, step) in steps() {
+            // A step with no end lasts until the last outbreak has had its two seconds.
+            let end = step.until.unwrap_or(scenario.duration + Duration::from_secs(2));
+            let wanted = (end - step.at).as_secs_f64() * STRADDLE_BUGS_PER_SECOND;
+            let first = self.toys_used;
+            self.toys_used += share.min(wanted as u32);
+            self.spare[number] = first..self.toys_used;
+        }
     }
 
     fn add_fresh(&mut self, inputs: &Inputs, stock: Stock) -> Result<()> {

@@ -14,6 +14,9 @@ pub fn deal(step: &Step, number: usize, spare: &Range<u32>, position: usize, cou
     }
     let turn = position + step.repeat as usize;
     match &step.action {
+        Action::Traitors(_) if step.action.straddles() => {
+            Role::Straddler { first_bug: spare.start, end_bug: spare.end }
+        }
         Action::Traitors(it) => {
             Role::Traitor(pick(it.behaviour, Treason::Mixed, &Treason::EACH, turn))
         }
@@ -45,6 +48,7 @@ pub fn label(role: Role) -> String {
     let (name, kind) = match role {
         Role::Honest => return "honest".into(),
         Role::Traitor(treason) => ("traitor", serde_json::json!(treason)),
+        Role::Straddler { .. } => ("traitor", serde_json::json!(Treason::Straddle)),
         Role::Junk(junk) => ("junk", serde_json::json!(junk.kind)),
         Role::BadRelay(lie) => ("bad relay", serde_json::json!(lie)),
     };

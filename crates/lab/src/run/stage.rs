@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use cordon_board::Board;
+use cordon_board::{Arrivals, Board};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use super::{link::Link, plan::Plan, seen::Seen, world::World};
+use super::{link::Link, plan::Plan, seen::Seen, stragglers::Stragglers, world::World};
 use crate::api::Endpoint;
 use crate::fleet::Fleet;
 use crate::history::{Call, HostId, Micros, Purpose, Record, Reply};
@@ -19,9 +19,11 @@ pub struct Stage {
     pub plan: Plan,
     pub fleet: Fleet,
     pub board: Board,
+    pub arrivals: Arrivals,
     pub link: Arc<Link>,
     pub world: Mutex<World>,
     pub seen: Seen,
+    pub stragglers: Mutex<Stragglers>,
     /// Everything that must end before the last sweep.
     pub tasks: TaskTracker,
     /// The network delays packets by itself, so the lab does not.

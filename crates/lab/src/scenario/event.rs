@@ -224,6 +224,10 @@ impl Action {
         Ok(())
     }
 
+    pub fn straddles(&self) -> bool {
+        matches!(self, Self::Traitors(Traitors { behaviour: Treason::Straddle, .. }))
+    }
+
     /// The `do` of the scenario file.
     pub fn name(&self) -> &'static str {
         match self {

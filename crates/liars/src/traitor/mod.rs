@@ -3,8 +3,11 @@
 //! Most rounds have no leader, so each treason also has a way to harm those: see `votes`.
 
 mod ambush;
+mod straddle;
 mod tally;
 mod votes;
+
+use std::ops::Range;
 
 use cordon_board::{Outbreak, Treason};
 use cordon_host::committee::{self, Ballot, Proof};
@@ -14,6 +17,7 @@ use cordon_ledger::{Entry, Height, HostId, Round, Statement, Time};
 use crate::forge::{Gang, Slot};
 use crate::{Part, Sample, Scene};
 use ambush::Ambush;
+use straddle::Straddle;
 use tally::Tally;
 use votes::Votes;
 
@@ -27,19 +31,33 @@ pub(crate) struct Traitor {
     votes: Votes,
     ambush: Ambush,
     fake_at: Time,
+    straddle: Option<Straddle>,
 }
 
 impl Traitor {
     pub fn new(treason: Treason) -> Self {
         let (tally, votes, ambush) = Default::default();
-        Self { treason, height: Height(0), tally, votes, ambush, fake_at: Time::ZERO }
+        Self {
+            treason,
+            height: Height(0),
+            tally,
+            votes,
+            ambush,
+            fake_at: Time::ZERO,
+            straddle: None,
+        }
     }
 
-    fn follow(&mut self, scene: &Scene) {
+    pub fn straddling(bugs: Range<u32>) -> Self {
+        Self { straddle: Some(Straddle::new(bugs)), ..Self::new(Treason::Straddle) }
+    }
+
+    fn follow(&mut self, scene: &mut Scene) {
         let next = scene.chain().height().next();
         if std::mem::replace(&mut self.height, next) != next {
             (self.tally, self.votes, self.ambush) = Default::default();
         }
+        self.straddle.iter_mut().for_each(|straddle| straddle.follow(scene));
     }
 
     /// A stalling leader says nothing from when its round begins until the round is over.
@@ -79,9 +97,12 @@ impl Traitor {
     }
 
     fn say_to_members(&mut self, scene: &mut Scene, to: Vec<HostId>, message: committee::Message) {
-        use committee::Message::{Accuse, Ballot, Beat, Polka, Proof};
+        use committee::Message::{Accuse, Ballot, Beat, Polka, Proof, WantProofs};
         let newest = || scene.kit.plot.tip(scene.chain(), Outbreak::Newest).map(Entry::Signature);
         let message = match message {
+            Beat { .. } | WantProofs(_) | Proof(..) if self.straddle.is_some() => message,
+            // It withholds every vote and confirmation of the host inside.
+            _ if self.straddle.is_some() => return,
             Ballot(ballot) => return self.on_own_ballot(scene, &ballot),
             Beat { height, .. } if self.treason == Treason::Fake => Self::false_beat(scene, height),
             Beat { height, .. } => Beat { height, motions: Vec::new() },
@@ -118,9 +139,13 @@ impl Part for Traitor {
             match message {
                 committee::Message::Ballot(ballot) if ballot.height == self.height => {
                     self.tally.add(*from, ballot);
+                    self.straddle.iter_mut().for_each(|it| it.on_ballot(scene, ballot));
                 }
                 committee::Message::WantProofs(entries) if self.treason == Treason::Fake => {
                     self.prove(scene, *from, entries);
+                }
+                committee::Message::WantProofs(entries) => {
+                    self.straddle.iter().for_each(|it| it.prove(scene, *from, entries));
                 }
                 _ => {}
             }

@@ -56,6 +56,11 @@ impl Plot for Cast {
         Some((BuildId(0), sandbox::input(bug, seed as u32)))
     }
 
+    fn exploit(&self, chain: &Chain, bug: u32) -> Option<(Signature, Bytes)> {
+        let (_, input) = self.sample(chain, Sample::Exploit(bug), 0)?;
+        Some((sandbox::signature(FIRST_STOCK_BUG + bug % 100_000), input))
+    }
+
     fn tolerated(&self, _: &Chain) -> Option<(Signature, Bytes)> {
         None
     }

@@ -1,0 +1,136 @@
+//! How each outbreak's signature arrived at each host of this machine.
+//!
+//! The lab lists the signatures that it wants to know about. Each host fills in its own row of a
+//! memory-mapped table, so the lab can find the slowest hosts without asking any of them.
+
+use std::fs::OpenOptions;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use memmap2::MmapRaw;
+
+use crate::words;
+
+/// The first time that a host enforced a signature. Times are microseconds of the wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    pub enforced_us: u64,
+    /// The packet that brought it. A member may instead complete a certificate with its own seal.
+    pub packet: Option<Packet>,
+    /// How long the engine's thread had waited for a core by then, since its process began.
+    pub core_wait_us: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packet {
+    /// When the kernel received it.
+    pub received_us: u64,
+    /// When the host took it from its socket.
+    pub read_us: u64,
+}
+
+// The file, in words: a header, the signatures' keys in ascending order, and a row for each host.
+const FIRST_HOST: usize = 0;
+const SIGNATURES: usize = 1;
+const HEADER_WORDS: usize = 2;
+const ARRIVAL_WORDS: usize = 4;
+const UNKNOWN: u64 = u64::MAX;
+
+pub struct Arrivals(MmapRaw);
+
+impl Arrivals {
+    /// The table's name inside the lab's folder.
+    pub const FILE: &str = "arrivals";
+
+    /// Each of `signatures` is the name of a service and the bytes of a bug's id.
+    pub fn create<'a>(
+        dir: &Path,
+        hosts: Range<u32>,
+        signatures: impl Iterator<Item = (&'a str, Vec<u8>)>,
+    ) -> io::Result<Self> {
+        let mut keys: Vec<_> = signatures.map(|(service, bug)| key(service, &bug)).collect();
+        keys.sort_unstable();
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(true);
+        let file = options.open(dir.join(Self::FILE))?;
+        file.set_len(8 * (HEADER_WORDS + keys.len() * (1 + hosts.len() * ARRIVAL_WORDS)) as u64)?;
+        let map = MmapRaw::map_raw(&file)?;
+        let header = [hosts.start.into(), keys.len() as u64];
+        for (word, value) in words(&map).iter().zip(header.into_iter().chain(keys)) {
+            word.store(value, SeqCst);
+        }
+        Ok(Self(map))
+    }
+
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let file = OpenOptions::new().read(true).write(true).open(dir.join(Self::FILE))?;
+        Ok(Self(MmapRaw::map_raw(&file)?))
+    }
+
+    /// The signature's column in the table, if the lab wants to know about it.
+    pub fn column(&self, service: &str, bug: &[u8]) -> Option<usize> {
+        self.keys()?.binary_search_by_key(&key(service, bug), |key| key.load(SeqCst)).ok()
+    }
+
+    /// Only a host's first arrival is kept, even if the host is started again.
+    pub fn set(&self, host: u32, column: usize, arrival: Arrival) {
+        let Some([enforced, received, read, core_wait]) = self.cell(host, column) else { return };
+        if enforced.load(SeqCst) == 0 {
+            received.store(arrival.packet.map_or(UNKNOWN, |packet| packet.received_us), SeqCst);
+            read.store(arrival.packet.map_or(UNKNOWN, |packet| packet.read_us), SeqCst);
+            core_wait.store(arrival.core_wait_us.unwrap_or(UNKNOWN), SeqCst);
+            enforced.store(arrival.enforced_us, SeqCst);
+        }
+    }
+
+    pub fn get(&self, host: u32, column: usize) -> Option<Arrival> {
+        let [enforced, received, read, core_wait] = self.cell(host, column)?;
+        let enforced_us = Some(enforced.load(SeqCst)).filter(|&at| at != 0)?;
+        let known = |word: &AtomicU64| Some(word.load(SeqCst)).filter(|&value| value != UNKNOWN);
+        let times = known(received).zip(known(read));
+        let packet = times.map(|(received_us, read_us)| Packet { received_us, read_us });
+        Some(Arrival { enforced_us, packet, core_wait_us: known(core_wait) })
+    }
+
+    fn keys(&self) -> Option<&[AtomicU64]> {
+        let (header, rest) = words(&self.0).split_at_checked(HEADER_WORDS)?;
+        rest.get(..header[SIGNATURES].load(SeqCst) as usize)
+    }
+
+    fn cell(&self, host: u32, column: usize) -> Option<&[AtomicU64; ARRIVAL_WORDS]> {
+        let (words, columns) = (words(&self.0), self.keys()?.len());
+        let row = u64::from(host).checked_sub(words[FIRST_HOST].load(SeqCst))? as usize;
+        words[HEADER_WORDS + columns..].as_chunks().0.get(row * columns + column)
+    }
+}
+
+fn key(service: &str, bug: &[u8]) -> u64 {
+    let digest = blake3::Hasher::new().update(bug).update(service.as_bytes()).finalize();
+    u64::from_le_bytes(digest.as_bytes().as_chunks().0[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lab_sees_each_hosts_first_arrival_of_the_signatures_that_it_listed() {
+        let dir = tempfile::tempdir().unwrap();
+        let listed = [("mail", vec![1]), ("web", vec![1])];
+        let lab = Arrivals::create(dir.path(), 10..12, listed.into_iter()).unwrap();
+        let host = Arrivals::open(dir.path()).unwrap();
+        assert_eq!(host.column("mail", &[2]), None);
+        let [mail, web] = ["mail", "web"].map(|service| host.column(service, &[1]).unwrap());
+
+        let packet = Some(Packet { received_us: 5, read_us: 6 });
+        let first = Arrival { enforced_us: 7, packet, core_wait_us: None };
+        host.set(11, mail, first);
+        host.set(11, mail, Arrival { enforced_us: 8, packet: None, core_wait_us: Some(1) });
+        assert_eq!(lab.get(11, mail), Some(first));
+        for (host, column) in [(11, web), (10, mail), (9, mail), (12, mail)] {
+            assert_eq!(lab.get(host, column), None);
+        }
+    }
+}
