@@ -39,5 +39,10 @@ never vote on a record that it dropped.
 short while recovery ignored it. Recovery now tells the store which blocks it took. Binding each record to
 its offset would also have worked, but would throw away sound records that had merely been shifted.
 
+**The demo** printed "every promise held" while the worm took 58 of 100 hosts: more than f members were
+infected before a detector was hit, which excused the only outbreak. The judge now lists the promises that
+a run could not have broken. A small fleet gets 25 detectors, since the number infected before the
+first detection depends on the detectors' share and not on the fleet's size.
+
 **Secrets.** The TOML library quotes the offending line, and a key file is one line. Errors now give a
 line number, and hide any word of 32 characters or more.

@@ -233,3 +233,5 @@ Not yet read by a second person. No limit, timing or seed changed.
 | The simulator's judge accepts a whole new committee after a `Replace` or a `Leave` that found no substitute | The protocol now draws again there. In return it checks that at most 4f+2 hosts sit under one draw, and that failed seats cause one draw in a term at most |
 | `replacement_is_rate_limited...` has 13 seats and 29 hosts, where it had 4 and 20 | It makes five replacements with no draw, and four seats now have two substitutes. With four, the second draw seated liars from earlier in the test, more than f of them. Its assertions are unchanged |
 | `a_replacement_changes_one_seat...` makes two replacements, not four | The same. Three new tests in that file cover what follows |
+| `cordon demo` gives a fleet of under 625 hosts more detectors, and one of under 240 fewer first victims. It also crashes 2% of hosts | **Easier** at small sizes, where the worm used to take the committee first and so nothing was judged. The crash only adds |
+| The judge lists `untested` promises | It only adds: `promises` and the exit code are as before |

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::scenario::{Overrides, Scenario};
+use crate::scenario::{Action, Amount, Overrides, Scenario};
 use crate::{fleet, run};
 
 #[derive(clap::Subcommand)]
@@ -28,7 +28,7 @@ pub enum Lab {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Play a scenario. Exit 0: every promise held; 1: one broke; 2: the run could not be made
+    /// Play a scenario. Exit 0: no promise broke; 1: one broke; 2: the run could not be made
     Run {
         #[arg(value_name = "SCENARIO.toml")]
         scenario: PathBuf,
@@ -75,9 +75,14 @@ impl Command {
         match self {
             Self::Demo(mut demo) => {
                 demo.overrides.hosts.get_or_insert_with(hosts_that_suit);
-                demo.run("demo", include_str!("../../../scenarios/demo.toml"))
+                let mut scenario =
+                    demo.parse("demo", include_str!("../../../scenarios/demo.toml"))?;
+                fit_worm(&mut scenario);
+                demo.run(scenario)
             }
-            Self::Bench(bench) => bench.run("bench", include_str!("../../../scenarios/bench.toml")),
+            Self::Bench(bench) => {
+                bench.run(bench.parse("bench", include_str!("../../../scenarios/bench.toml"))?)
+            }
             Self::Lab(Lab::Up(up)) => fleet::up(up).map(|()| true),
             Self::Lab(Lab::Down { dir }) => fleet::down(&dir).map(|()| true),
             Self::Lab(Lab::Run { scenario, overrides, options }) => {
@@ -89,10 +94,30 @@ impl Command {
 }
 
 impl Fixed {
-    fn run(self, name: &str, text: &str) -> Result<bool> {
-        let out = self.out.unwrap_or_else(|| PathBuf::from("out").join(name));
-        let options = run::Options { out, ..Default::default() };
-        run::run(Scenario::parse(name, text, self.overrides)?, &options)
+    fn parse(&self, name: &str, text: &str) -> Result<Scenario> {
+        Scenario::parse(name, text, self.overrides)
+    }
+
+    fn run(&self, scenario: Scenario) -> Result<bool> {
+        let out = self.out.clone().unwrap_or_else(|| PathBuf::from("out").join(&scenario.name));
+        run::run(scenario, &run::Options { out, ..Default::default() })
+    }
+}
+
+/// With one detector in 25, a worm takes about 25 hosts before it is seen, whatever the fleet's size.
+/// In a small fleet that, with the hosts that it starts from, is over a third of the committee, and
+/// nothing could be confirmed. So a small fleet gets more detectors and fewer first victims.
+fn fit_worm(scenario: &mut Scenario) {
+    const DETECTORS_MIN: u32 = 25;
+    const HOSTS_PER_FIRST_VICTIM: u32 = 12;
+    let hosts = scenario.hosts;
+    for step in &mut scenario.steps {
+        if let Action::Worm(worm) = &mut step.action {
+            let [infected, detectors] =
+                [worm.infected, worm.detectors].map(|n| n.of(hosts, 0) as u32);
+            worm.infected = Amount::Count(infected.min(hosts / HOSTS_PER_FIRST_VICTIM));
+            worm.detectors = Amount::Count(detectors.max(DETECTORS_MIN));
+        }
     }
 }
 

@@ -31,6 +31,19 @@ impl Promise {
         Self::VariantsBlocked,
         Self::ExplicitBusy,
     ];
+
+    pub fn untested_because(self) -> &'static str {
+        match self {
+            Self::Certified => "no signature was certified",
+            Self::OneLog => "the log stayed empty",
+            Self::Durable => "that takes both an entry and a crash",
+            Self::Deadline => "no outbreak was timed",
+            Self::CatchUp => "no host came back",
+            Self::NoFalseBlock => "no legitimate request was sent",
+            Self::VariantsBlocked => "no unseen variant was sent to an immune host",
+            Self::ExplicitBusy => "no detection was handed in",
+        }
+    }
 }
 
 /// How often a promise broke, with the first few cases in words.
@@ -45,6 +58,8 @@ pub struct Outcome {
     pub hosts: u32,
     pub promises: BTreeMap<Promise, bool>,
     pub breaches: BTreeMap<Promise, Breaches>,
+    /// Promises that are true above only because the run gave them no chance to break.
+    pub untested: Vec<Promise>,
     pub catch_up_ms: CatchUp,
     pub legit: Legit,
     pub attacks: Attacks,
@@ -230,7 +245,14 @@ impl fmt::Display for Outcome {
             breaches.first.iter().try_for_each(|text| writeln!(f, "  {text}"))?;
         }
         if self.held() {
-            writeln!(f, "every promise held")?;
+            writeln!(
+                f,
+                "{}",
+                if self.untested.is_empty() { "every promise held" } else { "no promise broke" }
+            )?;
+        }
+        for promise in &self.untested {
+            writeln!(f, "NOT TESTED: {promise:?}, because {}", promise.untested_because())?;
         }
         let Cost { hosts_cores, lab_cores, cores, .. } = self.cost;
         writeln!(f, "cores busy: hosts {hosts_cores:.2}, lab {lab_cores:.2}, of {cores}")?;

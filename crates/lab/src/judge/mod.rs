@@ -29,7 +29,7 @@ pub fn judge(facts: &Facts) -> Outcome {
     let infected = |host: &HostId| {
         facts.faults.spans(*host).iter().any(|span| span.kind == FaultKind::Infected)
     };
-    Outcome {
+    let mut outcome = Outcome {
         hosts: facts.run.hosts,
         outbreaks: outbreaks.iter().map(|outbreak| outbreak.judge(facts, verdict)).collect(),
         catch_up_ms: catch_up::judge(facts, verdict),
@@ -42,10 +42,33 @@ pub fn judge(facts: &Facts) -> Outcome {
         certificates: facts.log.certificate_count(),
         promises: Promise::ALL.map(|p| (p, verdict.holds(p))).into(),
         breaches: verdict.take(),
+        untested: Vec::new(),
         run: facts.run.clone(),
         epochs: facts.faults.committees.len(),
         audited: facts.lines.iter().any(|line| matches!(line.record, Record::Audit { .. })),
         junk,
         cost,
+    };
+    let is_untested =
+        |promise: &Promise| outcome.promises[promise] && !was_tested(*promise, facts, &outcome);
+    outcome.untested = Promise::ALL.into_iter().filter(is_untested).collect();
+    outcome
+}
+
+/// Whether the run held anything that could have broken `promise`.
+fn was_tested(promise: Promise, facts: &Facts, outcome: &Outcome) -> bool {
+    let records = || facts.lines.iter().map(|line| &line.record);
+    let is_crash = |record: &Record| {
+        matches!(record, Record::Fault { kind: FaultKind::Crashed | FaultKind::Outside, .. })
+    };
+    match promise {
+        Promise::Certified => outcome.signatures > 0,
+        Promise::OneLog => !facts.log.entries.is_empty(),
+        Promise::Durable => !facts.log.entries.is_empty() && records().any(is_crash),
+        Promise::Deadline => outcome.timed().next().is_some(),
+        Promise::CatchUp => outcome.catch_up_ms.hosts > 0,
+        Promise::NoFalseBlock => outcome.legit.sent > 0,
+        Promise::VariantsBlocked => outcome.attacks.sent > 0,
+        Promise::ExplicitBusy => records().any(|record| matches!(record, Record::Detection { .. })),
     }
 }

@@ -366,3 +366,13 @@ fn a_host_that_lost_the_newest_signature_must_fetch_it_again_within_five_seconds
     story.enforces(&[7], Some(8500)).breaks(&[CatchUp]);
     story.at(1300, Record::Enforcing { hosts: vec![7], height: 1 }).breaks(&[CatchUp]);
 }
+
+#[test]
+fn a_promise_that_had_no_chance_to_break_is_not_said_to_have_held() {
+    let mut story = Story::new();
+    assert_eq!(story.breaks(&[]).untested, [Durable, CatchUp]);
+    let outcome = story.fault(0, None, FaultKind::Infected, &[0, 1]).breaks(&[]);
+    assert_eq!(outcome.untested, [Durable, Deadline, CatchUp]);
+    let summary = outcome.to_string();
+    assert!(summary.contains("NOT TESTED: Deadline") && !summary.contains("every promise held"));
+}

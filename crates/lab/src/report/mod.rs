@@ -61,7 +61,12 @@ fn header(outcome: &Outcome) -> Markup {
         header {
             p.eyebrow { "Cordon lab · " (scenario) }
             h1.bad[broken > 0] {
-                @match broken { 0 => "Every promise held", 1 => "A promise broke", _ => { (broken) " promises broke" } }
+                @match broken {
+                    0 if outcome.untested.is_empty() => "Every promise held",
+                    0 => { "No promise broke, and " (outcome.untested.len()) " went untested" },
+                    1 => "A promise broke",
+                    _ => { (broken) " promises broke" },
+                }
             }
             p {
                 (number(f64::from(*hosts))) " hosts in " (datacenters) " datacenters up to " (wan_rtt_ms) " ms apart"

@@ -26,7 +26,11 @@ pub fn promises(outcome: &Outcome) -> Markup {
             ul.promises {
                 @for (promise, held) in &outcome.promises {
                     @let (name, meaning) = wording(*promise);
-                    li.broken[!held] { b { (if *held { "✓ " } else { "✗ " }) (name) } span { (meaning) } }
+                    @if outcome.untested.contains(promise) {
+                        li.untested { b { "– " (name) } span { "Not tested: " (promise.untested_because()) } }
+                    } @else {
+                        li.broken[!held] { b { (if *held { "✓ " } else { "✗ " }) (name) } span { (meaning) } }
+                    }
                 }
             }
             @for (promise, breaches) in &outcome.breaches {
