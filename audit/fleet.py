@@ -128,9 +128,9 @@ class Fleet:
             answer = {"code": None, "reply": {"error": repr(error)}, "retry": None}
         return {"host": host, "sent": sent, **answer}
 
-    async def post(self, host, call, service, bug, body):
+    async def post(self, host, call, service, bug, body, query=""):
         """`call` is `check` or `detections`, and `bug` is the truth about the body."""
-        answer = await self.request(host, f"/v1/services/{service}/{call}", body)
+        answer = await self.request(host, f"/v1/services/{service}/{call}{query}", body)
         self.note(call, bug=bug, service=service, size=len(body), **answer)
         return answer
 

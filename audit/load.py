@@ -41,7 +41,8 @@ class Load:
             await asyncio.sleep(int(answer["retry"]))
 
     async def probe(self, host, bug):
-        return await self.fleet.post(host, "check", bug.split("/")[0], bug, self.attack(bug, False))
+        """Only looks. A guard that reported the variant would hide the loss of a detector's report."""
+        return await self.fleet.post(host, "check", bug.split("/")[0], bug, self.attack(bug, False), "?report=false")
 
     async def outbreaks(self):
         """Most bugs have one reporter. Every fourth is a storm, in which every host reports three variants."""

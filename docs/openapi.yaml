@@ -13,8 +13,15 @@ paths:
     post:
       operationId: check
       summary: Ask whether a request may reach the service
-      description: Reports nothing, unless the host's `detect` is above zero.
-      parameters: [{ $ref: "#/components/parameters/Name" }]
+      description: >
+        Once the service has a signature, a request that trips an uncertified fault (other than a
+        short over-read) is reported, and the reply waits for the outcome for at most 1 s.
+      parameters:
+        - { $ref: "#/components/parameters/Name" }
+        - name: report
+          in: query
+          description: With `false`, nothing is reported and nothing is held
+          schema: { type: boolean, default: true }
       requestBody: { $ref: "#/components/requestBodies/Raw" }
       responses:
         "200":
@@ -32,7 +39,8 @@ paths:
                     description: The signature that would, but for observe-only mode or an override
                   unchecked:
                     type: boolean
-                    description: It is over 16 MiB or over budget, or trips a fault and is too large to report. Treat `allow` as no verdict. It is blocked if the service has `block_unchecked`, or if it first tripped a real fault
+                    description: It is over 16 MiB or over budget, or it trips a fault that was not decided in time or is too large to report. Treat `allow` as no verdict. It is blocked if the service has `block_unchecked`
+                  held: { type: boolean, description: It tripped an uncertified fault that the guard reports by itself }
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }

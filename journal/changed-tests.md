@@ -235,3 +235,16 @@ Not yet read by a second person. No limit, timing or seed changed.
 | `a_replacement_changes_one_seat...` makes two replacements, not four | The same. Three new tests in that file cover what follows |
 | `cordon demo` gives a fleet of under 625 hosts more detectors, and one of under 240 fewer first victims. It also crashes 2% of hosts | **Easier** at small sizes, where the worm used to take the committee first and so nothing was judged. The crash only adds |
 | The judge lists `untested` promises | It only adds: `promises` and the exit code are as before |
+
+
+## Holding a request
+
+Not yet read by anyone else. No limit or seed changed.
+
+| Change | Why |
+|---|---|
+| The audit's probes, the lab's probes during an outbreak, and the trials' waits use `?report=false` | Otherwise a probe would be a detection, and could hide a lost report. The lab's `attacks`, worms and traffic, and the trials' variants, go as a client's do |
+| The lab probes with a reporter's variant, if the unseen one needs other signatures | Without a report, nothing would block the unseen one. It is still sent after the outbreak, as an `attack` |
+| The lab counts the bugs of unseen variants as let loose | A guard may now get one certified. A signature for any other bug still breaks `certified` |
+| A guard's own report starts an outbreak's clocks, if it is the first | A second worm in one service may never meet a detector |
+| `a_real_fault_that_leads_to_exhaustion...` is folded into `budget.md` | The same request is now blocked by a certificate for its first fault. Without a report it is `unchecked`, which is **looser** than before |

@@ -20,8 +20,13 @@ class Host(http.client.HTTPConnection):
         reply = self.getresponse()
         return {"code": reply.status, **json.loads(reply.read())}
 
-    def blocks(self, service, data):
-        return {"block": True, "allow": False}[self.call(f"services/{service}/check", data)["verdict"]]
+    def blocks(self, service, data, query=""):
+        """As a real client asks: the guard may report the request by itself, and hold it."""
+        return {"block": True, "allow": False}[self.call(f"services/{service}/check{query}", data)["verdict"]]
+
+    def covers(self, service, data):
+        """Whether it has a signature for this already."""
+        return self.blocks(service, data, "?report=false")
 
 
 @contextmanager

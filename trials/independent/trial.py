@@ -119,10 +119,15 @@ class Host:
                 length = int(line[15:])
         return status, json.loads(self.replies.read(length))
 
-    def blocks(self, service, request):
-        status, reply = self.call("POST", f"/v1/services/{service}/check", request)
+    def blocks(self, service, request, query=""):
+        """As a real client asks: the guard may report the request by itself, and hold it."""
+        status, reply = self.call("POST", f"/v1/services/{service}/check{query}", request)
         assert status == 200, (status, reply)
         return reply["verdict"] == "block"
+
+    def covers(self, service, request):
+        """Whether it has a signature for this already."""
+        return self.blocks(service, request, "?report=false")
 
 
 def replay(service, requests):
@@ -169,7 +174,7 @@ def report(hosts, service, request):
     deadline = time.monotonic() + 10
     while time.monotonic() < deadline:
         status, _ = hosts[-1].call("POST", f"/v1/services/{service}/detections", request)
-        if status == 422 or status == 200 and all(host.blocks(service, request) for host in hosts):
+        if status == 422 or status == 200 and all(host.covers(service, request) for host in hosts):
             break
         time.sleep(0.2)
     return height() - before
@@ -186,12 +191,13 @@ def on_fleet(pool, service):
         catches = pool.starmap(sample, [(service, bug, f"catch {args.seed}", 51) for bug in bugs])
         hosts = [Host(api) for api in apis]
         for bug, (catch, *others) in zip(bugs, catches):
-            early = sum(hosts[0].blocks(service, request) for request, _ in others)
+            early = sum(hosts[0].covers(service, request) for request, _ in others)
             notes[bug] = {"blocked_unreported": early, "signatures": report(hosts, service, catch[0])}
         results = measure(pool, service, apis)
         hosts = [Host(api) for api in apis]
+        print(f"{service}: {hosts[0].call('GET', '/v1/status')[1]['height']} entries after the variants")
         for bug in bugs:
-            missed = (request for request, _ in results[bug][1][:50] if not hosts[0].blocks(service, request))
+            missed = (request for request, _ in results[bug][1][:50] if not hosts[0].covers(service, request))
             notes[bug]["more_signatures"] = sum(report(hosts, service, request) for request in missed)
         return results, notes
     finally:

@@ -13,7 +13,8 @@ use tokio::sync::oneshot;
 use crate::body::Body;
 use crate::detection::{self, Detection, Detections};
 use crate::disk::FileDisk;
-use crate::guard::{Guard, Verdict};
+use crate::guard::{Guard, Replay, Verdict};
+use crate::holding::Holding;
 use crate::metrics::Metrics;
 use crate::programs::Programs;
 use crate::timeline::Timeline;
@@ -31,11 +32,19 @@ pub(crate) enum Event {
     Stop,
 }
 
+pub(crate) struct Checked {
+    /// The answer, unless the request is held.
+    pub verdict: Verdict,
+    /// Present if the request trips a bug that the guard should report by itself.
+    pub uncertified: Option<Replay>,
+}
+
 pub(crate) struct Agent {
     pub config: Config,
     pub protocol: Mutex<Box<dyn Protocol>>,
     pub store: Mutex<Store<FileDisk>>,
     pub guard: Guard,
+    pub holding: Holding,
     pub detections: Detections,
     pub programs: Programs,
     pub timeline: Mutex<Timeline>,
@@ -66,16 +75,20 @@ impl Agent {
     }
 
     /// A host that is catching up blocks what it knows to block, and allows nothing.
-    pub fn check(&self, service: &str, request: &Body) -> Verdict {
+    pub fn check(&self, service: &str, request: &Body) -> Checked {
         // Read first: a host that becomes ready during the replay may have learned more.
         let ready = self.is_ready();
-        let verdict = match self.guard.check(&self.programs, service, request) {
-            verdict @ (Verdict::Block(_) | Verdict::Unchecked { block: true }) => verdict,
-            verdict if ready => verdict,
+        let replay = self.guard.replay(&self.programs, service, request);
+        // Read before the verdict, so that a signature which arrives in between is not missed.
+        let open = |replay: &Replay| !self.guard.uncertified(service, replay).is_empty();
+        let open = ready && replay.as_ref().is_ok_and(open);
+        let verdict = replay.as_ref().map_or_else(|it| *it, |it| self.guard.judge(service, it));
+        let verdict = match verdict {
+            Verdict::Block(_) | Verdict::Unchecked { block: true } => verdict,
+            _ if ready => verdict,
             _ => Verdict::CatchingUp,
         };
-        self.metrics.on_check(verdict.name());
-        verdict
+        Checked { verdict, uncertified: replay.ok().filter(|_| open) }
     }
 
     /// On a detector, also tries some requests as detections, once the verdict has gone out.

@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Semaphore;
 
-use crate::agent::Agent;
+use crate::agent::{Agent, Checked};
 use crate::body::Body;
 use crate::detection::Detection;
 use crate::guard::Verdict;
@@ -69,7 +69,9 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
     match (&head.method, path.as_slice()) {
-        (&Method::POST, ["v1", "services", service, "check"]) => check(agent, service, body).await,
+        (&Method::POST, ["v1", "services", service, "check"]) => {
+            check(agent, service, head.uri.query().unwrap_or(""), body).await
+        }
         (&Method::POST, ["v1", "services", service, "detections"]) => {
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
             let Ok((body, _)) = Body::read(body, bytes_max).await else { return cut_short() };
@@ -101,23 +103,38 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     }
 }
 
-async fn check(agent: &Arc<Agent>, service: &str, body: Incoming) -> Response {
+async fn check(agent: &Arc<Agent>, service: &str, query: &str, body: Incoming) -> Response {
     let Ok((body, large)) = Body::read(body, REQUEST_BYTES_MAX).await else { return cut_short() };
-    let verdict = match large {
+    let Ok(report) = parameter(query, "report").map_or(Ok(true), str::parse) else {
+        let advice = "use ?report=false to look without reporting, or leave it out";
+        return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
+    };
+    let Checked { verdict, uncertified } = match large {
         None => agent.check(service, &body),
         // Replaying megabytes can take seconds, and ordinary requests must not wait behind that.
         Some(permit) => {
             let (agent, service, body) = (agent.clone(), service.to_owned(), body.clone());
             let replay = move || (agent.check(&service, &body), permit).0;
-            tokio::task::spawn_blocking(replay).await.unwrap_or(Verdict::CatchingUp)
+            let Ok(checked) = tokio::task::spawn_blocking(replay).await else {
+                return catching_up();
+            };
+            checked
         }
     };
-    agent.sample(service, body);
-    checked(service, verdict)
+    let held = uncertified.filter(|_| report && agent.config.hold != Some(false));
+    let verdict = match &held {
+        Some(replay) => agent.holding.hold(agent, service, replay).await,
+        None => verdict,
+    };
+    agent.metrics.on_check(verdict.name());
+    if report {
+        agent.sample(service, body);
+    }
+    checked(service, verdict, held.is_some())
 }
 
-fn checked(service: &str, verdict: Verdict) -> Response {
-    let body = match verdict {
+fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
+    let mut body = match verdict {
         Verdict::Allow => json!({"verdict": "allow"}),
         Verdict::Block(entry) => json!({"verdict": "block", "entry": entry}),
         Verdict::Observed(entry) => json!({"verdict": "allow", "would_block": entry}),
@@ -127,6 +144,9 @@ fn checked(service: &str, verdict: Verdict) -> Response {
         Verdict::CatchingUp => return catching_up(),
         Verdict::UnknownService => return unknown_service(service),
     };
+    if held {
+        body["held"] = true.into();
+    }
     reply(StatusCode::OK, &body)
 }
 
@@ -159,8 +179,7 @@ fn detected(service: &str, detection: Detection) -> Response {
 }
 
 fn log(agent: &Agent, query: &str) -> Response {
-    let from = query.split('&').find_map(|pair| pair.strip_prefix("from=")).unwrap_or("1");
-    let Ok(from) = from.parse() else {
+    let Ok(from) = parameter(query, "from").unwrap_or("1").parse() else {
         let advice = "use /v1/log?from=INDEX; the first entry is 1";
         return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
     };
@@ -174,6 +193,10 @@ fn log(agent: &Agent, query: &str) -> Response {
             refuse(StatusCode::INTERNAL_SERVER_ERROR, "damaged", advice)
         }
     }
+}
+
+fn parameter<'a>(query: &'a str, name: &str) -> Option<&'a str> {
+    query.split('&').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
 
 fn reply(status: StatusCode, body: &impl serde::Serialize) -> Response {

@@ -40,6 +40,9 @@ pub struct Config {
     /// The guard counts what it would block, and allows it.
     #[serde(default)]
     pub observe_only: bool,
+    /// Whether the guard reports an uncertified fault, and holds the request for the outcome. It
+    /// does, if this is not given.
+    pub hold: Option<bool>,
     /// The share of checked requests, from 0 to 1, that are also tried as detections.
     #[serde(default)]
     pub detect: f64,

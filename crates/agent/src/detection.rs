@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cordon_host::{Catch, Reply};
+use cordon_sandbox::Program;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use crate::body::{Body, Unusable};
@@ -76,6 +77,11 @@ impl Detections {
     }
 }
 
+/// The largest input that can be reported.
+pub(crate) fn capture_bytes_max(program: &Program) -> usize {
+    program.max_request_bytes().min(CAPTURE_BYTES_MAX)
+}
+
 /// The catch that `input` makes, or else the answer for its detector.
 pub(crate) fn replay(
     programs: &Programs,
@@ -83,7 +89,7 @@ pub(crate) fn replay(
     input: &Body,
 ) -> Result<Catch, Detection> {
     let program = programs.get(target.module).ok_or(Detection::BUSY)?;
-    let bytes_max = program.max_request_bytes().min(CAPTURE_BYTES_MAX);
+    let bytes_max = capture_bytes_max(&program);
     let input = input.within(bytes_max).map_err(|why| match why {
         Unusable::TooLarge => Detection::TooLarge { bytes_max },
         Unusable::SendAgain => Detection::BUSY,

@@ -3,12 +3,16 @@
 //! It has its own copy of the signatures, so a request never waits for the protocol.
 
 use std::collections::BTreeMap;
-use std::sync::RwLock;
+use std::sync::{Arc, RwLock};
 
+use bytes::Bytes;
 use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Standing};
+use cordon_sandbox::{Outcome, Program};
+use tokio::sync::watch;
 
 use crate::Overrides;
 use crate::body::Body;
+use crate::detection::capture_bytes_max;
 use crate::programs::Programs;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +21,8 @@ pub(crate) enum Verdict {
     Block(LogIndex),
     /// It trips this entry's bug, but observe-only mode or a local override lets it pass.
     Observed(LogIndex),
-    /// It is too large or over budget, so it could not be checked to its end. `block` is the
-    /// service's policy for that, unless the request had tripped a real fault by then.
+    /// It is too large or over budget, or it trips a fault on which the committee has not decided.
+    /// `block` is the service's policy for that.
     Unchecked {
         block: bool,
     },
@@ -50,6 +54,20 @@ pub(crate) struct Target {
     pub observe_only: bool,
 }
 
+/// What a request did in the sandbox. It can be judged again when the signatures change.
+pub(crate) struct Replay {
+    pub build: BuildId,
+    pub request: Bytes,
+    program: Arc<Program>,
+    outcome: Outcome,
+}
+
+impl Replay {
+    pub fn unchecked(&self) -> Verdict {
+        Verdict::Unchecked { block: self.program.blocks_unchecked() }
+    }
+}
+
 #[derive(Default)]
 struct Table {
     services: BTreeMap<String, Target>,
@@ -62,6 +80,8 @@ struct Table {
 pub(crate) struct Guard {
     table: RwLock<Table>,
     overrides: RwLock<Overrides>,
+    /// Wakes the requests that are held. Whatever changes the fields above must send on it.
+    changed: watch::Sender<()>,
 }
 
 impl Guard {
@@ -85,6 +105,7 @@ impl Guard {
         }
         let live = table.modules.clone();
         let old = std::mem::replace(&mut *self.table.write().expect("a panic aborts"), table);
+        self.changed.send_replace(());
         old.modules.into_iter().filter(|module| !live.contains(module)).collect()
     }
 
@@ -96,6 +117,11 @@ impl Guard {
                 table.signatures.entry(signature.build).or_default().insert(signature.bug, index);
             }
         }
+        self.changed.send_replace(());
+    }
+
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changed.subscribe()
     }
 
     pub fn overrides(&self) -> Overrides {
@@ -104,6 +130,7 @@ impl Guard {
 
     pub fn set_overrides(&self, overrides: Overrides) {
         *self.overrides.write().expect("a panic aborts") = overrides;
+        self.changed.send_replace(());
     }
 
     pub fn target(&self, service: &str) -> Option<Target> {
@@ -127,39 +154,71 @@ impl Guard {
         lists.iter().filter_map(|list| list.get(&build)).any(|bugs| bugs.contains_key(bug))
     }
 
-    pub fn check(&self, programs: &Programs, service: &str, request: &Body) -> Verdict {
-        let Some(target) = self.target(service) else { return Verdict::UnknownService };
+    /// Whether this host only counts what it would block.
+    fn observes(&self, service: &str, target: Target) -> bool {
+        target.observe_only || self.overrides.read().expect("a panic aborts").covers(service)
+    }
+
+    /// Runs a request in the sandbox, or gives the verdict for one that need not or cannot be run.
+    pub fn replay(
+        &self,
+        programs: &Programs,
+        service: &str,
+        request: &Body,
+    ) -> Result<Replay, Verdict> {
+        let target = self.target(service).ok_or(Verdict::UnknownService)?;
         if !self.has_signatures(target.build) {
-            return Verdict::Allow;
+            return Err(Verdict::Allow);
         }
-        let Some(program) = programs.get(target.module) else { return Verdict::CatchingUp };
-        let overrides = self.overrides.read().expect("a panic aborts");
-        let observes = target.observe_only || overrides.covers(service);
-        // A proxy that fails closed refuses an unchecked request, and observing must refuse nothing.
-        let unchecked =
-            |block| if observes { Verdict::Allow } else { Verdict::Unchecked { block } };
-        let Body::Whole(request) = request else { return unchecked(program.blocks_unchecked()) };
-        let outcome = match program.screen(request) {
-            Ok(outcome) => outcome,
-            Err(error) => {
-                tracing::error!(service, %error, "the sandbox failed");
-                return Verdict::CatchingUp;
-            }
+        let program = programs.get(target.module).ok_or(Verdict::CatchingUp)?;
+        let Body::Whole(request) = request else {
+            return Err(match self.observes(service, target) {
+                true => Verdict::Allow,
+                false => Verdict::Unchecked { block: program.blocks_unchecked() },
+            });
         };
+        let outcome = program.screen(request).map_err(|error| {
+            tracing::error!(service, %error, "the sandbox failed");
+            Verdict::CatchingUp
+        })?;
+        Ok(Replay { build: target.build, request: request.clone(), program, outcome })
+    }
+
+    /// The verdict by the signatures that this host has now.
+    pub fn judge(&self, service: &str, replay: &Replay) -> Verdict {
+        let Replay { build, request, program, outcome } = replay;
+        let Some(target) = self.target(service) else { return Verdict::UnknownService };
+        let observes = self.observes(service, target);
+        let overrides = self.overrides.read().expect("a panic aborts");
         // This matters only when no bug's own entry blocks, so one in force has been overridden.
-        let is_lifted = |bug: &BugId| self.is_in_the_log(target.build, bug);
-        let entries = self.entries(target.build, outcome.names(is_lifted));
+        let is_lifted = |bug: &BugId| self.is_in_the_log(*build, bug);
+        let entries = self.entries(*build, outcome.names(is_lifted));
         let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
-        // A fault in a request too large to report can never be decided. It may be a padded
-        // variant of a certified bug, or the harness may not be made for so large a request.
-        let unreportable =
-            || request.len() > program.max_request_bytes() && !outcome.bugs.iter().all(is_lifted);
+        // A fault can never be decided if its request is too large to report, or if an upgrade has
+        // replaced the build that it ran on.
+        let undecidable = || {
+            (request.len() > capture_bytes_max(program) || target.build != *build)
+                && !outcome.reportable.iter().all(is_lifted)
+        };
         match (entries.iter().filter(blocks).min(), entries.iter().min()) {
             (Some(&entry), _) => Verdict::Block(entry),
-            (None, Some(&entry)) if observes || !outcome.over_budget => Verdict::Observed(entry),
-            _ if outcome.may_hide_a_bug(is_lifted) => unchecked(true),
-            _ if outcome.over_budget || unreportable() => unchecked(program.blocks_unchecked()),
-            _ => Verdict::Allow,
+            // A proxy that fails closed refuses an unchecked request, and observing must refuse nothing.
+            _ if !observes && (outcome.over_budget || undecidable()) => replay.unchecked(),
+            (None, Some(&entry)) => Verdict::Observed(entry),
+            (None, None) => Verdict::Allow,
         }
+    }
+
+    /// The bugs that the guard should report by itself: none, if the request is blocked already.
+    /// A host that only observes reports nothing, or it would start blocking on every other host.
+    pub fn uncertified(&self, service: &str, replay: &Replay) -> Vec<BugId> {
+        let open = replay.outcome.reportable.iter().copied();
+        let open: Vec<_> = open.filter(|bug| !self.is_in_the_log(replay.build, bug)).collect();
+        let enforces = |it: Target| it.build == replay.build && !self.observes(service, it);
+        let reports = !open.is_empty()
+            && self.target(service).is_some_and(enforces)
+            && replay.request.len() <= capture_bytes_max(&replay.program)
+            && !matches!(self.judge(service, replay), Verdict::Block(_));
+        if reports { open } else { Vec::new() }
     }
 }

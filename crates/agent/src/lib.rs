@@ -10,7 +10,7 @@
 //! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
 //! | `api`, `body`, `views`, `metrics`, `timeline` | HTTP, and what it shows |
-//! | `guard`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
+//! | `guard`, `holding`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
 //! | `agent` | what the threads share |
 //! | `hooks` | where the lab wraps an agent |
 
@@ -22,6 +22,7 @@ mod detection;
 mod disk;
 mod engine;
 mod guard;
+mod holding;
 mod hooks;
 mod keys;
 mod members_keys;

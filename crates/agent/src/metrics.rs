@@ -42,12 +42,17 @@ pub(crate) struct Metrics {
     pub disk_errors: Counter,
     pub disk_failing: Gauge,
     checks: Labelled<&'static str>,
+    holds: Labelled<&'static str>,
     detections: Labelled<&'static str>,
 }
 
 impl Metrics {
     pub fn on_check(&self, verdict: &'static str) {
         self.checks.get_or_create(&[("verdict", verdict)]).inc();
+    }
+
+    pub fn on_hold(&self, outcome: &'static str) {
+        self.holds.get_or_create(&[("outcome", outcome)]).inc();
     }
 
     pub fn on_detection(&self, status: &'static str) {
@@ -75,6 +80,11 @@ impl Metrics {
         );
         registry.register("packets_dropped", "Datagrams dropped unread", traffic.dropped.clone());
         registry.register("checks", "Requests put to the guard", self.checks.clone());
+        registry.register(
+            "holds",
+            "Requests that tripped an uncertified fault",
+            self.holds.clone(),
+        );
         registry.register("detections", "Inputs handed in by detectors", self.detections.clone());
         register_protocol(&mut registry, status, member);
         let mut text = String::new();

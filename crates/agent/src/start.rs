@@ -20,6 +20,7 @@ use crate::detection::Detections;
 use crate::disk::FileDisk;
 use crate::engine::{Engine, State};
 use crate::guard::Guard;
+use crate::holding::Holding;
 use crate::members_keys::MembersKeys;
 use crate::metrics::Metrics;
 use crate::net::Net;
@@ -85,6 +86,7 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         config: config.clone(),
         guard,
         programs,
+        holding: Holding::new(),
         detections: Detections::new(),
         timeline: Mutex::default(),
         metrics,

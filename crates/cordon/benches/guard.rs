@@ -58,7 +58,7 @@ impl Fleet<'_> {
                 std::thread::sleep(Duration::from_millis(250));
                 let (exploit, started) = (fresh::variant(bug, 0), Instant::now());
                 host.post(fresh::NAME, "detections", &exploit);
-                while !host.post(fresh::NAME, "check", &exploit).contains("block") {
+                while !host.post(fresh::NAME, "check?report=false", &exploit).contains("block") {
                     std::thread::sleep(Duration::from_micros(200));
                 }
                 started.elapsed()

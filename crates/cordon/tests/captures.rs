@@ -1,5 +1,4 @@
-//! The API's edges: bodies that it cannot keep, replays that it cannot finish, and the first moment
-//! of a restart.
+//! The API's edges: bodies that it cannot keep, and the first moment of a restart.
 #![cfg(feature = "lab")]
 
 mod common;
@@ -9,10 +8,8 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
 
 use common::{Standing, signal};
-use cordon_stock::fresh;
 
 const SERVICE: &str = "name = 'roomy'\nsources = ['harness.c']\nmax_request_bytes = 8388608";
 const HARNESS: &str = "static volatile char table[8];
@@ -97,24 +94,5 @@ fn a_restarted_host_blocks_what_it_knew_from_its_first_answer() -> io::Result<()
     };
     let first = again.kill().and_then(|()| again.wait()).and(first)?;
     assert!(first.contains("\"block\""), "{first}");
-    Ok(())
-}
-
-#[test]
-fn a_real_fault_that_leads_to_exhaustion_is_blocked_and_mere_cost_is_not() -> io::Result<()> {
-    let dir = tempfile::tempdir()?;
-    let service = concat!(env!("CARGO_MANIFEST_DIR"), "/../../services/fresh");
-    std::os::unix::fs::symlink(service, dir.path().join("fresh"))?;
-    let fleet = Standing::up(dir, "--hosts 8 --service fresh");
-    let api = &fleet.api(0);
-    let blocks = |request: &[u8]| {
-        post(api, "fresh/check", request).map(|reply| reply.contains(r#":"block""#))
-    };
-    let (caught, decoy, costly) = (fresh::variant(1, 0), fresh::variant(2, 0), fresh::costly(0));
-    post(api, "fresh/detections", &caught)?;
-    let patience = Instant::now() + Duration::from_secs(120);
-    while !blocks(&caught)? && Instant::now() < patience {}
-    let all = [&decoy[..], &costly, &caught].concat();
-    assert_eq!([blocks(&all)?, blocks(&decoy)?, blocks(&costly)?], [true, false, false]);
     Ok(())
 }

@@ -60,6 +60,16 @@ fn a_worm_is_stopped_while_legitimate_traffic_flows() {
 }
 
 #[test]
+fn a_second_worm_is_listed_though_a_guard_reports_it_first() {
+    let result = play(
+        3,
+        r#"{ at = "0s", do = "outbreak", service = "keystore", bug = "long-value", reporters = 1 },
+           { at = "1s", do = "worm", service = "keystore", bug = "long-owner", doubling = "100ms", infected = 1, detectors = "90%" }"#,
+    );
+    assert_eq!(result["outbreaks"].as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn hosts_that_were_away_catch_up_through_a_rotation() {
     let result = play(
         5,

@@ -67,7 +67,7 @@ fn an_upgrade_never_reopens_a_bug_silently() {
 }
 
 #[test]
-fn a_request_over_budget_is_blocked_only_for_a_fault_that_was_not_lifted() {
+fn a_request_over_budget_is_blocked_only_by_a_signature() {
     run("crates/cordon/tests/transcripts/budget.md");
 }
 

@@ -30,7 +30,10 @@ pub struct Api {
 #[derive(Clone, Copy)]
 pub enum Endpoint {
     Detections,
+    /// As a real client calls it, so the guard may report what it is shown.
     Check,
+    /// A check that reports nothing.
+    Probe,
 }
 
 #[derive(Debug, Deserialize)]
@@ -95,6 +98,7 @@ impl Api {
         let path = match to {
             Endpoint::Detections => format!("/v1/services/{service}/detections"),
             Endpoint::Check => format!("/v1/services/{service}/check"),
+            Endpoint::Probe => format!("/v1/services/{service}/check?report=false"),
         };
         match self.call(host, Method::POST, &path, body).await {
             Ok(Some(response)) => understand(&response),
@@ -142,12 +146,17 @@ fn understand(response: &Response<Bytes>) -> Reply {
         status: Option<String>,
         verdict: Option<String>,
         entry: Option<u64>,
+        held: Option<bool>,
+        unchecked: Option<bool>,
     }
     let body: Body = serde_json::from_slice(response.body()).unwrap_or_default();
     let word = body.verdict.or(body.status).unwrap_or_default();
     match (response.status(), word.as_str(), body.entry) {
         (StatusCode::OK, "allow", _) => Reply::Allow,
-        (StatusCode::OK, "block", entry) => Reply::Block { entry: entry.unwrap_or(0) },
+        (StatusCode::OK, "block", entry) => {
+            let held = body.held.is_some() && body.unchecked.is_none();
+            Reply::Block { entry: entry.unwrap_or(0), held }
+        }
         (StatusCode::OK, "covered", Some(entry)) => Reply::Covered { entry },
         (StatusCode::ACCEPTED, "reported", _) => Reply::Reported,
         (StatusCode::UNPROCESSABLE_ENTITY, ..) => Reply::NotAnExploit,

@@ -287,6 +287,9 @@ pub enum Reply {
     /// By entry 0 if it is the service's policy, for a request that cannot be checked.
     Block {
         entry: u64,
+        /// The guard reported the request by itself, and waited for the signature.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        held: bool,
     },
     Other {
         status: u16,

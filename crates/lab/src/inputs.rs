@@ -97,6 +97,14 @@ impl Strain {
         }
     }
 
+    /// Every bug that any variant trips. A guard may report an unseen one by itself.
+    pub fn all_bugs(&self) -> Vec<String> {
+        let unseen =
+            if let Variants::Files { unseen, .. } = &self.variants { &unseen[..] } else { &[] };
+        let all: BTreeSet<_> = unseen.iter().flat_map(|it| &it.needs).chain(&self.bugs).collect();
+        all.into_iter().cloned().collect()
+    }
+
     /// `None` for a bug that has only one variant.
     pub fn unseen(&self, number: u64) -> Option<Input> {
         match &self.variants {
@@ -164,8 +172,8 @@ impl Inputs {
             bail!("there are no variants in {}; the service has {bugs:?}", folder.display());
         }
         seen.shuffle(rng);
-        let unseen = seen.split_off(seen.len().div_ceil(2));
         seen.par_iter_mut().for_each(|input| input.needs = it.trips(&input.bytes));
+        let unseen = seen.split_off(seen.len().div_ceil(2));
         if let Some(missed) = seen.iter().find(|input| input.needs.is_empty()) {
             eprintln!("warning: {} trips no bug in the sandbox, so none can stop it", missed.name);
         }
@@ -185,6 +193,12 @@ impl Inputs {
         let needs = it.trips(&stock.attack(bug, 0));
         let first = needs.first().cloned();
         Ok(it.strain(format!("fresh-{bug}"), needs, first, Variants::Fresh(stock, bug)))
+    }
+
+    /// The bugs that a guard reports by itself when it is shown this input.
+    pub fn reportable(&self, input: &Input) -> Vec<String> {
+        let outcome = self.0[input.service()].program.run(&input.bytes).unwrap_or_default();
+        outcome.reportable.iter().map(hex::encode).collect()
     }
 
     pub fn legit_count(&self, service: &str) -> usize {

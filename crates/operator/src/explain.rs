@@ -13,7 +13,8 @@ use crate::log::Line;
 
 #[derive(Serialize)]
 pub(crate) struct Explanation {
-    /// For a request: what a current host with no override answers.
+    /// For a request: what a current host with no override does. `hold` means that it would
+    /// report the request, and wait for the outcome.
     #[serde(skip_serializing_if = "Option::is_none")]
     verdict: Option<&'static str>,
     entries: Vec<Explained>,
@@ -56,11 +57,16 @@ impl Session {
             let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
             entries.push(Explained { faults, ..self.explained(index)? });
         }
-        let unchecked = outcome.may_hide_a_bug(|bug| build.revoked.contains_key(bug))
-            || (outcome.over_budget && program.blocks_unchecked());
+        let unchecked = outcome.over_budget && program.blocks_unchecked();
+        let enforces = !build.enforced.is_empty() && !service.observe_only;
         let blocks = entries.iter().any(|entry| entry.line.standing == Some("in_force"))
-            || (unchecked && !build.enforced.is_empty() && !service.observe_only);
-        let verdict = Some(if blocks { "block" } else { "allow" });
+            || (unchecked && enforces);
+        let holds = outcome.reportable.iter().any(|bug| entry(*bug).is_none()) && enforces;
+        let verdict = Some(match (blocks, holds) {
+            (true, _) => "block",
+            (false, true) => "hold",
+            (false, false) => "allow",
+        });
         Ok(Explanation { verdict, entries, uncertified: faults })
     }
 

@@ -125,6 +125,12 @@ impl Judge<'_> {
         (bugs.into_iter().collect(), echoes)
     }
 
+    pub fn reportable(&self, trips: &[Trip]) -> Vec<BugId> {
+        let all = trips.iter().zip(self.bugs_of(trips));
+        let serious = all.filter(|(trip, _)| !trip.is_short_read() && !self.tolerates(trip));
+        serious.map(|(_, bug)| bug).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
     /// What a trip would be named in another variant of its bug: a copy of the whole request may be a
     /// copy of a part (or the other way round) or the request itself, and a field may not lie.
     pub fn names(&self, trip: &Trip) -> impl Iterator<Item = Name> {

@@ -17,6 +17,8 @@ pub struct Outcome {
     /// Every distinct bug that the request tripped and that is not tolerated: sorted, and at most
     /// [`BUGS_MAX`](crate::BUGS_MAX).
     pub bugs: Vec<BugId>,
+    /// Those of `bugs` that the guard may report by itself: all but the short over-reads.
+    pub reportable: Vec<BugId>,
     /// What its faults would be named in other circumstances, such as alone. These need no
     /// signature; but one that has a signature blocks, or a decoy could lend a bug another name.
     pub echoes: Vec<BugId>,
@@ -33,8 +35,9 @@ impl Outcome {
     }
 
     fn judged(run: &Run, judge: &Judge) -> Outcome {
-        let (bugs, echoes) = judge.bugs(&judge.with_causes(run));
-        Outcome { bugs, echoes, ..Outcome::faultless(run) }
+        let trips = judge.with_causes(run);
+        let ((bugs, echoes), reportable) = (judge.bugs(&trips), judge.reportable(&trips));
+        Outcome { bugs, reportable, echoes, ..Outcome::faultless(run) }
     }
 
     /// A signature for any of these blocks the request. No guess counts against one whose bugs an
@@ -42,13 +45,6 @@ impl Outcome {
     pub fn names(&self, is_lifted: impl Fn(&BugId) -> bool) -> impl Iterator<Item = BugId> {
         let suspects = if self.bugs.iter().all(is_lifted) { &[][..] } else { &self.suspects };
         self.bugs.iter().chain(&self.echoes).chain(suspects).copied()
-    }
-
-    /// The request tripped a real fault and then could not be finished. What it would have tripped
-    /// next is unknown, so a service that is under attack blocks it, unless an operator has lifted
-    /// the signatures of all that it did trip.
-    pub fn may_hide_a_bug(&self, is_lifted: impl Fn(&BugId) -> bool) -> bool {
-        self.over_budget && !self.bugs.iter().all(is_lifted)
     }
 }
 
@@ -155,7 +151,6 @@ impl Program {
         let mut trips = judge.with_causes(&run);
         // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
-        // One that ran out is blocked already, unless its bugs are lifted, and then no guess counts.
         if run.guessed && run.finished {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, steps, attempt)?;

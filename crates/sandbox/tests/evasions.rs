@@ -66,13 +66,14 @@ fn a_stale_pointer_never_comes_back_to_life() {
 #[test]
 fn a_long_loop_runs_its_course_or_leaves_the_replay_unfinished() {
     assert!(blocks(&PROGRAM, &request(b'r', 0, 17), &request(b'l', 65_535, 17)));
-    assert!(outcome(&PROGRAM, &request(b'l', 1 << 20, 17)).may_hide_a_bug(|_| false));
+    let runaway = outcome(&PROGRAM, &request(b'l', 1 << 20, 17));
+    assert!(runaway.over_budget && !runaway.reportable.is_empty());
 }
 
 #[test]
 fn using_up_the_checks_before_the_second_guess_hides_nothing() {
     assert!(blocks(&PROGRAM, &request(b'r', 0, 17), &request(b'g', 1, 0)));
-    assert!(PROGRAM.screen(&request(b'g', 200_000, 0)).unwrap().may_hide_a_bug(|_| false));
+    assert!(PROGRAM.screen(&request(b'g', 200_000, 0)).unwrap().over_budget);
 }
 
 #[test]

@@ -204,10 +204,10 @@ fn what_the_sanitizer_lets_pass_is_not_reported() {
 #[test]
 fn running_out_of_budget_is_not_an_exploit_and_does_not_undo_one() {
     let endless = outcome(&PROGRAM, &record('w', ""));
-    assert!(endless.over_budget && endless.bugs.is_empty() && !endless.may_hide_a_bug(|_| false));
+    assert!(endless.over_budget && endless.bugs.is_empty());
     let both = outcome(&PROGRAM, &[record('a', [0; 9]), record('w', "")].concat());
     assert!(both.over_budget && both.bugs.len() == 1);
-    assert!(both.may_hide_a_bug(|_| false) && !both.may_hide_a_bug(|_| true));
+    assert!(both.reportable == both.bugs);
     assert!(matches!(PROGRAM.run(&[0; 65_537]), Err(Error::TooLarge { .. })));
 }
 

@@ -13,7 +13,9 @@ pub fn no_false_block(facts: &Facts, verdict: &mut Verdict) -> Legit {
     let mut legit = Legit::default();
     for (at, call) in facts.checks().filter(|(_, call)| call.purpose == Purpose::Legit) {
         legit.sent += 1;
-        if let (Reply::Block { entry }, true) = (&call.reply, facts.faults.correct(call.host, at)) {
+        if let (Reply::Block { entry, .. }, true) =
+            (&call.reply, facts.faults.correct(call.host, at))
+        {
             legit.blocked += 1;
             let text = format!("host {} blocked {} by entry {entry}", call.host, call.input);
             verdict.breach(Promise::NoFalseBlock, text);

@@ -42,7 +42,12 @@ impl<'a> Outbreak<'a> {
                     names.insert(*outbreak, (service.as_str(), bug.as_str()));
                 }
                 Record::Detection { call, needs } if facts.faults.correct(call.host, line.t) => {
-                    if let Purpose::Outbreak(id) = call.purpose {
+                    // A guard's own report can start the clocks. A later one is of a variant that
+                    // was blocked, so the fleet's immunity does not wait for its signature.
+                    let by_guard = matches!(call.reply, Reply::Block { .. });
+                    if let Purpose::Outbreak(id) = call.purpose
+                        && !(by_guard && catches.contains_key(&id))
+                    {
                         catches.entry(id).or_default().push(Catch { at: line.t, call, needs });
                     }
                 }

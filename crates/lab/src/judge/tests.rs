@@ -29,7 +29,7 @@ impl Story {
             let enforced = vec![(1, (1100 + 10 * Micros::from(host)) * MS)];
             story.at(9000, Record::Reading(Reading { enforced, last: true, ..reading(host) }));
         }
-        story.check(4000, 5, Purpose::Unseen(0), Reply::Block { entry: 1 });
+        story.check(4000, 5, Purpose::Unseen(0), Reply::Block { entry: 1, held: false });
         story.check(4000, 5, Purpose::Legit, Reply::Allow);
         story.at(20_000, Record::Finished {});
         story
@@ -324,8 +324,9 @@ fn catching_up_includes_a_signature_that_the_lab_had_not_heard_of_yet() {
 #[test]
 fn one_legitimate_request_blocked_is_a_breach() {
     let mut story = Story::new();
-    let outcome =
-        story.check(5000, 6, Purpose::Legit, Reply::Block { entry: 1 }).breaks(&[NoFalseBlock]);
+    let outcome = story
+        .check(5000, 6, Purpose::Legit, Reply::Block { entry: 1, held: false })
+        .breaks(&[NoFalseBlock]);
     assert_eq!((outcome.legit.sent, outcome.legit.blocked), (2, 1));
 }
 

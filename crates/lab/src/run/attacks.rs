@@ -75,13 +75,16 @@ impl Stage {
         let strain = &self.plan.strains[outbreak as usize];
         let deadline = self.now() + micros(over) + 2 * SECOND;
         let rng = &mut self.local_rng("probes", outbreak as usize);
-        let variant = strain.unseen(0).unwrap_or_else(|| strain.seen(0));
-        let purpose =
-            strain.unseen(0).map_or(Purpose::Outbreak(outbreak), |_| Purpose::Unseen(outbreak));
+        // A probe reports nothing, so the first reporter's signatures must be enough to block it.
+        let seen = strain.seen(0);
+        let (purpose, variant) = match strain.unseen(0).filter(|it| it.needs == seen.needs) {
+            Some(unseen) => (Purpose::Unseen(outbreak), unseen),
+            None => (Purpose::Outbreak(outbreak), seen),
+        };
         sweep(self.sample(PROBED_DURING, World::healthy, rng), async |host| {
             while self.now() < deadline && self.world.lock().healthy(host) {
                 tokio::time::sleep(PROBE_EVERY).await;
-                if let Reply::Block { .. } = self.check(host, purpose, &variant).await {
+                if let Reply::Block { .. } = self.peek(host, purpose, &variant).await {
                     break;
                 }
             }

@@ -170,7 +170,7 @@ impl Conductor {
         for outbreak in plan.outbreaks[step].clone() {
             let strain = &plan.strains[outbreak as usize];
             let (service, bug) = (strain.service.clone(), strain.name.clone());
-            truth(&service, &strain.bugs);
+            truth(&service, &strain.all_bugs());
             self.stage.record(Record::Outbreak { outbreak, service, bug, doubling_ms });
         }
         if !plan.spare_bugs[step].is_empty() {

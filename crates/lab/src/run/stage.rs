@@ -66,6 +66,11 @@ impl Stage {
         self.post(host, Endpoint::Check, purpose, input).await
     }
 
+    /// Asks a host's guard whether it has a signature for `input` already.
+    pub async fn peek(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
+        self.post(host, Endpoint::Probe, purpose, input).await
+    }
+
     /// Hands `input` to a host as a detector's catch.
     pub async fn detect(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
         self.post(host, Endpoint::Detections, purpose, input).await
@@ -76,8 +81,12 @@ impl Stage {
         let reply = self.fleet.api.post(host, input.service(), to, input.bytes.clone()).await;
         let (name, bytes, took_us) = (input.name.clone(), input.bytes.len(), self.now() - sent);
         let call = Call { host, purpose, input: name, bytes, took_us, reply: reply.clone() };
+        if let Reply::Block { held: true, .. } = reply {
+            let needs = self.inputs.reportable(input);
+            self.record_at(sent, Record::Detection { call: call.clone(), needs });
+        }
         let record = match to {
-            Endpoint::Check => Record::Check { call },
+            Endpoint::Check | Endpoint::Probe => Record::Check { call },
             Endpoint::Detections => Record::Detection { call, needs: input.needs.clone() },
         };
         self.record_at(sent, record);

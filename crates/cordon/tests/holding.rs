@@ -1,0 +1,191 @@
+//! The guard reports an uncertified fault by itself, and holds the request for the outcome.
+//!
+//! A test machine may be too slow for any one hold to end in time, so a held request may always be
+//! answered as unchecked. It must never be answered as clean.
+#![cfg(feature = "lab")]
+
+mod common;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use common::{Standing, signal};
+use serde_json::{Value, json};
+
+const SERVICE: &str = "name = 'store'\nsources = ['harness.c']\nmax_request_bytes = 64";
+/// One faulty routine overruns any of 64 buffers, so its variants have 64 names. Every request
+/// also reads as far past another buffer as it asks to, and `benign/` has no example of that.
+const HARNESS: &str = "
+#define FOUR(m, n) m(n) m(n + 1) m(n + 2) m(n + 3)
+#define SIXTEEN(m, n) FOUR(m, n) FOUR(m, n + 4) FOUR(m, n + 8) FOUR(m, n + 12)
+#define BUFFER(n) case n: { char buffer[8]; fill(buffer, data[1]); break; }
+static volatile char key[8];
+static void fill(volatile char *to, int count) { while (count--) *to++ = 1; }
+int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {
+    if (size < 3) return 0;
+    switch (data[0]) { SIXTEEN(BUFFER, 0) SIXTEEN(BUFFER, 16) SIXTEEN(BUFFER, 32) SIXTEEN(BUFFER, 48) }
+    return key[7 + data[2]] & 0;
+}";
+const HELD_MAX: u64 = 256;
+
+fn overflow(buffer: u8) -> [u8; 3] {
+    [buffer, 9, 0]
+}
+
+fn over_read(bytes: u8) -> [u8; 3] {
+    [0, 8, bytes]
+}
+
+/// A fleet of eight in which buffer 0's overflow has been detected and certified.
+struct Fleet {
+    standing: Standing,
+    members: Vec<usize>,
+    /// A host without a seat, which gets the requests.
+    host: usize,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir_all(dir.path().join("store/benign")).unwrap();
+        for (name, text) in [("service.toml", SERVICE), ("harness.c", HARNESS), ("benign/a", "")] {
+            fs::write(dir.path().join("store").join(name), text).unwrap();
+        }
+        let standing = Standing::up(dir, "--hosts 8 --service store");
+        let mut fleet = Self { standing, members: Vec::new(), host: 0 };
+        fleet.members = serde_json::from_value(fleet.status()["committee"].take()).unwrap();
+        fleet.host = (0..8).find(|host| !fleet.members.contains(host)).unwrap();
+        assert_eq!(fleet.check(&overflow(0)), json!({"verdict": "allow"}));
+        fleet.post("detections", &overflow(0));
+        fleet.operate("status --wait 1");
+        fleet
+    }
+
+    fn operate(&self, command: &str) {
+        let output = self.standing.run(&format!("{command} --config fleet/operator.toml"));
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    fn config(&self) -> String {
+        let command = self.standing.command(self.host);
+        let mut arguments = command.get_args().skip_while(|argument| *argument != "--config");
+        arguments.nth(1).unwrap().to_str().unwrap().to_owned()
+    }
+
+    fn send(&self, call: &str, body: &[u8]) -> UnixStream {
+        let mut api = UnixStream::connect(self.standing.api(self.host)).unwrap();
+        let head = format!("Host: x\r\nConnection: close\r\nContent-Length: {}", body.len());
+        let head = format!("{call} HTTP/1.1\r\n{head}\r\n\r\n");
+        api.write_all(&[head.as_bytes(), body].concat()).unwrap();
+        api
+    }
+
+    fn status(&self) -> Value {
+        receive(self.send("GET /v1/status", &[])).parse().unwrap()
+    }
+
+    fn post(&self, call: &str, body: &[u8]) -> Value {
+        receive(self.send(&format!("POST /v1/services/store/{call}"), body)).parse().unwrap()
+    }
+
+    fn check(&self, request: &[u8]) -> Value {
+        self.post("check", request)
+    }
+
+    fn look(&self, request: &[u8]) -> Value {
+        self.post("check?report=false", request)
+    }
+
+    /// Sends a request that must be held, and waits for its signature. Says if that came in time.
+    fn is_held_and_blocked(&self, request: &[u8]) -> bool {
+        let reply = self.check(request);
+        assert!(
+            reply["held"] == true && (reply["verdict"] == "block" || reply["unchecked"] == true)
+        );
+        eventually(|| self.look(request)["entry"].is_number());
+        reply["verdict"] == "block"
+    }
+}
+
+fn receive(mut api: UnixStream) -> String {
+    let mut reply = String::new();
+    api.read_to_string(&mut reply).unwrap();
+    reply.split_once("\r\n\r\n").unwrap().1.to_owned()
+}
+
+fn eventually(mut done: impl FnMut() -> bool) {
+    let since = Instant::now();
+    while !done() {
+        assert!(since.elapsed() < Duration::from_secs(120));
+    }
+}
+
+#[test]
+fn a_variant_with_another_name_is_certified_and_a_short_over_read_is_left_alone() {
+    let (fleet, allow) = (Fleet::new(), json!({"verdict": "allow"}));
+    assert_eq!(fleet.look(&overflow(1)), allow);
+    assert_eq!([1, 16].map(|bytes| fleet.check(&over_read(bytes))), [allow.clone(), allow.clone()]);
+    // An attacker cannot get the over-read certified by sending it along with a real bug.
+    fleet.is_held_and_blocked(&[2, 9, 1]);
+    assert!((3..64).any(|buffer| fleet.is_held_and_blocked(&overflow(buffer))));
+    assert_eq!([fleet.look(&overflow(1)), fleet.check(&over_read(1))], [allow.clone(), allow]);
+    fleet.is_held_and_blocked(&over_read(17));
+    fleet.operate("audit");
+}
+
+#[test]
+fn what_an_operator_lets_pass_is_neither_reported_nor_held() {
+    let (fleet, allow) = (Fleet::new(), json!({"verdict": "allow"}));
+    fleet.is_held_and_blocked(&overflow(1));
+    fleet.operate("status --wait 2");
+    fleet.operate("revoke 2");
+    fleet.operate("observe store on");
+    fleet.operate("status --wait 4");
+    assert_eq!(fleet.check(&overflow(2)), allow);
+    fleet.operate("observe store off");
+    fleet.operate("status --wait 5");
+    assert_eq!(fleet.check(&overflow(1)), allow);
+
+    let config = fleet.config();
+    fleet.standing.run(&format!("override --config {config} --service store"));
+    assert_eq!(fleet.check(&overflow(2)), allow);
+    fleet.standing.run(&format!("override --config {config} --clear --entry 1"));
+    assert_eq!(fleet.check(&overflow(0)), json!({"verdict": "allow", "would_block": 1}));
+    fleet.is_held_and_blocked(&overflow(3));
+
+    fs::write(&config, format!("hold = false\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+    let api = fleet.standing.api(fleet.host);
+    signal("TERM", &fleet.standing.host(fleet.host)["pid"]);
+    eventually(|| !api.exists());
+    let mut again = fleet.standing.command(fleet.host).stderr(Stdio::null()).spawn().unwrap();
+    eventually(|| UnixStream::connect(&api).is_ok() && fleet.status()["ready"] == true);
+    assert_eq!([fleet.check(&overflow(2)), fleet.look(&overflow(2))], [allow.clone(), allow]);
+    again.kill().and_then(|()| again.wait()).unwrap();
+}
+
+#[test]
+fn with_no_quorum_a_bounded_number_wait_and_all_are_unchecked() {
+    let fleet = Fleet::new();
+    let signal_two = |name| {
+        fleet.members[..2].iter().for_each(|id| signal(name, &fleet.standing.host(*id)["pid"]));
+    };
+    signal_two("STOP");
+    let since = Instant::now();
+    let send = |_| fleet.send("POST /v1/services/store/check", &overflow(1));
+    let waiting: Vec<_> = (0..2 * HELD_MAX + 50).map(send).collect();
+    assert_eq!(fleet.check(&over_read(0)), json!({"verdict": "allow"}));
+    for reply in waiting.into_iter().map(receive) {
+        assert_eq!(reply, r#"{"held":true,"unchecked":true,"verdict":"allow"}"#);
+    }
+    // Each of these kept a place for a whole second.
+    let metrics = receive(fleet.send("GET /metrics", &[]));
+    let timed_out = metrics
+        .lines()
+        .find_map(|it| it.strip_prefix(r#"cordon_holds_total{outcome="timed_out"} "#));
+    assert!(timed_out.unwrap().parse::<u64>().unwrap() <= HELD_MAX * since.elapsed().as_secs());
+    signal_two("CONT");
+    eventually(|| fleet.look(&overflow(1))["verdict"] == "block");
+}
