@@ -78,11 +78,17 @@ impl Agent {
     pub fn check(&self, service: &str, request: &Body) -> Checked {
         // Read first: a host that becomes ready during the replay may have learned more.
         let ready = self.is_ready();
+        let build = || self.guard.target(service).map(|target| target.build);
+        let before = build();
         let replay = self.guard.replay(&self.programs, service, request);
         // Read before the verdict, so that a signature which arrives in between is not missed.
         let open = |replay: &Replay| !self.guard.uncertified(service, replay).is_empty();
         let open = ready && replay.as_ref().is_ok_and(open);
         let verdict = replay.as_ref().map_or_else(|it| *it, |it| self.guard.judge(service, it));
+        if build() != before {
+            // An upgrade came during the replay, and the old build's signatures are gone.
+            return self.check(service, request);
+        }
         let verdict = match verdict {
             Verdict::Block(_) | Verdict::Unchecked { block: true } => verdict,
             _ if ready => verdict,
