@@ -248,3 +248,14 @@ Not yet read by anyone else. No limit or seed changed.
 | The lab counts the bugs of unseen variants as let loose | A guard may now get one certified. A signature for any other bug still breaks `certified` |
 | A guard's own report starts an outbreak's clocks, if it is the first | A second worm in one service may never meet a detector |
 | `a_real_fault_that_leads_to_exhaustion...` is folded into `budget.md` | The same request is now blocked by a certificate for its first fault. Without a report it is `unchecked`, which is **looser** than before |
+
+## The proxy as the last hop
+
+Not yet read by a second reader.
+
+| Change | Why |
+|---|---|
+| `front.md` puts HAProxy in front of the proxy, and no longer starts `cordon spoe` | That command is gone. The same requests go to the same four ports, with padded and smuggled attacks added |
+| `front.md` expects 200 from HAProxy for a large upload, and has a 17 MB request follow the fail setting | It used to expect 503 at 200 KB from HAProxy, and that the proxy passed the request unchecked although failing closed. That was the defect |
+| `front.md` pipelines to a real HTTP server, and not to an echo | The proxy now waits for each response. The test also checks digests, and that no request comes early |
+| The fuzz target `spoe` is replaced by `response` | The first decoder is gone, and the second is new |

@@ -1,5 +1,7 @@
 # In front of a server: separate processes, raw bytes, and an override that is a file
 
+HAProxy's filter, `cordon spoe`, has since been removed: see [padding.md](padding.md).
+
 **Inside the agent, or beside it?** The proxy, HAProxy's filter and the detectors' feeds could all call the
 guard directly. But the agent holds keys and votes, and these parse strangers' bytes and read other users'
 files. What it costs to keep them out is one call of the API, so that was measured, with

@@ -12,10 +12,16 @@
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 
 static int is_whole(const char *request, size_t size) {
-    const char *body = strstr(request, "\r\n\r\n"), *length = strcasestr(request, "\ncontent-length:");
-    if (!body) return 0;
-    if (strcasestr(request, "\ntransfer-encoding:")) return strstr(body, "\r\n0\r\n\r\n") != NULL;
-    return request + size - (body + 4) >= (length ? atol(length + 16) : 0);
+    const char *end = request + size, *at = memmem(request, size, "\r\n\r\n", 4);
+    if (!at) return 0;
+    char *head = strndup(request, at - request), *length = strcasestr(head, "\ncontent-length:");
+    int is_chunked = strcasestr(head, "\ntransfer-encoding:") != NULL;
+    size_t bytes = length ? strtoul(length + 16, NULL, 10) : 0;
+    free(head);
+    if (!is_chunked) return (size_t)(end - at) - 4 >= bytes;
+    for (at += 4; (bytes = strtoul(at, NULL, 16)); at += bytes + 3)
+        if (bytes > size || !(at = memchr(at, '\n', end - at)) || (size_t)(end - at) < bytes + 3) return 0;
+    return memmem(at, end - at, "\r\n\r\n", 4) != NULL;
 }
 
 int main(int argc, char **argv) {
@@ -26,7 +32,7 @@ int main(int argc, char **argv) {
     if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 128)) return perror("listen"), 1;
     signal(SIGPIPE, SIG_IGN);
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
-        static char request[1 << 20];
+        static char request[32 << 20];
         ssize_t size = 0, got;
         while ((got = read(client, request + size, sizeof request - 1 - size)) > 0) {
             request[size += got] = 0;

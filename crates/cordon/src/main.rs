@@ -29,7 +29,7 @@ enum Command {
     /// Make this host's guard let something pass, with no quorum. Prints what is in force
     Override(local::Override),
     #[command(flatten)]
-    Front(cordon_front::Command),
+    Front(Box<cordon_front::Command>),
     /// Print a shell's completions
     Completions { shell: clap_complete::Shell },
     /// Write the manual's pages into a folder
@@ -80,7 +80,7 @@ fn run(command: Command) -> Result<()> {
         Command::Override(command) => command.run(),
         Command::Front(command) => {
             cordon_agent::start_logging();
-            cordon_front::run(command)
+            cordon_front::run(*command)
         }
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -62,6 +62,11 @@ fn the_proxy_and_haproxy_guard_a_native_server() {
 }
 
 #[test]
+fn nginx_guards_an_application_with_tls_http2_and_bodies() {
+    run("crates/cordon/tests/transcripts/nginx.md");
+}
+
+#[test]
 fn an_upgrade_never_reopens_a_bug_silently() {
     run("crates/cordon/tests/transcripts/upgrade.md");
 }

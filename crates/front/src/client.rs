@@ -1,31 +1,118 @@
 //! A client of the host's API, which keeps its connections open.
 
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
-/// Far fewer than the agent takes, so that its other clients still get in.
-const CONNECTIONS_MAX: usize = 32;
+use crate::lock;
+use crate::spool::Contents;
+
+/// More than the requests that the agent holds for the committee, so that those delay no others,
+/// and far fewer than it takes in all, so that its other clients still get in.
+const CONNECTIONS_MAX: usize = 320;
+/// Large requests wait their turn here, so that they cannot take every connection.
+const LARGE_CALLS_MAX: usize = 8;
+const SMALL_BYTES_MAX: u64 = 256 << 10;
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
+const LARGE_CALL_PATIENCE: Duration = Duration::from_secs(30);
 const CALL_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A name that is safe to put in a URL, so that it cannot steer a call to another part of the API.
+#[derive(Clone)]
+pub(crate) struct ServiceName(String);
+
+impl ServiceName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for ServiceName {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        cordon_sandbox::Config::check_name(name).map(|()| Self(name.to_owned()))
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Allow,
     Block,
-    /// The agent is down, slow or catching up, or does not know the service.
-    Unavailable,
+    Unchecked(Unchecked),
+}
+
+/// Why a request could not be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Unchecked {
+    /// The agent is down, or did not answer in time.
+    NoAnswer,
+    CatchingUp,
+    UnknownService,
+    /// The guard reached no verdict: the request is too large for it, or over budget.
+    NoVerdict,
+    /// Only the body is checked, and it is compressed.
+    Compressed,
+    /// The connection has switched from HTTP to another protocol.
+    Tunnel,
+}
+
+impl Unchecked {
+    pub const ALL: [Self; 6] = [
+        Self::NoAnswer,
+        Self::CatchingUp,
+        Self::UnknownService,
+        Self::NoVerdict,
+        Self::Compressed,
+        Self::Tunnel,
+    ];
+
+    /// Its label in the log and the metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NoAnswer => "no_answer",
+            Self::CatchingUp => "catching_up",
+            Self::UnknownService => "unknown_service",
+            Self::NoVerdict => "no_verdict",
+            Self::Compressed => "compressed",
+            Self::Tunnel => "tunnel",
+        }
+    }
+}
+
+/// The fields of the agent's replies that decide what a client does.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Reply {
+    verdict: String,
+    unchecked: bool,
+    status: String,
+}
+
+impl Reply {
+    fn verdict(&self) -> Verdict {
+        match (self.verdict.as_str(), self.status.as_str()) {
+            ("block", _) => Verdict::Block,
+            ("allow", _) if !self.unchecked => Verdict::Allow,
+            (_, "catching_up") => Verdict::Unchecked(Unchecked::CatchingUp),
+            (_, "unknown_service") => Verdict::Unchecked(Unchecked::UnknownService),
+            _ => Verdict::Unchecked(Unchecked::NoVerdict),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -38,8 +125,9 @@ pub(crate) struct Client {
 }
 
 struct Pool {
-    idle: Mutex<Vec<SendRequest<Full<Bytes>>>>,
+    idle: Mutex<Vec<SendRequest<Contents>>>,
     places: Semaphore,
+    large: Semaphore,
     /// So that an outage is logged once, and not for each request.
     failing: AtomicBool,
 }
@@ -49,30 +137,26 @@ impl Default for Pool {
         Self {
             idle: Mutex::default(),
             places: Semaphore::new(CONNECTIONS_MAX),
+            large: Semaphore::new(LARGE_CALLS_MAX),
             failing: false.into(),
         }
     }
 }
 
 impl Client {
-    pub async fn check(&self, service: &str, request: Bytes) -> Verdict {
-        let path = format!("/v1/services/{service}/check");
-        let answer = self.post(&path, request, CHECK_PATIENCE).await;
-        let verdict = answer.and_then(|(_, reply)| match reply["verdict"].as_str() {
-            Some("allow") => Ok(Verdict::Allow),
-            Some("block") => Ok(Verdict::Block),
-            _ => bail!("the agent says {reply}"),
-        });
-        self.note(verdict).unwrap_or(Verdict::Unavailable)
+    pub async fn check(&self, service: &ServiceName, request: Contents) -> Verdict {
+        let path = format!("/v1/services/{}/check", service.0);
+        let answer = self.post::<Reply>(&path, request, CHECK_PATIENCE).await;
+        self.note(answer).map_or(Verdict::Unchecked(Unchecked::NoAnswer), |(_, it)| it.verdict())
     }
 
     /// The agent's last word on this input. `None` if it should be sent again.
-    pub async fn detect(&self, service: &str, input: Bytes) -> Option<String> {
-        let path = format!("/v1/services/{service}/detections");
-        let answer = self.post(&path, input, CALL_PATIENCE).await;
+    pub async fn detect(&self, service: &ServiceName, input: Bytes) -> Option<String> {
+        let path = format!("/v1/services/{}/detections", service.0);
+        let answer = self.post::<Reply>(&path, input.into(), CALL_PATIENCE).await;
         self.note(answer.and_then(|(status, reply)| match status.as_u16() {
-            200 | 202 | 413 | 422 => Ok(reply["status"].as_str().unwrap_or_default().to_owned()),
-            _ => bail!("the agent says {reply}"),
+            200 | 202 | 413 | 422 => Ok(reply.status),
+            _ => bail!("the agent says {status}: {}", reply.status),
         }))
     }
 
@@ -85,20 +169,22 @@ impl Client {
         outcome.ok()
     }
 
-    async fn post(
+    async fn post<T: DeserializeOwned>(
         &self,
         path: &str,
-        body: Bytes,
+        body: Contents,
         patience: Duration,
-    ) -> Result<(StatusCode, Value)> {
+    ) -> Result<(StatusCode, T)> {
+        let is_large = body.bytes_left() > SMALL_BYTES_MAX;
+        let patience = if is_large { LARGE_CALL_PATIENCE } else { patience };
         let call = async {
-            let request =
-                Request::post(path).header(header::HOST, "cordon").body(Full::new(body))?;
+            let request = Request::post(path).header(header::HOST, "cordon").body(body)?;
+            let _turn = if is_large { Some(self.pool.large.acquire().await?) } else { None };
             let _place = self.pool.places.acquire().await?;
             let mut connection = self.connection().await?;
             let (head, body) = connection.send_request(request).await?.into_parts();
             let reply = serde_json::from_slice(&body.collect().await?.to_bytes())?;
-            self.pool.idle.lock().expect("a panic aborts").push(connection);
+            lock(&self.pool.idle).push(connection);
             anyhow::Ok((head.status, reply))
         };
         let answer =
@@ -107,8 +193,8 @@ impl Client {
             .with_context(|| format!("no answer at {}; is the agent running?", self.api.display()))
     }
 
-    async fn connection(&self) -> Result<SendRequest<Full<Bytes>>> {
-        let take = || self.pool.idle.lock().expect("a panic aborts").pop();
+    async fn connection(&self) -> Result<SendRequest<Contents>> {
+        let take = || lock(&self.pool.idle).pop();
         while let Some(mut idle) = take() {
             if idle.ready().await.is_ok() {
                 return Ok(idle);
@@ -124,7 +210,8 @@ impl Client {
 /// Has the agent read its local override again, and returns what is now in force.
 pub fn reload(api: &Path) -> Result<Value> {
     let client = Client { api: api.to_owned(), pool: Pool::default() };
-    let (status, reply) = crate::block_on(client.post("/v1/reload", Bytes::new(), CALL_PATIENCE))?;
+    let call = client.post::<Value>("/v1/reload", Contents::default(), CALL_PATIENCE);
+    let (status, reply) = crate::block_on(call)?;
     ensure!(status.is_success(), "the agent says {reply}");
     Ok(reply)
 }

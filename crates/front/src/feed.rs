@@ -15,7 +15,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::Deserialize;
 
-use crate::client::Client;
+use crate::client::{Client, ServiceName};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -26,7 +26,7 @@ const BYTES_MAX: u64 = 32 << 20;
 #[command(group = clap::ArgGroup::new("feed").required(true).args(["crashes", "eve"]))]
 pub struct Watch {
     /// The enrolled service that the inputs are for
-    service: String,
+    service: ServiceName,
     /// libFuzzer's artifact folder, or AFL++'s output folder
     #[arg(long, value_name = "DIR")]
     crashes: Option<PathBuf>,

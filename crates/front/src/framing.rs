@@ -1,12 +1,19 @@
-//! Where one request ends and the next begins.
+//! Reads one request from a client, and no further than its end.
 //!
 //! The bugs that matter are in parsers, so nothing is tidied: the server gets exactly the bytes
 //! that were checked. For the same reason a request whose end is in doubt is refused.
 
-use bytes::Bytes;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use std::time::Duration;
 
-const HEADERS_MAX: usize = 256;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::connections::Place;
+use crate::http::{Delimiter, HEAD_BYTES_MAX, RequestHead};
+use crate::refusal::Refusal;
+use crate::spool::{Contents, Spool};
+
+/// How long a client may stall in the middle of a request, or of reading a reply.
+pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Framing {
@@ -20,197 +27,191 @@ pub enum Framing {
     Connection,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    Malformed,
-    TooLarge,
-    TooSlow,
-    Blocked,
-    Unavailable,
-    NoServer,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub struct Request {
-    /// For the server.
-    pub raw: Bytes,
-    /// For the guard.
-    pub checked: Bytes,
-}
-
-struct Reader<'a, R> {
-    from: &'a mut R,
-    raw: Vec<u8>,
-    bytes_max: usize,
+pub struct Request<'a> {
+    /// Every byte of it, which is what the server gets.
+    pub raw: Spool<'a>,
+    /// Its body with the chunks joined, if that is what the guard is to check.
+    pub(crate) body: Option<Spool<'a>>,
+    pub(crate) head: Option<RequestHead>,
 }
 
 impl Framing {
-    pub async fn read(
-        self,
-        from: &mut (impl AsyncBufRead + AsyncWrite + Unpin),
-        bytes_max: usize,
-    ) -> Result<Request, Refusal> {
-        let mut reader = Reader { from, raw: Vec::new(), bytes_max };
-        let body = match self {
-            Self::Http | Self::HttpBody => Some(reader.http().await?),
-            Self::Line => reader.line().await.map(|_| None)?,
-            Self::Connection => reader.up_to(usize::MAX).await.map(|_| None)?,
-        };
-        let raw = Bytes::from(reader.raw);
-        let checked = body.filter(|_| self == Self::HttpBody).map_or(raw.clone(), Bytes::from);
-        Ok(Request { raw, checked })
+    pub(crate) fn is_http(self) -> bool {
+        matches!(self, Self::Http | Self::HttpBody)
     }
 
-    /// What the client is told before the connection is closed. Other protocols have no words.
-    pub fn answer(self, refusal: Refusal) -> String {
-        let status = match refusal {
-            _ if matches!(self, Self::Line | Self::Connection) => return String::new(),
-            Refusal::Malformed => "400 Bad Request",
-            Refusal::Blocked => "403 Forbidden",
-            Refusal::TooSlow => "408 Request Timeout",
-            Refusal::TooLarge => "413 Content Too Large",
-            Refusal::NoServer => "502 Bad Gateway",
-            Refusal::Unavailable => "503 Service Unavailable",
-        };
-        format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+    /// `to` is only for `100 Continue`.
+    pub async fn read<'a>(
+        self,
+        from: &mut (impl AsyncBufRead + Unpin),
+        to: &mut (impl AsyncWrite + Unpin),
+        place: &'a Place,
+        bytes_max: u64,
+    ) -> Result<Request<'a>, Refusal> {
+        let body = (self == Self::HttpBody).then(|| Spool::new(place, bytes_max));
+        let mut request = Request { raw: Spool::new(place, bytes_max), body, head: None };
+        match self {
+            Self::Http | Self::HttpBody => request.read_http(from, to).await?,
+            Self::Line => request.read_through(from, Some(b'\n')).await?,
+            Self::Connection => request.read_through(from, None).await?,
+        }
+        Ok(request)
     }
 }
 
-impl<R: AsyncBufRead + AsyncWrite + Unpin> Reader<'_, R> {
-    /// One byte more than may still come, so that too much is seen as such.
-    fn room(&self) -> u64 {
-        (self.bytes_max - self.raw.len()) as u64 + 1
-    }
-
-    fn last(&self, read: std::io::Result<usize>) -> Result<&[u8], Refusal> {
-        match read {
-            _ if self.raw.len() > self.bytes_max => Err(Refusal::TooLarge),
-            Ok(bytes) => Ok(&self.raw[self.raw.len() - bytes..]),
-            Err(_) => Err(Refusal::Malformed),
+impl Request<'_> {
+    /// What the guard checks. `None` if the application will parse other bytes than these.
+    pub(crate) fn checked(&self) -> Option<Contents> {
+        match (&self.body, &self.head) {
+            (Some(body), Some(head)) if head.is_encoded && body.len() > 0 => None,
+            (Some(body), _) => Some(body.contents()),
+            (None, _) => Some(self.raw.contents()),
         }
     }
 
-    async fn line(&mut self) -> Result<&[u8], Refusal> {
-        let room = self.room();
-        let read = self.from.take(room).read_until(b'\n', &mut self.raw).await;
-        self.last(read)
-            .and_then(|line| if line.is_empty() { Err(Refusal::Malformed) } else { Ok(line) })
+    /// Reads up to and including the byte `last`, or to the end of the stream.
+    async fn read_through(
+        &mut self,
+        from: &mut (impl AsyncBufRead + Unpin),
+        last: Option<u8>,
+    ) -> Result<(), Refusal> {
+        loop {
+            let input = next_bytes(from).await?;
+            let end = last.and_then(|last| input.iter().position(|&byte| byte == last));
+            let length = end.map_or(input.len(), |end| end + 1);
+            self.raw.append(&input[..length])?;
+            from.consume(length);
+            if end.is_some() || length == 0 {
+                return Ok(());
+            }
+        }
     }
 
-    async fn up_to(&mut self, bytes: usize) -> Result<&[u8], Refusal> {
-        let limit = self.room().min(bytes as u64);
-        let read = self.from.take(limit).read_to_end(&mut self.raw).await;
-        self.last(read)
-    }
-
-    async fn exactly(&mut self, bytes: u64) -> Result<&[u8], Refusal> {
-        if bytes >= self.room() {
+    async fn read_http(
+        &mut self,
+        from: &mut (impl AsyncBufRead + Unpin),
+        to: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<(), Refusal> {
+        self.read_part(from, Delimiter::HEAD, HEAD_BYTES_MAX as u64).await?;
+        let head = self.raw.contents().joined().map_err(|_| Refusal::NoRoom)?;
+        let head = RequestHead::parse(&{ head }).ok_or(Refusal::Malformed)?;
+        if matches!(head.body, Delimiter::Sized(bytes) if bytes > self.raw.room()) {
             return Err(Refusal::TooLarge);
         }
-        let read = self.up_to(bytes as usize).await?;
-        if read.len() as u64 == bytes { Ok(read) } else { Err(Refusal::Malformed) }
+        if head.expects_continue && head.body != Delimiter::Done {
+            to.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.ok();
+        }
+        self.read_part(from, head.body, u64::MAX).await?;
+        self.head = Some(head);
+        Ok(())
     }
 
-    async fn through_blank_line(&mut self) -> Result<(), Refusal> {
-        loop {
-            match self.line().await? {
-                b"\r\n" => return Ok(()),
-                line if line.ends_with(b"\r\n") => {}
-                _ => return Err(Refusal::Malformed),
+    /// Reads a head or a body.
+    async fn read_part(
+        &mut self,
+        from: &mut (impl AsyncBufRead + Unpin),
+        mut delimiter: Delimiter,
+        bytes_max: u64,
+    ) -> Result<(), Refusal> {
+        while delimiter != Delimiter::Done {
+            let taken = delimiter.advance(next_bytes(from).await?);
+            let taken = taken.ok().filter(|taken| !taken.bytes.is_empty());
+            let taken = taken.ok_or(Refusal::Malformed)?;
+            self.raw.append(taken.bytes)?;
+            if self.raw.len() > bytes_max {
+                return Err(Refusal::TooLarge);
             }
-        }
-    }
-
-    /// Returns the body.
-    async fn http(&mut self) -> Result<Vec<u8>, Refusal> {
-        self.line().await?;
-        self.through_blank_line().await?;
-        let (length, waits) = body_length(&self.raw).ok_or(Refusal::Malformed)?;
-        if waits {
-            self.from.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.ok();
-        }
-        if let Some(length) = length {
-            return Ok(self.exactly(length).await?.to_vec());
-        }
-        let mut body = Vec::new();
-        loop {
-            let line = self.line().await?;
-            match httparse::parse_chunk_size(line) {
-                Ok(httparse::Status::Complete(_)) if !line[0].is_ascii_hexdigit() => break,
-                Ok(httparse::Status::Complete((_, 0))) => {
-                    return self.through_blank_line().await.map(|()| body);
-                }
-                Ok(httparse::Status::Complete((_, size))) => body.extend(self.exactly(size).await?),
-                _ => break,
+            if let Some(body) = self.body.as_mut().filter(|_| taken.is_content) {
+                body.append(taken.bytes)?;
             }
-            if self.line().await? != b"\r\n" {
-                break;
-            }
+            let length = taken.bytes.len();
+            from.consume(length);
         }
-        Err(Refusal::Malformed)
+        Ok(())
     }
 }
 
-/// The body's length, unless it is chunked, and whether the client waits for `100 Continue`.
-fn body_length(head: &[u8]) -> Option<(Option<u64>, bool)> {
-    let mut headers = vec![httparse::EMPTY_HEADER; HEADERS_MAX];
-    let mut request = httparse::Request::new(&mut headers);
-    request.parse(head).ok().filter(|parsed| *parsed == httparse::Status::Complete(head.len()))?;
-    let values = |name: &str| -> Vec<&[u8]> {
-        let named = request.headers.iter().filter(|header| header.name.eq_ignore_ascii_case(name));
-        named.map(|header| header.value).collect()
-    };
-    let length = match (&values("content-length")[..], &values("transfer-encoding")[..]) {
-        ([], []) => Some(0),
-        ([digits], []) if digits.iter().all(u8::is_ascii_digit) => {
-            Some(str::from_utf8(digits).ok()?.parse().ok()?)
-        }
-        ([], [coding]) if coding.eq_ignore_ascii_case(b"chunked") => None,
-        _ => return None,
-    };
-    Some((length, values("expect").iter().any(|value| value.eq_ignore_ascii_case(b"100-continue"))))
+/// Empty at the end of the stream.
+async fn next_bytes(from: &mut (impl AsyncBufRead + Unpin)) -> Result<&[u8], Refusal> {
+    let read = tokio::time::timeout(CLIENT_PATIENCE, from.fill_buf()).await;
+    read.map_err(|_| Refusal::TooSlow)?.map_err(|_| Refusal::Malformed)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use tokio::io::{BufReader, sink};
 
-    async fn read(framing: Framing, sent: &str) -> Result<(String, String), Refusal> {
-        let request =
-            framing.read(&mut tokio::io::join(sent.as_bytes(), tokio::io::sink()), 100).await?;
-        let text = |bytes: Bytes| String::from_utf8(bytes.into()).unwrap();
-        Ok((text(request.raw), text(request.checked)))
+    use super::*;
+    use crate::Connections;
+
+    /// What the server and the guard get. It must not depend on how the bytes are cut into pieces.
+    async fn read(framing: Framing, sent: &str) -> Result<(String, Option<String>), Refusal> {
+        let place = Connections::new(1, 0).admit([10, 0, 0, 1].into()).unwrap();
+        let text = |held: Contents| String::from_utf8(held.joined().unwrap().into()).unwrap();
+        let mut outcomes = Vec::new();
+        for piece_bytes in [1, 7, 1000] {
+            let mut from = BufReader::with_capacity(piece_bytes, sent.as_bytes());
+            let request = framing.read(&mut from, &mut sink(), &place, 100).await;
+            outcomes.push(request.map(|it| (text(it.raw.contents()), it.checked().map(text))));
+        }
+        outcomes.dedup();
+        assert_eq!(outcomes.len(), 1, "{sent:?}");
+        outcomes.remove(0)
     }
 
     #[tokio::test]
     async fn a_request_is_passed_on_untouched_and_no_further_than_its_end() {
         let sized = "POST / HTTP/1.1\r\ncontent-LENGTH:  2\r\n\r\nhi";
-        let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nh\r\n1\r\ni\r\n0\r\nA: b\r\n\r\n";
+        let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;x=y\r\nh\r\n01\r\ni\r\n0\r\nA: b\r\n\r\n";
         for raw in [sized, chunked] {
             let sent = format!("{raw}GET /next");
-            assert_eq!(read(Framing::Http, &sent).await, Ok((raw.into(), raw.into())));
-            assert_eq!(read(Framing::HttpBody, &sent).await, Ok((raw.into(), "hi".into())));
+            assert_eq!(read(Framing::Http, &sent).await, Ok((raw.into(), Some(raw.into()))));
+            assert_eq!(read(Framing::HttpBody, &sent).await, Ok((raw.into(), Some("hi".into()))));
         }
-        assert_eq!(read(Framing::Line, "a\nb\n").await.unwrap().1, "a\n");
-        assert_eq!(read(Framing::Connection, "a\nb").await.unwrap().1, "a\nb");
+        assert_eq!(read(Framing::Line, "a\nb\n").await.unwrap().0, "a\n");
+        assert_eq!(read(Framing::Connection, "a\nb").await.unwrap().0, "a\nb");
+    }
+
+    #[tokio::test]
+    async fn a_compressed_body_is_not_taken_for_what_the_application_parses() {
+        let sent = "POST / HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 2\r\n\r\nhi";
+        assert_eq!(read(Framing::HttpBody, sent).await, Ok((sent.into(), None)));
+        assert_eq!(read(Framing::Http, sent).await, Ok((sent.into(), Some(sent.into()))));
     }
 
     #[tokio::test]
     async fn a_request_whose_end_is_in_doubt_is_refused() {
-        for rest in [
+        let heads = [
             "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab",
             "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
             "Content-Length: +1\r\n\r\na",
             "Content-Length: 3\r\n\r\na",
             "Content-Length : 1\r\n\r\na",
             "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
-            "Transfer-Encoding: chunked\r\n\r\n1\r\nab\r\n0\r\n\r\n",
-            "Transfer-Encoding: chunked\r\n\r\n\r\n\r\n",
+            "Transfer-Encoding: chunked\r\nTransfer-Encoding: x\r\n\r\n0\r\n\r\n",
+            "A: b\r\n Content-Length: 1\r\n\r\na",
+            "A: b\rContent-Length: 1\r\n\r\na",
             "A: b\n\nGET / HTTP/1.1\r\n\r\n",
             "A: cut short",
-        ] {
-            let sent = format!("POST / HTTP/1.1\r\n{rest}");
-            assert_eq!(read(Framing::Http, &sent).await, Err(Refusal::Malformed), "{rest:?}");
+        ];
+        let chunks = [
+            "1\r\nab\r\n0\r\n\r\n",
+            "\r\n\r\n",
+            "0x1\r\na\r\n0\r\n\r\n",
+            "0 1\r\na\r\n0\r\n\r\n",
+            "1;\nx\r\na\r\n0\r\n\r\n",
+            "1\r\na\n0\r\n\r\n",
+            "10000000000000000\r\n\r\n",
+            "0\r\nGET / HTTP/1.1\r\n\r\n",
+        ];
+        let chunked = |version, chunks| {
+            format!("POST / HTTP/{version}\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}")
+        };
+        let all = (heads.map(|rest| format!("POST / HTTP/1.1\r\n{rest}")).into_iter())
+            .chain(chunks.map(|chunks| chunked("1.1", chunks)))
+            .chain([chunked("1.0", "0\r\n\r\n"), "GET / HTTP/1.1\n\r\n".into()]);
+        for sent in all {
+            assert_eq!(read(Framing::Http, &sent).await, Err(Refusal::Malformed), "{sent:?}");
         }
     }
 

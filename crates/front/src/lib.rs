@@ -1,34 +1,36 @@
-//! What stands between a host's API and the world: the proxy, HAProxy's filter, detectors' feeds.
+//! What stands between a host's API and the world: the proxy, and the detectors' feeds.
 //!
 //! Each is a process of its own, so the agent parses no stranger's HTTP, reads no other user's
 //! files, and costs nothing more on a host that has no use for them.
 
+mod auth;
 mod client;
+mod connections;
+mod exchange;
 mod feed;
 mod framing;
+mod gate;
+mod http;
+mod listener;
+mod metrics;
 mod proxy;
-mod spoe;
+mod refusal;
+mod spool;
+mod stream;
 
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
-
-use anyhow::{Context, Result};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use anyhow::Result;
 
 pub use client::reload;
+pub use connections::Connections;
 pub use framing::Framing;
-pub use spoe::Spoe;
-
-const CONNECTIONS_MAX: usize = 4096;
+pub use http::ResponseScanner;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Guard an unmodified TCP or HTTP server
     Proxy(proxy::Proxy),
-    /// Answer HAProxy's SPOE filter
-    Spoe(spoe::Spoe),
+    /// Answer nginx's auth_request, with 403 for an attack
+    Auth(auth::Auth),
     /// Hand a fuzzer's crashes or Suricata's payloads to the agent
     Watch(feed::Watch),
 }
@@ -36,8 +38,8 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     block_on(async {
         match command {
-            Command::Proxy(proxy) => serve(proxy.listen, proxy, proxy::Proxy::relay).await,
-            Command::Spoe(spoe) => serve(spoe.listen, spoe, spoe::Spoe::converse).await,
+            Command::Proxy(proxy) => proxy.run().await,
+            Command::Auth(auth) => auth.run().await,
             Command::Watch(watch) => watch.run().await,
         }
     })
@@ -47,27 +49,6 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
-async fn serve<S, F>(listen: SocketAddr, state: S, handle: fn(Arc<S>, TcpStream) -> F) -> Result<()>
-where
-    F: Future<Output = std::io::Result<()>> + Send + 'static,
-{
-    let listener = TcpListener::bind(listen).await;
-    let listener =
-        listener.with_context(|| format!("cannot listen on {listen}; change --listen"))?;
-    tracing::info!(address = %listener.local_addr()?, "listening");
-    let (state, places) = (Arc::new(state), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
-    loop {
-        let place = places.clone().acquire_owned().await?;
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                stream.set_nodelay(true).ok();
-                let connection = handle(state.clone(), stream);
-                tokio::spawn(async move { (connection.await, place) });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a panic aborts")
 }

@@ -35,7 +35,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "module", samples: files::modules, feed: files::module, heap_kib: 16 << 10 },
     Target { name: "api", samples: api::requests, feed: api::request, heap_kib: 8 << 10 },
     Target { name: "proxy", samples: front::requests, feed: front::proxy, heap_kib: 1 << 10 },
-    Target { name: "spoe", samples: front::conversations, feed: front::spoe, heap_kib: 4 << 10 },
+    Target { name: "response", samples: front::responses, feed: front::response, heap_kib: 64 },
 ];
 
 impl Target {

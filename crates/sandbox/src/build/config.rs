@@ -41,7 +41,7 @@ impl Config {
     }
 
     /// The name goes into URLs and file names.
-    pub(crate) fn check_name(name: &str) -> Result<(), String> {
+    pub fn check_name(name: &str) -> Result<(), String> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
         match plain && (1..=64).contains(&name.len()) && !name.starts_with('.') {
             true => Ok(()),

@@ -1,0 +1,192 @@
+//! Bounds the open connections, and the disk space that their unfinished requests take.
+//!
+//! A limit alone would let idle or slow clients use it up and lock everyone else out. So when a
+//! limit is reached, an old connection is evicted to make room for the new work. The victim comes
+//! from the address that uses the most, and is the one that has kept the proxy waiting longest.
+//! A connection that is waiting for the guard or the server is never evicted.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+
+use tokio_util::sync::CancellationToken;
+
+use crate::lock;
+
+pub struct Connections {
+    connections_max: usize,
+    spooled_bytes_max: u64,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    entries: HashMap<u64, Entry>,
+    spooled_bytes: u64,
+    evictions: u64,
+    /// Counts events, to number the connections and to say which has waited longest.
+    clock: u64,
+}
+
+struct Entry {
+    source: IpAddr,
+    /// `None` while the connection waits for the guard or the server, and not for its client.
+    waiting_since: Option<u64>,
+    spooled_bytes: u64,
+    evicted: CancellationToken,
+}
+
+/// One connection's place in the table. Dropping it gives the place up.
+pub struct Place {
+    id: u64,
+    connections: Arc<Connections>,
+    /// Cancelled when the connection must be closed.
+    pub(crate) evicted: CancellationToken,
+}
+
+impl Connections {
+    pub fn new(connections_max: usize, spooled_bytes_max: u64) -> Arc<Self> {
+        Arc::new(Self { connections_max, spooled_bytes_max, table: Mutex::default() })
+    }
+
+    /// `None` if the table is full of connections that may not be evicted.
+    pub fn admit(self: &Arc<Self>, source: IpAddr) -> Option<Place> {
+        let mut table = lock(&self.table);
+        if table.entries.len() >= self.connections_max {
+            table.evict(|_| 1)?;
+        }
+        let (id, evicted) = (table.tick(), CancellationToken::new());
+        let entry =
+            Entry { source, waiting_since: Some(id), spooled_bytes: 0, evicted: evicted.clone() };
+        table.entries.insert(id, entry);
+        Some(Place { id, connections: self.clone(), evicted })
+    }
+
+    /// How many connections are open, and how many have ever been evicted.
+    pub(crate) fn counts(&self) -> (usize, u64) {
+        let table = lock(&self.table);
+        (table.entries.len(), table.evictions)
+    }
+}
+
+impl Table {
+    fn tick(&mut self) -> u64 {
+        self.clock += 1;
+        self.clock
+    }
+
+    /// `usage` says how much a connection has of the resource that ran out.
+    fn evict(&mut self, usage: fn(&Entry) -> u64) -> Option<()> {
+        let mut by_source = HashMap::<IpAddr, u64>::new();
+        for entry in self.entries.values() {
+            *by_source.entry(entry.source).or_default() += usage(entry);
+        }
+        let users = self.entries.iter().filter(|(_, entry)| usage(entry) > 0);
+        let ranks = users.filter_map(|(&id, entry)| {
+            Some((by_source[&entry.source], Reverse(entry.waiting_since?), id))
+        });
+        let (_, _, victim) = ranks.max()?;
+        self.remove(victim)?.evicted.cancel();
+        self.evictions += 1;
+        Some(())
+    }
+
+    fn remove(&mut self, id: u64) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
+        self.spooled_bytes -= entry.spooled_bytes;
+        Some(entry)
+    }
+}
+
+impl Place {
+    /// From now on the proxy is waiting for the client to send or to read.
+    pub(crate) fn wait_for_client(&self) {
+        let mut table = lock(&self.connections.table);
+        let now = table.tick();
+        table.entries.entry(self.id).and_modify(|entry| entry.waiting_since = Some(now));
+    }
+
+    /// From now on the client is waiting for the guard or the server.
+    pub(crate) fn serve(&self) {
+        let mut table = lock(&self.connections.table);
+        table.entries.entry(self.id).and_modify(|entry| entry.waiting_since = None);
+    }
+
+    /// Claims disk space. `None` if there is none, or if this connection was itself the victim.
+    pub(crate) fn claim(&self, bytes: u64) -> Option<()> {
+        let mut table = lock(&self.connections.table);
+        while table.entries.contains_key(&self.id)
+            && table.spooled_bytes + bytes > self.connections.spooled_bytes_max
+        {
+            table.evict(|entry| entry.spooled_bytes)?;
+        }
+        table.entries.get_mut(&self.id)?.spooled_bytes += bytes;
+        table.spooled_bytes += bytes;
+        Some(())
+    }
+
+    pub(crate) fn release(&self, bytes: u64) {
+        let mut table = lock(&self.connections.table);
+        if let Some(entry) = table.entries.get_mut(&self.id) {
+            entry.spooled_bytes -= bytes;
+            table.spooled_bytes -= bytes;
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        lock(&self.connections.table).remove(self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admit<const N: usize>(connections: &Arc<Connections>, sources: [u8; N]) -> [Place; N] {
+        sources.map(|source| connections.admit([10, 0, 0, source].into()).unwrap())
+    }
+
+    fn evicted<const N: usize>(places: &[Place; N]) -> [bool; N] {
+        places.each_ref().map(|place| place.evicted.is_cancelled())
+    }
+
+    #[test]
+    fn a_newcomer_evicts_the_longest_waiter_of_the_busiest_address() {
+        let connections = Connections::new(4, 0);
+        let places = admit(&connections, [1, 2, 2, 2]);
+        places[1].wait_for_client();
+        let _newcomer = admit(&connections, [3]);
+        assert_eq!(evicted(&places), [false, false, true, false]);
+        assert_eq!(connections.counts(), (4, 1));
+    }
+
+    #[test]
+    fn a_connection_that_is_being_served_is_never_evicted() {
+        let connections = Connections::new(1, 100);
+        let [served] = admit(&connections, [1]);
+        served.claim(100).unwrap();
+        served.serve();
+        assert!(connections.admit([10, 0, 0, 2].into()).is_none() && served.claim(1).is_none());
+        drop(served);
+        assert!(admit(&connections, [2])[0].claim(100).is_some());
+    }
+
+    #[test]
+    fn an_upload_takes_disk_space_from_older_unfinished_ones() {
+        let connections = Connections::new(9, 100);
+        let places = admit(&connections, [1, 1, 1, 1, 1]);
+        for stalled in &places[1..4] {
+            stalled.claim(30).unwrap();
+        }
+        places[4].claim(50).unwrap();
+        assert_eq!(evicted(&places), [false, true, true, false, false]);
+        places[1].release(30);
+        places[4].release(50);
+        places[0].claim(70).unwrap();
+        assert!(places[0].claim(1).is_none(), "the oldest has nobody to take from");
+        assert_eq!(evicted(&places), [true, true, true, false, false]);
+    }
+}

@@ -1,0 +1,132 @@
+//! Relays an HTTP connection, one request and its response at a time.
+//!
+//! A pipelined request is not sent until the response before it has ended. Otherwise the server
+//! could find two requests in one read, and parse a run of bytes that the guard never saw together.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::client::{Unchecked, Verdict};
+use crate::connections::Place;
+use crate::framing::Request;
+use crate::http::{AfterResponse, ResponseScanner};
+use crate::listener::{Accepted, Socket};
+use crate::proxy::{Proxy, pass_all_replies, pass_replies};
+use crate::refusal::Refusal;
+
+/// Longer than nginx and HAProxy keep an idle connection, so that they are the ones to close it.
+const IDLE_PATIENCE: Duration = Duration::from_secs(120);
+
+impl Proxy {
+    pub(crate) async fn relay_http(&self, client: &mut Accepted) -> Result<(), Refusal> {
+        let Accepted { socket: client, address, place } = client;
+        let mut kept: Option<Socket> = None;
+        loop {
+            tokio::select! {
+                biased;
+                begun = request_begins(&mut client.from) => if !begun { return Ok(()) },
+                () = stirs(&mut kept) => return Ok(()),
+            }
+            let bytes_max = self.limits.max_request_bytes;
+            let request = self.framing.read(&mut client.from, &mut client.to, place, bytes_max);
+            let request = request.await?;
+            place.serve();
+            self.gate.check(*address, &request).await?;
+            // The server may have closed its idle connection while a slow upload was being held.
+            let is_usable = stirs(&mut kept).now_or_never().is_none();
+            let mut server = match kept.take().filter(|_| is_usable) {
+                Some(server) => server,
+                None => self.connect().await?,
+            };
+            match exchange(request, client, &mut server, place).await {
+                AfterResponse::KeepAlive => kept = Some(server),
+                AfterResponse::Close => return Ok(()),
+                AfterResponse::Unknown => {
+                    server.to.shutdown().await.ok();
+                    pass_all_replies(&mut server.from, &mut client.to, place).await;
+                    return Ok(());
+                }
+                AfterResponse::Tunnel => {
+                    // The client no longer speaks HTTP, so a refusal is only a closed connection.
+                    if self.gate.decide(*address, Verdict::Unchecked(Unchecked::Tunnel)).is_ok() {
+                        tunnel(client, &mut server, place).await;
+                    }
+                    return Ok(());
+                }
+            }
+        }
+    }
+}
+
+/// Waits for a request's first byte. Blank lines before it are dropped, as RFC 9112 advises.
+pub(crate) async fn request_begins(from: &mut (impl AsyncBufRead + Unpin)) -> bool {
+    let skip_blank_lines = async {
+        loop {
+            match from.fill_buf().await {
+                Ok([b'\r' | b'\n', ..]) => from.consume(1),
+                read => return read.is_ok_and(|bytes| !bytes.is_empty()),
+            }
+        }
+    };
+    timeout(IDLE_PATIENCE, skip_blank_lines).await.unwrap_or(false)
+}
+
+/// Ends when an idle server closes its connection, or sends what nobody asked for.
+async fn stirs(server: &mut Option<Socket>) {
+    match server {
+        Some(server) => drop(server.from.fill_buf().await),
+        None => pending().await,
+    }
+}
+
+/// The response is read while the request is written, since a server may refuse an upload early.
+async fn exchange(
+    request: Request<'_>,
+    client: &mut Socket,
+    server: &mut Socket,
+    place: &Place,
+) -> AfterResponse {
+    let method = request.head.as_ref().map(|head| head.method);
+    let mut scanner = method.map(ResponseScanner::new).unwrap_or_default();
+    let mut is_sent = false;
+    let send = async {
+        is_sent = request.raw.contents().send(&mut server.to).await.is_ok();
+        drop(request);
+        // A server that is slow to answer must learn that the client has gone.
+        if !is_sent || !client.from.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
+            place.wait_for_client();
+            server.to.shutdown().await.ok();
+        }
+        pending().await
+    };
+    let receive =
+        pass_replies(&mut server.from, &mut client.to, place, |piece| scanner.scan(piece));
+    let after = tokio::select! {
+        biased;
+        never = send => never,
+        after = receive => after,
+    };
+    match after {
+        Some(AfterResponse::Unknown) => AfterResponse::Unknown,
+        // Bytes after the response mean that the server saw more requests than the proxy did.
+        Some(AfterResponse::KeepAlive) if !server.from.buffer().is_empty() => AfterResponse::Close,
+        Some(after) if is_sent => after,
+        _ => AfterResponse::Close,
+    }
+}
+
+async fn tunnel(client: &mut Socket, server: &mut Socket, place: &Place) {
+    let send = async {
+        tokio::io::copy_buf(&mut client.from, &mut server.to).await.ok();
+        server.to.shutdown().await.ok();
+        pending().await
+    };
+    tokio::select! {
+        never = send => never,
+        () = pass_all_replies(&mut server.from, &mut client.to, place) => {}
+    }
+}

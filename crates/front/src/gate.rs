@@ -1,0 +1,108 @@
+//! Decides whether a request may pass: by the guard's verdict, or else by the fail setting.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::client::{Client, ServiceName, Unchecked, Verdict};
+use crate::connections::Connections;
+use crate::framing::{Framing, Request};
+use crate::listener::{self, Accepted};
+use crate::lock;
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
+
+/// Requests beyond these are counted and not logged, so that an outage cannot fill the disk.
+const LINES_PER_SECOND_MAX: u32 = 100;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Failure {
+    /// Pass the request on unchecked
+    Open,
+    /// Refuse the request
+    Closed,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Gate {
+    /// The enrolled service that the server runs
+    service: ServiceName,
+    /// What to do with a request that cannot be checked
+    #[arg(long)]
+    fail: Failure,
+    /// Where to serve metrics for Prometheus
+    #[arg(long = "metrics", value_name = "IP:PORT")]
+    metrics_address: Option<SocketAddr>,
+    #[command(flatten)]
+    agent: Client,
+    #[arg(skip)]
+    metrics: Arc<Metrics>,
+    /// When the current second began, and how many lines it has had.
+    #[arg(skip = Mutex::new((Instant::now(), 0)))]
+    logged: Mutex<(Instant, u32)>,
+}
+
+impl Gate {
+    pub fn serve_metrics(&self, connections: &Arc<Connections>) -> Result<()> {
+        if let Some(address) = self.metrics_address {
+            let (service, connections) = (self.service.clone(), connections.clone());
+            tokio::spawn(self.metrics.clone().serve(
+                listener::bind(address)?,
+                service,
+                connections,
+            ));
+        }
+        Ok(())
+    }
+
+    pub async fn check(&self, client: SocketAddr, request: &Request<'_>) -> Result<(), Refusal> {
+        let verdict = match request.checked() {
+            Some(checked) => self.agent.check(&self.service, checked).await,
+            None => Verdict::Unchecked(Unchecked::Compressed),
+        };
+        self.decide(client, verdict)
+    }
+
+    pub fn decide(&self, client: SocketAddr, verdict: Verdict) -> Result<(), Refusal> {
+        let service = self.service.as_str();
+        match verdict {
+            Verdict::Allow => {
+                self.metrics.on_allowed();
+                Ok(())
+            }
+            Verdict::Block => {
+                if self.may_log() {
+                    tracing::info!(service, %client, "blocked");
+                }
+                Err(Refusal::Blocked)
+            }
+            Verdict::Unchecked(reason) => {
+                let passed = self.fail == Failure::Open;
+                self.metrics.on_unchecked(reason, passed);
+                if self.may_log() {
+                    tracing::warn!(service, %client, reason = reason.name(), passed, "unchecked");
+                }
+                if passed { Ok(()) } else { Err(Refusal::Unchecked) }
+            }
+        }
+    }
+
+    /// Ends a connection. Only HTTP has words for a refusal.
+    pub async fn close(&self, client: Accepted, framing: Framing, refusal: Option<Refusal>) {
+        let refusal = refusal.inspect(|&refusal| self.metrics.on_refused(refusal));
+        let last_words = refusal.filter(|_| framing.is_http()).map(Refusal::http_response);
+        client.place.wait_for_client();
+        client.socket.close(last_words.unwrap_or_default().as_bytes()).await;
+    }
+
+    fn may_log(&self) -> bool {
+        let (since, lines) = &mut *lock(&self.logged);
+        if since.elapsed() >= Duration::from_secs(1) {
+            (*since, *lines) = (Instant::now(), 0);
+        }
+        *lines += 1;
+        *lines <= LINES_PER_SECOND_MAX
+    }
+}

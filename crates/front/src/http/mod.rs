@@ -1,0 +1,13 @@
+//! Finds where HTTP/1 messages end (RFC 9112), and changes none of their bytes.
+
+mod delimiter;
+mod head;
+mod response;
+
+pub(crate) use delimiter::Delimiter;
+pub(crate) use head::RequestHead;
+pub(crate) use response::AfterResponse;
+pub use response::ResponseScanner;
+
+/// The longest head, of a request or a response. Servers allow far less.
+pub(crate) const HEAD_BYTES_MAX: usize = 256 << 10;

@@ -1,0 +1,44 @@
+//! Why a request is not passed on.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// It trips a certified bug.
+    Blocked,
+    /// It could not be checked, and the proxy fails closed.
+    Unchecked,
+    /// It is cut short, or a server might disagree with the proxy about where it ends.
+    Malformed,
+    TooLarge,
+    TooSlow,
+    /// The temporary files that hold large requests are at their limit, or cannot be written.
+    NoRoom,
+    NoServer,
+}
+
+impl Refusal {
+    /// Its label in the metrics.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Blocked => "blocked",
+            Self::Unchecked => "unchecked",
+            Self::Malformed => "malformed",
+            Self::TooLarge => "too_large",
+            Self::TooSlow => "too_slow",
+            Self::NoRoom => "no_room",
+            Self::NoServer => "no_server",
+        }
+    }
+
+    /// What an HTTP client is told before its connection is closed.
+    pub(crate) fn http_response(self) -> String {
+        let status = match self {
+            Self::Malformed => "400 Bad Request",
+            Self::Blocked => "403 Forbidden",
+            Self::TooSlow => "408 Request Timeout",
+            Self::TooLarge => "413 Content Too Large",
+            Self::NoServer => "502 Bad Gateway",
+            Self::Unchecked | Self::NoRoom => "503 Service Unavailable",
+        };
+        format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+    }
+}

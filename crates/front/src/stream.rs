@@ -1,0 +1,84 @@
+//! Relays a connection that is not HTTP. Replies flow freely, and only requests are held.
+
+use std::net::SocketAddr;
+
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt, sink};
+use tokio::time::timeout;
+
+use crate::connections::Place;
+use crate::framing::{Framing, Request};
+use crate::listener::{Accepted, DRAIN_PATIENCE};
+use crate::proxy::{Proxy, pass_all_replies};
+use crate::refusal::Refusal;
+
+impl Proxy {
+    pub(crate) async fn relay_stream(&self, client: &mut Accepted) -> Result<(), Refusal> {
+        let Accepted { socket: client, address, place } = client;
+        // A server that reads to the end is left in peace until then. Any other may speak first.
+        let mut first = None;
+        if self.framing == Framing::Connection {
+            first = self.next_allowed(&mut client.from, *address, place).await?;
+            if first.is_none() {
+                return Ok(());
+            }
+        }
+        let mut server = self.connect().await?;
+        let requests = async {
+            let outcome = self.forward(first, &mut client.from, &mut server.to, *address, place);
+            let outcome = outcome.await;
+            place.wait_for_client();
+            server.to.shutdown().await.ok();
+            outcome
+        };
+        let mut replies = std::pin::pin!(pass_all_replies(&mut server.from, &mut client.to, place));
+        let outcome = tokio::select! {
+            outcome = requests => outcome,
+            () = &mut replies => return Ok(()),
+        };
+        // The replies to the requests that were allowed still go out.
+        match outcome {
+            Ok(()) => replies.await,
+            Err(_) => timeout(DRAIN_PATIENCE, replies).await.unwrap_or_default(),
+        }
+        outcome
+    }
+
+    async fn forward(
+        &self,
+        first: Option<Request<'_>>,
+        from: &mut (impl AsyncBufRead + Unpin),
+        server: &mut (impl AsyncWrite + Unpin),
+        address: SocketAddr,
+        place: &Place,
+    ) -> Result<(), Refusal> {
+        if let Some(only) = first {
+            only.raw.contents().send(server).await.ok();
+            return Ok(());
+        }
+        while let Some(request) = self.next_allowed(from, address, place).await? {
+            // A server that stops reading may be waiting for this client to read its replies.
+            place.wait_for_client();
+            if request.raw.contents().send(server).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` once the client has no more to send.
+    async fn next_allowed<'a>(
+        &self,
+        from: &mut (impl AsyncBufRead + Unpin),
+        address: SocketAddr,
+        place: &'a Place,
+    ) -> Result<Option<Request<'a>>, Refusal> {
+        if from.fill_buf().await.map_or(true, <[u8]>::is_empty) {
+            return Ok(None);
+        }
+        let bytes_max = self.limits.max_request_bytes;
+        let request = self.framing.read(from, &mut sink(), place, bytes_max).await?;
+        place.serve();
+        self.gate.check(address, &request).await?;
+        Ok(Some(request))
+    }
+}
