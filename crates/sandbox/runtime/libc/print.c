@@ -8,7 +8,7 @@
 #include <string.h>
 #include <wchar.h>
 
-struct output { char *to; size_t room, length; };
+struct output { char *to; size_t room, length; int is_stream; };
 struct style { int left, zero, alternate, wide, narrow, starred; long width, precision; const char *plus; };
 
 static size_t space(struct output *out, size_t n) {
@@ -17,6 +17,7 @@ static size_t space(struct output *out, size_t n) {
 }
 static void put(struct output *out, const char *text, size_t n) {
     if (space(out, n)) memmove(out->to + out->length, text, space(out, n));
+    if (out->is_stream) cordon_say(text, n);
     out->length += n;
 }
 static void pad(struct output *out, int c, long n) {
@@ -95,8 +96,8 @@ static const char *read_style(const char *format, struct style *style, va_list *
     return format;
 }
 
-int vsnprintf(char *to, size_t size, const char *format, va_list arguments) {
-    struct output out = {to, size ? size - 1 : 0};
+static int print(char *to, size_t size, int is_stream, const char *format, va_list arguments) {
+    struct output out = {to, size ? size - 1 : 0, 0, is_stream};
     struct style style;
     for (;;) {
         const char *percent = strchrnul(format, '%');
@@ -115,12 +116,13 @@ int vsnprintf(char *to, size_t size, const char *format, va_list arguments) {
     return out.length;
 }
 
+int vsnprintf(char *to, size_t size, const char *format, va_list arguments) { return print(to, size, 0, format, arguments); }
 int vsprintf(char *to, const char *format, va_list arguments) { return vsnprintf(to, SIZE_MAX, format, arguments); }
-int vprintf(const char *format, va_list arguments) { return vsnprintf(0, 0, format, arguments); }
+int vprintf(const char *format, va_list arguments) { return print(0, 0, 1, format, arguments); }
 int vfprintf(FILE *stream, const char *format, va_list arguments) { return vprintf(format, arguments); }
 int vdprintf(int descriptor, const char *format, va_list arguments) { return vprintf(format, arguments); }
 int vasprintf(char **to, const char *format, va_list arguments) {
-    return vsprintf(*to = cordon_allocate(vprintf(format, arguments) + 1, 0), format, arguments);
+    return vsprintf(*to = cordon_allocate(print(0, 0, 0, format, arguments) + 1, 0), format, arguments);
 }
 
 #define VARIADIC(call) { va_list arguments; va_start(arguments, format); return call; }

@@ -1,4 +1,4 @@
-/* A process with one thread, no files and no environment. Declarations here are by hand because
+/* A process with one thread and no environment, which cannot change any file. Declarations here are by hand because
  * only the sizes of the arguments matter. */
 #include <cordon.h>
 #include <errno.h>
@@ -39,107 +39,48 @@ void longjmp(long *buffer, int value) { cordon_longjmp(buffer[0], buffer[1], val
 void _longjmp(long *buffer, int value) { longjmp(buffer, value); }
 void siglongjmp(long *buffer, int value) { longjmp(buffer, value); }
 
-static char streams[3][216];
-void *stdin = streams[0], *stdout = streams[1], *stderr = streams[2];
-
-int puts(char *text) { return strlen(text) + 1; }
-int fputs(char *text, void *stream) { return strlen(text); }
-size_t fwrite(void *from, size_t size, size_t count, void *stream) { return cordon_read(from, size * count), count; }
-long write(int descriptor, void *from, size_t size) { return cordon_read(from, size), size; }
-
 #define RETURNS(Type, value, name, ...) Type name(__VA_ARGS__) { return value; }
 #define FAILS(Type, value, name, ...) Type name(__VA_ARGS__) { return errno = ENOENT, (Type)value; }
 #define NOTHING(name, ...) void name(__VA_ARGS__) {}
 #define SUCCEEDS(name, ...) RETURNS(int, 0, name, __VA_ARGS__)
 
-RETURNS(int, c, putchar, int c)
-RETURNS(int, c, putc, int c, void *)
-RETURNS(int, c, fputc, int c, void *)
-RETURNS(int, c, putc_unlocked, int c, void *)
-RETURNS(int, c, putchar_unlocked, int c)
-RETURNS(int, c, fputc_unlocked, int c, void *)
-RETURNS(int, fputs(text, stream), fputs_unlocked, char *text, void *stream)
-RETURNS(size_t, fwrite(from, size, n, to), fwrite_unlocked, void *from, size_t size, size_t n, void *to)
 SUCCEEDS(wprintf, void *, ...)
 SUCCEEDS(fwprintf, void *, void *, ...)
-RETURNS(int, -1, vscanf, char *, void *)
-RETURNS(int, -1, vfscanf, void *, char *, void *)
-RETURNS(int, -1, getchar, void)
-RETURNS(int, -1, getc, void *)
-RETURNS(int, -1, fgetc, void *)
-RETURNS(int, -1, getc_unlocked, void *)
-RETURNS(int, -1, ungetc, int, void *)
-RETURNS(int, -1, scanf, char *, ...)
-RETURNS(int, -1, fscanf, void *, char *, ...)
-RETURNS(long, -1, getline, char **, size_t *, void *)
-RETURNS(long, -1, getdelim, char **, size_t *, int, void *)
-RETURNS(char *, 0, fgets, char *, int, void *)
-RETURNS(size_t, 0, fread, void *, size_t, size_t, void *)
-RETURNS(long, 0, read, int, void *, size_t)
-RETURNS(int, 1, feof, void *)
-RETURNS(int, 1, fileno, void *)
-SUCCEEDS(ferror, void *)
-SUCCEEDS(fflush, void *)
-SUCCEEDS(fclose, void *)
-SUCCEEDS(close, int)
 SUCCEEDS(isatty, int)
 SUCCEEDS(setvbuf, void *, char *, int, size_t)
-FAILS(void *, 0, fopen, char *, char *)
-FAILS(void *, 0, fdopen, int, char *)
-FAILS(void *, 0, freopen, char *, char *, void *)
-FAILS(void *, 0, fmemopen, void *, size_t, char *)
 FAILS(void *, 0, open_memstream, char **, size_t *)
 FAILS(void *, 0, popen, char *, char *)
 FAILS(int, -1, pclose, void *)
 FAILS(char *, 0, tmpnam, char *)
 FAILS(void *, 0, tmpfile, void)
-FAILS(int, -1, open, char *, int, ...)
-FAILS(int, -1, access, char *, int)
-FAILS(int, -1, stat, char *, void *)
-FAILS(int, -1, fstat, int, void *)
-FAILS(int, -1, fseek, void *, long, int)
-FAILS(int, -1, fseeko, void *, long, int)
-FAILS(int, -1, fgetpos, void *, void *)
-FAILS(int, -1, fsetpos, void *, void *)
-FAILS(long, -1, ftell, void *)
-FAILS(long, -1, ftello, void *)
-FAILS(long, -1, lseek, int, long, int)
 FAILS(int, -1, system, char *)
 FAILS(int, -1, mkstemp, char *)
 FAILS(int, -1, remove, char *)
 FAILS(int, -1, unlink, char *)
 FAILS(int, -1, rename, char *, char *)
-FAILS(int, -1, lstat, char *, void *)
-FAILS(int, -1, fcntl, int, int, ...)
 FAILS(int, -1, ioctl, int, long, ...)
-FAILS(int, -1, dup, int)
-FAILS(int, -1, dup2, int, int)
-FAILS(int, -1, fsync, int)
 FAILS(int, -1, ftruncate, int, long)
 FAILS(int, -1, fchmod, int, int)
 FAILS(int, -1, fchown, int, int, int)
 FAILS(int, -1, mkdir, char *, int)
 FAILS(int, -1, rmdir, char *)
 FAILS(int, -1, utimes, char *, void *)
-FAILS(long, -1, pread, int, void *, size_t, long)
-FAILS(long, -1, pwrite, int, void *, size_t, long)
 FAILS(long, -1, readlink, char *, char *, size_t)
-FAILS(char *, 0, getcwd, char *, size_t)
-FAILS(char *, 0, realpath, char *, char *)
 FAILS(void *, -1, mremap, void *, size_t, size_t, int, ...)
-NOTHING(perror, char *)
-NOTHING(rewind, void *)
-NOTHING(clearerr, void *)
+SUCCEEDS(fsync, int)
 NOTHING(setbuf, void *, char *)
 NOTHING(setlinebuf, void *)
 NOTHING(flockfile, void *)
 NOTHING(funlockfile, void *)
-NOTHING(warn, char *, ...)
-NOTHING(warnx, char *, ...)
 NOTHING(openlog, char *, int, int)
-NOTHING(syslog, int, char *, ...)
-NOTHING(vsyslog, int, char *, void *)
 NOTHING(closelog, void)
+
+#define TELLS(name, ...) void name(__VA_ARGS__) { cordon_tell(#name "() ", text); }
+TELLS(perror, char *text)
+TELLS(warn, char *text, ...)
+TELLS(warnx, char *text, ...)
+TELLS(syslog, int priority, char *text, ...)
+TELLS(vsyslog, int priority, char *text, void *arguments)
 
 RETURNS(char *, 0, getenv, char *)
 RETURNS(char *, 0, secure_getenv, char *)

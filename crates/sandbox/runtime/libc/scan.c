@@ -1,5 +1,5 @@
-/* sscanf. As under AddressSanitizer, what it writes is checked, and the text that it reads is not. */
-#include <cordon.h>
+/* The scanf family. As under AddressSanitizer, what it writes is checked, and the text that it reads is not. */
+#include <cordon_files.h>
 #include <ctype.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -66,18 +66,18 @@ static int scan_number(struct input *in, int letter, size_t width, size_t size, 
     return end != 0;
 }
 
-static int scan(const char *text, const char *format, va_list arguments) {
-    struct input in = {text, text + cordon_left(text)};
+static int scan(struct input *in, const char *format, va_list arguments) {
+    const char *text = in->at;
     int assigned = 0;
     while (*format) {
         if (isspace(*format)) {
-            skip_space(&in), format++;
+            skip_space(in), format++;
             continue;
         }
-        if (*format == '%' && format[1] == '%') skip_space(&in);
+        if (*format == '%' && format[1] == '%') skip_space(in);
         if (*format != '%' || *++format == '%') {
-            if (!more(&in)) return assigned ? assigned : EOF;
-            if (*in.at++ != *format++) break;
+            if (!more(in)) return assigned ? assigned : EOF;
+            if (*in->at++ != *format++) break;
             continue;
         }
         int keep = *format != '*';
@@ -87,14 +87,14 @@ static int scan(const char *text, const char *format, va_list arguments) {
         char letter = *format++, accepted[256];
         void *to = keep ? va_arg(arguments, void *) : 0;
         if (letter == 'n') {
-            if (keep) memcpy(to, &(long){in.at - text}, size);
+            if (keep) memcpy(to, &(long){in->at - text}, size);
             continue;
         }
         if (letter == '[') format = read_set(format, accepted);
-        else if (letter != 'c') skip_space(&in);
-        if (!more(&in)) return assigned ? assigned : EOF;
+        else if (letter != 'c') skip_space(in);
+        if (!more(in)) return assigned ? assigned : EOF;
         if (!width) width = letter == 'c' ? 1 : SIZE_MAX;
-        if (!(strchr("sc[", letter) ? scan_text(&in, letter, accepted, width, to) : scan_number(&in, letter, width, size, to)))
+        if (!(strchr("sc[", letter) ? scan_text(in, letter, accepted, width, to) : scan_number(in, letter, width, size, to)))
             break;
         assigned += keep;
     }
@@ -104,12 +104,23 @@ static int scan(const char *text, const char *format, va_list arguments) {
 int vsscanf(const char *text, const char *format, va_list arguments) {
     if (!text) cordon_read(text, 1);
     cordon_unwatched(1);
-    int assigned = scan(text, format, arguments);
+    int assigned = scan(&(struct input){text, text + cordon_left(text)}, format, arguments);
     return cordon_unwatched(-1), assigned;
 }
 
-int sscanf(const char *text, const char *format, ...) {
-    va_list arguments;
-    va_start(arguments, format);
-    return vsscanf(text, format, arguments);
+int vfscanf(FILE *stream, const char *format, va_list arguments) {
+    size_t size;
+    const char *text = __cordon_peek(stream, &size);
+    struct input in = {text, text + size};
+    cordon_unwatched(1);
+    int assigned = scan(&in, format, arguments);
+    cordon_unwatched(-1);
+    return __cordon_take(stream, in.at - text), assigned;
 }
+
+int vscanf(const char *format, va_list arguments) { return vfscanf(stdin, format, arguments); }
+
+#define VARIADIC(call) { va_list arguments; va_start(arguments, format); return call; }
+int sscanf(const char *text, const char *format, ...) VARIADIC(vsscanf(text, format, arguments))
+int fscanf(FILE *stream, const char *format, ...) VARIADIC(vfscanf(stream, format, arguments))
+int scanf(const char *format, ...) VARIADIC(vscanf(format, arguments))

@@ -1,5 +1,5 @@
 /* Memory, sorting and pseudo-random numbers. */
-#include <cordon.h>
+#include <cordon_files.h>
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -28,8 +28,12 @@ void *realloc(void *block, size_t size) {
 void *reallocarray(void *block, size_t count, size_t size) { return realloc(block, product(count, size)); }
 void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t offset) {
     size_t pages = (size + 4095) & -4096;
-    void *block = flags & MAP_ANONYMOUS ? cordon_allocate(pages, 4096) : 0;
-    return block ? memset(block, 0, cordon_room(block)) : MAP_FAILED;
+    struct description *mapped = flags & MAP_ANONYMOUS ? 0 : __cordon_described(file);
+    void *block = !mapped || mapped->bytes ? cordon_allocate(pages, 4096) : 0;
+    if (!block) return MAP_FAILED;
+    memset(block, 0, cordon_room(block));
+    if (mapped) __cordon_copy(mapped, block, pages, offset);
+    return block;
 }
 int munmap(void *start, size_t size) { return 0; }
 size_t malloc_usable_size(void *block) { return cordon_usable(block); }

@@ -1,5 +1,6 @@
 //! `service.toml`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::Deserialize;
@@ -17,6 +18,9 @@ pub struct Config {
     #[serde(default)]
     pub defines: Vec<String>,
     pub max_request_bytes: usize,
+    /// For each path that the program may read, the file of the service that it gets.
+    #[serde(default)]
+    pub files: BTreeMap<String, String>,
     /// An input is all that a client has sent so far on one connection.
     #[serde(default)]
     pub session: bool,

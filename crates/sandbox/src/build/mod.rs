@@ -1,6 +1,7 @@
 //! From a service's folder to its module.
 
 mod config;
+mod files;
 mod finish;
 mod toolchain;
 
@@ -66,6 +67,7 @@ pub fn build(service_dir: &Path) -> Result<Built, Error> {
     let toolchain = Toolchain::new()?;
     let (units, mut inputs) = toolchain.front_end(service_dir, &config)?;
     inputs.push("service.toml".into());
+    inputs.extend(config.files.values().map(PathBuf::from));
     inputs.sort();
     inputs.dedup();
     let fingerprint = fingerprint(service_dir, &inputs, &benign)?;

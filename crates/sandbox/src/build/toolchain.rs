@@ -11,6 +11,7 @@ use crate::layout::{self, DATA_START, FIRST_CALLEE, MEMORY_BYTES, STACK_TOP};
 
 const CLANG: &str = "clang-19";
 const LINKER: &str = "wasm-ld-19";
+const LISTED_FILES: &str = "libc/listed.c";
 
 macro_rules! embed {
     ($($path:literal)*) => { &[$(($path, include_str!(concat!("../../runtime/", $path)))),*] };
@@ -18,13 +19,13 @@ macro_rules! embed {
 
 /// The C that goes into every module.
 pub const RUNTIME: &[(&str, &str)] = embed!(
-    "include/cordon.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
+    "include/cordon.h" "include/cordon_files.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "runtime.c"
     "checks/access.h" "checks/aftermath.h" "checks/blame.h" "checks/heap.h" "checks/poison.h"
     "checks/clues.h" "checks/far.h" "checks/output.h" "checks/spills.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
-    "libc/regex.c" "libc/search.c"
+    "libc/regex.c" "libc/search.c" "libc/files.c" "libc/folders.c" "libc/streams.c"
 );
 
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";
@@ -65,7 +66,11 @@ impl Toolchain {
         service: &Path,
         config: &Config,
     ) -> Result<(Vec<Unit>, Vec<PathBuf>), Error> {
+        let listed = self.folder().join(LISTED_FILES);
+        std::fs::write(&listed, super::files::table(service, config)?)
+            .map_err(Error::file(&listed))?;
         let ours = RUNTIME.iter().map(|(name, _)| *name).filter(|name| name.ends_with(".c"));
+        let ours = ours.chain([LISTED_FILES]);
         let ours = ours.map(|name| {
             (name, if name == "runtime.c" { Origin::Runtime } else { Origin::Library })
         });

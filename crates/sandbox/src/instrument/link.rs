@@ -57,7 +57,8 @@ fn symbol(line: &str) -> Option<(&str, Vec<&str>)> {
 fn public_name(name: &str) -> &str {
     let name = bare(name).trim_start_matches("__isoc99_").trim_start_matches("__isoc23_");
     const LARGE_FILE: &str = "fopen freopen tmpfile open stat fstat fseeko ftello lseek \
-        lstat fcntl ftruncate mmap pread pwrite mkstemp fgetpos fsetpos";
+        lstat fcntl ftruncate mmap pread pwrite mkstemp fgetpos fsetpos \
+        openat creat readdir glob globfree";
     let plain = name.strip_suffix("64");
     plain.filter(|plain| LARGE_FILE.split(' ').any(|known| known == *plain)).unwrap_or(name)
 }

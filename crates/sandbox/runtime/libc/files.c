@@ -1,0 +1,206 @@
+/* The files that a service lists, through descriptors. Their folders exist too. Any other file can be
+ * opened only to write, and is then like /dev/null. So is a descriptor that was never opened, which a
+ * harness may pass off as a socket. */
+#include <cordon_files.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+enum { FIRST_DESCRIPTOR = 3, DESCRIPTORS_MAX = 1 << 16 };
+
+static struct description **table, nothing = {.flags = O_RDWR, .type = S_IFCHR};
+static int table_size, first_free = FIRST_DESCRIPTOR;
+static const char *folder = "";
+
+static int fail(int error) { return errno = error, -1; }
+
+int __cordon_resolve(const char *path, char absolute[PATH_BYTES]) {
+    if (!*path) return fail(ENOENT);
+    size_t size = stpcpy(absolute, *path == '/' ? "" : folder) - absolute;
+    for (size_t n; *path; path += n + (path[n] == '/')) {
+        n = strchrnul(path, '/') - path;
+        if (n == 2 && !memcmp(path, "..", 2)) {
+            while (size && absolute[--size] != '/');
+        } else if (n > 1 || (n && *path != '.')) {
+            if (size + n + 2 > PATH_BYTES) return fail(ENAMETOOLONG);
+            absolute[size++] = '/', memcpy(absolute + size, path, n), size += n;
+        }
+    }
+    return absolute[size] = 0;
+}
+
+static const struct listed *first_from(const char *path) {
+    const struct listed *low = __cordon_listed;
+    for (size_t count = cordon_room(low) / sizeof *low - 1, half; count;)
+        if (strcmp(low[half = count / 2].path, path) < 0) low += half + 1, count -= half + 1;
+        else count = half;
+    return low;
+}
+
+static int find(const char *path, struct description *file) {
+    char name[PATH_BYTES + 1];
+    if (__cordon_resolve(path, name)) return -1;
+    const struct listed *listed = first_from(name);
+    if (listed->path && !strcmp(listed->path, name))
+        return *file = (struct description){listed->bytes, listed->size, 0, listed - __cordon_listed + 1, 0, S_IFREG}, 0;
+    if (!strcmp(name, "/dev/null")) return *file = nothing, 0;
+    size_t size = stpcpy(name + strlen(name), "/") - name;
+    listed = first_from(name);
+    if (size > 1 && (!listed->path || strncmp(listed->path, name, size))) return fail(ENOENT);
+    return *file = (struct description){.inode = size << 32 | (listed - __cordon_listed), .type = S_IFDIR}, 0;
+}
+
+struct description *__cordon_described(int descriptor) {
+    return descriptor >= 0 && descriptor < table_size && table[descriptor] ? table[descriptor] : &nothing;
+}
+
+static int install(struct description *file, int descriptor) {
+    if (descriptor < 0 || descriptor >= DESCRIPTORS_MAX) return fail(EMFILE);
+    if (descriptor >= table_size) {
+        struct description **larger = cordon_allocate_zeroed(2 * (descriptor + 1) * sizeof *table);
+        if (table) memcpy(larger, table, table_size * sizeof *table), cordon_release(table);
+        table = larger, table_size = 2 * (descriptor + 1);
+    }
+    return table[descriptor] = file, descriptor;
+}
+
+static int install_from(struct description *file, int least) {
+    while (first_free < table_size && table[first_free]) first_free++;
+    if (least < first_free) least = first_free;
+    while (least < table_size && table[least]) least++;
+    return install(file, least);
+}
+
+/* A listed file is read-only, but it may be a log, so appending to it is allowed and has no effect. */
+int __cordon_open(const char *path, int flags) {
+    struct description file, *kept;
+    int earlier = errno, writes = (flags & O_ACCMODE) != O_RDONLY;
+    if (find(path, &file)) {
+        if (!writes || !*path || !(flags & O_CREAT || (flags & O_ACCMODE) == O_WRONLY))
+            return cordon_tell("not in `files`: ", path), -1;
+        errno = earlier, file = (struct description){.type = S_IFREG};
+    } else if (writes && file.type == S_IFDIR) {
+        return fail(EISDIR);
+    } else if (writes && file.bytes && !(flags & O_APPEND)) {
+        return cordon_tell("read-only: ", path), fail(EACCES);
+    } else if (flags & O_DIRECTORY && file.type != S_IFDIR) {
+        return fail(ENOTDIR);
+    }
+    *(kept = cordon_allocate(sizeof file, 0)) = file;
+    return kept->flags = flags, install_from(kept, 0);
+}
+
+/* The description is not freed, since a duplicate may share it. */
+int __cordon_close(int descriptor) {
+    if (descriptor >= 0 && descriptor < table_size) table[descriptor] = 0;
+    if (descriptor >= FIRST_DESCRIPTOR && descriptor < first_free) first_free = descriptor;
+    return 0;
+}
+
+size_t __cordon_copy(struct description *file, void *to, size_t size, size_t offset) {
+    if (offset >= file->size) return 0;
+    if (size > file->size - offset) size = file->size - offset;
+    return cordon_copy(to, file->bytes + offset, size, 1), size;
+}
+
+long __cordon_seek(struct description *file, long offset, int whence) {
+    offset += whence == SEEK_CUR ? file->position : whence == SEEK_END ? file->size : 0;
+    return offset < 0 || whence < SEEK_SET || whence > SEEK_END ? fail(EINVAL) : (long)(file->position = offset);
+}
+
+static long read_at(int descriptor, void *to, size_t size, size_t offset) {
+    struct description *file = __cordon_described(descriptor);
+    if (descriptor < 0 || (file->flags & O_ACCMODE) == O_WRONLY) return fail(EBADF);
+    return file->type == S_IFDIR ? fail(EISDIR) : (long)__cordon_copy(file, to, size, offset);
+}
+
+static long read_next(int descriptor, void *to, size_t size) {
+    struct description *file = __cordon_described(descriptor);
+    long got = read_at(descriptor, to, size, file->position);
+    return file->position += got > 0 ? got : 0, got;
+}
+
+static long discard(int descriptor, const void *from, size_t size) {
+    if ((__cordon_described(descriptor)->flags & O_ACCMODE) == O_RDONLY) return fail(EBADF);
+    return cordon_read(from, size), cordon_say(from, size), size;
+}
+
+int open(const char *path, int flags, ...) { return __cordon_open(path, flags); }
+int creat(const char *path, mode_t mode) { return __cordon_open(path, O_CREAT | O_WRONLY); }
+int close(int descriptor) { return __cordon_close(descriptor); }
+int dup(int descriptor) { return install_from(__cordon_described(descriptor), 0); }
+int dup2(int descriptor, int copy) { return install(__cordon_described(descriptor), copy); }
+off_t lseek(int descriptor, off_t offset, int whence) { return __cordon_seek(__cordon_described(descriptor), offset, whence); }
+ssize_t read(int descriptor, void *to, size_t size) { return read_next(descriptor, to, size); }
+ssize_t pread(int descriptor, void *to, size_t size, off_t offset) { return read_at(descriptor, to, size, offset); }
+ssize_t write(int descriptor, const void *from, size_t size) { return discard(descriptor, from, size); }
+ssize_t pwrite(int descriptor, const void *from, size_t size, off_t offset) { return discard(descriptor, from, size); }
+
+#define EACH_PART(name, call)                                                  \
+    ssize_t name(int descriptor, const struct iovec *parts, int count) {       \
+        long total = 0, done = 0;                                              \
+        for (; count-- > 0 && done >= 0; parts++)                              \
+            total += done = call(descriptor, parts->iov_base, parts->iov_len); \
+        return done < 0 ? done : total;                                        \
+    }
+EACH_PART(readv, read_next)
+EACH_PART(writev, discard)
+
+int openat(int base, const char *path, int flags, ...) {
+    return base == AT_FDCWD || *path == '/' ? __cordon_open(path, flags) : fail(ENOTSUP);
+}
+
+/* Locks and flags change nothing here. */
+int fcntl(int descriptor, int command, ...) {
+    va_list arguments;
+    va_start(arguments, command);
+    struct description *file = __cordon_described(descriptor);
+    if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return install_from(file, va_arg(arguments, int));
+    return command == F_GETFL ? file->flags : 0;
+}
+
+/* The caller may mean either form of the struct. They differ in their size and in where st_ino is. */
+static int describe(struct description *file, struct stat *to) {
+    memset(to, 0, sizeof(struct stat64) < sizeof *to ? sizeof(struct stat64) : sizeof *to);
+    to->st_mode = file->type | (file->type == S_IFDIR ? 0755 : file->type == S_IFCHR ? 0666 : 0644);
+    to->st_ino = ((struct stat64 *)to)->st_ino = file->inode;
+    to->st_nlink = 1, to->st_size = file->size, to->st_blksize = 4096, to->st_blocks = (file->size + 511) / 512;
+    return 0;
+}
+
+static int describe_path(const char *path, struct stat *to) {
+    struct description file;
+    return find(path, &file) ? -1 : describe(&file, to);
+}
+
+int stat(const char *path, struct stat *to) { return describe_path(path, to); }
+int lstat(const char *path, struct stat *to) { return describe_path(path, to); }
+int fstat(int descriptor, struct stat *to) { return descriptor < 0 ? fail(EBADF) : describe(__cordon_described(descriptor), to); }
+
+int access(const char *path, int mode) {
+    struct description file;
+    return find(path, &file) ? -1 : file.bytes && mode & (W_OK | X_OK) ? fail(EACCES) : 0;
+}
+
+static char *give(const char *absolute, char *to, size_t room) {
+    if (!*absolute) absolute = "/";
+    return !to ? strdup(absolute) : strlen(absolute) < room ? strcpy(to, absolute) : (fail(ERANGE), NULL);
+}
+
+char *getcwd(char *to, size_t room) { return give(folder, to, room); }
+
+char *realpath(const char *path, char *to) {
+    char name[PATH_BYTES];
+    struct description file;
+    return find(path, &file) || __cordon_resolve(path, name) ? 0 : give(name, to, PATH_BYTES);
+}
+
+/* Any folder will do, since a server often moves to one that it only writes in. */
+int chdir(const char *path) {
+    char name[PATH_BYTES];
+    return __cordon_resolve(path, name) ? -1 : (folder = strdup(name), 0);
+}

@@ -1,0 +1,67 @@
+/* Listing the folders that hold a service's files, as `include sites/x*.conf` does. */
+#include <cordon_files.h>
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <glob.h>
+#include <stdlib.h>
+#include <string.h>
+
+/* Every path under the folder begins with the same `prefix` bytes. */
+struct __dirstream { const struct listed *next; size_t prefix; struct dirent entry; char path[PATH_BYTES + 1]; };
+
+DIR *opendir(const char *path) {
+    int descriptor = __cordon_open(path, O_RDONLY | O_DIRECTORY);
+    if (descriptor < 0) return 0;
+    __cordon_close(descriptor);
+    DIR *folder = cordon_allocate_zeroed(sizeof *folder);
+    __cordon_resolve(path, folder->path);
+    folder->prefix = strlen(strcat(folder->path, "/")), folder->next = __cordon_listed;
+    return folder;
+}
+
+struct dirent *readdir(DIR *folder) {
+    struct dirent *entry = &folder->entry;
+    for (const char *path; (path = folder->next->path);) {
+        folder->next++;
+        if (strncmp(path, folder->path, folder->prefix)) continue;
+        const char *name = path + folder->prefix;
+        size_t size = strchrnul(name, '/') - name;
+        int repeats = !strncmp(entry->d_name, name, size) && !entry->d_name[size];
+        if (repeats) continue;
+        *(char *)mempcpy(entry->d_name, name, size) = 0;
+        entry->d_ino = folder->next - __cordon_listed, entry->d_type = name[size] ? DT_DIR : DT_REG;
+        return entry;
+    }
+    return 0;
+}
+
+int closedir(DIR *folder) { return cordon_release(folder), 0; }
+
+static void add(glob_t *found, const char *path) {
+    found->gl_pathv = realloc(found->gl_pathv, (found->gl_offs + ++found->gl_pathc + 1) * sizeof(char *));
+    char **last = found->gl_pathv + found->gl_offs + found->gl_pathc - 1;
+    last[0] = strdup(path), last[1] = 0;
+}
+
+/* It finds files and not folders, and gives their absolute paths. */
+int glob(const char *pattern, int flags, int (*on_error)(const char *, int), glob_t *found) {
+    char absolute[PATH_BYTES];
+    if (!(flags & GLOB_APPEND)) {
+        found->gl_pathc = 0, found->gl_offs = flags & GLOB_DOOFFS ? found->gl_offs : 0;
+        found->gl_pathv = calloc(found->gl_offs + 1, sizeof(char *));
+    }
+    size_t before = found->gl_pathc;
+    if (!__cordon_resolve(pattern, absolute))
+        for (const struct listed *file = __cordon_listed; file->path; file++)
+            if (!fnmatch(absolute, file->path, FNM_PATHNAME)) add(found, file->path);
+    if (found->gl_pathc == before && flags & GLOB_NOCHECK) add(found, pattern);
+    return found->gl_pathc == before ? GLOB_NOMATCH : 0;
+}
+
+void globfree(glob_t *found) {
+    for (size_t index = 0; index < found->gl_pathc; index++) free(found->gl_pathv[found->gl_offs + index]);
+    free(found->gl_pathv);
+    found->gl_pathv = 0, found->gl_pathc = 0;
+}

@@ -1,0 +1,145 @@
+/* stdio. A stream has no buffer, and what is written to one goes nowhere. Declarations here are by
+ * hand because only the sizes of the arguments matter. */
+#include <cordon_files.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { EOF = -1 };
+
+/* A standard stream has no `file`. Some programs look inside glibc's FILE, so there is room for one. */
+typedef struct { char glibc[216]; struct description *file; int descriptor, ended, has_pushed, pushed; } FILE;
+
+static FILE standard[3] = {{.descriptor = 0}, {.descriptor = 1}, {.descriptor = 2}};
+FILE *stdin = standard, *stdout = standard + 1, *stderr = standard + 2;
+
+static FILE *attach(FILE *stream, struct description *file, int descriptor) {
+    if (!stream) stream = cordon_allocate(sizeof *stream, 0);
+    return *stream = (FILE){.file = file, .descriptor = descriptor}, stream;
+}
+
+static FILE *open_as(FILE *stream, const char *path, const char *mode) {
+    int access = strchr(mode, '+') ? O_RDWR : *mode == 'r' ? O_RDONLY : O_WRONLY;
+    int descriptor = __cordon_open(path, access | (*mode == 'r' ? 0 : *mode == 'a' ? O_CREAT | O_APPEND : O_CREAT));
+    return descriptor < 0 ? 0 : attach(stream, __cordon_described(descriptor), descriptor);
+}
+
+FILE *fopen(const char *path, const char *mode) { return open_as(0, path, mode); }
+FILE *freopen(const char *path, const char *mode, FILE *stream) { return path ? open_as(stream, path, mode) : stream; }
+FILE *fdopen(int descriptor, const char *mode) {
+    return descriptor < 0 ? (errno = EBADF, NULL) : attach(0, __cordon_described(descriptor), descriptor);
+}
+
+FILE *fmemopen(void *bytes, size_t size, const char *mode) {
+    if (*mode != 'r' || strchr(mode, '+')) return errno = EINVAL, NULL;
+    struct description *file = cordon_allocate(sizeof *file, 0);
+    return *file = (struct description){bytes, size}, attach(0, file, -1);
+}
+
+int fclose(FILE *stream) {
+    __cordon_close(stream->descriptor);
+    if (stream != standard && stream != standard + 1 && stream != standard + 2) cordon_release(stream);
+    return 0;
+}
+
+const char *__cordon_peek(void *stream, size_t *size) {
+    struct description *file = ((FILE *)stream)->file;
+    *size = file && file->position < file->size ? file->size - file->position : 0;
+    return *size ? file->bytes + file->position : "";
+}
+
+void __cordon_take(void *opaque, size_t size) {
+    FILE *stream = opaque;
+    if (size) stream->file->position += size;
+    stream->ended = !stream->file || stream->file->position >= stream->file->size;
+}
+
+static int next(FILE *stream) {
+    struct description *file = stream->file;
+    if (stream->has_pushed) return stream->has_pushed = 0, stream->pushed;
+    if (!file || file->position >= file->size) return stream->ended = 1, EOF;
+    return (unsigned char)file->bytes[file->position++];
+}
+
+int ungetc(int c, FILE *stream) {
+    struct description *file = stream->file;
+    if (c == EOF || stream->has_pushed) return EOF;
+    if (file && file->position - 1 < file->size && file->bytes[file->position - 1] == (char)c) file->position--;
+    else stream->has_pushed = 1, stream->pushed = (unsigned char)c;
+    return stream->ended = 0, (unsigned char)c;
+}
+
+static size_t read_items(char *to, size_t size, size_t count, FILE *stream) {
+    size_t wanted = size * count, got = 0;
+    if (!wanted) return 0;
+    if (stream->has_pushed) to[got++] = next(stream);
+    size_t copied = stream->file ? __cordon_copy(stream->file, to + got, wanted - got, stream->file->position) : 0;
+    if (copied) stream->file->position += copied;
+    stream->ended |= got + copied < wanted;
+    return (got + copied) / size;
+}
+
+static char *read_line(char *to, int room, FILE *stream) {
+    int size = 0, c = 0;
+    while (size < room - 1 && c != '\n' && (c = next(stream)) != EOF) to[size++] = c;
+    return room < 1 || (!size && c == EOF) ? 0 : (to[size] = 0, to);
+}
+
+static long read_until(char **line, size_t *room, int end, FILE *stream) {
+    size_t size = 0;
+    if (!*line) *line = malloc(*room = 120);
+    for (int c = EOF; c != (unsigned char)end && (c = next(stream)) != EOF; (*line)[size++] = c)
+        if (size + 2 > *room) *line = realloc(*line, *room = 2 * size + 2);
+    return size ? (*line)[size] = 0, (long)size : EOF;
+}
+
+static int seek(FILE *stream, long offset, int whence) {
+    if (!stream->file) return errno = ESPIPE, -1;
+    if (__cordon_seek(stream->file, offset - (whence == SEEK_CUR && stream->has_pushed), whence) < 0) return -1;
+    return stream->ended = stream->has_pushed = 0;
+}
+
+static long tell(FILE *stream) { return stream->file ? stream->file->position - stream->has_pushed : (errno = ESPIPE, -1); }
+static size_t discard(const void *from, size_t size) { return cordon_read(from, size), cordon_say(from, size), size; }
+static int discard_byte(char c) { return cordon_say(&c, 1), (unsigned char)c; }
+static int discard_text(const char *text) {
+    size_t size = strlen(text);
+    return cordon_say(text, size), size;
+}
+
+/* With one thread, a call and its unlocked form are the same. */
+#define CALL(Type, value, name, ...) \
+    Type name(__VA_ARGS__) { return value; } \
+    Type name##_unlocked(__VA_ARGS__) { return value; }
+
+CALL(int, next(stream), fgetc, FILE *stream)
+CALL(int, next(stream), getc, FILE *stream)
+CALL(int, next(stdin), getchar, void)
+CALL(size_t, read_items(to, size, count, stream), fread, void *to, size_t size, size_t count, FILE *stream)
+CALL(char *, read_line(to, room, stream), fgets, char *to, int room, FILE *stream)
+CALL(int, stream->ended, feof, FILE *stream)
+CALL(int, 0, ferror, FILE *stream)
+CALL(int, stream->descriptor, fileno, FILE *stream)
+CALL(void, (void)(stream->ended = 0), clearerr, FILE *stream)
+CALL(int, discard_byte(c), fputc, int c, FILE *stream)
+CALL(int, discard_byte(c), putc, int c, FILE *stream)
+CALL(int, discard_byte(c), putchar, int c)
+CALL(int, discard_text(text), fputs, const char *text, FILE *stream)
+CALL(size_t, (discard(from, size * count), count), fwrite, void *from, size_t size, size_t count, FILE *stream)
+CALL(int, 0, fflush, FILE *stream)
+
+int puts(const char *text) {
+    int size = discard_text(text);
+    return discard_byte('\n'), size + 1;
+}
+
+long getdelim(char **line, size_t *room, int end, FILE *stream) { return read_until(line, room, end, stream); }
+long getline(char **line, size_t *room, FILE *stream) { return read_until(line, room, '\n', stream); }
+int fseek(FILE *stream, long offset, int whence) { return seek(stream, offset, whence); }
+int fseeko(FILE *stream, long offset, int whence) { return seek(stream, offset, whence); }
+int fsetpos(FILE *stream, const long *position) { return seek(stream, *position, SEEK_SET); }
+void rewind(FILE *stream) { seek(stream, 0, SEEK_SET); }
+long ftell(FILE *stream) { return tell(stream); }
+long ftello(FILE *stream) { return tell(stream); }
+int fgetpos(FILE *stream, long *position) { return (*position = tell(stream)) < 0 ? -1 : 0; }

@@ -1,0 +1,48 @@
+//! The files that a service may read. They are compiled into the module, as constants of its C library.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use super::Config;
+use crate::Error;
+
+/// Every host fetches the module, which holds each file twice.
+const BYTES_MAX: usize = 16 << 20;
+/// `NAME_MAX` on Linux.
+const NAME_BYTES_MAX: usize = 255;
+
+/// The C source of `__cordon_listed` in `cordon_files.h`.
+pub fn table(service: &Path, config: &Config) -> Result<String, Error> {
+    let refuse = |problem| Error::Config { path: service.join("service.toml"), problem };
+    let mut files = Vec::new();
+    for (name, source) in &config.files {
+        let path = absolute(name)
+            .ok_or_else(|| refuse(format!("{name:?} in `files` is not a plain path to a file")))?;
+        let source = service.join(source);
+        files.push((path, std::fs::read(&source).map_err(Error::file(&source))?));
+    }
+    if files.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > BYTES_MAX {
+        return Err(refuse(format!("`files` may hold {BYTES_MAX} bytes in all")));
+    }
+    files.sort();
+    let rows = files.iter().map(|(path, bytes)| {
+        format!("{{{}, {}, {}}},\n", literal(path.as_bytes()), literal(bytes), bytes.len())
+    });
+    let rows: String = rows.collect();
+    Ok(format!(
+        "#include <cordon_files.h>\nconst struct listed __cordon_listed[] = {{\n{rows}{{0}}}};\n"
+    ))
+}
+
+/// The program starts in the root folder.
+fn absolute(name: &str) -> Option<String> {
+    let parts: Vec<_> = name.split('/').filter(|part| !["", "."].contains(part)).collect();
+    let is_plain = |part: &&str| *part != ".." && part.len() <= NAME_BYTES_MAX;
+    (!parts.is_empty() && parts.iter().all(is_plain)).then(|| format!("/{}", parts.join("/")))
+}
+
+fn literal(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    bytes.iter().for_each(|byte| _ = write!(text, "\\{byte:o}"));
+    format!("\"{text}\"")
+}

@@ -1,0 +1,49 @@
+//! The files that a service lists can be read, and nothing else can.
+
+mod common;
+
+use std::fs;
+
+use cordon_sandbox::build;
+use tempfile::TempDir;
+
+fn service(source: &str, files: &str) -> TempDir {
+    let dir = common::folder(source, &[b"--"]);
+    let config = fs::read_to_string(dir.path().join("service.toml")).unwrap();
+    fs::write(dir.path().join("service.toml"), format!("{config}files = {{ {files} }}")).unwrap();
+    fs::write(dir.path().join("conf"), b"limit 12\nname \"a@b\\c\"\n\0\xffz").unwrap();
+    dir
+}
+
+#[test]
+fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_checked() {
+    let paths = ["app.conf", "sites/b.conf", "sites/a.conf"];
+    let files = paths.map(|path| format!("'/etc/app/{path}' = 'conf'")).join(", ");
+    for offsets in ["", "#define _FILE_OFFSET_BITS 64\n"] {
+        let dir = service(include_str!("cases/files.c"), &files);
+        let harness = fs::read_to_string(dir.path().join("harness.c")).unwrap();
+        fs::write(dir.path().join("harness.c"), format!("{offsets}{harness}")).unwrap();
+        let program = common::load(dir.path());
+        for letter in *b"rfwe" {
+            let faults = [10, 11].map(|size| common::bugs(&program, &[letter, size]).len());
+            assert_eq!(faults, [0, 1], "{}", letter as char);
+        }
+    }
+}
+
+#[test]
+fn a_changed_file_changes_the_module_and_a_missing_one_is_named() {
+    let source = r#"int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        if (!fopen("/etc/app.conf", "r")) fprintf(stderr, "no %s\n", "settings"), exit(1);
+        return 0;
+    }"#;
+    let dir = service(source, "'/etc/app.conf' = 'conf'");
+    let before = build(dir.path()).unwrap().digest;
+    fs::write(dir.path().join("conf"), "other").unwrap();
+    assert_ne!(build(dir.path()).unwrap().digest, before);
+
+    let refusal = |files| build(service(source, files).path()).unwrap_err().to_string();
+    assert!(refusal("").contains("not in `files`: /etc/app.conf\n    no settings\n    exit()"));
+    assert!(refusal("'/etc/app.conf' = 'absent'").contains("absent"));
+    assert!(refusal("'/etc/../app.conf' = 'conf'").contains("not a plain path"));
+}
