@@ -87,6 +87,6 @@ fn a_host_guards_through_moves_and_bad_disks_and_says_when_it_cannot() {
 }
 
 #[test]
-fn the_package_holds_what_a_host_needs() {
+fn the_package_installs_runs_and_is_removed() {
     run("crates/cordon/tests/transcripts/package.md");
 }

@@ -1,0 +1,33 @@
+# A throwaway copy of this machine, for installing things in. It shares the network, and /mnt in it is
+# the current folder. Its changes are held in memory, and it ends with the shell that started it.
+[ "$(id -u)" = 0 ] && as_root=() || as_root=(sudo)
+
+# new_machine: after this, `inside COMMAND...` runs a command in it, as root.
+new_machine() {
+    coproc holder {
+        "${as_root[@]}" unshare --mount --pid --fork --kill-child sh -ec '
+            mount -t tmpfs tmpfs "$0"
+            mkdir "$0/upper" "$0/work" "$0/root"
+            mount -t overlay -o "lowerdir=/,upperdir=$0/upper,workdir=$0/work" overlay "$0/root"
+            mount --rbind /dev "$0/root/dev"
+            mount --bind . "$0/root/mnt"
+            mount -t proc proc "$0/root/proc"
+            mount -t tmpfs tmpfs "$0/root/run"
+            read -r outside _ </proc/self/stat
+            echo "$outside"
+            exec chroot "$0/root" cat' "$(mktemp -d)"
+    }
+    read -r machine <&"${holder[0]}"
+}
+inside() {
+    "${as_root[@]}" nsenter --target "$machine" --mount --pid --root --wdns=/mnt \
+        env -i PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 "$@"
+}
+
+# run_unit: starts the agent as its installed unit says, since the copy runs no systemd.
+run_unit() {
+    local unit=/lib/systemd/system/cordon.service user
+    user=$(inside sed -n 's/^User=//p' $unit)
+    inside install -d -o "$user" -m 750 /run/cordon
+    inside setpriv --reuid "$user" --regid "$user" --init-groups $(inside sed -n 's/^ExecStart=//p' $unit) 2>>unit.log &
+}
