@@ -258,4 +258,5 @@ Not yet read by a second reader.
 | `front.md` puts HAProxy in front of the proxy, and no longer starts `cordon spoe` | That command is gone. The same requests go to the same four ports, with padded and smuggled attacks added |
 | `front.md` expects 200 from HAProxy for a large upload, and has a 17 MB request follow the fail setting | It used to expect 503 at 200 KB from HAProxy, and that the proxy passed the request unchecked although failing closed. That was the defect |
 | `front.md` pipelines to a real HTTP server, and not to an echo | The proxy now waits for each response. The test also checks digests, and that no request comes early |
+| `rescue.md` no longer looks for the alerts' `cordon_proxy_` metrics at an agent | They are the proxy's, and `front.md` looks for them there |
 | The fuzz target `spoe` is replaced by `response` | The first decoder is gone, and the second is new |
