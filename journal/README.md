@@ -27,6 +27,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Naming a bug](naming-bugs.md)
 - [The engine](engine.md): wasmi against wasmtime
 - [Start up once](start-up.md): a snapshot and a card table
+- [Runaway recursion](recursion.md): steps are earned by going deeper
 - [Upgrades](upgrades.md): each known bug is proved again
 
 **Operating it**

@@ -49,6 +49,7 @@ void cordon_reallocated(void *old, void *block);
 void cordon_misuse(u32 misuse, u64 subject);
 void cordon_spoiled(u64 pointer, u32 label);
 void cordon_spilled(u32 label, u32 access);
+void cordon_descended(void);
 _Noreturn void cordon_give_up(void);
 _Noreturn void cordon_start_again(void);
 
@@ -60,6 +61,7 @@ static INLINE void be_thorough(void) {
 #define cordon_misuse(...) (be_thorough(), cordon_misuse(__VA_ARGS__))
 
 static u32 heap_slot, stack_slots, spare_slots;
+static u64 next_descent = DESCENT_BYTES;
 static u64 request, request_size; /* There is no request during start-up. */
 
 static INLINE struct object *in_slot(u64 slot) {
@@ -101,7 +103,7 @@ void cordon_start(void) {
     /* Requests get new memory, which is quicker to wipe than the snapshot is to restore. */
     __builtin_memset(free_lists, 0, sizeof free_lists);
     heap_floor = cordon_state.heap_top + REQUEST_ROOM;
-    zeroed_again = spare_slots = 0;
+    zeroed_again = spare_slots = 0, next_descent = DESCENT_BYTES;
     if (cordon_thorough) forget_spills();
     cordon_state = (typeof(cordon_state)){.heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow};
 }

@@ -56,7 +56,10 @@ const _: () = assert!(CARDS_START >> CARD_SHIFT < MEMORY_BYTES - CARDS_START);
 pub const OUTPUT_BYTES: u64 = 512;
 /// The stack that Linux gives a program by default.
 pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
-/// About where it puts that, and the other objects. This decides how large an offset wraps.
+/// A recursion earns [`DESCENT_STEPS`] for each such part of that stack that it is the first to fill.
+pub const DESCENT_BYTES: u64 = 32 << 10;
+pub const DESCENT_STEPS: i64 = 1 << 20;
+/// About where Linux puts the stack, and the other objects. This decides how large an offset wraps.
 pub const NATIVE_STACK_ADDRESS: u64 = 0x7f00 << 32;
 pub const NATIVE_DATA_ADDRESS: u64 = 0x5000 << 32;
 
@@ -133,6 +136,7 @@ pub fn defines() -> Vec<String> {
         ("BUFFERS", BUFFERS),
         ("FARS_START", FARS_START),
         ("NATIVE_STACK_BYTES", NATIVE_STACK_BYTES),
+        ("DESCENT_BYTES", DESCENT_BYTES),
         ("NATIVE_STACK_ADDRESS", NATIVE_STACK_ADDRESS),
         ("NATIVE_DATA_ADDRESS", NATIVE_DATA_ADDRESS),
     ];

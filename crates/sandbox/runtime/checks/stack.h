@@ -57,10 +57,15 @@ INLINE u64 cordon_fit(void *stack, u64 size, u32 label) {
     return 0;
 }
 
+/* A short request has too few steps to fill a native stack. So the host grants more each time that a
+ * recursion goes DESCENT_BYTES deeper than any has gone before. */
+static __attribute__((noinline, cold)) void descend(u64 depth, u32 label) {
+    if (depth >= NATIVE_STACK_BYTES) cordon_misuse(STACK_OVERFLOW, label), cordon_exit();
+    for (; depth >= next_descent; next_descent += DESCENT_BYTES) cordon_descended();
+}
+
 INLINE void cordon_enter(u64 *depth, u64 frame_bytes, u32 label) {
-    if (LIKELY((*depth += frame_bytes) < NATIVE_STACK_BYTES)) return;
-    cordon_misuse(STACK_OVERFLOW, label);
-    cordon_exit();
+    if (!LIKELY((*depth += frame_bytes) < next_descent)) descend(*depth, label);
 }
 
 INLINE void cordon_leave(u64 *depth, u64 frame_bytes) { *depth -= frame_bytes; }

@@ -87,11 +87,13 @@ impl<'a> Frame<'a> {
     }
 
     /// About how much stack a native build with AddressSanitizer gives this frame, as an expression.
+    /// It has a return address, a saved register or a spill for each scalar, and a redzone for each object.
     pub fn native_bytes(&self) -> String {
         let in_memory =
             |(name, ty): &(&&str, &&str)| self.escaping.contains(*name) || ty.starts_with('[');
         let kept: BTreeMap<_, _> = self.variables.iter().filter(in_memory).collect();
-        let overhead = if kept.is_empty() { 80 } else { 128 + 32 * kept.len() };
+        let scalars = (16 + 8 * (self.variables.len() - kept.len())).max(32);
+        let overhead = scalars + if kept.is_empty() { 0 } else { 64 + 32 * kept.len() };
         let fields: String = kept.values().map(|ty| format!(", {ty}")).collect();
         text::size_of(&format!("{{ [{overhead} x i8]{fields} }}"))
     }

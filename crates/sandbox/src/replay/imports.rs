@@ -9,6 +9,7 @@ use super::numbers;
 use super::recorder::Recorder;
 use super::region::Region;
 use super::trip::Stop;
+use crate::layout::{DESCENT_BYTES, DESCENT_STEPS, NATIVE_STACK_BYTES};
 use crate::module::MemoryMap;
 
 pub struct Host {
@@ -16,6 +17,8 @@ pub struct Host {
     pub map: MemoryMap,
     /// Known once the instance exists.
     pub memory: Option<wasmtime::Memory>,
+    /// The steps that recursion has added to the budget of this request.
+    pub steps_earned: i64,
 }
 
 type Guest<'a> = Caller<'a, Host>;
@@ -38,6 +41,7 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
             guest.data_mut().recorder.spoiled(pointer, label);
         }),
         "cordon_spilled" => Func::wrap(store, spilled),
+        "cordon_descended" => Func::wrap(store, descended),
         "cordon_exit" => Func::wrap(store, || -> Result<()> { Err(Stop::Exit.into()) }),
         "cordon_give_up" => Func::wrap(store, || -> Result<()> { Err(Stop::GaveUp.into()) }),
         "cordon_start_again" => Func::wrap(store, || -> Result<()> { Err(Stop::Again.into()) }),
@@ -116,6 +120,20 @@ fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {
 fn spilled(mut guest: Guest, label: u32, flags: u32) -> Result<()> {
     let (recorder, memory) = enter(&mut guest)?;
     recorder.spilled(&memory.state(), label, flags);
+    Ok(())
+}
+
+/// The limit is kept here, so that not even a damaged module can earn steps for ever.
+fn descended(mut guest: Guest) -> Result<()> {
+    let steps = guest.get_export("steps").and_then(|export| export.into_global());
+    let earned = &mut guest.data_mut().steps_earned;
+    if let Some(steps) = steps
+        && *earned < (NATIVE_STACK_BYTES / DESCENT_BYTES) as i64 * DESCENT_STEPS
+    {
+        *earned += DESCENT_STEPS;
+        let left = steps.get(&mut guest).i64().unwrap_or(0);
+        steps.set(&mut guest, left.saturating_add(DESCENT_STEPS).into())?;
+    }
     Ok(())
 }
 

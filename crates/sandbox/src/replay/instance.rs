@@ -70,8 +70,10 @@ pub struct Instance {
 impl Instance {
     /// A program that has not yet started up.
     pub fn new(module: &Module, map: MemoryMap) -> wasmtime::Result<Instance> {
-        let mut store =
-            Store::new(module.engine(), Host { recorder: Recorder::default(), map, memory: None });
+        let mut store = Store::new(
+            module.engine(),
+            Host { recorder: Recorder::default(), map, memory: None, steps_earned: 0 },
+        );
         let mut imports = Vec::new();
         for import in module.imports() {
             let ty = import.ty().func().cloned().ok_or_else(|| format_err!("it imports data"))?;
@@ -165,6 +167,7 @@ impl Instance {
         result: wasmtime::Result<()>,
         steps: i64,
     ) -> Result<Result<Run, Undecided>, Error> {
+        let steps = steps.saturating_add(std::mem::take(&mut self.store.data_mut().steps_earned));
         let left = self.steps.get(&mut self.store).unwrap_i64();
         let Recorder { trips, spills, detour, .. } =
             std::mem::take(&mut self.store.data_mut().recorder);
