@@ -44,6 +44,30 @@ paths:
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }
+  /v1/services/{name}/sessions/{id}:
+    parameters:
+      - { $ref: "#/components/parameters/Name" }
+      - { name: id, in: path, required: true, schema: { type: string }, description: Chosen by the client for one connection. Make it random }
+    post:
+      operationId: checkMessage
+      summary: Ask whether a connection's next bytes may reach a service that has `session = true`
+      description: >
+        It judges all that the connection has sent, as `check` would, and takes `report` too.
+        Keep those bytes, up to 16 MiB: after 409, send them all again with an offset of 0.
+      parameters:
+        - { name: offset, in: query, required: true, schema: { type: integer }, description: How many bytes came before these }
+      requestBody: { $ref: "#/components/requestBodies/Raw" }
+      responses:
+        "200": { $ref: "#/paths/~1v1~1services~1{name}~1check/post/responses/200" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "404": { $ref: "#/components/responses/Refused" }
+        "409": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Later" }
+    delete:
+      operationId: endSession
+      summary: Free the guard's memory of a connection that has closed
+      responses:
+        "200": { description: It is forgotten }
   /v1/services/{name}/detections:
     post:
       operationId: detect
@@ -130,7 +154,7 @@ components:
             required: [status, error]
             properties:
               status:
-                enum: [bad_request, unknown_service, too_large, not_an_exploit, revoked, damaged, bad_override]
+                enum: [bad_request, unknown_service, unknown_session, no_sessions, too_large, not_an_exploit, revoked, damaged, bad_override]
               error: { type: string, description: What to do about it }
     Later:
       description: Send it again. A host that is catching up still blocks what it knows to block

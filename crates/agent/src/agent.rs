@@ -7,16 +7,18 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use cordon_host::{Catch, Input, Protocol, Reply};
+use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
 use tokio::sync::oneshot;
 
 use crate::body::Body;
 use crate::detection::{self, Detection, Detections};
 use crate::disk::FileDisk;
-use crate::guard::{Guard, Replay, Verdict};
+use crate::guard::{Guard, NotRun, Replay, Run, Verdict};
 use crate::holding::Holding;
 use crate::metrics::Metrics;
 use crate::programs::Programs;
+use crate::sessions::Sessions;
 use crate::timeline::Timeline;
 use crate::{Config, Overrides};
 
@@ -45,6 +47,7 @@ pub(crate) struct Agent {
     pub store: Mutex<Store<FileDisk>>,
     pub guard: Guard,
     pub holding: Holding,
+    pub sessions: Sessions,
     pub detections: Detections,
     pub programs: Programs,
     pub timeline: Mutex<Timeline>,
@@ -69,28 +72,42 @@ impl Agent {
         self.ready_at_us.load(SeqCst) != 0
     }
 
+    /// The active build of `service`, if this host has it.
+    pub fn program(&self, service: &str) -> Option<Arc<Program>> {
+        self.programs.get(self.guard.target(service)?.module)
+    }
+
     /// The largest request of `service` that may be reported, if the service is known.
     pub fn request_bytes_max(&self, service: &str) -> Option<usize> {
-        Some(self.programs.get(self.guard.target(service)?.module)?.max_request_bytes())
+        Some(self.program(service)?.max_request_bytes())
+    }
+
+    pub fn check(&self, service: &str, request: &Body) -> Checked {
+        self.check_with(service, &|program| match request {
+            Body::Whole(request) => Ok((request.clone(), program.screen(request)?)),
+            Body::Dropped { .. } => Err(NotRun::TooLarge),
+        })
     }
 
     /// A host that is catching up blocks what it knows to block, and allows nothing.
-    pub fn check(&self, service: &str, request: &Body) -> Checked {
+    pub fn check_with(&self, service: &str, run: Run) -> Checked {
         // Read first: a host that becomes ready during the replay may have learned more.
         let ready = self.is_ready();
         let build = || self.guard.target(service).map(|target| target.build);
         let before = build();
-        let replay = self.guard.replay(&self.programs, service, request);
+        let replay = self.guard.replay(&self.programs, service, run);
         // Read before the verdict, so that a signature which arrives in between is not missed.
         let open = |replay: &Replay| !self.guard.uncertified(service, replay).is_empty();
         let open = ready && replay.as_ref().is_ok_and(open);
         let verdict = replay.as_ref().map_or_else(|it| *it, |it| self.guard.judge(service, it));
         if build() != before {
             // An upgrade came during the replay, and the old build's signatures are gone.
-            return self.check(service, request);
+            return self.check_with(service, run);
         }
         let verdict = match verdict {
-            Verdict::Block(_) | Verdict::Unchecked { block: true } => verdict,
+            Verdict::Block(_) | Verdict::Unchecked { block: true } | Verdict::UnknownSession => {
+                verdict
+            }
             _ if ready => verdict,
             _ => Verdict::CatchingUp,
         };
@@ -99,9 +116,13 @@ impl Agent {
 
     /// On a detector, also tries some requests as detections, once the verdict has gone out.
     pub fn sample(self: &Arc<Self>, service: &str, request: Body) {
-        if self.config.detect > 0.0
-            && rand::random_bool(self.config.detect)
-            && request.within(self.request_bytes_max(service).unwrap_or(0)).is_ok()
+        if self.config.detect > 0.0 && rand::random_bool(self.config.detect) {
+            self.try_as_detection(service, request);
+        }
+    }
+
+    pub fn try_as_detection(self: &Arc<Self>, service: &str, request: Body) {
+        if request.within(self.request_bytes_max(service).unwrap_or(0)).is_ok()
             && let Some(place) = self.detections.place_for_sample()
         {
             let (agent, service) = (self.clone(), service.to_owned());

@@ -21,6 +21,7 @@ use crate::agent::{Agent, Checked};
 use crate::body::Body;
 use crate::detection::Detection;
 use crate::guard::Verdict;
+use crate::sessions::{Position, SessionId};
 use crate::views;
 
 const CONNECTIONS_MAX: usize = 768;
@@ -70,7 +71,14 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
     match (&head.method, path.as_slice()) {
         (&Method::POST, ["v1", "services", service, "check"]) => {
-            check(agent, service, head.uri.query().unwrap_or(""), body).await
+            check(agent, service, head.uri.query().unwrap_or(""), None, body).await
+        }
+        (&Method::POST, ["v1", "services", service, "sessions", id]) => {
+            message(agent, service, id, head.uri.query().unwrap_or(""), body).await
+        }
+        (&Method::DELETE, ["v1", "services", service, "sessions", id]) => {
+            agent.sessions.forget(SessionId::new(service, id));
+            reply(StatusCode::OK, &json!({"status": "ended"}))
         }
         (&Method::POST, ["v1", "services", service, "detections"]) => {
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
@@ -93,6 +101,7 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
         (_, ["v1", "services", _, "check" | "detections"] | ["v1", "reload"]) => {
             wrong_method("POST")
         }
+        (_, ["v1", "services", _, "sessions", _]) => wrong_method("POST, DELETE"),
         (_, ["v1", "log" | "status"] | ["metrics"]) => wrong_method("GET"),
         _ => refuse(
             StatusCode::NOT_FOUND,
@@ -103,18 +112,49 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
     }
 }
 
-async fn check(agent: &Arc<Agent>, service: &str, query: &str, body: Incoming) -> Response {
+async fn message(
+    agent: &Arc<Agent>,
+    service: &str,
+    id: &str,
+    query: &str,
+    body: Incoming,
+) -> Response {
+    let Some(Ok(offset)) = parameter(query, "offset").map(str::parse) else {
+        let advice = "use ?offset=N, where N bytes came before this message on its connection";
+        return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
+    };
+    // Any other harness would take an unfinished request for a truncated one, and might trip on it.
+    if agent.program(service).is_some_and(|program| !program.has_sessions()) {
+        let advice = "use /check, or enrol the service with `session = true`";
+        return refuse(StatusCode::BAD_REQUEST, "no_sessions", advice);
+    }
+    let position = Position { id: SessionId::new(service, id), offset };
+    check(agent, service, query, Some(position), body).await
+}
+
+/// `position` is given for a message of a session, and not for a request that stands alone.
+async fn check(
+    agent: &Arc<Agent>,
+    service: &str,
+    query: &str,
+    position: Option<Position>,
+    body: Incoming,
+) -> Response {
     let Ok((body, large)) = Body::read(body, REQUEST_BYTES_MAX).await else { return cut_short() };
     let Ok(report) = parameter(query, "report").map_or(Ok(true), str::parse) else {
         let advice = "use ?report=false to look without reporting, or leave it out";
         return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
     };
+    let check = move |agent: &Arc<Agent>, service: &str, body: &Body| match position {
+        Some(position) => agent.check_message(service, position, body, report),
+        None => agent.check(service, body),
+    };
     let Checked { verdict, uncertified } = match large {
-        None => agent.check(service, &body),
+        None => check(agent, service, &body),
         // Replaying megabytes can take seconds, and ordinary requests must not wait behind that.
         Some(permit) => {
             let (agent, service, body) = (agent.clone(), service.to_owned(), body.clone());
-            let replay = move || (agent.check(&service, &body), permit).0;
+            let replay = move || (check(&agent, &service, &body), permit).0;
             let Ok(checked) = tokio::task::spawn_blocking(replay).await else {
                 return catching_up();
             };
@@ -127,7 +167,7 @@ async fn check(agent: &Arc<Agent>, service: &str, query: &str, body: Incoming) -
         None => verdict,
     };
     agent.metrics.on_check(verdict.name());
-    if report {
+    if report && position.is_none() {
         agent.sample(service, body);
     }
     checked(service, verdict, held.is_some())
@@ -143,6 +183,10 @@ fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
         }
         Verdict::CatchingUp => return catching_up(),
         Verdict::UnknownService => return unknown_service(service),
+        Verdict::UnknownSession => {
+            let advice = "send all that this connection has sent, with ?offset=0";
+            return refuse(StatusCode::CONFLICT, verdict.name(), advice);
+        }
     };
     if held {
         body["held"] = true.into();

@@ -43,6 +43,8 @@ pub struct Config {
     /// Whether the guard reports an uncertified fault, and holds the request for the outcome. It
     /// does, if this is not given.
     pub hold: Option<bool>,
+    /// The memory for following connections of services that have `session = true`.
+    pub session_memory_mb: Option<usize>,
     /// The share of checked requests, from 0 to 1, that are also tried as detections.
     #[serde(default)]
     pub detect: f64,

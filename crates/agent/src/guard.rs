@@ -11,7 +11,6 @@ use cordon_sandbox::{Outcome, Program};
 use tokio::sync::watch;
 
 use crate::Overrides;
-use crate::body::Body;
 use crate::detection::capture_bytes_max;
 use crate::programs::Programs;
 
@@ -29,6 +28,8 @@ pub(crate) enum Verdict {
     /// This host may not know every signature yet.
     CatchingUp,
     UnknownService,
+    /// The guard does not have what came before this message on its connection.
+    UnknownSession,
 }
 
 impl Verdict {
@@ -42,6 +43,7 @@ impl Verdict {
             Self::Unchecked { block: true } => "unchecked_block",
             Self::CatchingUp => "catching_up",
             Self::UnknownService => "unknown_service",
+            Self::UnknownSession => "unknown_session",
         }
     }
 }
@@ -60,6 +62,22 @@ pub(crate) struct Replay {
     pub request: Bytes,
     program: Arc<Program>,
     outcome: Outcome,
+}
+
+/// Runs an input in a program, and returns the input and its outcome.
+pub(crate) type Run<'a> = &'a dyn Fn(&Arc<Program>) -> Result<(Bytes, Outcome), NotRun>;
+
+/// Why an input has no outcome.
+pub(crate) enum NotRun {
+    TooLarge,
+    UnknownSession,
+    Failed(cordon_sandbox::Error),
+}
+
+impl From<cordon_sandbox::Error> for NotRun {
+    fn from(error: cordon_sandbox::Error) -> Self {
+        Self::Failed(error)
+    }
 }
 
 impl Replay {
@@ -160,28 +178,22 @@ impl Guard {
     }
 
     /// Runs a request in the sandbox, or gives the verdict for one that need not or cannot be run.
-    pub fn replay(
-        &self,
-        programs: &Programs,
-        service: &str,
-        request: &Body,
-    ) -> Result<Replay, Verdict> {
+    pub fn replay(&self, programs: &Programs, service: &str, run: Run) -> Result<Replay, Verdict> {
         let target = self.target(service).ok_or(Verdict::UnknownService)?;
         if !self.has_signatures(target.build) {
             return Err(Verdict::Allow);
         }
         let program = programs.get(target.module).ok_or(Verdict::CatchingUp)?;
-        let Body::Whole(request) = request else {
-            return Err(match self.observes(service, target) {
-                true => Verdict::Allow,
-                false => Verdict::Unchecked { block: program.blocks_unchecked() },
-            });
-        };
-        let outcome = program.screen(request).map_err(|error| {
-            tracing::error!(service, %error, "the sandbox failed");
-            Verdict::CatchingUp
+        let (request, outcome) = run(&program).map_err(|why| match why {
+            NotRun::TooLarge if self.observes(service, target) => Verdict::Allow,
+            NotRun::TooLarge => Verdict::Unchecked { block: program.blocks_unchecked() },
+            NotRun::UnknownSession => Verdict::UnknownSession,
+            NotRun::Failed(error) => {
+                tracing::error!(service, %error, "the sandbox failed");
+                Verdict::CatchingUp
+            }
         })?;
-        Ok(Replay { build: target.build, request: request.clone(), program, outcome })
+        Ok(Replay { build: target.build, request, program, outcome })
     }
 
     /// The verdict by the signatures that this host has now.

@@ -10,7 +10,7 @@
 //! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
 //! | `api`, `body`, `views`, `metrics`, `timeline` | HTTP, and what it shows |
-//! | `guard`, `holding`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
+//! | `guard`, `holding`, `sessions`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
 //! | `agent` | what the threads share |
 //! | `hooks` | where the lab wraps an agent |
 
@@ -31,6 +31,7 @@ mod net;
 mod overrides;
 mod predecessor;
 mod programs;
+mod sessions;
 pub mod setup;
 mod sockets;
 mod start;

@@ -25,6 +25,7 @@ use crate::members_keys::MembersKeys;
 use crate::metrics::Metrics;
 use crate::net::Net;
 use crate::programs::Programs;
+use crate::sessions::Sessions;
 use crate::sockets::Sockets;
 use crate::{Config, Hooks, KeyFolder, api, setup, wall_clock};
 
@@ -87,6 +88,7 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         guard,
         programs,
         holding: Holding::new(),
+        sessions: Sessions::new(config.session_memory_mb),
         detections: Detections::new(),
         timeline: Mutex::default(),
         metrics,

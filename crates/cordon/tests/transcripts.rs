@@ -67,6 +67,11 @@ fn nginx_guards_an_application_with_tls_http2_and_bodies() {
 }
 
 #[test]
+fn the_proxy_holds_back_the_message_that_would_complete_an_attack() {
+    run("crates/cordon/tests/transcripts/session.md");
+}
+
+#[test]
 fn an_upgrade_never_reopens_a_bug_silently() {
     run("crates/cordon/tests/transcripts/upgrade.md");
 }

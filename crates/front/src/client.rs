@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::{Request, StatusCode, header};
+use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -69,16 +69,22 @@ pub(crate) enum Unchecked {
     Compressed,
     /// The connection has switched from HTTP to another protocol.
     Tunnel,
+    /// The agent needs what a session sent earlier, and the proxy had no room to keep that.
+    NoHistory,
+    /// The proxy checks sessions, and the service was not enrolled with `session = true`.
+    NoSessions,
 }
 
 impl Unchecked {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::NoAnswer,
         Self::CatchingUp,
         Self::UnknownService,
         Self::NoVerdict,
         Self::Compressed,
         Self::Tunnel,
+        Self::NoHistory,
+        Self::NoSessions,
     ];
 
     /// Its label in the log and the metrics.
@@ -90,6 +96,8 @@ impl Unchecked {
             Self::NoVerdict => "no_verdict",
             Self::Compressed => "compressed",
             Self::Tunnel => "tunnel",
+            Self::NoHistory => "no_history",
+            Self::NoSessions => "no_sessions",
         }
     }
 }
@@ -110,6 +118,8 @@ impl Reply {
             ("allow", _) if !self.unchecked => Verdict::Allow,
             (_, "catching_up") => Verdict::Unchecked(Unchecked::CatchingUp),
             (_, "unknown_service") => Verdict::Unchecked(Unchecked::UnknownService),
+            (_, "unknown_session") => Verdict::Unchecked(Unchecked::NoHistory),
+            (_, "no_sessions") => Verdict::Unchecked(Unchecked::NoSessions),
             _ => Verdict::Unchecked(Unchecked::NoVerdict),
         }
     }
@@ -145,15 +155,36 @@ impl Default for Pool {
 
 impl Client {
     pub async fn check(&self, service: &ServiceName, request: Contents) -> Verdict {
-        let path = format!("/v1/services/{}/check", service.0);
-        let answer = self.post::<Reply>(&path, request, CHECK_PATIENCE).await;
+        self.verdict(&format!("/v1/services/{}/check", service.0), request).await
+    }
+
+    /// `offset` bytes came before `message` in the session `id`.
+    pub async fn check_message(
+        &self,
+        service: &ServiceName,
+        id: u128,
+        offset: u64,
+        message: Contents,
+    ) -> Verdict {
+        let path = format!("/v1/services/{}/sessions/{id:x}?offset={offset}", service.0);
+        self.verdict(&path, message).await
+    }
+
+    /// This only frees the agent's memory sooner, so a failure does not matter.
+    pub async fn end_session(&self, service: &ServiceName, id: u128) {
+        let path = format!("/v1/services/{}/sessions/{id:x}", service.0);
+        self.call::<Reply>(Method::DELETE, &path, Contents::default(), CHECK_PATIENCE).await.ok();
+    }
+
+    async fn verdict(&self, path: &str, input: Contents) -> Verdict {
+        let answer = self.call::<Reply>(Method::POST, path, input, CHECK_PATIENCE).await;
         self.note(answer).map_or(Verdict::Unchecked(Unchecked::NoAnswer), |(_, it)| it.verdict())
     }
 
     /// The agent's last word on this input. `None` if it should be sent again.
     pub async fn detect(&self, service: &ServiceName, input: Bytes) -> Option<String> {
         let path = format!("/v1/services/{}/detections", service.0);
-        let answer = self.post::<Reply>(&path, input.into(), CALL_PATIENCE).await;
+        let answer = self.call::<Reply>(Method::POST, &path, input.into(), CALL_PATIENCE).await;
         self.note(answer.and_then(|(status, reply)| match status.as_u16() {
             200 | 202 | 413 | 422 => Ok(reply.status),
             _ => bail!("the agent says {status}: {}", reply.status),
@@ -169,8 +200,9 @@ impl Client {
         outcome.ok()
     }
 
-    async fn post<T: DeserializeOwned>(
+    async fn call<T: DeserializeOwned>(
         &self,
+        method: Method,
         path: &str,
         body: Contents,
         patience: Duration,
@@ -178,7 +210,8 @@ impl Client {
         let is_large = body.bytes_left() > SMALL_BYTES_MAX;
         let patience = if is_large { LARGE_CALL_PATIENCE } else { patience };
         let call = async {
-            let request = Request::post(path).header(header::HOST, "cordon").body(body)?;
+            let request = Request::builder().method(method).uri(path);
+            let request = request.header(header::HOST, "cordon").body(body)?;
             let _turn = if is_large { Some(self.pool.large.acquire().await?) } else { None };
             let _place = self.pool.places.acquire().await?;
             let mut connection = self.connection().await?;
@@ -210,7 +243,7 @@ impl Client {
 /// Has the agent read its local override again, and returns what is now in force.
 pub fn reload(api: &Path) -> Result<Value> {
     let client = Client { api: api.to_owned(), pool: Pool::default() };
-    let call = client.post::<Value>("/v1/reload", Contents::default(), CALL_PATIENCE);
+    let call = client.call::<Value>(Method::POST, "/v1/reload", Contents::default(), CALL_PATIENCE);
     let (status, reply) = crate::block_on(call)?;
     ensure!(status.is_success(), "the agent says {reply}");
     Ok(reply)

@@ -114,12 +114,12 @@ impl Place {
     }
 
     /// Claims disk space. `None` if there is none, or if this connection was itself the victim.
-    pub(crate) fn claim(&self, bytes: u64) -> Option<()> {
+    pub(crate) fn claim(&self, bytes: u64, may_evict: bool) -> Option<()> {
         let mut table = lock(&self.connections.table);
         while table.entries.contains_key(&self.id)
             && table.spooled_bytes + bytes > self.connections.spooled_bytes_max
         {
-            table.evict(|entry| entry.spooled_bytes)?;
+            may_evict.then(|| table.evict(|entry| entry.spooled_bytes))??;
         }
         table.entries.get_mut(&self.id)?.spooled_bytes += bytes;
         table.spooled_bytes += bytes;
@@ -167,11 +167,13 @@ mod tests {
     fn a_connection_that_is_being_served_is_never_evicted() {
         let connections = Connections::new(1, 100);
         let [served] = admit(&connections, [1]);
-        served.claim(100).unwrap();
+        served.claim(100, true).unwrap();
         served.serve();
-        assert!(connections.admit([10, 0, 0, 2].into()).is_none() && served.claim(1).is_none());
+        assert!(
+            connections.admit([10, 0, 0, 2].into()).is_none() && served.claim(1, true).is_none()
+        );
         drop(served);
-        assert!(admit(&connections, [2])[0].claim(100).is_some());
+        assert!(admit(&connections, [2])[0].claim(100, true).is_some());
     }
 
     #[test]
@@ -179,14 +181,15 @@ mod tests {
         let connections = Connections::new(9, 100);
         let places = admit(&connections, [1, 1, 1, 1, 1]);
         for stalled in &places[1..4] {
-            stalled.claim(30).unwrap();
+            stalled.claim(30, true).unwrap();
         }
-        places[4].claim(50).unwrap();
+        assert!(places[4].claim(50, false).is_none());
+        places[4].claim(50, true).unwrap();
         assert_eq!(evicted(&places), [false, true, true, false, false]);
         places[1].release(30);
         places[4].release(50);
-        places[0].claim(70).unwrap();
-        assert!(places[0].claim(1).is_none(), "the oldest has nobody to take from");
+        places[0].claim(70, true).unwrap();
+        assert!(places[0].claim(1, true).is_none(), "the oldest has nobody to take from");
         assert_eq!(evicted(&places), [true, true, true, false, false]);
     }
 }

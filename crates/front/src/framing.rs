@@ -25,6 +25,8 @@ pub enum Framing {
     Line,
     /// All that the client sends before it closes its side of the connection
     Connection,
+    /// All that the client has sent so far, for a service with `session = true`
+    Session,
 }
 
 pub struct Request<'a> {
@@ -40,7 +42,8 @@ impl Framing {
         matches!(self, Self::Http | Self::HttpBody)
     }
 
-    /// `to` is only for `100 Continue`.
+    /// `to` is only for `100 Continue`. A session is one request that lasts as long as its connection,
+    /// which `session` checks piece by piece instead.
     pub async fn read<'a>(
         self,
         from: &mut (impl AsyncBufRead + Unpin),
@@ -53,7 +56,7 @@ impl Framing {
         match self {
             Self::Http | Self::HttpBody => request.read_http(from, to).await?,
             Self::Line => request.read_through(from, Some(b'\n')).await?,
-            Self::Connection => request.read_through(from, None).await?,
+            Self::Connection | Self::Session => request.read_through(from, None).await?,
         }
         Ok(request)
     }

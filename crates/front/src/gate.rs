@@ -28,7 +28,7 @@ enum Failure {
 #[derive(clap::Args)]
 pub(crate) struct Gate {
     /// The enrolled service that the server runs
-    service: ServiceName,
+    pub service: ServiceName,
     /// What to do with a request that cannot be checked
     #[arg(long)]
     fail: Failure,
@@ -36,7 +36,7 @@ pub(crate) struct Gate {
     #[arg(long = "metrics", value_name = "IP:PORT")]
     metrics_address: Option<SocketAddr>,
     #[command(flatten)]
-    agent: Client,
+    pub agent: Client,
     #[arg(skip)]
     metrics: Arc<Metrics>,
     /// When the current second began, and how many lines it has had.

@@ -15,6 +15,7 @@ mod listener;
 mod metrics;
 mod proxy;
 mod refusal;
+mod session;
 mod spool;
 mod stream;
 

@@ -23,6 +23,8 @@ const PIECE_BYTES: u64 = 64 << 10;
 pub struct Spool<'a> {
     place: &'a Place,
     bytes_max: u64,
+    /// Whether another connection may be closed to make room on the disk for this.
+    may_evict: bool,
     file: Option<Arc<File>>,
     file_bytes: u64,
     /// What comes after the file.
@@ -39,7 +41,14 @@ pub struct Contents {
 
 impl<'a> Spool<'a> {
     pub(crate) fn new(place: &'a Place, bytes_max: u64) -> Self {
-        Self { place, bytes_max, file: None, file_bytes: 0, tail: Vec::new() }
+        Self { place, bytes_max, may_evict: true, file: None, file_bytes: 0, tail: Vec::new() }
+    }
+
+    /// For bytes that will probably not be needed, and so are worth no one's connection.
+    pub(crate) fn dispensable(place: &'a Place, bytes_max: u64) -> Self {
+        let mut spool = Self::new(place, bytes_max);
+        spool.may_evict = false;
+        spool
     }
 
     pub(crate) fn len(&self) -> u64 {
@@ -57,7 +66,7 @@ impl<'a> Spool<'a> {
             return Err(Refusal::TooLarge);
         }
         if self.tail.len() + bytes.len() > MEMORY_BYTES_MAX {
-            self.place.claim(self.tail.len() as u64).ok_or(Refusal::NoRoom)?;
+            self.place.claim(self.tail.len() as u64, self.may_evict).ok_or(Refusal::NoRoom)?;
             self.file_bytes += self.tail.len() as u64;
             self.write_tail().map_err(|error| {
                 tracing::warn!(%error, "cannot write a temporary file; see to the disk of TMPDIR");

@@ -1,6 +1,7 @@
 //! Relays a connection that is not HTTP. Replies flow freely, and only requests are held.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt, sink};
 use tokio::time::timeout;
@@ -10,9 +11,13 @@ use crate::framing::{Framing, Request};
 use crate::listener::{Accepted, DRAIN_PATIENCE};
 use crate::proxy::{Proxy, pass_all_replies};
 use crate::refusal::Refusal;
+use crate::session::Session;
 
 impl Proxy {
-    pub(crate) async fn relay_stream(&self, client: &mut Accepted) -> Result<(), Refusal> {
+    pub(crate) async fn relay_stream(
+        self: &Arc<Self>,
+        client: &mut Accepted,
+    ) -> Result<(), Refusal> {
         let Accepted { socket: client, address, place } = client;
         // A server that reads to the end is left in peace until then. Any other may speak first.
         let mut first = None;
@@ -24,8 +29,11 @@ impl Proxy {
         }
         let mut server = self.connect().await?;
         let requests = async {
-            let outcome = self.forward(first, &mut client.from, &mut server.to, *address, place);
-            let outcome = outcome.await;
+            let (from, to) = (&mut client.from, &mut server.to);
+            let outcome = match self.framing {
+                Framing::Session => Session::new(self, place).forward(from, to, *address).await,
+                _ => self.forward(first, from, to, *address, place).await,
+            };
             place.wait_for_client();
             server.to.shutdown().await.ok();
             outcome

@@ -8,6 +8,7 @@ found() {
     address=$ip
     shift 2
     cp -r "$source/services/$service" .
+    service=${service##*/}
     for name in alice bob carol viewer; do cordon keygen operator $name.key >$name.card; done
     {
         printf '%s\n' 'operators = ["alice.card", "bob.card", "carol.card"]' 'viewers = ["viewer.card"]'

@@ -1,0 +1,81 @@
+//! Checks a connection whose attacks take several messages, as its bytes arrive.
+//!
+//! Only the new bytes go to the agent, which remembers the rest. But it follows no connection until
+//! the service has a signature, and it forgets them all when it restarts. So the proxy keeps each
+//! connection's history, to send again when the agent asks for it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cordon_sandbox::REQUEST_BYTES_MAX;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::client::{Unchecked, Verdict};
+use crate::connections::Place;
+use crate::gate::Gate;
+use crate::proxy::Proxy;
+use crate::refusal::Refusal;
+use crate::spool::Spool;
+
+pub(crate) struct Session<'a> {
+    proxy: &'a Arc<Proxy>,
+    place: &'a Place,
+    /// Random, so that no other client of the agent can guess it.
+    id: u128,
+    bytes_sent: u64,
+    /// `None` once it is longer than the guard can check, or there is no room for it.
+    history: Option<Spool<'a>>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(proxy: &'a Arc<Proxy>, place: &'a Place) -> Self {
+        let history = Some(Spool::dispensable(place, REQUEST_BYTES_MAX as u64));
+        Self { proxy, place, id: rand::random(), bytes_sent: 0, history }
+    }
+
+    /// Passes on whatever arrives, once the guard has allowed it, until either side closes.
+    pub async fn forward(
+        mut self,
+        client: &mut (impl AsyncBufRead + Unpin),
+        server: &mut (impl AsyncWrite + Unpin),
+        address: SocketAddr,
+    ) -> Result<(), Refusal> {
+        while let Ok(message @ [_, ..]) = client.fill_buf().await {
+            self.place.serve();
+            self.proxy.gate.decide(address, self.check(message).await)?;
+            self.place.wait_for_client();
+            if server.write_all(message).await.is_err() {
+                break;
+            }
+            let length = message.len();
+            client.consume(length);
+        }
+        Ok(())
+    }
+
+    async fn check(&mut self, message: &[u8]) -> Verdict {
+        let Gate { agent, service, .. } = &self.proxy.gate;
+        let offset = self.bytes_sent;
+        self.bytes_sent += message.len() as u64;
+        self.history.take_if(|history| history.append(message).is_err());
+        let message = Bytes::copy_from_slice(message).into();
+        match (agent.check_message(service, self.id, offset, message).await, &self.history) {
+            (Verdict::Unchecked(Unchecked::NoHistory), Some(history)) => {
+                agent.check_message(service, self.id, 0, history.contents()).await
+            }
+            (verdict, _) => verdict,
+        }
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        if self.bytes_sent > 0 {
+            let (proxy, id) = (self.proxy.clone(), self.id);
+            tokio::spawn(
+                async move { proxy.gate.agent.end_session(&proxy.gate.service, id).await },
+            );
+        }
+    }
+}
