@@ -86,9 +86,12 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 #include "checks/blame.h"
 #include "checks/clues.h"
 #include "checks/stack.h"
+#include "checks/pools.h"
 #include "checks/heap.h"
 #include "checks/aftermath.h"
 #include "checks/output.h"
+
+int cordon_is_starting(void) { return !request; }
 
 /* Runs once. The host then takes a snapshot of the variables and the heap, but not of the stack. */
 void cordon_start(void) {

@@ -37,7 +37,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::New { dir } => new(&dir),
         Command::Build { dir } => {
-            let built = crate::build(&dir)?;
+            let built = crate::build_with_progress(&dir, &|stage| eprintln!("{stage}"))?;
             built.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             Ok(writeln!(std::io::stdout(), "built {}: {}", built.name, built.path.display())?)
         }
@@ -53,7 +53,9 @@ fn replay(dir: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
         let request = fs::read(file).map_err(Error::file(file))?;
         let (verdict, faults, note) = match program.run(&request) {
             Ok(outcome) if !outcome.bugs.is_empty() => ("fault", program.explain(&request)?, None),
-            Ok(outcome) if outcome.over_budget => ("over_budget", Vec::new(), None),
+            Ok(outcome) if outcome.over_budget => {
+                ("over_budget", Vec::new(), Some(program.why_unfinished(&request)?))
+            }
             Ok(_) => ("clean", program.explain(&request)?, None),
             Err(error @ Error::TooLarge { .. }) => {
                 ("over_budget", Vec::new(), Some(error.to_string()))

@@ -22,12 +22,15 @@ pub enum Error {
         "no source defines `int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)`: add the harness to `sources`"
     )]
     NoHarness,
+    #[error("{0} is C++, which is not supported: a service must be written in C")]
+    Cpp(String),
     #[error(
-        "the service uses {0}, which no source defines and the sandbox does not support: it has no \
-         files, network, threads or processes. Add the defining file to `sources`, or write a \
-         stand-in in the harness"
+        "the service uses {0}, which neither its sources nor the sandbox's C library define. Add \
+         the defining file to `sources`, or write a stand-in in the harness"
     )]
-    UnsupportedCalls(String),
+    Undefined(String),
+    #[error("fix `allocators` in service.toml, which names `{function}`: {problem}")]
+    Allocator { function: String, problem: &'static str },
     #[error(
         "{file} uses something that the sandbox cannot check; rewrite it in plain C: {construct}"
     )]

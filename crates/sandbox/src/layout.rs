@@ -29,7 +29,7 @@ pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 19);
 /// These take over from stack slots whose generations are used up.
 pub const FIRST_SPARE_SLOT: u64 = SLOTS - (1 << 18);
 
-/// Functions are numbered from here, so that a small number in a function pointer is none of them.
+/// Function pointers are numbered from here, so that a small number in a function pointer is none of them.
 pub const FIRST_CALLEE: u64 = 0x5a3c_9600;
 
 /// Where a faulting access is sent instead.

@@ -18,7 +18,7 @@ mod sites;
 mod suspects;
 
 pub use bug::{BugId, Fault};
-pub use build::{Built, Config, build};
+pub use build::{Built, Config, build, build_with_progress};
 pub use error::Error;
 pub use program::{Outcome, Program, REQUEST_BYTES_MAX};
 pub use replay::TRIPS_MAX as BUGS_MAX;

@@ -167,6 +167,11 @@ impl Program {
         Ok(judge.explain(&judge.with_causes(&self.replay(input)?)))
     }
 
+    /// Why the replay of a request that is over budget had to stop.
+    pub fn why_unfinished(&self, input: &[u8]) -> Result<String, Error> {
+        Ok(self.replay(input)?.why_it_ended(&self.judge()?.sites))
+    }
+
     fn replay(&self, input: &[u8]) -> Result<Run, Error> {
         self.runner.run(input, self.budget(input)?)
     }

@@ -70,8 +70,8 @@ fn each_refusal_says_what_to_do() {
     assert!(refusal("int broken(", &[]).contains("harness.c:1:"));
     assert!(refusal("int other;", &[]).contains("add the harness to `sources`"));
     assert!(
-        refusal(&format!("{HARNESS} {{ return socket(1, 1, 0); }}"), &[])
-            .contains("`socket` (in harness.c)")
+        refusal(&format!("{HARNESS} {{ return parse(data); }}"), &[])
+            .contains("`parse` (in harness.c)")
     );
     assert!(
         refusal(&format!("{HARNESS} {{ return 0; }}"), &[&[0; 65_537]])

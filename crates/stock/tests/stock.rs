@@ -8,7 +8,7 @@ use cordon_stock::{SERVICES, fresh, parser};
 fn load(name: &str) -> Program {
     let dir = tempfile::tempdir().unwrap();
     cordon_stock::unpack(dir.path()).unwrap();
-    let stamp = || std::fs::read(dir.path().join(name).join("build/stamp.json")).unwrap();
+    let stamp = || std::fs::read(dir.path().join(name).join("build/cordon-stamp.json")).unwrap();
     let (shipped, built) = (stamp(), cordon_sandbox::build(&dir.path().join(name)).unwrap());
     assert!(shipped == stamp(), "{name} is stale: cargo run -p cordon-stock --example refresh");
     Program::load(&built.path, dir.path()).unwrap()

@@ -15,17 +15,20 @@ static INLINE u64 capacity(u64 size) { return (u64)(steps(size) + 1) << step_shi
 /* After a fault, a stale pointer may be about, and should go on finding what was freed. */
 static INLINE u64 quarantine(void) { return cordon_thorough && cordon_state.detours ? 64 << 20 : 256 << 10; }
 
+/* While a block is in use, its link leads to its pieces: see pools.h. */
+static INLINE u32 unlinked(u32 address) { return ((u32 *)address_of(address))[-1] = 0, address; }
+
 static u32 carve(u64 size, u64 alignment) {
     u32 *list = &free_lists[class_of(size)], address = *list;
     if (address && alignment <= 16 && cordon_state.heap_top > heap_floor + quarantine()) {
         *list = ((u32 *)address_of(address))[-1];
-        return address;
+        return unlinked(address);
     }
     u64 start = (cordon_state.heap_top + alignment - 1) & -alignment;
     u64 top = start + capacity(size);
     if (top >= HEAP_END) cordon_exhausted();
     cordon_state.heap_top = top;
-    return start;
+    return unlinked(start);
 }
 
 static INLINE void *enrol(u32 address, u64 size, u32 label) {
@@ -88,20 +91,21 @@ static INLINE void *allocate(u64 size, u64 alignment, int zeroed, u64 kept) {
 void *cordon_allocate(size_t size, size_t alignment) { return allocate(size, alignment, 0, 0); }
 void *cordon_allocate_zeroed(size_t size) { return allocate(size, 0, 1, 0); }
 
-static struct object *live_block(u64 pointer) {
-    struct object *object = object_of(pointer);
-    u64 slot = pointer >> SLOT_SHIFT;
-    if (slot >= cordon_static_slots && slot < heap_slot && object->start == pointer && object->size)
-        return object;
+/* The block that `free` or `realloc` was given, with its pieces ended. A piece at the very start of
+ * its pool stands for the pool, since its allocator may only have rounded up the size for malloc. */
+static struct object *retire(u64 pointer) {
+    struct object *object = object_of(pointer), *block = pool_of(pointer);
+    int is_start = object->start == pointer && (u32)block->start == (u32)pointer;
+    if (is_start && object->size && is_heap_slot(block->start >> SLOT_SHIFT)) return end_pieces(block), block;
     cordon_misuse(BAD_FREE, pointer);
     return 0;
 }
 
 void cordon_release(void *block) {
-    struct object *object = live_block((u64)block);
+    struct object *object = retire((u64)block);
     if (!object) return;
     u32 *list = &free_lists[class_of(object->size)];
-    ((u32 *)address_of(object->start))[-1] = *list;
+    *link_of(object) = *list;
     *list = object->start;
     end(object);
 }
@@ -109,7 +113,7 @@ void cordon_release(void *block) {
 /* The block always gets a new slot, as it always moves under AddressSanitizer. It keeps its label,
  * so that how often a buffer has grown does not change the name of its bug. */
 static INLINE void *resize(void *block, size_t size) {
-    struct object *old = live_block((u64)block);
+    struct object *old = retire((u64)block);
     if (!old) return cordon_allocate(size, 0);
     u32 label = (old->label & ~PARTIAL) | SETTLED, kept = old->size < size ? old->size : size;
     if (old->label & PARTIAL && size > old->size && size <= 1ull << 40) {
@@ -127,7 +131,7 @@ static INLINE void *resize(void *block, size_t size) {
     if (!moved) return 0;
     object_of((u64)moved)->label = label | (object_of((u64)moved)->label & PARTIAL);
     __builtin_memcpy(address_of((u64)moved), address_of((u64)block), kept);
-    cordon_release(block);
+    cordon_release((void *)old->start);
     return moved;
 }
 

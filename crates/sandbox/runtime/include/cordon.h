@@ -29,8 +29,11 @@ void cordon_say(const void *text, size_t size);
 /* Adds a line to that output, about a call that failed or that ends the program. */
 void cordon_tell(const char *call, const char *detail);
 
+int cordon_is_starting(void);
 _Noreturn void cordon_exit(void);
 /* Ends the replay as over budget. */
 _Noreturn void cordon_exhausted(void);
+/* The same, for a call that cannot be honoured. The host learns which function called this. */
+_Noreturn void cordon_unsupported(void);
 size_t cordon_print_double(char *to, size_t room, double value, int style, int precision, int alternate);
 double cordon_parse_double(const char *text, size_t length);

@@ -4,8 +4,6 @@
 #include <errno.h>
 #include <string.h>
 
-enum { _SC_PAGESIZE = 30 };
-
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 int LLVMFuzzerInitialize(int *count, char ***arguments) { return 0; }
 
@@ -58,11 +56,9 @@ FAILS(int, -1, mkstemp, char *)
 FAILS(int, -1, remove, char *)
 FAILS(int, -1, unlink, char *)
 FAILS(int, -1, rename, char *, char *)
-FAILS(int, -1, ioctl, int, long, ...)
 FAILS(int, -1, ftruncate, int, long)
 FAILS(int, -1, fchmod, int, int)
 FAILS(int, -1, fchown, int, int, int)
-FAILS(int, -1, mkdir, char *, int)
 FAILS(int, -1, rmdir, char *)
 FAILS(int, -1, utimes, char *, void *)
 FAILS(long, -1, readlink, char *, char *, size_t)
@@ -86,7 +82,6 @@ RETURNS(char *, 0, getenv, char *)
 RETURNS(char *, 0, secure_getenv, char *)
 RETURNS(int, 1, getpid, void)
 RETURNS(int, 4096, getpagesize, void)
-RETURNS(long, name == _SC_PAGESIZE ? 4096 : 1, sysconf, int name)
 RETURNS(void *, 0, signal, int, void *)
 SUCCEEDS(atexit, void *)
 SUCCEEDS(sched_yield, void)

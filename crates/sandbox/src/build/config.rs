@@ -5,8 +5,11 @@ use std::path::Path;
 
 use serde::Deserialize;
 
+use crate::instrument::Allocator;
 use crate::module::Budget;
 use crate::{Error, REQUEST_BYTES_MAX};
+
+const CPP_ENDINGS: [&str; 7] = [".cc", ".cpp", ".cxx", ".c++", ".cp", ".C", ".CPP"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,6 +20,10 @@ pub struct Config {
     pub include: Vec<String>,
     #[serde(default)]
     pub defines: Vec<String>,
+    /// A compilation database, which gives each source further flags.
+    pub compile_commands: Option<String>,
+    #[serde(default)]
+    pub(crate) allocators: Vec<Allocator>,
     pub max_request_bytes: usize,
     /// For each path that the program may read, the file of the service that it gets.
     #[serde(default)]
@@ -39,9 +46,12 @@ impl Config {
             _ => Error::File { path: path.clone(), cause },
         })?;
         let config = toml::from_str::<Config>(&text).map_err(|error| error.to_string());
-        config
-            .and_then(|config| config.checked(service))
-            .map_err(|problem| Error::Config { path, problem })
+        let config = config.and_then(|config| config.checked(service));
+        let config = config.map_err(|problem| Error::Config { path, problem })?;
+        match config.sources.iter().find(|it| CPP_ENDINGS.iter().any(|end| it.ends_with(end))) {
+            Some(source) => Err(Error::Cpp(source.clone())),
+            None => Ok(config),
+        }
     }
 
     /// The name goes into URLs and file names.

@@ -3,7 +3,6 @@
 //! - The program counts its own steps, so a verdict does not depend on any engine's idea of fuel.
 //! - It keeps the lowest point that its stack reached, so the host wipes only what was used.
 //! - If it has much memory to restore after a request, each store marks the card table.
-//! - Its table of functions starts at 0, though their numbers do not.
 //! - Its memory becomes a 32-bit one. Pointers stay 64 bits wide, but the engine can then rely on
 //!   guard pages instead of checking every access a second time.
 
@@ -16,7 +15,7 @@ use wasm_encoder::{
 use wasmparser::{DataKind, Operator, Parser, Payload};
 
 use crate::Error;
-use crate::layout::{CARD_SHIFT, CARDS_START, DATA_START, FIRST_CALLEE};
+use crate::layout::{CARD_SHIFT, CARDS_START, DATA_START};
 use crate::module::MemoryMap;
 
 type Result<T = ()> = std::result::Result<T, reencode::Error>;
@@ -126,7 +125,6 @@ impl Finisher {
                 }
                 code.local_get(int).local_get(size).i32_wrap_i64();
             }
-            (Operator::CallIndirect { .. }, _) => _ = code.i64_const(FIRST_CALLEE as i64).i64_sub(),
             // Loads and stores have two runs of opcodes.
             (_, 0x28..=0x35) => _ = code.i32_wrap_i64(),
             (_, 0x36..=0x3e) => {
@@ -188,24 +186,6 @@ impl Reencode for Finisher {
 
     fn memory_type(&mut self, ty: wasmparser::MemoryType) -> Result<wasm_encoder::MemoryType> {
         Ok(wasm_encoder::MemoryType { memory64: false, ..utils::memory_type(self, ty) })
-    }
-
-    fn table_type(&mut self, ty: wasmparser::TableType) -> Result<wasm_encoder::TableType> {
-        let size = ty.initial.saturating_sub(FIRST_CALLEE);
-        Ok(wasm_encoder::TableType {
-            minimum: size,
-            maximum: Some(size),
-            ..utils::table_type(self, ty)?
-        })
-    }
-
-    fn parse_element(
-        &mut self,
-        elements: &mut wasm_encoder::ElementSection,
-        element: wasmparser::Element,
-    ) -> Result {
-        elements.active(None, &ConstExpr::i64_const(0), self.element_items(element.items)?);
-        Ok(())
     }
 
     fn parse_global_section(

@@ -3,9 +3,13 @@
 mod config;
 mod files;
 mod finish;
+mod flags;
+mod progress;
 mod toolchain;
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -18,12 +22,15 @@ use crate::instrument::{Instrumented, instrument};
 use crate::module::{Budget, Executable, FORMAT, Manifest, Module};
 use crate::replay::{Run, Runner};
 use crate::sites::Sites;
+use progress::Progress;
 use toolchain::Toolchain;
 
 /// Parsers take 1 to 30 steps a byte, so padding cannot exhaust this.
 const LEAST_BUDGET: Budget = Budget { steps: 1_000_000, steps_per_byte: 256 };
 /// A heavier service gets this many times what its benign requests need.
 const HEADROOM: u64 = 8;
+/// `build/` may also hold the files of the service's own build, so this name is not a common one.
+const STAMP: &str = "build/cordon-stamp.json";
 const BENIGN_STEPS_MAX: i64 = 2_000_000_000;
 
 #[derive(Clone, Debug)]
@@ -34,7 +41,7 @@ pub struct Built {
     pub warnings: Vec<String>,
 }
 
-/// `build/stamp.json`: what the module beside it was built from.
+/// What the module beside it was built from.
 #[derive(Serialize, Deserialize)]
 struct Stamp {
     inputs: Vec<PathBuf>,
@@ -50,6 +57,11 @@ struct Benign {
 
 /// Builds a service into its `build/`. If that is up to date, nothing is written and no compiler is needed.
 pub fn build(service_dir: &Path) -> Result<Built, Error> {
+    build_with_progress(service_dir, &|_| {})
+}
+
+/// Like [`build`], and says what it is doing, a line at a time.
+pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Built, Error> {
     let config = Config::read(service_dir)?;
     let benign = read_benign(service_dir, &config)?;
     if let Some(built) = up_to_date(service_dir, &config, &benign) {
@@ -64,29 +76,36 @@ pub fn build(service_dir: &Path) -> Result<Built, Error> {
         return Ok(built);
     }
 
-    let toolchain = Toolchain::new()?;
+    let toolchain = Toolchain::new(progress)?;
     let (units, mut inputs) = toolchain.front_end(service_dir, &config)?;
     inputs.push("service.toml".into());
     inputs.extend(config.files.values().map(PathBuf::from));
+    inputs.extend(config.compile_commands.iter().map(PathBuf::from));
     inputs.sort();
     inputs.dedup();
     let fingerprint = fingerprint(service_dir, &inputs, &benign)?;
-    let (module, warnings) = assemble(&toolchain, &config, instrument(&units)?, &benign)?;
+    progress("adding the checks");
+    let program = instrument(&units, &config.allocators)?;
+    let (module, warnings) = assemble(&toolchain, &config, program, &benign)?;
 
     let digest = blake3::hash(&module);
     let path = folder.join(format!("{digest}.module"));
     replace(&path, &module)?;
     let stamp = Stamp { inputs, fingerprint, module: digest.to_string(), warnings };
-    replace(
-        &folder.join("stamp.json"),
-        &serde_json::to_vec_pretty(&stamp).map_err(Error::engine)?,
-    )?;
+    replace(&service_dir.join(STAMP), &serde_json::to_vec_pretty(&stamp).map_err(Error::engine)?)?;
     for old in files_in(&folder)? {
-        if old != path && old.extension().is_some_and(|extension| extension == "module") {
+        if old != path && is_built_module(&old) {
             fs::remove_file(&old).map_err(Error::file(&old))?;
         }
     }
     Ok(Built { name: config.name, digest: digest.into(), path, warnings: stamp.warnings })
+}
+
+/// Whether `build` wrote this file: only then is it named after its own hash.
+fn is_built_module(path: &Path) -> bool {
+    let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".module"));
+    let claimed = name.and_then(|name| blake3::Hash::from_hex(name).ok());
+    claimed.is_some_and(|claimed| fs::read(path).is_ok_and(|it| blake3::hash(&it) == claimed))
 }
 
 /// Compiles the program, and learns its budget and what to tolerate from the benign requests.
@@ -96,13 +115,14 @@ fn assemble(
     program: Instrumented,
     benign: &[Benign],
 ) -> Result<(Vec<u8>, Vec<String>), Error> {
-    let copies = toolchain::in_parallel(&[false, true], |thorough| {
-        let wasm = toolchain.back_end(&program.ir(*thorough))?;
-        finish::finish(&wasm, program.static_slots, program.starts_up)
-    })?;
+    let [quick, thorough] = toolchain.back_end(&program)?;
+    (toolchain.progress)("compiling for this machine, and starting up");
+    let finish = |wasm| finish::finish(wasm, program.static_slots, program.starts_up);
+    let copies = [finish(&quick)?, finish(&thorough)?];
     let [quick, thorough] =
         [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
     let runner = Runner::new(quick, thorough, &program.sites.sites(), toolchain.folder())?;
+    (toolchain.progress)("replaying the benign requests");
     let runs = replay_benign(&runner, &program.sites.sites(), config, benign)?;
 
     let judge = Judge { sites: program.sites.sites(), tolerated: &[] };
@@ -189,8 +209,7 @@ fn warnings(judge: &Judge, benign: &[Benign], runs: &[Run]) -> Vec<String> {
 }
 
 fn up_to_date(service: &Path, config: &Config, benign: &[Benign]) -> Option<Built> {
-    let stamp: Stamp =
-        serde_json::from_slice(&fs::read(service.join("build/stamp.json")).ok()?).ok()?;
+    let stamp: Stamp = serde_json::from_slice(&fs::read(service.join(STAMP)).ok()?).ok()?;
     let digest = blake3::Hash::from_hex(&stamp.module).ok()?;
     let path = service.join(format!("build/{digest}.module"));
     let current = fingerprint(service, &stamp.inputs, benign).ok()? == stamp.fingerprint
@@ -239,6 +258,12 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>, Error> {
 
 /// Readers take no lock, so they must never see half a file.
 fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    let draft = path.with_extension("new");
-    fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path)).map_err(Error::file(path))
+    let mut draft = tempfile::Builder::new();
+    let draft = draft.permissions(PermissionsExt::from_mode(0o666));
+    let write = || {
+        let mut draft = draft.tempfile_in(path.parent().unwrap_or(path))?;
+        draft.write_all(bytes)?;
+        draft.persist(path).map(drop).map_err(std::io::Error::from)
+    };
+    write().map_err(Error::file(path))
 }

@@ -1,13 +1,13 @@
 //! Drives clang and its linker. Version 19 is pinned, because the instrumenter reads its output.
 
-use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use super::Config;
+use super::progress::{Progress, in_parallel};
+use super::{Config, flags};
 use crate::Error;
-use crate::instrument::{Origin, Unit};
-use crate::layout::{self, DATA_START, FIRST_CALLEE, MEMORY_BYTES, STACK_TOP};
+use crate::instrument::{Instrumented, Origin, Unit};
+use crate::layout::{self, DATA_START, MEMORY_BYTES, STACK_TOP};
 
 const CLANG: &str = "clang-19";
 const LINKER: &str = "wasm-ld-19";
@@ -22,6 +22,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/cordon_files.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "runtime.c"
     "checks/access.h" "checks/aftermath.h" "checks/blame.h" "checks/heap.h" "checks/poison.h"
+    "checks/pools.h" "libc/system.c"
     "checks/clues.h" "checks/far.h" "checks/output.h" "checks/spills.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
@@ -41,19 +42,20 @@ const FRONT_END: &str = "-S -emit-llvm -o - -O1 -Xclang -disable-llvm-passes -gl
     -w -Wno-implicit-function-declaration -Wno-implicit-int -Wno-int-conversion \
     -Wno-incompatible-function-pointer-types -fno-color-diagnostics";
 
-pub struct Toolchain {
+pub struct Toolchain<'a> {
+    pub progress: Progress<'a>,
     work: tempfile::TempDir,
 }
 
-impl Toolchain {
-    pub fn new() -> Result<Toolchain, Error> {
+impl<'a> Toolchain<'a> {
+    pub fn new(progress: Progress<'a>) -> Result<Self, Error> {
         let work = tempfile::tempdir().map_err(Error::file(&std::env::temp_dir()))?;
         for (name, text) in RUNTIME {
             let path = work.path().join(name);
             let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
             folder.and_then(|()| std::fs::write(&path, text)).map_err(Error::file(&path))?;
         }
-        Ok(Toolchain { work })
+        Ok(Toolchain { progress, work })
     }
 
     pub fn folder(&self) -> &Path {
@@ -71,13 +73,14 @@ impl Toolchain {
             .map_err(Error::file(&listed))?;
         let ours = RUNTIME.iter().map(|(name, _)| *name).filter(|name| name.ends_with(".c"));
         let ours = ours.chain([LISTED_FILES]);
-        let ours = ours.map(|name| {
-            (name, if name == "runtime.c" { Origin::Runtime } else { Origin::Library })
-        });
-        let theirs = config.sources.iter().map(|name| (name.as_str(), Origin::Service));
+        let origin = |name| if name == "runtime.c" { Origin::Runtime } else { Origin::Library };
+        let ours = ours.map(|name| (name, origin(name), layout::defines()));
+        let theirs = config.sources.iter().zip(flags::for_sources(service, config)?);
+        let theirs = theirs.map(|(name, flags)| (name.as_str(), Origin::Service, flags));
         let jobs: Vec<_> = ours.chain(theirs).enumerate().collect();
-        let compiled = in_parallel(&jobs, |&(index, (file, origin))| {
-            self.compile(service, config, index, file, origin)
+        let compiled = in_parallel(self.progress, "compiling", &jobs, |(index, job)| {
+            let (file, origin, flags) = job;
+            self.compile(service, flags, *index, file, *origin)
         })?;
         let (units, inputs): (_, Vec<_>) = compiled.into_iter().unzip();
         Ok((units, inputs.concat()))
@@ -86,7 +89,7 @@ impl Toolchain {
     fn compile(
         &self,
         service: &Path,
-        config: &Config,
+        flags: &[String],
         index: usize,
         file: &str,
         origin: Origin,
@@ -95,12 +98,10 @@ impl Toolchain {
         let mut clang = Command::new(CLANG);
         if origin == Origin::Service {
             clang.current_dir(service).args(["-MMD", "-MF"]).arg(&rule);
-            clang.args(config.include.iter().map(|folder| format!("-I{folder}")));
-            clang.args(config.defines.iter().map(|define| format!("-D{define}")));
         } else {
-            clang.current_dir(self.folder()).args(layout::defines());
+            clang.current_dir(self.folder());
         }
-        clang.args(TARGET.split(' ')).args(FRONT_END.split_whitespace());
+        clang.args(flags).args(TARGET.split(' ')).args(FRONT_END.split_whitespace());
         clang.arg("-isystem").arg(self.folder().join("include"));
         clang.arg(format!("-idirafter/usr/include/{}-linux-gnu", std::env::consts::ARCH));
         let ir = run(clang.args(["-idirafter/usr/include", "-xc", "--", file]), CLANG, file)?;
@@ -113,41 +114,39 @@ impl Toolchain {
         Ok((Unit { file: file.to_string(), origin, ir }, read.collect()))
     }
 
-    /// Optimizes and links the instrumented program.
-    pub fn back_end(&self, ir: &str) -> Result<Vec<u8>, Error> {
-        let folder = tempfile::tempdir_in(self.folder()).map_err(Error::file(self.folder()))?;
-        let [source, wasm] = ["program.ll", "program.wasm"].map(|name| folder.path().join(name));
-        std::fs::write(&source, ir).map_err(Error::file(&source))?;
-        let mut clang = Command::new(CLANG);
-        clang.current_dir(&folder).args(TARGET.split(' '));
-        run(clang.args(["-O2", "-w", "-c", "program.ll"]), CLANG, "the instrumented service")?;
+    /// Optimizes and links the two copies of the instrumented program, the quick one first.
+    pub fn back_end(&self, program: &Instrumented) -> Result<[Vec<u8>; 2], Error> {
+        let parts = (0..program.parts.len()).flat_map(|part| [(true, part), (false, part)]);
+        let mut jobs: Vec<_> = parts.collect();
+        // The longest go first, so that no core is left with one of them at the end.
+        jobs.sort_by_key(|(_, part)| std::cmp::Reverse(program.parts[*part].len()));
+        in_parallel(self.progress, "optimizing", &jobs, |&(thorough, part)| {
+            let source = self.folder().join(format!("{thorough}-{part}.ll"));
+            std::fs::write(&source, program.ir(part, thorough)).map_err(Error::file(&source))?;
+            let mut clang = Command::new(CLANG);
+            clang.current_dir(self.folder()).args(TARGET.split(' ')).args(["-O2", "-w", "-c"]);
+            run(clang.arg(&source), CLANG, "the instrumented service")?;
+            std::fs::remove_file(&source).map_err(Error::file(&source))
+        })?;
+        Ok([self.link(false, program.parts.len())?, self.link(true, program.parts.len())?])
+    }
+
+    fn link(&self, thorough: bool, parts: usize) -> Result<Vec<u8>, Error> {
+        let wasm = self.folder().join("program.wasm");
         let flags = format!(
-            "program.o -o program.wasm -mwasm64 --no-entry --import-undefined --strip-all \
-             --stack-first -zstack-size={STACK_TOP} --global-base={DATA_START} --table-base={FIRST_CALLEE} \
+            "-o program.wasm -mwasm64 --no-entry --import-undefined --strip-all \
+             --stack-first -zstack-size={STACK_TOP} --global-base={DATA_START} \
              --initial-memory={MEMORY_BYTES} --max-memory={MEMORY_BYTES} \
              --export=cordon_start --export=cordon_run \
              --export=cordon_state --export=cordon_objects --export=__heap_base"
         );
         let mut linker = Command::new(LINKER);
-        run(linker.current_dir(&folder).args(flags.split_whitespace()), LINKER, "the service")?;
+        linker
+            .current_dir(self.folder())
+            .args((0..parts).map(|part| format!("{thorough}-{part}.o")));
+        run(linker.args(flags.split_whitespace()), LINKER, "the service")?;
         std::fs::read(&wasm).map_err(Error::file(&wasm))
     }
-}
-
-/// Does the jobs as many at a time as there are cores, and keeps their order.
-pub fn in_parallel<Job: Sync, Done: Send>(
-    jobs: &[Job],
-    work: impl Fn(&Job) -> Result<Done, Error> + Sync,
-) -> Result<Vec<Done>, Error> {
-    let batches = jobs.chunks(std::thread::available_parallelism().map_or(1, usize::from));
-    let done = batches.flat_map(|batch| {
-        std::thread::scope(|scope| -> Vec<_> {
-            let threads: Vec<_> = batch.iter().map(|job| scope.spawn(|| work(job))).collect();
-            let joined = threads.into_iter().map(|thread| thread.join());
-            joined.map(|done| done.unwrap_or_else(|panic| resume_unwind(panic))).collect()
-        })
-    });
-    done.collect()
 }
 
 fn run(command: &mut Command, tool: &'static str, file: &str) -> Result<String, Error> {

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod arrays;
+mod callees;
 mod cursors;
 mod exposed;
 mod families;
@@ -13,21 +14,26 @@ mod frame;
 mod jumps;
 mod link;
 mod makers;
+mod parts;
+mod pools;
 mod promises;
 mod relations;
 mod rewrite;
 mod roles;
 mod syntax;
+mod system;
 mod text;
 
 use std::collections::{BTreeMap, HashMap};
 
 pub use link::Unit;
+pub use pools::Allocator;
 pub use syntax::Origin;
 
+use crate::Error;
 use crate::layout::{self, FIRST_GLOBAL_SLOT, STACK_TOP, VARARGS_SLOT};
 use crate::sites::SiteTable;
-use crate::{Error, replay};
+use callees::Callees;
 use link::Linked;
 use roles::Roles;
 use syntax::{Function, Global, Instruction, Op, Operand};
@@ -47,6 +53,8 @@ attributes #0 = { nounwind noredzone "no-builtins" }
 attributes #1 = { nounwind cold memory(read, inaccessiblemem: readwrite) }
 @__heap_base = external global i8
 declare void @llvm.memmove.p0.p0.i64(ptr, ptr, i64, i1)
+declare void @llvm.memset.p0.i64(ptr, i8, i64, i1)
+declare void @cordon_unsupported(i32) nounwind cold noreturn
 declare ptr @llvm.stacksave.p0()
 "#;
 
@@ -63,6 +71,9 @@ struct Context<'a> {
     /// See [`makers::constructors`].
     constructors: BTreeMap<&'a str, u32>,
     objects: HashMap<&'a str, Object<'a>>,
+    callees: Callees<'a>,
+    /// See [`pools::sizes`].
+    pool_sizes: HashMap<&'a str, &'a Operand>,
     setjmp: &'a str,
     /// The service poisons memory by hand.
     poisons: bool,
@@ -84,17 +95,24 @@ impl Context<'_> {
         })
     }
 
-    /// Gives every mention of a global the tag of its object.
+    /// Gives every mention of a global the tag of its object, and of a function its number.
     fn tagged(&self, text: &str) -> String {
-        text::rename(text, |name| {
-            let tag = layout::tag(self.objects.get(name)?.slot);
-            Some(format!("getelementptr (i8, ptr {name}, i64 {tag})"))
-        })
+        // The address of a label names its function, and that name must stay.
+        const LABEL_ADDRESS: &str = "blockaddress(@";
+        let pointer = |name: &str| match self.objects.get(name) {
+            Some(Object { slot, .. }) => {
+                Some(format!("getelementptr (i8, ptr {name}, i64 {})", layout::tag(*slot)))
+            }
+            None => self.callees.pointer(name),
+        };
+        let pieces = text.split(LABEL_ADDRESS).map(|piece| text::rename(piece, pointer));
+        pieces.collect::<Vec<_>>().join(LABEL_ADDRESS)
     }
 }
 
 pub struct Instrumented {
-    ir: String,
+    /// See [`parts::divide`].
+    pub parts: Vec<String>,
     pub sites: SiteTable,
     pub static_slots: u64,
     /// Whether the service has constructors or an `LLVMFuzzerInitialize`.
@@ -103,14 +121,14 @@ pub struct Instrumented {
 
 impl Instrumented {
     /// The two copies of a program differ in one constant, which the optimizer takes from there.
-    pub fn ir(&self, thorough: bool) -> String {
-        format!("{}\n{}", self.ir, constant("thorough", thorough.into()))
+    pub fn ir(&self, part: usize, thorough: bool) -> String {
+        format!("{PREAMBLE}\n{}\n{}", self.parts[part], constant("thorough", thorough.into()))
     }
 }
 
-pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
+pub fn instrument(units: &[Unit], allocators: &[Allocator]) -> Result<Instrumented, Error> {
     let mut linked = link::link(units)?;
-    check_supported(&linked)?;
+    system::supply(&mut linked)?;
     inline_small_copies(&mut linked);
     let mut sites = SiteTable::default();
     for function in linked.functions.values() {
@@ -126,20 +144,30 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     let setjmp = linked.functions.values().find(|f| f.source_name == "cordon_setjmp");
     let setjmp = &setjmp.expect("the C library defines it").name;
     let poisons = linked.functions.values().any(|f| f.source_name == "__asan_poison_memory_region");
-    let (roles, objects) = (Roles::new(&linked), objects.collect());
+    let pool_sizes = pools::sizes(allocators, units, &linked)?;
+    let (roles, objects) = (Roles::new(&linked, pool_sizes.keys().copied()), objects.collect());
+    let callees = Callees::new(&linked);
     let constructors = makers::constructors(&linked, &roles);
-    let context = Context { linked: &linked, roles, constructors, objects, setjmp, poisons };
+    let context = Context {
+        linked: &linked,
+        roles,
+        constructors,
+        objects,
+        callees,
+        pool_sizes,
+        setjmp,
+        poisons,
+    };
 
     families::record(&context, &mut sites);
     relations::record(&context, &mut sites);
 
-    let mut ir = vec![PREAMBLE.to_string()];
+    let mut ir = Vec::new();
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
-    ir.push(object_table(&globals, &context));
+    ir.extend(object_table(&globals, &context));
     ir.push(constant("poisons", poisons.into()));
-    // The engine numbers the functions whose address is taken, and the host's may be among them.
-    let callees = context.roles.indirect_callees().count() + linked.declarations.len();
-    ir.push(constant("callees", callees));
+    ir.push(constant("callees", context.callees.count()));
+    ir.extend(context.callees.definitions());
     ir.extend(linked.globals.values().map(|global| define_global(global, &context)));
     // Each recursion counts its own depth, so the one that is too deep is the one that is named.
     let recursions = context.roles.cycles.iter().filter(|(function, first)| function == first);
@@ -159,30 +187,7 @@ pub fn instrument(units: &[Unit]) -> Result<Instrumented, Error> {
     let mut services = linked.functions.values().filter(|f| f.origin == Origin::Service);
     let starts_up = !linked.constructors.is_empty()
         || services.any(|function| function.source_name == "LLVMFuzzerInitialize");
-    Ok(Instrumented { ir: ir.join("\n"), sites, static_slots, starts_up })
-}
-
-fn check_supported(linked: &Linked) -> Result<(), Error> {
-    let provided = |name: &str| {
-        linked.functions.contains_key(name)
-            || linked.globals.contains_key(name)
-            || ["@llvm.", "@cordon_", "@__heap_base"].iter().any(|prefix| name.starts_with(prefix))
-            || name.ends_with("setjmp")
-            || replay::is_math(text::bare(name))
-    };
-    let functions = linked.functions.values().map(|function| (&function.name, &function.file));
-    let globals = linked.globals.values().map(|global| (&global.name, &global.file));
-    let mut missing = BTreeMap::new();
-    for (user, file) in functions.chain(globals) {
-        missing
-            .extend(linked.mentions(user).filter(|name| !provided(name)).map(|name| (name, file)));
-    }
-    if missing.contains_key("@LLVMFuzzerTestOneInput") {
-        return Err(Error::NoHarness);
-    }
-    let missing = missing.iter().map(|(name, file)| format!("`{}` (in {file})", text::bare(name)));
-    let missing: Vec<_> = missing.collect();
-    if missing.is_empty() { Ok(()) } else { Err(Error::UnsupportedCalls(missing.join(", "))) }
+    Ok(Instrumented { parts: parts::divide(&ir), sites, static_slots, starts_up })
 }
 
 /// `memcpy(&word, p, 4)` is how C spells a load. As an intrinsic it compiles to one.
@@ -205,7 +210,7 @@ fn inline_small_copies(linked: &mut Linked) {
 }
 
 /// The objects of the globals, last slot first: the table grows down from here.
-fn object_table(globals: &[&Global], context: &Context) -> String {
+fn object_table(globals: &[&Global], context: &Context) -> [String; 3] {
     const OBJECT: &str = "{ ptr, i32, i32 }";
     let mut entries = vec![format!("{OBJECT} zeroinitializer"); VARARGS_SLOT as usize];
     // The scratch is left out, since it is never wiped.
@@ -221,7 +226,7 @@ fn object_table(globals: &[&Global], context: &Context) -> String {
     let (slots, entries) = (entries.len(), entries.join(",\n"));
     let read_only = FIRST_GLOBAL_SLOT as usize + globals.iter().filter(|g| g.constant).count();
     let table = format!("@cordon_objects = constant [{slots} x {OBJECT}] [{entries}], align 16");
-    [table, constant("static_slots", slots), constant("read_only_slots", read_only)].join("\n")
+    [table, constant("static_slots", slots), constant("read_only_slots", read_only)]
 }
 
 /// Something that the runtime needs to know about this program.
@@ -240,6 +245,7 @@ fn define_global(global: &Global, context: &Context) -> String {
 fn declare(function: &Function) -> Option<String> {
     let attributes = match function.source_name.as_str() {
         "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
+        "cordon_unsupported" | "llvm.memset.p0.i64" => return None,
         "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" | "cordon_spoiled"
         | "cordon_spilled" => "#1",
         "cordon_settle" | "cordon_transfer" | "cordon_reallocated" => "nounwind cold",

@@ -31,9 +31,9 @@ pub struct Roles<'a> {
 }
 
 impl<'a> Roles<'a> {
-    pub fn new(linked: &'a Linked) -> Self {
+    pub fn new(linked: &'a Linked, declared_allocators: impl Iterator<Item = &'a str>) -> Self {
         let graph = call_graph(linked);
-        let mut roles = Roles::default();
+        let mut roles = Roles { allocators: declared_allocators.collect(), ..Roles::default() };
         let service = |name: &&str| {
             linked.functions.get(*name).is_some_and(|function| function.origin == Origin::Service)
         };

@@ -66,7 +66,9 @@ impl Code {
                 return Err(Error::engine("the module changed while it was being loaded"));
             }
             super::metering::check(&wasm).map_err(Error::engine)?;
-            engine.precompile_module(&wasm).map_err(Error::engine)
+            // The threads of this pool end with it, so a host keeps none of them.
+            let cores = rayon::ThreadPoolBuilder::new().build().map_err(Error::engine)?;
+            cores.install(|| engine.precompile_module(&wasm)).map_err(Error::engine)
         })?;
         Ok(Code { file, path, module: OnceLock::new() })
     }

@@ -13,6 +13,8 @@ pub enum Cause {
     OutOfSteps,
     /// It reached one of the sandbox's other limits.
     Exhausted,
+    /// It called the function with this site, which the sandbox cannot honour.
+    Unsupported(u32),
 }
 
 impl Cause {
@@ -46,6 +48,11 @@ impl Ending {
             Cause::Exit => "the program ended".to_string(),
             Cause::Trap(trap) => format!("the program crashed ({trap})"),
             Cause::OutOfSteps => "the program used up its budget of steps".to_string(),
+            Cause::Unsupported(function) => format!(
+                "the program called `{}`, which the sandbox cannot honour. Write a stand-in for it \
+                 in the harness",
+                sites.get(function).function
+            ),
             Cause::Exhausted => "the program needed more memory, or tripped more faults, than the \
                 sandbox allows (see docs/signatures.md)"
                 .to_string(),

@@ -46,6 +46,9 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_give_up" => Func::wrap(store, || -> Result<()> { Err(Stop::GaveUp.into()) }),
         "cordon_start_again" => Func::wrap(store, || -> Result<()> { Err(Stop::Again.into()) }),
         "cordon_exhausted" => Func::wrap(store, || -> Result<()> { Err(Stop::Exhausted.into()) }),
+        "cordon_unsupported" => Func::wrap(store, |function: u32| -> Result<()> {
+            Err(Stop::Unsupported(function).into())
+        }),
         "cordon_print_double" => Func::wrap(store, print_double),
         "cordon_parse_double" => Func::wrap(store, parse_double),
         _ => match (numbers::math(name), numbers::wide(name)) {

@@ -181,6 +181,7 @@ impl Instance {
                 (_, Some(Stop::Again)) if !state.restarted => return Ok(Err(Undecided::Again)),
                 (Some(_), _) if left < 0 => Cause::OutOfSteps,
                 (Some(trap), _) => Cause::Trap(*trap),
+                (_, Some(Stop::Unsupported(function))) => Cause::Unsupported(*function),
                 (_, Some(Stop::Exit)) => Cause::Exit,
                 (_, Some(Stop::Exhausted | Stop::Again)) => Cause::Exhausted,
                 (None, None) => return Err(Error::engine(error)),

@@ -112,6 +112,9 @@ pub enum Stop {
     Exit,
     #[error("the request needs more than the sandbox allows")]
     Exhausted,
+    /// It holds the site of the function.
+    #[error("the service made a call that the sandbox cannot honour")]
+    Unsupported(u32),
     #[error("a check failed in the quick copy")]
     GaveUp,
     #[error("the request must be run with plain sums: see far.h")]

@@ -28,6 +28,12 @@ pub fn folder(source: &str, benign: &[&[u8]]) -> TempDir {
     dir
 }
 
+/// Adds a line to `service.toml`.
+pub fn configure(service: &Path, line: &str) {
+    let path = service.join("service.toml");
+    fs::write(&path, format!("{}{line}\n", fs::read_to_string(&path).unwrap())).unwrap();
+}
+
 pub fn load(service: &Path) -> Program {
     let built = cordon_sandbox::build(service).unwrap_or_else(|error| panic!("{error}"));
     Program::load(&built.path, tempfile::tempdir().unwrap().path()).unwrap()

@@ -3,7 +3,7 @@
 use super::Rewriter;
 use crate::instrument::frame::is_fixed_transfer;
 use crate::instrument::syntax::{Call, Operand, Origin};
-use crate::instrument::{jumps, promises};
+use crate::instrument::{callees, jumps, promises, system};
 use crate::layout::{access, label};
 
 impl<'a> Rewriter<'a> {
@@ -31,6 +31,10 @@ impl<'a> Rewriter<'a> {
             let buffer = self.context.tagged(&call.arguments[0].value);
             return self.jumps.set(&mut self.lines, result, self.context.setjmp, &buffer);
         }
+        if callee == system::UNSUPPORTED {
+            let function = self.sites.entrance(&self.function.name);
+            return self.lines.push(format!("call void {callee}(i32 {function})"));
+        }
         let indirect = !callee.starts_with('@');
         if indirect {
             let (function, access) = (self.context.tagged(callee), self.access(access::RANGE));
@@ -47,7 +51,8 @@ impl<'a> Rewriter<'a> {
         let constructs = self.context.constructors.contains_key(callee);
         let mark = constructs.then(|| self.value("call i64 @cordon_origin()".to_string()));
         let returns = self.lend_arguments(call);
-        self.define(result, self.context.tagged(&call.to_string()));
+        let text = self.as_on_x86_64(call).to_string();
+        self.define(result, text);
         self.lines.extend(returns);
         if let (Some(mark), Origin::Service) = (mark, self.function.origin) {
             let site = self.sites.made(&self.function.name, self.line, callee);
@@ -56,6 +61,24 @@ impl<'a> Rewriter<'a> {
         if roles.may_jump(call) {
             self.jumps.follow_call(&mut self.lines);
         }
+    }
+
+    /// The call to make instead: see `callees.rs`.
+    fn as_on_x86_64(&mut self, call: &Call) -> Call {
+        let mut arguments = Vec::new();
+        for (index, Operand { ty, value }) in call.arguments.iter().enumerate() {
+            let (mut ty, mut value) = (ty.clone(), self.context.tagged(value));
+            if callees::is_widened(call, index) {
+                (value, ty) = (self.value(format!("zext {ty} {value} to i64")), "i64".to_string());
+            }
+            arguments.push(Operand { ty, value });
+        }
+        let Some((callee, ty)) = self.context.callees.dispatcher(call) else {
+            return Call { ty: call.ty.clone(), callee: call.callee.clone(), arguments };
+        };
+        let pointer = Operand { ty: "ptr".to_string(), value: self.context.tagged(&call.callee) };
+        arguments.insert(0, pointer);
+        Call { ty, callee, arguments }
     }
 
     pub(super) fn intrinsic(&mut self, result: &Option<String>, call: &'a Call) {

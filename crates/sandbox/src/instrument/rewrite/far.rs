@@ -12,7 +12,9 @@ const PREDICATES: [(&str, u32); 6] =
 impl<'a> Rewriter<'a> {
     /// A `getelementptr`. An access needs only the plain sum, since it knows the pointer that was indexed.
     pub(super) fn offset(&mut self, name: &'a str, ty: &str, base: &'a str, indices: &str) {
-        let indices = self.context.tagged(indices);
+        // `va_arg` steps over 8 bytes at least: see `callees::is_widened`.
+        let is_short_step = name.starts_with("%argp.next") && indices == ", i64 4";
+        let indices = self.context.tagged(if is_short_step { ", i64 8" } else { indices });
         let (root, from) = (self.frame.root(base), self.sum(base));
         let sum = if self.frame.leaps.contains(name) { derived(name, "sum") } else { name.into() };
         self.lines.push(format!("{sum} = getelementptr {ty}, ptr {from}{indices}"));

@@ -202,17 +202,23 @@ impl<'a> Rewriter<'a> {
                 self.intrinsic(result, call)
             }
             (_, Op::Call(call)) => self.call(result, call),
-            (_, Op::Return) => {
-                if self.is_allocator() {
-                    let block = self.context.tagged(text.trim_start_matches("ret "));
-                    self.lines
-                        .push(format!("call void @cordon_hand_over({block}, i64 %\":origin\")"));
-                }
-                self.lines.extend(self.epilogue());
-                self.lines.push(self.context.tagged(text));
-            }
+            (_, Op::Return) => self.leave(text),
             _ => self.compute(result, text),
         }
+    }
+
+    fn leave(&mut self, text: &str) {
+        let mut returned = self.context.tagged(text.trim_start_matches("ret "));
+        if let Some(Operand { ty, value }) = self.context.pool_sizes.get(&*self.function.name) {
+            let cast = if ty == "i64" { "bitcast" } else { "zext" };
+            let size = self.value(format!("{cast} {ty} {value} to i64"));
+            let piece = format!("call ptr @cordon_piece({returned}, i64 {size}, i64 %\":origin\")");
+            returned = format!("ptr {}", self.value(piece));
+        } else if self.is_allocator() {
+            self.lines.push(format!("call void @cordon_hand_over({returned}, i64 %\":origin\")"));
+        }
+        self.lines.extend(self.epilogue());
+        self.lines.push(format!("ret {returned}"));
     }
 
     fn load_or_store(&mut self, result: &'a Option<String>, op: &'a Op) {

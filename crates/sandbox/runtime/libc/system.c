@@ -1,0 +1,145 @@
+/* The system calls with which a server sets itself up and sends its replies. Any call that is defined
+ * nowhere ends the replay when it is reached: see instrument/system.rs. */
+#include <cordon.h>
+#include <arpa/inet.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <grp.h>
+#include <netdb.h>
+#include <pwd.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+/* The headers' own declarations do not matter, since a call of any type reaches its function. */
+#define DEFINE(name, ...) long stands_for_##name(__VA_ARGS__) __asm__(#name); long stands_for_##name(__VA_ARGS__)
+#define GIVES(value, name) DEFINE(name, void) { return value; }
+#define SUCCEEDS(name) GIVES(0, name)
+
+/* ---- Settings that nothing here depends on ---- */
+
+SUCCEEDS(setuid) SUCCEEDS(seteuid) SUCCEEDS(setreuid) SUCCEEDS(setresuid) SUCCEEDS(initgroups)
+SUCCEEDS(setgid) SUCCEEDS(setegid) SUCCEEDS(setregid) SUCCEEDS(setresgid) SUCCEEDS(setgroups)
+SUCCEEDS(setpgid) SUCCEEDS(setpriority) SUCCEEDS(getpriority) SUCCEEDS(nice) SUCCEEDS(prctl)
+SUCCEEDS(setrlimit) SUCCEEDS(setrlimit64) SUCCEEDS(sched_setaffinity) SUCCEEDS(getgroups)
+SUCCEEDS(sigaddset) SUCCEEDS(sigdelset) SUCCEEDS(sigfillset) SUCCEEDS(sigismember) SUCCEEDS(sigaltstack)
+SUCCEEDS(sigprocmask) SUCCEEDS(pthread_sigmask) SUCCEEDS(setitimer) SUCCEEDS(timerfd_settime)
+SUCCEEDS(mprotect) SUCCEEDS(mlock) SUCCEEDS(munlock) SUCCEEDS(mlockall) SUCCEEDS(msync)
+SUCCEEDS(posix_fadvise) SUCCEEDS(posix_fadvise64) SUCCEEDS(flock) SUCCEEDS(fdatasync)
+SUCCEEDS(mkdir) SUCCEEDS(chmod) SUCCEEDS(chown) SUCCEEDS(setenv) SUCCEEDS(unsetenv) SUCCEEDS(putenv)
+SUCCEEDS(setsockopt) SUCCEEDS(shutdown) SUCCEEDS(epoll_ctl) SUCCEEDS(getauxval)
+GIVES(1, getppid) GIVES(1, gettid) GIVES(1, getpgrp) GIVES(1, setsid) GIVES(1, getgid) GIVES(1, getegid)
+GIVES(022, umask) GIVES(1, get_nprocs) GIVES(65536, getdtablesize)
+
+/* ---- Locks, which one thread never has to wait for ---- */
+
+SUCCEEDS(pthread_attr_init) SUCCEEDS(pthread_attr_destroy) SUCCEEDS(pthread_attr_setstacksize)
+SUCCEEDS(pthread_attr_setdetachstate) SUCCEEDS(pthread_detach) SUCCEEDS(pthread_setname_np)
+SUCCEEDS(pthread_setcancelstate) SUCCEEDS(pthread_setcanceltype) SUCCEEDS(pthread_atfork)
+SUCCEEDS(pthread_cond_init) SUCCEEDS(pthread_cond_destroy) SUCCEEDS(pthread_cond_signal)
+SUCCEEDS(pthread_cond_broadcast) SUCCEEDS(pthread_spin_init) SUCCEEDS(pthread_spin_destroy)
+SUCCEEDS(pthread_spin_lock) SUCCEEDS(pthread_spin_unlock) SUCCEEDS(sem_init) SUCCEEDS(sem_destroy) SUCCEEDS(sem_post)
+DEFINE(pthread_attr_getstacksize, void *attributes, size_t *size) { return *size = 8 << 20, 0; }
+
+/* ---- Who and where the server is ---- */
+
+static char *no_words[1];
+char **environ = no_words;
+const struct in6_addr in6addr_any = IN6ADDR_ANY_INIT, in6addr_loopback = IN6ADDR_LOOPBACK_INIT;
+
+int gethostname(char *to, size_t room) { return strncpy(to, "localhost", room), 0; }
+int uname(struct utsname *to) { return *to = (struct utsname){"Linux", "localhost", "6.1.0", "#1", "x86_64"}, 0; }
+DEFINE(getrlimit, int resource, rlim_t to[2]) { return to[0] = to[1] = resource == RLIMIT_STACK ? 8 << 20 : 65536, 0; }
+DEFINE(getrlimit64, int resource, rlim_t to[2]) { return stands_for_getrlimit(resource, to); }
+DEFINE(getrusage, int who, struct rusage *to) { return *to = (struct rusage){0}, 0; }
+
+/* A machine with one processor and 8 GB. */
+long sysconf(int name) {
+    switch (name) {
+    case _SC_LEVEL1_DCACHE_LINESIZE: return 64;
+    case _SC_CLK_TCK: return 100;
+    case _SC_IOV_MAX: case _SC_GETPW_R_SIZE_MAX: case _SC_GETGR_R_SIZE_MAX: return 1024;
+    case _SC_PAGESIZE: return 4096;
+    case _SC_OPEN_MAX: return 65536;
+    case _SC_PHYS_PAGES: case _SC_AVPHYS_PAGES: return 2 << 20;
+    default: return 1;
+    }
+}
+
+/* Every user and group exists, and is the one that the server runs as. */
+static struct passwd user = {"service", "x", 1, 1, "", "/", "/bin/false"};
+static struct group group = {"service", "x", 1, no_words};
+struct passwd *getpwnam(const char *name) { return &user; }
+struct passwd *getpwuid(uid_t id) { return &user; }
+struct group *getgrnam(const char *name) { return &group; }
+struct group *getgrgid(gid_t id) { return &group; }
+
+/* ---- Sockets. Each is like /dev/null, and both of its ends are on the loopback address ---- */
+
+/* During start-up a server makes sockets and threads for later use, and none of them ever has anything
+ * to say. A request that makes one expects an answer, which the sandbox does not have. */
+#define AT_START_UP(value, name, ...) \
+    DEFINE(name, __VA_ARGS__) { if (!cordon_is_starting()) cordon_unsupported(); return value; }
+
+static int new_socket(void) { return open("/dev/null", O_RDWR); }
+static int new_pair(int ends[2]) { return ends[0] = new_socket(), ends[1] = new_socket(), 0; }
+AT_START_UP(new_socket(), socket, void)
+AT_START_UP(new_socket(), eventfd, void)
+AT_START_UP(new_socket(), signalfd, void)
+AT_START_UP(new_socket(), timerfd_create, void)
+AT_START_UP(new_socket(), epoll_create, void)
+AT_START_UP(new_socket(), epoll_create1, void)
+AT_START_UP(new_pair(ends), socketpair, int family, int type, int protocol, int ends[2])
+AT_START_UP(new_pair(ends), pipe, int ends[2])
+AT_START_UP(new_pair(ends), pipe2, int ends[2])
+AT_START_UP(0, bind, void)
+AT_START_UP(0, listen, void)
+AT_START_UP(0, epoll_wait, void)
+AT_START_UP((*thread = 2, 0), pthread_create, unsigned long *thread)
+
+DEFINE(getsockname, int socket, void *to, socklen_t *room) {
+    struct sockaddr_in address = {AF_INET, htons(40000), {htonl(INADDR_LOOPBACK)}};
+    memcpy(to, &address, *room < sizeof address ? *room : sizeof address);
+    return *room = sizeof address, 0;
+}
+DEFINE(getpeername, int socket, void *to, socklen_t *room) { return stands_for_getsockname(socket, to, room); }
+int getsockopt(int socket, int level, int option, void *to, socklen_t *room) { return memset(to, 0, *room), 0; }
+int ioctl(int descriptor, unsigned long request, ...) {
+    return request == FIONBIO || request == FIOASYNC || request == FIOCLEX ? 0 : (errno = ENOTTY, -1);
+}
+
+DEFINE(send, int socket, const void *from, size_t size) { return cordon_read(from, size), size; }
+DEFINE(sendto, int socket, const void *from, size_t size) { return cordon_read(from, size), size; }
+DEFINE(sendfile, int socket, int file, long *offset, size_t size) { return offset && (*offset += size), size; }
+DEFINE(sendfile64, int socket, int file, long *offset, size_t size) { return stands_for_sendfile(socket, file, offset, size); }
+ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
+    size_t total = 0;
+    for (size_t part = 0; part < message->msg_iovlen; part++)
+        total += stands_for_send(socket, message->msg_iov[part].iov_base, message->msg_iov[part].iov_len);
+    return total;
+}
+
+/* There is no name service, so the host must be a number or localhost, and the port a number. */
+int getaddrinfo(const char *host, const char *port, const struct addrinfo *hints, struct addrinfo **found) {
+    struct addrinfo wanted = hints ? *hints : (struct addrinfo){0};
+    int is_v6 = wanted.ai_family == AF_INET6 || (host && strchr(host, ':'));
+    if (!host && wanted.ai_flags & AI_PASSIVE) host = is_v6 ? "::" : "0.0.0.0";
+    if (!host || !strcmp(host, "localhost")) host = is_v6 ? "::1" : "127.0.0.1";
+    union { struct sockaddr_in v4; struct sockaddr_in6 v6; } address;
+    memset(&address, 0, sizeof address);
+    int family = address.v4.sin_family = is_v6 ? AF_INET6 : AF_INET;
+    address.v4.sin_port = htons(port ? atoi(port) : 0);
+    if (!inet_pton(family, host, is_v6 ? (void *)&address.v6.sin6_addr : &address.v4.sin_addr)) {
+        if (!(wanted.ai_flags & AI_NUMERICHOST)) cordon_unsupported();
+        return EAI_NONAME;
+    }
+    *found = malloc(sizeof wanted + sizeof address);
+    **found = (struct addrinfo){0, family, wanted.ai_socktype ? wanted.ai_socktype : SOCK_STREAM, wanted.ai_protocol,
+                                is_v6 ? sizeof address.v6 : sizeof address.v4, memcpy(*found + 1, &address, sizeof address)};
+    return 0;
+}
+void freeaddrinfo(struct addrinfo *found) { free(found); }
+const char *gai_strerror(int error) { return "Name or service not known"; }

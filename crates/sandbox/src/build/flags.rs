@@ -1,0 +1,116 @@
+//! The compiler flags that `compile_commands.json` gives each source.
+//!
+//! Only flags that change what the source means are taken: search paths, macros and the dialect.
+//! Optimization, warnings, sanitizers and the choice of processor are the sandbox's own affair.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+
+use super::Config;
+use crate::Error;
+
+/// Flags whose value is a folder.
+const FOLDER_FLAGS: [&str; 4] = ["-I", "-isystem", "-iquote", "-idirafter"];
+/// Flags whose value is a header, which may also be found on the search path.
+const HEADER_FLAGS: [&str; 2] = ["-include", "-imacros"];
+const MACRO_FLAGS: [&str; 2] = ["-D", "-U"];
+const DIALECT_FLAGS: &str = "-ansi -fcommon -fno-common -fsigned-char -funsigned-char \
+    -fshort-enums -fshort-wchar -fgnu89-inline -fms-extensions -ftrigraphs -trigraphs";
+
+#[derive(Deserialize)]
+struct Entry {
+    directory: PathBuf,
+    file: PathBuf,
+    arguments: Option<Vec<String>>,
+    command: Option<String>,
+}
+
+/// The flags for each of the service's sources, in order, for a compiler that runs in its folder.
+pub fn for_sources(service: &Path, config: &Config) -> Result<Vec<Vec<String>>, Error> {
+    let mut flags = match &config.compile_commands {
+        Some(database) => recorded(service, &service.join(database), &config.sources)?,
+        None => vec![Vec::new(); config.sources.len()],
+    };
+    for flags in &mut flags {
+        flags.extend(config.include.iter().map(|folder| format!("-I{folder}")));
+        flags.extend(config.defines.iter().map(|define| format!("-D{define}")));
+    }
+    Ok(flags)
+}
+
+fn recorded(service: &Path, path: &Path, sources: &[String]) -> Result<Vec<Vec<String>>, Error> {
+    let bad = |problem: String| Error::Config { path: path.to_path_buf(), problem };
+    let text = std::fs::read(path).map_err(Error::file(path))?;
+    let entries: Vec<Entry> = serde_json::from_slice(&text).map_err(|it| bad(it.to_string()))?;
+    let service = service.canonicalize().map_err(Error::file(service))?;
+
+    // A file that is compiled twice, as for a static and a shared library, keeps its first entry.
+    let mut by_file = HashMap::new();
+    for entry in &entries {
+        // The format wants an absolute directory. A relative one suits a service that is moved.
+        let bases = [service.as_path(), path.parent().unwrap_or(&service)];
+        let located = bases.iter().find_map(|base| {
+            let directory = base.join(&entry.directory);
+            Some((directory.join(&entry.file).canonicalize().ok()?, directory))
+        });
+        if let Some((file, directory)) = located {
+            by_file.entry(file).or_insert((entry, directory));
+        }
+    }
+    let found =
+        sources.iter().map(|source| by_file.get(&service.join(source).canonicalize().ok()?));
+    let found: Vec<_> = found.collect();
+    if found.iter().all(Option::is_none) {
+        let problem = "it has an entry for none of `sources`. If they have moved, record it again";
+        return Err(bad(problem.to_string()));
+    }
+    let flags = sources.iter().zip(found).map(|(source, found)| {
+        let Some((entry, directory)) = found else { return Ok(Vec::new()) };
+        let words = entry.arguments.clone().or_else(|| shlex::split(entry.command.as_ref()?));
+        let words = words.ok_or_else(|| bad(format!("the command for {source} is unreadable")))?;
+        match is_cpp(&words) {
+            true => Err(Error::Cpp(source.clone())),
+            false => Ok(select(&words, directory, &service)),
+        }
+    });
+    flags.collect()
+}
+
+fn is_cpp(words: &[String]) -> bool {
+    words.first().is_some_and(|compiler| compiler.contains("++"))
+        || words.iter().any(|word| word == "-xc++")
+        || words.windows(2).any(|pair| pair == ["-x", "c++"])
+}
+
+/// The flags to keep from a command that ran in `directory`.
+fn select(words: &[String], directory: &Path, service: &Path) -> Vec<String> {
+    // Paths inside the service become relative, so that the module is the same in any folder.
+    let locate = |path: &str| {
+        let path = directory.join(path).canonicalize().ok()?;
+        Some(Path::new(".").join(path.strip_prefix(service).unwrap_or(&path)).display().to_string())
+    };
+    let (mut words, mut kept) = (words.iter().skip(1), Vec::new());
+    while let Some(word) = words.next() {
+        let mut with_value = FOLDER_FLAGS.iter().chain(&HEADER_FLAGS).chain(&MACRO_FLAGS);
+        if word == "-include-pch" {
+            words.next();
+        } else if let Some(flag) = with_value.find(|flag| word.starts_with(**flag)) {
+            let joined = Some(&word[flag.len()..]).filter(|value| !value.is_empty());
+            let Some(value) = joined.or_else(|| words.next().map(String::as_str)) else { break };
+            let value = match flag {
+                _ if FOLDER_FLAGS.contains(flag) => locate(value),
+                _ if HEADER_FLAGS.contains(flag) => locate(value).or(Some(value.to_string())),
+                _ => Some(value.to_string()),
+            };
+            kept.extend(value.into_iter().flat_map(|value| [flag.to_string(), value]));
+        } else if word.starts_with("-std=") || DIALECT_FLAGS.split_whitespace().any(|it| it == word)
+        {
+            kept.push(word.clone());
+        } else if word == "-pthread" {
+            kept.push("-D_REENTRANT".to_string());
+        }
+    }
+    kept
+}

@@ -1,0 +1,267 @@
+//! Function pointers, and calls whose type is not that of the function called.
+//!
+//! WebAssembly traps on such a call. On x86-64 it works: integers and pointers go in one sequence of
+//! registers and floating-point numbers in another, and the callee takes what it wants from each.
+//!
+//! So a function pointer here is a number: `FIRST_CALLEE` plus a row in a table. The rows are sorted
+//! by type, and one comparison tells whether a call has its callee's type. If it has not, the caller
+//! stores its arguments in a block of memory that stands for the registers, and the row's adapter
+//! loads them as the callee's own types.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::link::Linked;
+use super::syntax::{Call, Function, Operand};
+use super::text::names;
+use crate::layout::FIRST_CALLEE;
+
+const TABLE: &str = "@cordon.callees";
+const REGISTERS: &str = "@cordon.registers";
+/// x86-64 has this many registers for floating-point arguments, and fewer for the others.
+const REGISTERS_MIN: usize = 8;
+
+/// A call's type as LLVM writes it, and the types of its arguments.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Shape {
+    ty: String,
+    arguments: Vec<String>,
+}
+
+impl Shape {
+    fn of(call: &Call) -> Shape {
+        let arguments = call.arguments.iter().enumerate().map(|(index, argument)| {
+            if is_widened(call, index) { "i64".to_string() } else { argument.ty.clone() }
+        });
+        Shape { ty: call.ty.clone(), arguments: arguments.collect() }
+    }
+
+    fn returns(&self) -> &str {
+        self.ty.split(" (").next().unwrap_or_default()
+    }
+
+    /// In the form that [`function_type`] gives.
+    fn function_type(&self) -> String {
+        match self.ty.ends_with("...)") {
+            true => self.ty.clone(),
+            false => format!("{} ({})", self.ty, self.arguments.join(", ")),
+        }
+    }
+}
+
+fn function_type(function: &Function) -> String {
+    let parameters: Vec<_> = function.parameters.iter().map(|it| it.ty.as_str()).collect();
+    format!("{} ({})", function.returns, parameters.join(", "))
+}
+
+/// Whether this is a variadic argument of less than 8 bytes. On x86-64 each fills 8, so a callee
+/// that takes an `int` for a `long`, or the reverse, still finds the arguments after it.
+pub fn is_widened(call: &Call, index: usize) -> bool {
+    let fixed = call.ty.strip_suffix("...)").map(|fixed| fixed.matches(',').count());
+    fixed.is_some_and(|fixed| index >= fixed)
+        && ["i8", "i16", "i32"].contains(&call.arguments[index].ty.as_str())
+}
+
+pub struct Callees<'a> {
+    linked: &'a Linked,
+    /// The rows of the table, by type.
+    by_type: BTreeMap<String, Vec<&'a Function>>,
+    rows: HashMap<&'a str, u64>,
+    /// Each shape of call that goes through the table, numbered.
+    shapes: BTreeMap<Shape, usize>,
+}
+
+impl<'a> Callees<'a> {
+    pub fn new(linked: &'a Linked) -> Self {
+        let (mut taken, mut shapes) = (BTreeSet::new(), BTreeSet::new());
+        let mut take = |text: &'a str| taken.extend(names(text).map(|(_, name)| name));
+        for instruction in linked.functions.values().flat_map(|function| &function.body) {
+            let Some(call) = instruction.call() else {
+                take(&instruction.text);
+                continue;
+            };
+            call.arguments.iter().for_each(|argument| take(&argument.value));
+            if !is_plain(linked, call) {
+                take(&call.callee);
+                shapes.insert(Shape::of(call));
+            }
+        }
+        linked.globals.values().for_each(|global| take(&global.value));
+
+        let mut by_type: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for name in taken {
+            if let Some(function) = linked.functions.get(name).or(linked.declarations.get(name)) {
+                by_type.entry(function_type(function)).or_default().push(function);
+            }
+        }
+        let rows = by_type.values().flatten().map(|function| function.name.as_str());
+        let rows = rows.zip(0..).collect();
+        Callees { linked, by_type, rows, shapes: shapes.into_iter().zip(0..).collect() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// The value of a pointer to this function.
+    pub fn pointer(&self, function: &str) -> Option<String> {
+        Some(format!("inttoptr (i64 {} to ptr)", FIRST_CALLEE + self.rows.get(function)?))
+    }
+
+    /// The function to call instead, with the callee as an extra first argument, and its type.
+    pub fn dispatcher(&self, call: &Call) -> Option<(String, String)> {
+        let shape = (!is_plain(self.linked, call)).then(|| Shape::of(call))?;
+        Some((format!("@cordon.call.{}", self.shapes[&shape]), shape.returns().to_string()))
+    }
+
+    /// The table, and the functions that go with it.
+    pub fn definitions(&self) -> Vec<String> {
+        let parameters = self.by_type.values().map(|functions| functions[0].parameters.len());
+        let arguments = self.shapes.keys().map(|shape| shape.arguments.len());
+        let registers = Registers(parameters.chain(arguments).fold(REGISTERS_MIN, usize::max));
+        let rows = self.by_type.values().enumerate().flat_map(|(number, functions)| {
+            let row = move |it: &&Function| {
+                format!("[2 x ptr] [ptr {}, ptr @cordon.adapt.{number}]", it.name)
+            };
+            functions.iter().map(row)
+        });
+        let (count, rows) = (self.count(), rows.collect::<Vec<_>>().join(", "));
+        let mut items = vec![
+            format!("{TABLE} = internal constant [{count} x [2 x ptr]] [{rows}], align 16"),
+            format!("{REGISTERS} = internal global {} zeroinitializer, align 16", registers.ty()),
+        ];
+        for (number, (ty, functions)) in self.by_type.iter().enumerate() {
+            items.push(registers.adapter(number, ty, functions[0]));
+        }
+        for (shape, number) in &self.shapes {
+            items.extend([self.dispatch(shape, *number), registers.cast_call(shape, *number)]);
+        }
+        items
+    }
+
+    /// Calls a function directly if it has the call's type, and through its adapter if not.
+    fn dispatch(&self, shape: &Shape, number: usize) -> String {
+        let functions = self.by_type.get(&shape.function_type()).map_or(&[][..], Vec::as_slice);
+        let first = functions.first().map_or(0, |first| self.rows[first.name.as_str()]);
+        let (count, returns, arguments) = (functions.len(), shape.returns(), arguments(shape));
+        let all = ["ptr %callee".to_string()].into_iter().chain(arguments.clone());
+        let (all, arguments) = (all.collect::<Vec<_>>().join(", "), arguments.join(", "));
+        let call = |result: &str, call: String| match returns {
+            "void" => format!("call {call}\nret void"),
+            _ => format!("{result} = call {call}\nret {returns} {result}"),
+        };
+        let same = call("%direct", format!("{} %function({arguments})", shape.ty));
+        let other = call("%adapted", format!("{returns} @cordon.cast.{number}({all})"));
+        format!(
+            "define internal {returns} @cordon.call.{number}({all}) alwaysinline #0 {{
+            {}
+            %rank = sub i64 %row, {first}
+            %matches = icmp ult i64 %rank, {count}
+            br i1 %matches, label %same, label %other
+            same:\n{}\n{same}
+            other:\n{other}\n}}",
+            row(),
+            cell("%function", 0),
+        )
+    }
+}
+
+/// Whether a call names its callee and has its type. The host's functions take what they are given.
+fn is_plain(linked: &Linked, call: &Call) -> bool {
+    match linked.functions.get(&call.callee) {
+        Some(callee) => function_type(callee) == Shape::of(call).function_type(),
+        None => call.callee.starts_with('@'),
+    }
+}
+
+fn arguments(shape: &Shape) -> Vec<String> {
+    shape.arguments.iter().enumerate().map(|(index, ty)| format!("{ty} %a{index}")).collect()
+}
+
+/// Works out `%row` from `%callee`, which `cordon_callee` has checked.
+fn row() -> String {
+    format!("%number = ptrtoint ptr %callee to i64\n%row = sub i64 %number, {FIRST_CALLEE}")
+}
+
+fn cell(name: &str, column: u8) -> String {
+    format!(
+        "{name}.at = getelementptr [2 x ptr], ptr {TABLE}, i64 %row, i64 {column}
+        {name} = load ptr, ptr {name}.at"
+    )
+}
+
+/// How many registers there are of each of the two classes. Each has room for any argument.
+struct Registers(usize);
+
+impl Registers {
+    fn ty(&self) -> String {
+        format!("[2 x [{} x i128]]", self.0)
+    }
+
+    /// The address of the register for each of these types, in turn.
+    fn assign<'t>(&self, types: impl IntoIterator<Item = &'t str>) -> Vec<String> {
+        let mut used = [0, 0];
+        let addresses = types.into_iter().map(|ty| {
+            let class = usize::from(ty == "float" || ty == "double");
+            let index = class * self.0 + used[class];
+            used[class] += 1;
+            format!("ptr getelementptr (i128, ptr {REGISTERS}, i64 {index})")
+        });
+        addresses.collect()
+    }
+
+    /// Registers that nobody sets hold zero, so that every replay is the same.
+    fn clear(&self) -> String {
+        let bytes = super::text::size_of(&self.ty());
+        format!("call void @llvm.memset.p0.i64(ptr {REGISTERS}, i8 0, i64 {bytes}, i1 false)")
+    }
+
+    /// The caller's half of a call of the wrong type.
+    fn cast_call(&self, shape: &Shape, number: usize) -> String {
+        let (returns, arguments) = (shape.returns(), arguments(shape));
+        let all: String = arguments.iter().map(|argument| format!(", {argument}")).collect();
+        let header = format!("{returns} @cordon.cast.{number}(ptr %callee{all}) cold noinline #0");
+        let mut lines = vec![format!("define internal {header} {{"), self.clear()];
+        let places = self.assign(shape.arguments.iter().map(String::as_str));
+        lines
+            .extend(arguments.iter().zip(places).map(|(it, place)| format!("store {it}, {place}")));
+        lines.extend([row(), cell("%function", 0), cell("%adapter", 1)]);
+        lines.push("call void %adapter(ptr %function)".to_string());
+        lines.push(match returns {
+            "void" => "ret void\n}".to_string(),
+            _ => {
+                let place = &self.assign([returns])[0];
+                format!("%result = load {returns}, {place}\nret {returns} %result\n}}")
+            }
+        });
+        lines.join("\n")
+    }
+
+    /// The callee's half, for all functions of one type. A variadic one gets every integer left.
+    fn adapter(
+        &self,
+        number: usize,
+        ty: &str,
+        Function { parameters, returns, .. }: &Function,
+    ) -> String {
+        let mut types: Vec<_> = parameters.iter().map(|Operand { ty, .. }| ty.as_str()).collect();
+        if types.pop_if(|last| *last == "...").is_some() {
+            types.resize(self.0, "i64");
+        }
+        let mut lines =
+            vec![format!("define internal void @cordon.adapt.{number}(ptr %function) #0 {{")];
+        let mut arguments = Vec::new();
+        for (index, (ty, place)) in types.iter().zip(self.assign(types.clone())).enumerate() {
+            lines.push(format!("%a{index} = load {ty}, {place}"));
+            arguments.push(format!("{ty} %a{index}"));
+        }
+        let call = format!("call {ty} %function({})", arguments.join(", "));
+        lines.extend(match returns.as_str() {
+            "void" => vec![call, self.clear()],
+            _ => {
+                let store = format!("store {returns} %result, {}", self.assign([&**returns])[0]);
+                vec![format!("%result = {call}"), self.clear(), store]
+            }
+        });
+        lines.join("\n") + "\nret void\n}"
+    }
+}

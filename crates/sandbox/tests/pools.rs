@@ -1,0 +1,45 @@
+//! Blocks from the `allocators` that a service declares.
+
+mod common;
+
+const ALLOCATORS: &str = "allocators = [{ function = 'pool_alloc', size = 2 }, \
+    { function = 'pool_filled', size = 1 }, { function = 'pool_tagged', size = 2 }, \
+    { function = 'rounded', size = 1 }]";
+
+#[test]
+fn a_block_from_a_pool_is_an_object_that_is_named_after_its_caller() {
+    let dir = common::folder(include_str!("cases/pools.c"), &[]);
+    common::configure(dir.path(), ALLOCATORS);
+    let program = common::load(dir.path());
+    let bugs = |shape: u8, at: i8| common::bugs(&program, &[shape, at as u8]);
+    let fault = |request: &[u8]| program.explain(request).unwrap().remove(0);
+
+    // In a pool on the heap or in a global, behind a header, large, recycled, or rounded up.
+    for shape in *b"abstlrmc" {
+        let counts = [0, 9, 10].map(|at| bugs(shape, at).len());
+        assert_eq!(counts, [0, 0, 1], "{}", shape as char);
+    }
+    assert_eq!([bugs(b'a', -1), bugs(b'a', 100), bugs(b's', 10)], [(); 3].map(|()| bugs(b'a', 10)));
+    assert_ne!(bugs(b'a', 10), bugs(b'b', 10));
+    assert!(fault(b"b\x0a").object.unwrap().starts_with("a block from second at"));
+
+    // It keeps what the allocator wrote, may be null, and is freed with its pool.
+    assert_eq!([bugs(b'k', 1), bugs(b'k', 2), bugs(b'n', 0)].map(|it| it.len()), [0, 1, 0]);
+    assert!(bugs(b'f', 0).is_empty());
+    assert_eq!(fault(b"f\x01").kind, "heap-use-after-free");
+}
+
+#[test]
+fn an_allocator_that_does_not_fit_its_declaration_is_refused() {
+    for (allocator, advice) in [
+        ("function = 'pool_aloc', size = 2", "no source defines it"),
+        ("function = 'pool_alloc', size = 1", "which of its arguments"),
+        ("function = 'pool_alloc', size = 0", "which of its arguments"),
+        ("function = 'first', size = 2", "does not return a pointer"),
+    ] {
+        let dir = common::folder(include_str!("cases/pools.c"), &[]);
+        common::configure(dir.path(), &format!("allocators = [{{ {allocator} }}]"));
+        let refusal = cordon_sandbox::build(dir.path()).unwrap_err().to_string();
+        assert!(refusal.contains(advice), "{refusal}");
+    }
+}

@@ -1,0 +1,163 @@
+//! What a real server's build needs: its own flags, system calls, casts, and many files.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Mutex;
+
+use cordon_sandbox::{build, build_with_progress};
+use serde_json::json;
+
+const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
+
+fn write(service: &Path, file: &str, text: &str) {
+    let path = service.join(file);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, text).unwrap();
+}
+
+fn set_sources(service: &Path, sources: &[&str]) {
+    let config = format!("name = 'test'\nsources = {sources:?}\nmax_request_bytes = 99\n");
+    write(service, "service.toml", &config);
+}
+
+/// A service of three files that give one macro different values, as built in `build/`.
+fn recorded_service(limit: u8) -> tempfile::TempDir {
+    let harness =
+        format!("int a(void), b(void);\n{HARNESS} {{ return size ? data[a() + b()] : 0; }}");
+    let dir = common::folder(&harness, &[]);
+    set_sources(dir.path(), &["harness.c", "lib/a.c", "lib/b.c"]);
+    common::configure(dir.path(), "compile_commands = 'build/compile_commands.json'");
+    write(dir.path(), "build/made here/config.h", "static char *where = __FILE__;\n#define ONE 1");
+    write(dir.path(), "lib/a.c", "#include <config.h>\nint a(void) { return N * ONE + !*where; }");
+    write(dir.path(), "lib/b.c", "int b(void) { int inline = N; return inline * sizeof TEXT; }");
+    record(dir.path(), limit);
+    dir
+}
+
+fn record(service: &Path, limit: u8) {
+    let (directory, b) = (service.join("build"), service.join("lib/b.c"));
+    let include = format!("-I{}/made here", directory.display());
+    let database = json!([
+        {"directory": directory, "file": "../lib/a.c",
+         "arguments": ["gcc", include, "-D", format!("N={limit}"), "-march=native", "-fgcse", "-c", "../lib/a.c"]},
+        {"directory": directory, "file": b,
+         "command": r#"cc -std=c89 -Werror -DN=1 "-DTEXT=\"a b\"" -MD -MF b.d -o b.o -c ../lib/b.c"#},
+        {"directory": "/gone", "file": "other.cc", "command": "c++ other.cc"},
+    ]);
+    write(service, "build/compile_commands.json", &database.to_string());
+}
+
+#[test]
+fn each_source_gets_its_recorded_flags_in_any_folder() {
+    let [here, there] = [2, 2].map(recorded_service);
+    assert_eq!(build(here.path()).unwrap().digest, build(there.path()).unwrap().digest);
+    for limit in [2, 3] {
+        record(here.path(), limit);
+        let (program, index) = (common::load(here.path()), usize::from(limit) + 4);
+        let faults = [index, index + 1].map(|size| common::bugs(&program, &vec![0; size]).len());
+        assert_eq!(faults, [1, 0]);
+    }
+    record(here.path(), 2);
+    fs::copy(
+        here.path().join("build/compile_commands.json"),
+        there.path().join("build/compile_commands.json"),
+    )
+    .unwrap();
+    assert!(build(there.path()).unwrap_err().to_string().contains("record it again"));
+}
+
+#[test]
+fn other_files_in_the_build_folder_are_left_alone() {
+    let dir = common::folder(&format!("{HARNESS} {{ return 0; }}"), &[]);
+    let lookalike = format!("{}.module", "0".repeat(64));
+    let theirs = ["kernel.module", &lookalike, "stamp.json", "stamp.new", "objects/a.o"];
+    theirs.iter().for_each(|file| write(dir.path(), &format!("build/{file}"), file));
+    build(dir.path()).unwrap();
+    for file in theirs {
+        assert_eq!(fs::read_to_string(dir.path().join("build").join(file)).unwrap(), file);
+    }
+}
+
+#[test]
+fn cpp_is_refused_by_name() {
+    let dir = common::folder("", &[]);
+    let database = json!([{"directory": ".", "file": "harness.c", "command": "g++ -c harness.c"}]);
+    write(dir.path(), "commands.json", &database.to_string());
+    write(dir.path(), "parser.cc", "");
+    for source in ["parser.cc", "harness.c"] {
+        set_sources(dir.path(), &[source]);
+        common::configure(dir.path(), "compile_commands = 'commands.json'");
+        let refusal = build(dir.path()).unwrap_err().to_string();
+        assert!(refusal.starts_with(&format!("{source} is C++, which is not supported")));
+    }
+}
+
+#[test]
+fn a_call_of_the_wrong_type_works_as_on_x86_64() {
+    let source = include_str!("cases/casts.c");
+    let dir = common::folder(source, &[]);
+    let requests: Vec<_> = common::lines_with(source, "CASE(").map(|line| vec![line]).collect();
+    let program = common::load(dir.path());
+    for request in &requests {
+        let outcome = common::outcome(&program, request);
+        assert!(outcome.bugs.len() == 1 && !outcome.over_budget, "line {}", request[0]);
+    }
+    if cfg!(target_arch = "x86_64") {
+        assert!(common::Native::unoptimized(dir.path()).faults(&requests).iter().all(|it| *it));
+    }
+}
+
+#[test]
+fn system_calls_are_supplied_and_one_that_cannot_be_honoured_is_named_when_it_is_reached() {
+    let source = include_str!("cases/server.c");
+    let program = common::load(common::folder(source, &[b"x"]).path());
+    // What is sent is checked like any other read.
+    assert_eq!([&b"1234"[..], b"12345"].map(|it| common::bugs(&program, it).len()), [0, 1]);
+    for (request, call, caller) in [(b"f", "`fork`", "spawn"), (b"s", "`socket`", "LLVMFuzzerTest")]
+    {
+        let outcome = common::outcome(&program, request);
+        assert!(outcome.over_budget && outcome.bugs.is_empty());
+        let why = program.why_unfinished(request).unwrap();
+        assert!(why.contains(call) && why.contains(caller), "{why}");
+    }
+    let refusal = build(common::folder(source, &[b"x", b"f"]).path()).unwrap_err().to_string();
+    assert!(refusal.contains("benign/1") && refusal.contains("called `fork`"), "{refusal}");
+}
+
+/// The files are long enough to be optimized in several parts, which share data, function pointers,
+/// a struct and a table of labels.
+#[test]
+fn a_large_program_is_built_in_parts_with_progress() {
+    let names = (0..20).map(|index| format!("file{index}.c"));
+    let names: Vec<_> = names.chain(["harness.c".to_string()]).collect();
+    let shared = "struct state { int count; char name[8]; };\nextern struct state state;\n";
+    let harness = format!(
+        "{shared}struct state state;\nint step0(int);\nint step20(int at) {{ return state.name[at]; }}
+         {HARNESS} {{ return size ? step0(*data) + data[state.count != 20] : 0; }}"
+    );
+    let dir = common::folder(&harness, &[]);
+    for (index, name) in names[..20].iter().enumerate() {
+        let (next, filler) = (index + 1, "x".repeat(250_000));
+        let source = format!(
+            "{shared}int step{next}(int);\nint (*next{index})(int) = step{next};
+             int step{index}(int at) {{
+                 static void *labels[] = {{&&on, &&off}};
+                 goto *labels[at < 0];
+                 on: return state.count++, next{index}(at);
+                 off: return \"{filler}\"[at];
+             }}"
+        );
+        write(dir.path(), name, &source);
+    }
+    set_sources(dir.path(), &names.iter().map(String::as_str).collect::<Vec<_>>());
+    let said = Mutex::new(Vec::new());
+    build_with_progress(dir.path(), &|line| said.lock().unwrap().push(line.to_string())).unwrap();
+    let said = said.into_inner().unwrap();
+    assert!(said.iter().any(|line| line.starts_with("compiling: 16 of")), "{said:?}");
+    assert!(!said.contains(&"optimizing: 0 of 2".to_string()), "{said:?}");
+
+    let program = common::load(dir.path());
+    assert_eq!([7, 8].map(|at| common::bugs(&program, &[at]).len()), [0, 1]);
+}
