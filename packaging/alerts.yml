@@ -2,6 +2,11 @@
 groups:
   - name: cordon
     rules:
+      - alert: CordonAgentDown
+        expr: up{job="cordon"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "The agent on {{ $labels.instance }} is down, so its servers are unguarded or refusing requests" }
       - alert: CordonPaused
         expr: count(cordon_paused == 1) > count(cordon_member == 1) / 3
         for: 30s
@@ -17,10 +22,17 @@ groups:
         annotations: { summary: "{{ $labels.instance }} has caught an exploit that is not being confirmed" }
       - alert: CordonBlockingMuch
         expr: >
-          sum(rate(cordon_checks_total{verdict=~"block|unchecked_block"}[5m]))
-          / sum(rate(cordon_checks_total[5m])) > 0.01
+          sum by (service, bug) (rate(cordon_signature_blocks_total[5m]))
+          / on (service) group_left sum by (service) (rate(cordon_checks_total[5m])) > 0.01
+          and sum by (service, bug) (increase(cordon_signature_blocks_total[5m])) > 10
         labels: { severity: page }
-        annotations: { summary: "Over 1% of requests are blocked: a worm, or a wrong signature" }
+        annotations: { summary: "Bug {{ $labels.bug }} blocks {{ $value | humanizePercentage }} of requests to {{ $labels.service }}: a worm, or a wrong signature" }
+      - alert: CordonRefusingUnchecked
+        expr: >
+          sum by (service) (rate(cordon_checks_total{verdict="unchecked_block"}[5m]))
+          / sum by (service) (rate(cordon_checks_total[5m])) > 0.01
+        labels: { severity: page }
+        annotations: { summary: "Over 1% of requests to {{ $labels.service }} are blocked because they cannot be checked" }
       - alert: CordonUnchecked
         expr: increase(cordon_proxy_unchecked_total[5m]) > 0
         labels: { severity: ticket }

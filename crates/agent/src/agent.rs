@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use crate::body::Body;
 use crate::detection::{self, Detection, Detections};
 use crate::disk::FileDisk;
+use crate::events::{EventLog, Kind, Sample};
 use crate::guard::{Guard, NotRun, Replay, Run, Verdict};
 use crate::holding::Holding;
 use crate::metrics::Metrics;
@@ -52,6 +53,7 @@ pub(crate) struct Agent {
     pub programs: Programs,
     pub timeline: Mutex<Timeline>,
     pub metrics: Metrics,
+    pub event_log: EventLog,
     /// Zero until the host has caught up.
     pub ready_at_us: AtomicU64,
     pub events: Mutex<VecDeque<Event>>,
@@ -111,7 +113,19 @@ impl Agent {
             _ if ready => verdict,
             _ => Verdict::CatchingUp,
         };
+        replay.iter().for_each(|replay| self.note_verdict(replay, verdict));
         Checked { verdict, uncertified: replay.ok().filter(|_| open) }
+    }
+
+    pub fn note_verdict(&self, replay: &Replay, verdict: Verdict) {
+        if let Some(signature) = self.guard.blocked_by(replay, verdict) {
+            self.event_log.record(Kind::Block, signature, Sample::Input(replay.request.clone()));
+        }
+    }
+
+    /// A name that a client made up must not become a series of its own in the metrics.
+    pub fn label<'a>(&self, service: &'a str) -> &'a str {
+        self.guard.target(service).map_or("", |_| service)
     }
 
     /// On a detector, also tries some requests as detections, once the verdict has gone out.
@@ -152,7 +166,7 @@ impl Agent {
             }
             Err(detection) => detection,
         };
-        self.metrics.on_detection(detection.name());
+        self.metrics.on_detection(self.label(service), detection.name());
         detection
     }
 

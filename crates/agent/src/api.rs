@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_host::Reply;
@@ -91,13 +91,7 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
             Ok(overrides) => reply(StatusCode::OK, &overrides),
             Err(why) => refuse(StatusCode::CONFLICT, "bad_override", &format!("{why:#}")),
         },
-        (&Method::GET, ["metrics"]) => {
-            let mut response = Response::new(views::metrics(agent).into());
-            response
-                .headers_mut()
-                .insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
-            response
-        }
+        (&Method::GET, ["metrics"]) => metrics(views::metrics(agent).into()),
         (_, ["v1", "services", _, "check" | "detections"] | ["v1", "reload"]) => {
             wrong_method("POST")
         }
@@ -149,6 +143,7 @@ async fn check(
         Some(position) => agent.check_message(service, position, body, report),
         None => agent.check(service, body),
     };
+    let began = Instant::now();
     let Checked { verdict, uncertified } = match large {
         None => check(agent, service, &body),
         // Replaying megabytes can take seconds, and ordinary requests must not wait behind that.
@@ -166,7 +161,7 @@ async fn check(
         Some(replay) => agent.holding.hold(agent, service, replay).await,
         None => verdict,
     };
-    agent.metrics.on_check(verdict.name());
+    agent.metrics.on_check(agent.label(service), verdict.name(), began.elapsed());
     if report && position.is_none() {
         agent.sample(service, body);
     }
@@ -251,7 +246,15 @@ fn reply(status: StatusCode, body: &impl serde::Serialize) -> Response {
     response
 }
 
-fn refuse(status: StatusCode, name: &str, advice: &str) -> Response {
+pub(crate) fn metrics(text: Bytes) -> Response {
+    let mut response = Response::new(text.into());
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
+    response
+}
+
+pub(crate) fn refuse(status: StatusCode, name: &str, advice: &str) -> Response {
     reply(status, &json!({"status": name, "error": advice}))
 }
 

@@ -26,6 +26,8 @@ pub struct Config {
     pub host: Option<u32>,
     /// The UDP address to listen on, if not the roster's.
     pub listen: Option<SocketAddr>,
+    /// A TCP address at which to serve `/metrics` too, for Prometheus.
+    pub metrics: Option<SocketAddr>,
     /// Folders that may hold modules already. Others are fetched from peers into `data`.
     #[serde(default)]
     pub modules: Vec<PathBuf>,

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use cordon_host::{
-    Action, Host, Input, LoggedBlock, NotReady, Protocol, Query, Record, Reply, Ticket,
+    Action, Host, Input, LoggedBlock, Message, NotReady, Protocol, Query, Record, Reply, Ticket,
 };
 use cordon_ledger::{Chain, Epoch, Installed, LogIndex, Time};
 use cordon_store::Flushed;
@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::KeyFolder;
 use crate::agent::{Agent, Event, lock};
 use crate::disk::Flusher;
+use crate::events::{self, Kind, Sample};
 use crate::members_keys::MembersKeys;
 use crate::net::Net;
 use crate::timeline::wall_clock_us;
@@ -74,6 +75,7 @@ impl Engine {
             let others = [self.net.next_tick(self.now()), self.state.flusher.next_tick()];
             due = others.into_iter().flatten().fold(protocol.next_tick(), Time::min);
         }
+        events::write_waiting(&agent);
         let flush = lock(&agent.store).flush();
         flush.run(true)?;
         Ok(())
@@ -155,6 +157,10 @@ impl Engine {
         match event {
             Event::Input(input) => self.step(protocol, input),
             Event::Caught(catch, reply) => {
+                for new in catch.signatures().filter(|&it| protocol.host().chain().is_open(it)) {
+                    let sample = Sample::Input(catch.input.clone());
+                    self.agent.event_log.record(Kind::Detection, new, sample);
+                }
                 self.state.last_ticket += 1;
                 let ticket = Ticket(self.state.last_ticket);
                 self.state.tickets.insert(ticket, reply);
@@ -193,7 +199,12 @@ impl Engine {
             Action::Warm(peers) => self.net.warm(self.now(), peers),
             Action::Install(installed) => {
                 self.install(chain, &installed);
-                if installed.committee.has(host.id()) {
+                let is_member = installed.committee.has(host.id());
+                // What a host catches up on after a start is history, and was logged at the time.
+                if host.is_ready() {
+                    self.agent.event_log.on_installed(chain, &installed, is_member);
+                }
+                if is_member {
                     self.net.tell_changed_host(self.now(), chain.fleet(), &installed);
                 }
             }
@@ -206,6 +217,8 @@ impl Engine {
                 let message = match query {
                     Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
                     Query::Timeline(index) => crate::views::timeline(agent, chain, index),
+                    Query::Activity => Some(Message::Activity(agent.event_log.activity())),
+                    Query::Times(first) => Some(crate::views::times(agent, chain, first)),
                     query => lock(&agent.store).serve(query),
                 };
                 return message.map(|message| Input::Served { to, message });

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
-use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Standing};
+use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Signature, Standing};
 use cordon_sandbox::{Outcome, Program};
 use tokio::sync::watch;
 
@@ -219,6 +219,14 @@ impl Guard {
             (None, Some(&entry)) => Verdict::Observed(entry),
             (None, None) => Verdict::Allow,
         }
+    }
+
+    /// The signature that `verdict` names, if it is a block.
+    pub fn blocked_by(&self, replay: &Replay, verdict: Verdict) -> Option<Signature> {
+        let Verdict::Block(entry) = verdict else { return None };
+        let (build, mut names) = (replay.build, replay.outcome.names(|_| false));
+        let bug = names.find(|&bug| self.entries(build, [bug].into_iter()) == [entry])?;
+        Some(Signature { build, bug })
     }
 
     /// The bugs that the guard should report by itself: none, if the request is blocked already.

@@ -47,7 +47,9 @@ impl Holding {
         match tokio::time::timeout(HOLD_MAX, decided).await {
             Ok(()) => {
                 agent.metrics.on_hold("decided");
-                agent.guard.judge(service, replay)
+                let verdict = agent.guard.judge(service, replay);
+                agent.note_verdict(replay, verdict);
+                verdict
             }
             Err(_) => {
                 agent.metrics.on_hold("timed_out");

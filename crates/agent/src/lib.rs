@@ -9,8 +9,9 @@
 //! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
 //! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
-//! | `api`, `body`, `views`, `metrics`, `timeline` | HTTP, and what it shows |
+//! | `api`, `body`, `views`, `timeline` | HTTP, and what it shows |
 //! | `guard`, `holding`, `sessions`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
+//! | `metrics`, `scrape`, `events` | monitoring |
 //! | `agent` | what the threads share |
 //! | `hooks` | where the lab wraps an agent |
 
@@ -21,6 +22,7 @@ mod config;
 mod detection;
 mod disk;
 mod engine;
+mod events;
 mod guard;
 mod holding;
 mod hooks;
@@ -31,6 +33,7 @@ mod net;
 mod overrides;
 mod predecessor;
 mod programs;
+mod scrape;
 mod sessions;
 pub mod setup;
 mod sockets;

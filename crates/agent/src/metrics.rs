@@ -1,14 +1,32 @@
 //! Prometheus metrics. The registry is built at each scrape, so an idle host does not keep one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cordon_host::Status;
+use cordon_ledger::Signature;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 type Labelled<T> = Family<[(&'static str, T); 1], Counter>;
+/// By the service, and by one more label.
+type ByService = Family<[(&'static str, String); 2], Counter>;
+
+struct Latencies(Family<[(&'static str, String); 1], Histogram>);
+
+impl Default for Latencies {
+    /// From 25 µs, a small request, to 1.6 s, which is longer than any request is held.
+    fn default() -> Self {
+        Self(Family::new_with_constructor(|| Histogram::new(exponential_buckets(25e-6, 4.0, 9))))
+    }
+}
+
+fn count(family: &ByService, service: &str, (label, value): (&'static str, &str), by: u64) {
+    family.get_or_create(&[("service", service.into()), (label, value.into())]).inc_by(by);
+}
 
 #[derive(Default)]
 pub(crate) struct Traffic {
@@ -41,26 +59,34 @@ pub(crate) struct Metrics {
     pub traffic: Arc<Traffic>,
     pub disk_errors: Counter,
     pub disk_failing: Gauge,
-    checks: Labelled<&'static str>,
+    checks: ByService,
+    check_seconds: Latencies,
     holds: Labelled<&'static str>,
-    detections: Labelled<&'static str>,
+    detections: ByService,
 }
 
 impl Metrics {
-    pub fn on_check(&self, verdict: &'static str) {
-        self.checks.get_or_create(&[("verdict", verdict)]).inc();
+    pub fn on_check(&self, service: &str, verdict: &str, took: Duration) {
+        count(&self.checks, service, ("verdict", verdict), 1);
+        let labels = [("service", service.into())];
+        self.check_seconds.0.get_or_create(&labels).observe(took.as_secs_f64());
     }
 
     pub fn on_hold(&self, outcome: &'static str) {
         self.holds.get_or_create(&[("outcome", outcome)]).inc();
     }
 
-    pub fn on_detection(&self, status: &'static str) {
-        self.detections.get_or_create(&[("status", status)]).inc();
+    pub fn on_detection(&self, service: &str, status: &str) {
+        count(&self.detections, service, ("status", status), 1);
     }
 
-    /// `member`: whether the host has a seat.
-    pub fn render(&self, status: &Status, member: bool) -> String {
+    /// `member`: whether the host has a seat. `blocks`: a count for each service and signature.
+    pub fn render(
+        &self,
+        status: &Status,
+        member: bool,
+        blocks: &[(String, Signature, u64)],
+    ) -> String {
         let mut registry = Registry::with_prefix("cordon");
         let traffic = &self.traffic;
         for (name, help, counter) in [
@@ -86,6 +112,16 @@ impl Metrics {
             self.holds.clone(),
         );
         registry.register("detections", "Inputs handed in by detectors", self.detections.clone());
+        registry.register(
+            "check_duration_seconds",
+            "Time to a verdict",
+            self.check_seconds.0.clone(),
+        );
+        let by_signature = ByService::default();
+        for (service, signature, blocked) in blocks {
+            count(&by_signature, service, ("bug", &signature.short_name()), *blocked);
+        }
+        registry.register("signature_blocks", "Requests that a signature blocked", by_signature);
         register_protocol(&mut registry, status, member);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)

@@ -19,6 +19,7 @@ use crate::agent::{Agent, Event};
 use crate::detection::Detections;
 use crate::disk::FileDisk;
 use crate::engine::{Engine, State};
+use crate::events::{self, EventLog};
 use crate::guard::Guard;
 use crate::holding::Holding;
 use crate::members_keys::MembersKeys;
@@ -27,7 +28,7 @@ use crate::net::Net;
 use crate::programs::Programs;
 use crate::sessions::Sessions;
 use crate::sockets::Sockets;
-use crate::{Config, Hooks, KeyFolder, api, setup, wall_clock};
+use crate::{Config, Hooks, KeyFolder, api, scrape, setup, wall_clock};
 
 const WORKERS_MAX: usize = 16;
 const WORKER_LINGER: Duration = Duration::from_millis(150);
@@ -92,12 +93,17 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         detections: Detections::new(),
         timeline: Mutex::default(),
         metrics,
+        event_log: EventLog::new(),
         ready_at_us: 0.into(),
         events: Mutex::default(),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
     let workers = start_api(config, &agent)?;
+    workers.spawn(events::keep_writing(agent.clone()));
+    if let Some(address) = config.metrics {
+        scrape::start(agent.clone(), address)?;
+    }
     tracing::info!(host = me.0, %address, "started");
     Ok(Engine {
         agent,

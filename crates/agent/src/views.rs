@@ -86,12 +86,17 @@ pub(crate) fn status(agent: &Agent) -> Status {
 }
 
 pub(crate) fn metrics(agent: &Agent) -> String {
-    let (status, member) = {
+    let tallies = agent.event_log.tallies();
+    let (status, member, blocks) = {
         let protocol = lock(&agent.protocol);
-        let host = protocol.host();
-        (host.status(), host.chain().committee().has(host.id()))
+        let (host, chain) = (protocol.host(), protocol.host().chain());
+        let blocks = tallies.into_iter().filter_map(|(signature, tally)| {
+            let service = &chain.services().build(signature.build)?.module.name;
+            (tally.blocks > 0).then(|| (service.clone(), signature, tally.blocks))
+        });
+        (host.status(), chain.committee().has(host.id()), blocks.collect::<Vec<_>>())
     };
-    agent.metrics.render(&status, member)
+    agent.metrics.render(&status, member, &blocks)
 }
 
 #[derive(Serialize)]
@@ -193,4 +198,11 @@ pub(crate) fn timeline(agent: &Agent, chain: &Chain, index: LogIndex) -> Option<
         reporters: case.iter().flat_map(|case| case.reporters()).collect(),
     };
     Some(Message::Timeline(index, timeline))
+}
+
+/// For `cordon log`.
+pub(crate) fn times(agent: &Agent, chain: &Chain, first: Height) -> Message {
+    let store = lock(&agent.store);
+    let time = |height| Some(store.block(Height(height))?.enforced_at_us);
+    Message::Times(first, (first.0..=chain.height().0).take(Message::TIMES_MAX).map(time).collect())
 }

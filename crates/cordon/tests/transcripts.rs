@@ -92,6 +92,11 @@ fn a_host_guards_through_moves_and_bad_disks_and_says_when_it_cannot() {
 }
 
 #[test]
+fn prometheus_events_and_a_webhook_see_an_outbreak() {
+    run("crates/cordon/tests/transcripts/monitoring.md");
+}
+
+#[test]
 fn the_package_installs_runs_and_is_removed() {
     run("crates/cordon/tests/transcripts/package.md");
 }

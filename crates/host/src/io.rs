@@ -133,6 +133,8 @@ pub enum Query {
         offset: u32,
     },
     Timeline(LogIndex),
+    Activity,
+    Times(Height),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -44,7 +44,7 @@ pub use cases::Cases;
 pub use health::NotReady;
 pub use host::{Host, Setup};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
-pub use message::{Message, Presence, Timeline};
+pub use message::{Activity, Message, Presence, Tally, Timeline};
 pub use modules::CHUNK_BYTES;
 pub use record::{Catch, LoggedBlock, Record};
 pub use recovery::Recovery;

@@ -46,6 +46,12 @@ pub enum Message {
     Vouch(crate::vouch::Message),
     /// From one member to another.
     TermAge(crate::TermAge),
+    /// These two questions are answered for operators only.
+    WantActivity,
+    Activity(Activity),
+    WantTimes(Height),
+    /// When the sender installed each block from this height on, in microseconds since 1970.
+    Times(Height, Vec<Option<u64>>),
 }
 
 /// In microseconds since 1970, by the sender's own clock.
@@ -57,10 +63,34 @@ pub struct Timeline {
     pub reporters: Vec<HostId>,
 }
 
+/// What a host has detected and blocked since it started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    pub started_us: u64,
+    /// The most recently active signatures, newest first.
+    pub tallies: Vec<(Signature, Tally)>,
+}
+
+impl Activity {
+    /// They fit one datagram.
+    pub const TALLIES_MAX: usize = 40;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub detections: u64,
+    pub blocks: u64,
+    /// When either last rose, in microseconds since 1970.
+    pub last_us: u64,
+}
+
 /// Room for a page of blocks, or a ballot of four full batches.
 const LISTS_BYTES_MAX: usize = 320 << 10;
 
 impl Message {
+    /// The most blocks in one [`Message::Times`].
+    pub const TIMES_MAX: usize = 512;
+
     /// Decodes what a peer sent.
     ///
     /// Lists of empty things take 50 times the memory that they took on the wire, so only the

@@ -76,6 +76,8 @@ impl Host {
                 self.modules.on_chunk(cx, from, digest, offset, &bytes, &mut self.out.actions);
             }
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
+            Message::WantActivity if operator => self.serve(from, Query::Activity),
+            Message::WantTimes(first) if operator => self.serve(from, Query::Times(first)),
             Message::Challenge(_)
             | Message::Echo(_)
             | Message::Present { .. }
@@ -83,6 +85,10 @@ impl Host {
             | Message::Submit(_)
             | Message::WantEvidence(_) => {}
             Message::WantTimeline(_) | Message::Timeline(..) => {}
+            Message::WantActivity
+            | Message::Activity(_)
+            | Message::WantTimes(_)
+            | Message::Times(..) => {}
         }
     }
 

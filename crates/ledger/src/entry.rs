@@ -13,6 +13,13 @@ pub struct Signature {
     pub bug: BugId,
 }
 
+impl Signature {
+    /// How people, logs and metrics name its bug: twelve hexadecimal digits, which no index is as long as.
+    pub fn short_name(self) -> String {
+        hex::encode(&self.bug[..6])
+    }
+}
+
 /// A nominee takes its seat, with a fresh key for the term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Accept {

@@ -89,6 +89,20 @@ pub enum See {
         #[command(flatten)]
         fleet: FleetOptions,
     },
+    /// Follow the fleet's detections, confirmations, blocks and revocations, a line for each
+    Events {
+        /// Also report what the log holds from this entry on
+        #[arg(long, value_name = "INDEX")]
+        from: Option<u64>,
+        /// How long to wait before asking every host again
+        #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
+        every: std::time::Duration,
+        /// Also post them here, as Slack takes them. Prefer the variable, which `ps` does not show
+        #[arg(long, value_name = "URL", env = "CORDON_WEBHOOK", hide_env_values = true)]
+        webhook: Option<String>,
+        #[command(flatten)]
+        fleet: FleetOptions,
+    },
     /// Say why an entry is in the log, or why a request is blocked
     Explain {
         #[arg(value_name = "INDEX|SERVICE")]

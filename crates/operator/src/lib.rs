@@ -8,13 +8,16 @@
 //! | `cli`, `run`, `config`, `file`, `founding` | the commands, and the files that they read and write |
 //! | `peer`, `session`, `history`, `evidence` | talking to hosts, and checking what they send |
 //! | `status`, `log`, `explain`, `audit`, `dashboard` | seeing the fleet |
+//! | `events`, `webhook`, `activity`, `times` | following what happens in it |
 //! | `orders`, `services`, `exploits`, `drill` | changing it |
 
+mod activity;
 mod audit;
 pub mod cli;
 mod config;
 mod dashboard;
 mod drill;
+mod events;
 mod evidence;
 mod explain;
 mod exploits;
@@ -30,6 +33,8 @@ mod session;
 mod status;
 #[cfg(test)]
 mod testing;
+mod times;
+mod webhook;
 
 pub use audit::{Audit, audit};
 pub use config::Config;

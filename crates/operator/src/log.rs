@@ -5,11 +5,14 @@ use std::fmt;
 use cordon_ledger::{Entry, HostId, LogIndex, Order, Signature, Standing};
 use serde::Serialize;
 
-use crate::Session;
+use crate::{Session, times};
 
 #[derive(Clone, Serialize)]
 pub(crate) struct Line {
     pub index: LogIndex,
+    /// When it entered the log, by the hosts' clocks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
     hash: String,
     pub kind: &'static str,
     summary: String,
@@ -26,9 +29,16 @@ pub(crate) struct Log {
 }
 
 impl Session {
-    pub(crate) fn log(&self, from: LogIndex) -> Log {
-        let indices = from.0.max(1)..=self.chain().last().0.0;
-        Log { entries: indices.filter_map(|index| self.line(LogIndex(index))).collect() }
+    pub(crate) fn log(&mut self, from: LogIndex) -> Log {
+        let from = from.max(LogIndex(1));
+        let times = self.block_times(self.chain().height_of(from));
+        let timed = |index| {
+            let time = times.get(&self.chain().height_of(index)).and_then(|&us| times::format(us));
+            Some(Line { time, ..self.line(index)? })
+        };
+        Log {
+            entries: (from.0..=self.chain().last().0.0).map(LogIndex).filter_map(timed).collect(),
+        }
     }
 
     pub(crate) fn line(&self, index: LogIndex) -> Option<Line> {
@@ -37,8 +47,8 @@ impl Session {
         let service = entry.signature().map(|signature| self.name_of(signature.build).to_owned());
         let standing = entry.signature().map(|signature| self.standing(signature, index));
         let summary = match entry {
-            Entry::Signature(Signature { build, bug }) => {
-                format!("{}, bug {}", self.name_of(*build), hex::encode(&bug[..6]))
+            Entry::Signature(signature) => {
+                format!("{}, bug {}", self.name_of(signature.build), signature.short_name())
             }
             Entry::Accept(accept) => format!("host {} sits in epoch {}", accept.host, accept.epoch),
             Entry::Replace { host, .. } => format!("host {host} loses its seat"),
@@ -46,7 +56,7 @@ impl Session {
             Entry::Order(signed) => self.describe(&signed.order),
         };
         let (hash, kind, signers) = (hash.to_string(), entry.kind(), block.signers().collect());
-        Some(Line { index, hash, kind, summary, signers, service, standing })
+        Some(Line { index, time: None, hash, kind, summary, signers, service, standing })
     }
 
     fn name_of(&self, build: cordon_ledger::BuildId) -> &str {
@@ -104,6 +114,8 @@ impl fmt::Display for Line {
 
 impl fmt::Display for Log {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.entries.iter().try_for_each(|line| line.fmt(f))
+        self.entries
+            .iter()
+            .try_for_each(|line| write!(f, "{:20}{line}", line.time.as_deref().unwrap_or("")))
     }
 }

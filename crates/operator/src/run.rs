@@ -10,8 +10,10 @@ use serde::Serialize;
 
 use crate::audit::{Export, audit_export};
 use crate::cli::{Act, Command, FleetOptions, Host, Keygen, Roster, See, With};
+use crate::events::Follower;
 use crate::file::{self, Format};
 use crate::orders::Proposal;
+use crate::webhook::Webhook;
 use crate::{Session, dashboard, founding};
 
 pub fn run(command: Command) -> Result<()> {
@@ -38,6 +40,21 @@ fn see(command: See) -> Result<()> {
             Ok(())
         }
         See::Log { from, fleet } => fleet.print(&fleet.connect()?.log(LogIndex(from))),
+        See::Events { from, every, webhook, fleet } => {
+            let webhook = webhook.map(Webhook::start).transpose()?;
+            let mut follower = Follower::new(fleet.connect()?, from.map(LogIndex));
+            eprintln!("following the fleet's events");
+            loop {
+                for event in follower.poll() {
+                    // Unlike other commands, this must end when its reader does.
+                    std::io::stdout().write_all(fleet.render(&event)?.as_bytes())?;
+                    webhook
+                        .iter()
+                        .for_each(|webhook| webhook.post(event.to_string().trim_end().into()));
+                }
+                std::thread::sleep(every);
+            }
+        }
         See::Explain { subject, request: Some(request), fleet } => {
             let request = file::read(&request)?;
             fleet.print(&fleet.connect()?.explain_request(&subject, &request)?)
@@ -125,7 +142,11 @@ impl FleetOptions {
     }
 
     fn print(&self, view: &(impl Serialize + Display)) -> Result<()> {
-        print(&if self.json { serde_json::to_string(view)? + "\n" } else { view.to_string() })
+        print(&self.render(view)?)
+    }
+
+    fn render(&self, view: &(impl Serialize + Display)) -> Result<String> {
+        Ok(if self.json { serde_json::to_string(view)? + "\n" } else { view.to_string() })
     }
 }
 

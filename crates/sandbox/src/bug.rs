@@ -247,6 +247,13 @@ impl Judge<'_> {
     }
 }
 
+impl Fault {
+    /// Such as `lib/parser.c:120`.
+    pub fn source(&self) -> String {
+        format!("{}:{}", self.file, self.line)
+    }
+}
+
 impl std::fmt::Display for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let access = if self.write { "write" } else { "read" };

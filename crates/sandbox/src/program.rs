@@ -167,6 +167,11 @@ impl Program {
         Ok(judge.explain(&judge.with_causes(&self.replay(input)?)))
     }
 
+    /// The first fault in `input` that belongs to `bug`.
+    pub fn fault(&self, input: &[u8], bug: BugId) -> Option<Fault> {
+        self.explain(input).ok()?.into_iter().find(|fault| fault.bug == bug)
+    }
+
     /// Why the replay of a request that is over budget had to stop.
     pub fn why_unfinished(&self, input: &[u8]) -> Result<String, Error> {
         Ok(self.replay(input)?.why_it_ended(&self.judge()?.sites))

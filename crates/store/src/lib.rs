@@ -162,7 +162,7 @@ impl<D: Disk> Store<D> {
         Some(self.read(*self.cases.get(height, signature)?)?.case()?.1.clone())
     }
 
-    /// The answer to a peer's query. Modules and timelines are not kept here.
+    /// The answer to a peer's query. The agent answers those about modules and monitoring.
     pub fn serve(&self, query: Query) -> Option<Message> {
         match query {
             Query::Blocks { first, last } => {
@@ -182,7 +182,7 @@ impl<D: Disk> Store<D> {
             Query::Evidence(height, signature) => {
                 self.evidence(height, signature).map(Message::Evidence)
             }
-            Query::Module { .. } | Query::Timeline(_) => None,
+            Query::Module { .. } | Query::Timeline(_) | Query::Activity | Query::Times(_) => None,
         }
     }
 }

@@ -1,0 +1,102 @@
+//! Posts lines of text to a webhook, as the `{"text": ...}` that Slack and its kin accept.
+//!
+//! `curl` makes the request. That gives the machine's own certificates and proxy settings, and keeps
+//! a TLS library out of the program that runs on every host.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+/// While the webhook is down, lines beyond these are printed but never posted.
+const WAITING_MAX: usize = 10_000;
+const LINES_PER_POST: usize = 20;
+/// Slack takes one message a second. After a failure the wait doubles, up to a minute.
+const GAP: Duration = Duration::from_secs(1);
+const GAP_MAX: Duration = Duration::from_secs(60);
+
+pub(crate) struct Webhook(SyncSender<String>);
+
+impl Webhook {
+    /// The URL is a secret, so it appears in no message and on no command line.
+    pub fn start(url: String) -> Result<Self> {
+        let is_web = url.starts_with("https://") || url.starts_with("http://");
+        ensure!(
+            is_web && !url.contains(|c: char| c.is_whitespace() || c.is_control()),
+            "the webhook must be a URL that begins with https://"
+        );
+        Command::new("curl")
+            .arg("--version")
+            .output()
+            .context("a webhook needs curl; install it")?;
+        let (sender, lines) = sync_channel(WAITING_MAX);
+        std::thread::Builder::new().spawn(move || deliver(&url, &lines))?;
+        Ok(Self(sender))
+    }
+
+    pub fn post(&self, line: String) {
+        if self.0.try_send(line).is_err() {
+            eprintln!("warning: too many events wait for the webhook, so one will not be posted");
+        }
+    }
+}
+
+fn deliver(url: &str, lines: &Receiver<String>) {
+    while let Ok(first) = lines.recv() {
+        let batch: Vec<_> =
+            [first].into_iter().chain(lines.try_iter()).take(LINES_PER_POST).collect();
+        let (body, mut gap) = (slack_message(&batch.join("\n")), GAP);
+        loop {
+            match request(url, &body) {
+                Some(200..300) => break,
+                Some(status @ 300..500) if status != 408 && status != 429 => {
+                    eprintln!("warning: the webhook refused {} events with {status}", batch.len());
+                    break;
+                }
+                failure => {
+                    let what = failure.map_or("no answer".into(), |status| status.to_string());
+                    eprintln!(
+                        "warning: the webhook gave {what}; trying again in {} s",
+                        gap.as_secs()
+                    );
+                    std::thread::sleep(gap);
+                    gap = (gap * 2).min(GAP_MAX);
+                }
+            }
+        }
+        std::thread::sleep(GAP);
+    }
+}
+
+/// Unescaped, a name such as `<!channel>` would notify people.
+fn slack_message(text: &str) -> String {
+    let text = text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+    serde_json::json!({ "text": text }).to_string()
+}
+
+/// The status of the answer, if there was one.
+fn request(url: &str, body: &str) -> Option<u16> {
+    let mut curl = Command::new("curl");
+    curl.args(["--disable", "--config", "-", "--silent", "--globoff", "--max-time", "10"]);
+    curl.args(["--header", "Content-Type: application/json"]);
+    curl.args(["--output", "/dev/null", "--write-out", "%{http_code}"]);
+    let mut curl = curl.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
+    let [url, body] = [url, body].map(|text| text.replace('\\', "\\\\").replace('"', "\\\""));
+    // If this fails, so has curl, which then reports no status.
+    writeln!(curl.stdin.take()?, "url = \"{url}\"\ndata-raw = \"{body}\"").ok();
+    let status = String::from_utf8(curl.wait_with_output().ok()?.stdout).ok()?;
+    status.parse().ok().filter(|&status| status != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_cannot_notify_a_channel() {
+        assert_eq!(
+            super::slack_message("<!here> & \"x\""),
+            r#"{"text":"&lt;!here&gt; &amp; \"x\""}"#
+        );
+    }
+}

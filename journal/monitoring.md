@@ -1,0 +1,32 @@
+# Where events, faults and times come from
+
+Hosts keep counts for each signature, and an operator's command asks for them; nothing is pushed. The
+command finds each fault by replaying the evidence itself. Nothing that monitoring does is on the path of an outbreak.
+
+**The problem.** A trial beside CrowdSec found no way out to monitoring: metrics only on a Unix socket and
+without a service, no line for a block, and no way to tell Slack. All options below were reasoned, not measured.
+
+**Detections and blocks** are known only to the host that made them.
+
+| Option | Why not |
+|---|---|
+| Put them in the log | A worm would then set the rate of consensus |
+| Hosts push events to a collector | Operators have no address, and an attack on 40,000 hosts would flood it |
+| A queue of events on each host, read by cursor | It overflows under just the load that matters |
+| **Counts for each signature, polled** | Chosen. A lost answer loses nothing, and the cost is one datagram a host, whatever the attack |
+
+A host reports its 40 most recently active signatures, so a count can be late if more than that are active at once.
+Prometheus has all of them.
+
+**The fault.** A signature is a hash, and names no line. A host could describe the fault, but then any
+liar could write into the operators' Slack. On a host, the description takes one more replay, so it waits a
+second: 5,000 detectors must not replay twice while the outbreak is being confirmed. Only members and hosts that met the bug log its confirmation,
+since the others have no input to replay.
+
+**Times.** The log has no clock, and agreeing on one would add a way to stall it. So `cordon log` asks twelve hosts when they installed each block, and
+shows the lower quartile: hosts that joined later are too late, and liars may be early. An entry older than most of the
+fleet therefore shows too late a time.
+
+**The webhook** runs `curl`. A Rust client with TLS would put a TLS stack into the program on every host, for one operator's command.
+
+**Not seen.** Debian has no Grafana. The dashboard's queries run against a real Prometheus in the tests, but nobody has looked at its layout.
