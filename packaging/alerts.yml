@@ -20,6 +20,11 @@ groups:
         expr: min_over_time(cordon_pursuits[1m]) > 0 and changes(cordon_log_entries[1m]) == 0
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has caught an exploit that is not being confirmed" }
+      - alert: CordonLogStalled
+        expr: cordon_log_stalled == 1 and cordon_member == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Work is pending at {{ $labels.instance }}, and the log is not moving" }
       - alert: CordonBlockingMuch
         expr: >
           sum by (service, bug) (rate(cordon_signature_blocks_total[5m]))

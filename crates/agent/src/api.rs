@@ -86,6 +86,7 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
             detected(service, agent.detect(service, &body).await)
         }
         (&Method::GET, ["v1", "log"]) => log(agent, head.uri.query().unwrap_or("")),
+        (&Method::GET, ["v1", "confirmed"]) => reply(StatusCode::OK, &views::confirmed(agent)),
         (&Method::GET, ["v1", "status"]) => reply(StatusCode::OK, &views::status(agent)),
         (&Method::POST, ["v1", "reload"]) => match agent.read_overrides() {
             Ok(overrides) => reply(StatusCode::OK, &overrides),
@@ -96,7 +97,7 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
             wrong_method("POST")
         }
         (_, ["v1", "services", _, "sessions", _]) => wrong_method("POST, DELETE"),
-        (_, ["v1", "log" | "status"] | ["metrics"]) => wrong_method("GET"),
+        (_, ["v1", "log" | "confirmed" | "status"] | ["metrics"]) => wrong_method("GET"),
         _ => refuse(
             StatusCode::NOT_FOUND,
             "not_found",
@@ -171,8 +172,10 @@ async fn check(
 fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
     let mut body = match verdict {
         Verdict::Allow => json!({"verdict": "allow"}),
-        Verdict::Block(entry) => json!({"verdict": "block", "entry": entry}),
-        Verdict::Observed(entry) => json!({"verdict": "allow", "would_block": entry}),
+        Verdict::Block(Some(entry)) => json!({"verdict": "block", "entry": entry}),
+        Verdict::Block(None) => json!({"verdict": "block"}),
+        Verdict::Observed(Some(entry)) => json!({"verdict": "allow", "would_block": entry}),
+        Verdict::Observed(None) => json!({"verdict": "allow", "would_block": "confirmed"}),
         Verdict::Unchecked { block } => {
             json!({"verdict": if block { "block" } else { "allow" }, "unchecked": true})
         }
@@ -193,7 +196,8 @@ fn detected(service: &str, detection: Detection) -> Response {
     let name = detection.name();
     match detection {
         Detection::Taken(Reply::Reported) => reply(StatusCode::ACCEPTED, &json!({"status": name})),
-        Detection::Taken(Reply::Covered(entry)) => {
+        Detection::Taken(Reply::Covered(None)) => reply(StatusCode::OK, &json!({"status": name})),
+        Detection::Taken(Reply::Covered(Some(entry))) => {
             reply(StatusCode::OK, &json!({"status": name, "entry": entry}))
         }
         Detection::Taken(Reply::Busy) => retry_later(StatusCode::TOO_MANY_REQUESTS, name),

@@ -4,8 +4,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use cordon_host::gossip::PUSH_TIME;
-use cordon_ledger::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::setup::{read_toml, write_toml};
@@ -36,9 +34,6 @@ pub struct Config {
     pub code_cache: Option<PathBuf>,
     /// How many requests the guard can run at once. One, if not given.
     pub api_threads: Option<usize>,
-    /// About how long a push takes to cross this datacenter, 20 if not given. Repairs, lazy writes
-    /// and streams of blocks are paced by it. Where hosts share cores, allow 1 for each on a core.
-    pub push_time_ms: Option<u16>,
     /// The guard counts what it would block, and allows it.
     #[serde(default)]
     pub observe_only: bool,
@@ -76,10 +71,6 @@ impl Config {
 
     pub(crate) fn code_folder(&self) -> PathBuf {
         self.code_cache.clone().unwrap_or_else(|| self.keys.join("code"))
-    }
-
-    pub(crate) fn push_time(&self) -> Time {
-        self.push_time_ms.map_or(PUSH_TIME, |ms| Time::from_millis(ms.into()))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -16,8 +16,8 @@ pub(crate) const STORE_FILE: &str = "store";
 /// An ordinary host's copy of the log can be fetched again, so it is written once the outbreak
 /// has passed, and synced when the kernel sees fit.
 const LAZY: Time = Time::from_secs(2);
-/// In push times. Where hosts share cores, their writes must not pile up in the next block's way.
-const LAZY_SPREAD: f32 = 50.0;
+/// Each host adds a random part of this, so that a whole fleet does not write at one instant.
+const LAZY_SPREAD: Time = Time::from_secs(1);
 const LAZY_BYTES_MAX: usize = 256 << 10;
 const RETRY: Time = Time::from_millis(250);
 /// Each retry copies all that is unwritten, so it waits a millisecond more for this many bytes.
@@ -158,8 +158,8 @@ impl Flusher {
         self.failing || self.has_dropped
     }
 
-    pub fn on_append(&mut self, now: Time, push_time: Time, unflushed_bytes: usize) {
-        let spread = || push_time.mul_f32(rand::random_range(0.0..LAZY_SPREAD));
+    pub fn on_append(&mut self, now: Time, unflushed_bytes: usize) {
+        let spread = || LAZY_SPREAD.mul_f32(rand::random());
         let lazy = self.due.unwrap_or_else(|| now + LAZY + spread());
         self.due = Some(if unflushed_bytes > LAZY_BYTES_MAX { now } else { lazy });
     }

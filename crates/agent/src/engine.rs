@@ -8,9 +8,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use cordon_host::{
-    Action, Host, Input, LoggedBlock, Message, NotReady, Protocol, Query, Record, Reply, Ticket,
+    Action, Host, Input, Message, NotReady, Protocol, Query, Record, Reply, Ticket,
 };
-use cordon_ledger::{Chain, Epoch, Installed, LogIndex, Time};
+use cordon_ledger::{Context, Epoch, Installed, LogIndex, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
@@ -179,11 +179,11 @@ impl Engine {
         let (mut inputs, mut actions) = (VecDeque::from([input]), Vec::new());
         while let Some(input) = inputs.pop_front() {
             protocol.step(self.now(), input, &mut actions);
-            let chain = protocol.host().chain();
+            let cx = protocol.host().context();
             let orders =
                 |a: &Action| matches!(a, Action::Install(new) if new.block.batch.order().is_some());
             if actions.iter().any(orders) {
-                for module in self.agent.guard.rebuild(chain) {
+                for module in self.agent.guard.rebuild(cx) {
                     self.agent.programs.unload(module);
                 }
             }
@@ -193,12 +193,16 @@ impl Engine {
 
     /// Returns the action's answer, if it has one at once.
     fn act(&mut self, host: &Host, action: Action) -> Option<Input> {
-        let (agent, keys, chain) = (&self.agent, &self.keys, host.chain());
+        let (agent, keys, chain, cx) = (&self.agent, &self.keys, host.chain(), host.context());
         match action {
             Action::Send { to, message } => self.net.send(self.now(), chain.fleet(), &to, &message),
             Action::Warm(peers) => self.net.warm(self.now(), peers),
+            Action::Enforce(signatures) => {
+                agent.guard.update(cx, signatures.iter().copied());
+                lock(&agent.timeline).on_enforced(signatures.into_iter());
+            }
             Action::Install(installed) => {
-                self.install(chain, &installed);
+                self.install(cx, &installed);
                 let is_member = installed.committee.has(host.id());
                 // What a host catches up on after a start is history, and was logged at the time.
                 if host.is_ready() {
@@ -276,15 +280,16 @@ impl Engine {
             .spawn_blocking(move || work(&agent).map(|input| agent.post(Event::Input(input))));
     }
 
-    fn install(&mut self, chain: &Chain, installed: &Installed) {
-        self.agent.guard.add_signatures(chain, installed);
+    fn install(&mut self, cx: Context, installed: &Installed) {
+        self.agent.guard.add_signatures(cx, installed);
         if let Some(enforced) = &self.enforced {
             let entries = installed.block.batch.entries().len() as u64;
             enforced(LogIndex(installed.previous.0.0 + entries));
         }
-        self.save(&Record::Block(LoggedBlock::new(installed, wall_clock_us())));
+        let logged = lock(&self.agent.timeline).on_logged(cx, installed);
+        self.save(&Record::Block(logged));
         let first = self.state.unlogged.map_or(installed.previous.0.0 + 1, |(first, _)| first);
-        self.state.unlogged = Some((first, chain.last().0.0));
+        self.state.unlogged = Some((first, cx.chain.last().0.0));
     }
 
     fn save(&mut self, record: &Record) {
@@ -297,8 +302,7 @@ impl Engine {
             return;
         }
         store.append(record);
-        let (now, push_time) = (self.started.elapsed(), self.agent.config.push_time());
-        self.state.flusher.on_append(now, push_time, store.unflushed_bytes());
+        self.state.flusher.on_append(self.started.elapsed(), store.unflushed_bytes());
     }
 
     fn flush(&mut self) {

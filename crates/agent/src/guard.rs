@@ -2,11 +2,11 @@
 //!
 //! It has its own copy of the signatures, so a request never waits for the protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
-use cordon_ledger::{BugId, BuildId, Chain, Digest, Installed, LogIndex, Signature, Standing};
+use cordon_ledger::{BugId, BuildId, Context, Digest, Installed, LogIndex, Signature, Standing};
 use cordon_sandbox::{Outcome, Program};
 use tokio::sync::watch;
 
@@ -17,9 +17,10 @@ use crate::programs::Programs;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Allow,
-    Block(LogIndex),
+    /// With the signature's entry, unless it is confirmed and not yet in the log.
+    Block(Option<LogIndex>),
     /// It trips this entry's bug, but observe-only mode or a local override lets it pass.
-    Observed(LogIndex),
+    Observed(Option<LogIndex>),
     /// It is too large or over budget, or it trips a fault on which the committee has not decided.
     /// `block` is the service's policy for that.
     Unchecked {
@@ -90,6 +91,8 @@ impl Replay {
 struct Table {
     services: BTreeMap<String, Target>,
     signatures: BTreeMap<BuildId, BTreeMap<BugId, LogIndex>>,
+    /// Enforced, but not in the log yet.
+    confirmed: BTreeMap<BuildId, BTreeSet<BugId>>,
     revoked: BTreeMap<BuildId, BTreeMap<BugId, LogIndex>>,
     modules: Vec<Digest>,
 }
@@ -104,8 +107,11 @@ pub(crate) struct Guard {
 
 impl Guard {
     /// Reads the services and their signatures afresh. Returns the modules no longer needed.
-    pub fn rebuild(&self, chain: &Chain) -> Vec<Digest> {
-        let mut table = Table::default();
+    pub fn rebuild(&self, cx: Context) -> Vec<Digest> {
+        let (chain, mut table) = (cx.chain, Table::default());
+        for (signature, _) in cx.confirmed.iter(chain) {
+            table.confirmed.entry(signature.build).or_default().insert(signature.bug);
+        }
         for (id, build) in chain.services().live() {
             table.modules.push(build.module.digest);
             table.signatures.insert(id, build.enforced.clone());
@@ -127,12 +133,23 @@ impl Guard {
         old.modules.into_iter().filter(|module| !live.contains(module)).collect()
     }
 
-    /// `chain` may be further on than `installed`, and has the last word.
-    pub fn add_signatures(&self, chain: &Chain, installed: &Installed) {
+    /// `cx` may be further on than `installed`, and has the last word.
+    pub fn add_signatures(&self, cx: Context, installed: &Installed) {
+        self.update(cx, installed.block.batch.signatures());
+    }
+
+    /// Reads again whether each of `signatures` is confirmed, or in the log.
+    pub fn update(&self, cx: Context, signatures: impl Iterator<Item = Signature>) {
         let mut table = self.table.write().expect("a panic aborts");
-        for signature in installed.block.batch.signatures() {
-            if let Standing::Enforced(index) = chain.standing(signature) {
-                table.signatures.entry(signature.build).or_default().insert(signature.bug, index);
+        for signature @ Signature { build, bug } in signatures {
+            if let Standing::Enforced(index) = cx.chain.standing(signature) {
+                table.signatures.entry(build).or_default().insert(bug, index);
+            }
+            let confirmed = table.confirmed.entry(build).or_default();
+            if cx.is_confirmed(signature) {
+                confirmed.insert(bug);
+            } else {
+                confirmed.remove(&bug);
             }
         }
         self.changed.send_replace(());
@@ -158,12 +175,17 @@ impl Guard {
     fn has_signatures(&self, build: BuildId) -> bool {
         let table = self.table.read().expect("a panic aborts");
         table.signatures.get(&build).is_some_and(|all| !all.is_empty())
+            || table.confirmed.get(&build).is_some_and(|all| !all.is_empty())
     }
 
-    /// The entries that certify any of `bugs`.
-    fn entries(&self, build: BuildId, bugs: impl Iterator<Item = BugId>) -> Vec<LogIndex> {
+    /// The entry of each of `bugs` that is enforced, or `None` for one that is only confirmed so far.
+    fn entries(&self, build: BuildId, bugs: impl Iterator<Item = BugId>) -> Vec<Option<LogIndex>> {
         let table = self.table.read().expect("a panic aborts");
-        bugs.filter_map(|bug| table.signatures.get(&build)?.get(&bug).copied()).collect()
+        let entry = |bug| match table.signatures.get(&build).and_then(|all| all.get(&bug)) {
+            Some(&index) => Some(Some(index)),
+            None => table.confirmed.get(&build)?.contains(&bug).then_some(None),
+        };
+        bugs.filter_map(entry).collect()
     }
 
     fn is_in_the_log(&self, build: BuildId, bug: &BugId) -> bool {
@@ -205,14 +227,18 @@ impl Guard {
         // This matters only when no bug's own entry blocks, so one in force has been overridden.
         let is_lifted = |bug: &BugId| self.is_in_the_log(*build, bug);
         let entries = self.entries(*build, outcome.names(is_lifted));
-        let blocks = |entry: &&LogIndex| !observes && !overrides.entries.contains(entry);
+        let blocks = |entry: &&Option<LogIndex>| {
+!observes && !entry.is_some_and(|index| overrides.entries.contains(&index))
+};
         // A fault can never be decided if its request is too large to report, or if an upgrade has
         // replaced the build that it ran on.
         let undecidable = || {
             (request.len() > capture_bytes_max(program) || target.build != *build)
                 && !outcome.reportable.iter().all(is_lifted)
         };
-        match (entries.iter().filter(blocks).min(), entries.iter().min()) {
+        let oldest = |entry: &&Option<LogIndex>| (entry.is_none(), **entry);
+        match (entries.iter().filter(blocks).min_by_key(oldest), entries.iter().min_by_key(oldest))
+        {
             (Some(&entry), _) => Verdict::Block(entry),
             // A proxy that fails closed refuses an unchecked request, and observing must refuse nothing.
             _ if !observes && (outcome.over_budget || undecidable()) => replay.unchecked(),

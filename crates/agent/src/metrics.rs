@@ -149,7 +149,12 @@ fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
         ("reports_rejected", "Reports that were too few, forged or false", counts.reports_rejected),
         ("replays", "Replays run for peers", counts.replays),
         ("bans", "Hosts caught lying", counts.bans),
-        ("forged_blocks", "Blocks whose certificate did not verify", status.forged_blocks),
+        (
+            "certificates_checked",
+            "Certificates of confirmation from peers that were checked",
+            status.certificates_checked,
+        ),
+        ("forged_blocks", "Blocks and certificates that did not verify", status.forged_blocks),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
@@ -162,6 +167,16 @@ fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
         ("isolated", "Whether this host hears from no other", presence.isolated.into()),
         ("log_entries", "Entries in the log", presence.entries.0),
         ("log_certificates", "Certificates in the log", presence.height.0),
+        (
+            "log_stalled",
+            "Whether work has waited 5 s for a log that is not moving",
+            presence.stalled.into(),
+        ),
+        (
+            "unordered_signatures",
+            "Signatures that are enforced and not in the log yet",
+            status.unordered as u64,
+        ),
         ("epoch", "The sitting committee's number", presence.epoch.0),
         ("member", "Whether this host has a seat", member.into()),
         ("paused", "Whether this host is a member that cannot confirm", presence.paused.into()),

@@ -188,7 +188,7 @@ impl Net {
     }
 
     pub fn send(&mut self, now: Time, fleet: &Fleet, to: &[HostId], message: &Message) {
-        // A host has many sources for the newest block.
+        // A host has many sources for the newest block and the newest certificate.
         let split = if is_push(message) { Frame::split_without_spares } else { Frame::split };
         let frames: Rc<[Frame]> = split(&encode(message)).into();
         for &peer in to {
@@ -292,5 +292,5 @@ fn has_left_behind(fleet: &Fleet, host: HostId, address: SocketAddr) -> bool {
 }
 
 fn is_push(message: &Message) -> bool {
-    matches!(message, Message::Gossip(gossip) if gossip.pushed().is_some())
+    matches!(message, Message::Gossip(gossip) if gossip.is_push())
 }

@@ -28,6 +28,7 @@ use crate::net::Net;
 use crate::programs::Programs;
 use crate::sessions::Sessions;
 use crate::sockets::Sockets;
+use crate::timeline::Timeline;
 use crate::{Config, Hooks, KeyFolder, api, scrape, setup, wall_clock};
 
 const WORKERS_MAX: usize = 16;
@@ -63,13 +64,15 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         term_keys: keys.term_keys()?,
         high_water: keys.high_water(),
         restarted: keys.note_start(recovery.chain().committee().has(me)),
-        push_time: config.push_time(),
+        limits: Default::default(),
         seed: rand::random(),
     };
     let host = Host::new(Time::ZERO, setup.clone(), recovery).with_context(|| forged(config))?;
     members_keys.rehearse(host.chain());
     let guard = Guard::default();
-    guard.rebuild(host.chain());
+    guard.rebuild(host.context());
+    let mut timeline = Timeline::default();
+    timeline.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
     let programs = Programs::open(config, host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {
         Some(wrap) => wrap(host, &setup),
@@ -91,7 +94,7 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         holding: Holding::new(),
         sessions: Sessions::new(config.session_memory_mb),
         detections: Detections::new(),
-        timeline: Mutex::default(),
+        timeline: Mutex::new(timeline),
         metrics,
         event_log: EventLog::new(),
         ready_at_us: 0.into(),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use cordon_host::Stage;
-use cordon_ledger::{Signature, Time};
+use cordon_host::{LoggedBlock, Stage};
+use cordon_ledger::{Context, Installed, Signature, Time};
 
 const SIGNATURES_MAX: usize = 512;
 
@@ -14,6 +14,8 @@ pub(crate) type Stages = BTreeMap<Stage, u64>;
 pub(crate) struct Timeline {
     stages: BTreeMap<Signature, Stages>,
     oldest_first: VecDeque<Signature>,
+    /// When the guard began to enforce each signature that is confirmed and not yet in the log.
+    enforced_at_us: BTreeMap<Signature, u64>,
 }
 
 impl Timeline {
@@ -25,6 +27,29 @@ impl Timeline {
         if self.oldest_first.len() > SIGNATURES_MAX {
             self.oldest_first.pop_front().map(|oldest| self.stages.remove(&oldest));
         }
+    }
+
+    pub fn on_enforced(&mut self, signatures: impl Iterator<Item = Signature>) {
+        let now_us = wall_clock_us();
+        self.enforced_at_us.extend(signatures.map(|signature| (signature, now_us)));
+    }
+
+    pub fn enforced_at_us(&self, signature: Signature) -> Option<u64> {
+        self.enforced_at_us.get(&signature).copied()
+    }
+
+    /// The block's record, which keeps from now on when its signatures were first enforced.
+    pub fn on_logged(&mut self, cx: Context, installed: &Installed) -> LoggedBlock {
+        let mut logged = LoggedBlock::new(installed, wall_clock_us());
+        for signature in installed.block.batch.signatures() {
+            let since = self.enforced_at_us.remove(&signature).unwrap_or(logged.logged_at_us);
+            logged.enforced_before_us.push(logged.logged_at_us.saturating_sub(since));
+        }
+        // What an upgrade has overtaken will never be in a block.
+        if installed.height == cx.chain.height() {
+            self.enforced_at_us.retain(|&signature, _| cx.is_confirmed(signature));
+        }
+        logged
     }
 
     pub fn of(&self, signature: Signature) -> Option<Stages> {

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use cordon_host::committee::leader_by_turn;
+use cordon_host::committee::leaders;
 use cordon_host::{LoggedBlock, Message, NotReady, Timeline, Waiting};
-use cordon_ledger::{Chain, Epoch, Height, HostId, LogIndex, Round};
+use cordon_ledger::{BuildId, Chain, Epoch, Height, HostId, LogIndex, Round};
 use serde::Serialize;
 
 use crate::Overrides;
@@ -23,6 +23,10 @@ pub(crate) struct Status {
     height: LogIndex,
     head: String,
     certificates: Height,
+    /// Signatures that it enforces and that are not in its log yet.
+    unordered: usize,
+    /// It has had work for the log for some seconds, and the log has not moved.
+    stalled: bool,
     epoch: Epoch,
     committee: Vec<HostId>,
     nominees: Vec<HostId>,
@@ -51,12 +55,11 @@ pub(crate) fn status(agent: &Agent) -> Status {
     let protocol = lock(&agent.protocol);
     let (host, chain) = (protocol.host(), protocol.host().chain());
     let committee: Vec<HostId> = chain.committee().hosts().collect();
+    let status = host.status();
     let member = chain.committee().has(host.id()).then(|| {
-        let status = host.status();
         let round = status.round.unwrap_or_default();
-        let mut leaders = committee.clone();
-        leaders
-            .rotate_left(leader_by_turn(chain.committee(), chain.height().next(), round).index());
+        let leaders = leaders(chain, round).into_iter().map(|seat| committee[seat.index()]);
+        let leaders: Vec<HostId> = leaders.collect();
         let (paused, paused_because) = (status.waiting.is_some(), status.waiting);
         MemberStatus {
             leader: leaders[0],
@@ -74,6 +77,8 @@ pub(crate) fn status(agent: &Agent) -> Status {
         height: chain.last().0,
         head: chain.last().1.to_string(),
         certificates: chain.height(),
+        unordered: status.unordered,
+        stalled: status.presence.stalled,
         epoch: chain.committee().epoch(),
         committee,
         nominees: chain.nominees().iter().map(|nominee| nominee.host).collect(),
@@ -113,7 +118,9 @@ struct Entry {
     certificate: Height,
     epoch: Epoch,
     round: Round,
+    /// A signature is usually enforced before it is logged, on its certificate of confirmation.
     enforced_at_us: u64,
+    logged_at_us: u64,
     #[serde(flatten)]
     signature: Option<SignatureEntry>,
 }
@@ -121,6 +128,7 @@ struct Entry {
 #[derive(Serialize)]
 struct SignatureEntry {
     service: String,
+    build: BuildId,
     bug: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     reporters: Option<Vec<HostId>>,
@@ -134,7 +142,7 @@ pub(crate) fn log(agent: &Agent, from: LogIndex) -> Option<Page> {
     let (services, first, last) = {
         let protocol = lock(&agent.protocol);
         let chain = protocol.host().chain();
-        let builds = (0..).map_while(|id| chain.services().build(cordon_ledger::BuildId(id)));
+        let builds = (0..).map_while(|id| chain.services().build(BuildId(id)));
         let services: Vec<_> = builds.map(|build| build.module.name.clone()).collect();
         (services, chain.height_of(from).0.max(1), chain.height())
     };
@@ -165,6 +173,7 @@ fn add_block(
             let case = lock(&agent.store).evidence(logged.height, signature);
             SignatureEntry {
                 service: services.get(signature.build.0 as usize).cloned().unwrap_or_default(),
+                build: signature.build,
                 bug: hex::encode(signature.bug),
                 reporters: case.map(|case| case.reporters().collect()),
                 timeline: lock(&agent.timeline).of(signature),
@@ -178,10 +187,41 @@ fn add_block(
             certificate: logged.height,
             epoch: logged.epoch,
             round: logged.block.round,
-            enforced_at_us: logged.enforced_at_us,
+            enforced_at_us: logged.enforced_at_us(index),
+            logged_at_us: logged.logged_at_us,
             signature,
         });
     }
+}
+
+#[derive(Serialize)]
+pub(crate) struct Unordered {
+    signatures: Vec<ConfirmedSignature>,
+}
+
+#[derive(Serialize)]
+struct ConfirmedSignature {
+    service: String,
+    build: BuildId,
+    bug: String,
+    signers: Vec<HostId>,
+    enforced_at_us: Option<u64>,
+}
+
+/// The signatures that this host enforces, and that are not in its log yet.
+pub(crate) fn confirmed(agent: &Agent) -> Unordered {
+    let protocol = lock(&agent.protocol);
+    let (cx, timeline) = (protocol.host().context(), lock(&agent.timeline));
+    let signatures = cx.confirmed.iter(cx.chain).filter_map(|(signature, signers)| {
+        Some(ConfirmedSignature {
+            service: cx.chain.services().build(signature.build)?.module.name.clone(),
+            build: signature.build,
+            bug: hex::encode(signature.bug),
+            signers: signers.to_vec(),
+            enforced_at_us: timeline.enforced_at_us(signature),
+        })
+    });
+    Unordered { signatures: signatures.collect() }
 }
 
 /// For an operator's dashboard.
@@ -194,7 +234,7 @@ pub(crate) fn timeline(agent: &Agent, chain: &Chain, index: LogIndex) -> Option<
     let case = store.evidence(logged.height, signature);
     let timeline = Timeline {
         stages: lock(&agent.timeline).of(signature).unwrap_or_default(),
-        enforced_at_us: logged.enforced_at_us,
+        enforced_at_us: logged.enforced_at_us(index),
         reporters: case.iter().flat_map(|case| case.reporters()).collect(),
     };
     Some(Message::Timeline(index, timeline))

@@ -1,6 +1,6 @@
 //! What to propose.
 //!
-//! Waiting for a leader cannot meet a one-second deadline when the next ten are traitors. But
+//! Waiting for a leader would keep the log waiting for seconds when the next ten are traitors. But
 //! members have replayed the same cases, so each proposes by a rule that makes them coincide:
 //!
 //! - **Round 0:** everything that it has checked.

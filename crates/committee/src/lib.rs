@@ -1,7 +1,8 @@
-//! A member's work: agreeing on the next block, and judging the other seats.
+//! A member's work: confirming signatures, agreeing on the next block, and judging the other seats.
 //!
 //! | Module | Its one idea |
 //! |---|---|
+//! | `confirm`, `lists` | certificates of confirmation, which need no agreement |
 //! | `rules` | Malachite's driver: Tendermint's votes and locks, which are all that safety rests on |
 //! | `choice` | what to propose, so that members agree without a leader |
 //! | `leaders` | who leads when that has failed |
@@ -10,33 +11,35 @@
 //! | `voice` | this member's own votes, and repeating them |
 //! | `agreement` | one height, from those six |
 //! | `pool` | the entries that this member has checked for itself |
-//! | `spacing` | how soon the next height may begin |
+//! | `timing` | how soon the next certificate and the next block may begin |
 //! | `motions` | who is dead or lying, and when the term is over |
 //! | `member` | one term in one seat |
 
 mod agreement;
 mod batches;
 mod choice;
+mod confirm;
 mod leaders;
+mod lists;
 mod malachite;
 mod member;
 mod motions;
 mod pace;
 mod pool;
 mod rules;
-mod spacing;
+mod timing;
 mod voice;
 
 use cordon_ledger::{
-    Batch, Block, Case, Context, Digest, Entry, Height, HostId, Module, Phase, Quorum, Round, Seal,
-    Seat, Ticket,
+    Batch, Block, Case, Confirmation, Context, Digest, Entry, Height, HostId, Module, Phase,
+    Quorum, Round, Seal, Seat, Sequence, Verified,
 };
 use serde::{Deserialize, Serialize};
 
-pub use leaders::{is_drawn, leader_by_turn};
+pub use leaders::leaders;
 pub use member::{Member, Term};
 pub use pace::timeout;
-pub use spacing::Spacing;
+pub use pool::Limits;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -48,17 +51,22 @@ pub enum Message {
     /// Show me why you proposed these.
     WantProofs(Vec<Entry>),
     Proof(Entry, Proof),
-    /// I am alive, my log is this long, and I support these motions.
+    /// I am alive, I have this log and this certificate, and I support these motions.
     Beat {
         height: Height,
+        sequence: Sequence,
         motions: Vec<(Entry, Seal)>,
     },
     Accuse(Equivocation),
-    /// My ticket to lead this round.
-    Ticket {
-        height: Height,
-        round: Round,
-        ticket: Ticket,
+    /// I propose this list for the next certificate of confirmation, and this is my seal on it.
+    Confirm {
+        list: Confirmation,
+        seal: Seal,
+    },
+    /// My seal on the list that you proposed with this hash.
+    Countersign {
+        digest: Digest,
+        seal: Seal,
     },
 }
 
@@ -146,8 +154,12 @@ pub enum Output {
         from: HostId,
         module: Module,
     },
-    /// This peer says that its log is this long.
-    Heard(HostId, Height),
+    /// This peer says that it has this log and this certificate.
+    Heard(HostId, Height, Sequence),
+    /// This member has put a certificate of confirmation together.
+    Confirmed(Verified),
+    /// This member has replayed the case, but its reports no longer count. It must be made again.
+    Resubmit(Case),
     /// This member has sealed and sent a vote for `batch`.
     Voted(Phase, Batch),
     Decided(Block),

@@ -3,15 +3,17 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use cordon_ledger::{
-    Batch, Case, Committee, Context, Digest, Entry, Height, HostId, Installed, Order, Phase,
-    Replayed, Round, Seat, SecretKey, Signature, Statement, Time,
+    Backed, Batch, Case, Committee, Context, Digest, Entry, Height, HostId, Installed, Order,
+    Phase, Replayed, Round, Seat, SecretKey, Sequence, Signature, Statement, Time,
 };
 
 use crate::agreement::Agreement;
+use crate::confirm::Confirmer;
 use crate::motions::{BEAT_EVERY, Motions, Peers};
 use crate::pool::{PROOFS_PER_ASK_MAX, Pool};
+use crate::timing::ORDER_AFTER;
 use crate::voice::BALLOT_VOTES_MAX;
-use crate::{Ballot, Equivocation, Intent, Message, Note, Output, Proof, Spacing};
+use crate::{Ballot, Equivocation, Intent, Limits, Message, Note, Output, Proof};
 
 /// A member whose disk has been stuck this long stops beating, so that it gets replaced.
 const DISK_STUCK_AFTER: Time = Time::from_secs(5);
@@ -20,15 +22,15 @@ const PARKED_ORDERS_MAX: usize = 8;
 pub struct Member {
     seat: Seat,
     key: SecretKey,
+    confirmer: Confirmer,
     agreement: Agreement,
     pool: Pool,
     peers: Peers,
     motions: Motions,
-    spacing: Spacing,
     /// Each seat's furthest ballot, kept for when this member gets to its round or height.
     ballots: Vec<Option<Ballot>>,
-    /// When each outstanding sync was asked for, and for which height.
-    syncs: VecDeque<(Time, Height)>,
+    /// When each outstanding sync was asked for, and why.
+    syncs: VecDeque<(Time, SyncFor)>,
     /// Orders to enrol a module that this member does not have yet.
     parked: VecDeque<(Digest, Entry)>,
     modules: BTreeSet<Digest>,
@@ -37,28 +39,33 @@ pub struct Member {
     now: Time,
 }
 
+enum SyncFor {
+    Vote(Height),
+    Confirmation,
+}
+
 /// What a member takes its seat with.
 pub struct Term {
     pub seat: Seat,
     pub key: SecretKey,
     /// The last height at which it may have cast a first prevote that its disk does not show.
     pub forgetful_through: Height,
-    pub spacing: Spacing,
+    pub limits: Limits,
 }
 
 impl Member {
     /// `notes` is what the disk holds for the next height.
     pub fn new(cx: Context, term: Term, notes: Vec<Note>, out: &mut Vec<Output>) -> Self {
-        let Term { seat, key, forgetful_through, spacing } = term;
+        let Term { seat, key, forgetful_through, limits } = term;
         let seats = cx.chain.committee().size();
         let mut member = Self {
             seat,
             key,
+            confirmer: Confirmer::new(cx, seat, forgetful_through > Height(0)),
             agreement: Agreement::new(cx, seat),
-            pool: Pool::default(),
+            pool: Pool::new(limits),
             peers: Peers::new(seats, cx.now),
             motions: Motions::new(cx.now),
-            spacing,
             ballots: vec![None; seats],
             syncs: VecDeque::new(),
             parked: VecDeque::new(),
@@ -68,6 +75,7 @@ impl Member {
             now: cx.now,
         };
         member.recall(cx, notes, out);
+        member.confirmer.start_over(cx, &mut member.pool, out);
         member
     }
 
@@ -84,8 +92,11 @@ impl Member {
             // That a note was read does not show that it is durable: after a failed sync the kernel
             // serves pages that it will never write, and reports the next sync a success.
             out.push(Output::Save(cx.chain.height().next(), note.clone()));
+            // It checked these before it wrote them. They go straight into the pool, through no
+            // queue and past no limit, or it could be unable to finish a height that it voted on.
             match note {
-                Note::Proof(entry, proof) => self.check(cx, cx.me, entry, proof, out),
+                Note::Proof(_, Proof::Case(case)) => self.recall_case(cx, case, out),
+                Note::Proof(entry, proof) => self.pool.admit_sealed(cx, entry, proof),
                 Note::Vote(vote) => votes.push(vote),
                 Note::Lock(polka) => {
                     let batch = Some(polka.batch.clone());
@@ -95,6 +106,16 @@ impl Member {
             }
         }
         self.noting_syncs(cx, out, |member, out| member.agreement.restore(cx, votes, lock, out));
+    }
+
+    /// `case` is from this member's own disk, and it may have confirmed its signature.
+    pub fn recall_case(&mut self, cx: Context, case: Case, out: &mut Vec<Output>) {
+        if !self.pool.holds(case.signature) {
+            match Backed::verify(case.clone(), cx.chain) {
+                Ok(backed) => self.admit(cx, backed.replayed_before_restart(), out),
+                Err(_) => out.push(Output::Resubmit(case)),
+            }
+        }
     }
 
     pub fn takes_cases(&self) -> bool {
@@ -113,9 +134,9 @@ impl Member {
         self.agreement.round()
     }
 
-    /// Whether it leads its round, as far as it knows.
-    pub fn leads(&self, cx: Context) -> bool {
-        self.agreement.leads(cx)
+    /// Whether it leads its round.
+    pub fn leads(&self) -> bool {
+        self.agreement.leads()
     }
 
     pub fn has_voted(&self) -> bool {
@@ -138,8 +159,18 @@ impl Member {
             >= committee.quorum()
     }
 
-    pub fn admit(&mut self, cx: Context, replayed: Replayed) {
-        self.pool.admit(cx, replayed);
+    pub fn admit(&mut self, cx: Context, replayed: Replayed, out: &mut Vec<Output>) {
+        let signature = replayed.case().signature;
+        if !replayed.is_still_backed(cx.chain) || !cx.chain.is_open(signature) {
+            out.push(Output::Resubmit(replayed.into_case()));
+        } else if self.pool.admit(cx, replayed) {
+            self.confirmer.on_replayed(signature);
+        }
+    }
+
+    /// The host has taken a newer certificate of confirmation, and written it to its disk.
+    pub fn on_certificate(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.confirmer.on_certificate(cx, &mut self.pool, out);
     }
 
     /// An operator's order or a nominee's acceptance.
@@ -231,7 +262,7 @@ impl Member {
                 if ballot.height == next {
                     self.agreement.on_ballot(cx, seat, &ballot, &mut self.pool, &self.peers);
                 } else {
-                    out.push(Output::Heard(from, Height(ballot.height.0 - 1)));
+                    out.push(Output::Heard(from, Height(ballot.height.0 - 1), Sequence::default()));
                 }
                 let reach = |b: &Ballot| {
                     (b.height, b.votes.iter().map(|vote| (vote.round, vote.phase)).max())
@@ -244,10 +275,13 @@ impl Member {
             Message::Polka { height, polka } if height == next => {
                 self.agreement.on_polka(cx, seat, &polka, &mut self.pool);
             }
-            Message::Ticket { height, round, ticket }
-                if height == next && !self.peers.lies(seat) =>
-            {
-                self.agreement.on_ticket(cx, seat, round, ticket);
+            Message::Confirm { list, seal } if list.is_well_formed() => {
+                let number = list.sequence.number.saturating_sub(1);
+                out.push(Output::Heard(from, list.height, Sequence { number, ..list.sequence }));
+                self.confirmer.on_list(cx, seat, (list, seal), &mut self.pool, out);
+            }
+            Message::Countersign { digest, seal } => {
+                self.confirmer.on_countersign(seat, digest, seal)
             }
             Message::WantProofs(entries) => {
                 for entry in entries.into_iter().take(PROOFS_PER_ASK_MAX) {
@@ -260,8 +294,8 @@ impl Member {
             Message::Proof(entry, proof) if self.pool.wants(&entry, seat) => {
                 self.check(cx, from, entry, proof, out)
             }
-            Message::Beat { height, motions } => {
-                out.push(Output::Heard(from, height));
+            Message::Beat { height, sequence, motions } => {
+                out.push(Output::Heard(from, height, sequence));
                 self.on_beat(cx, seat, motions);
             }
             Message::Accuse(proof) if self.is_news(cx, &proof) && is_proved(cx, &proof) => {
@@ -300,8 +334,12 @@ impl Member {
     }
 
     pub fn on_synced(&mut self, cx: Context, out: &mut Vec<Output>) {
-        if self.syncs.pop_front().is_some_and(|(_, height)| height == cx.chain.height().next()) {
-            self.agreement.on_synced(cx, &self.key, out);
+        match self.syncs.pop_front() {
+            Some((_, SyncFor::Vote(height))) if height == cx.chain.height().next() => {
+                self.agreement.on_synced(cx, &self.key, out)
+            }
+            Some((_, SyncFor::Confirmation)) => self.confirmer.on_synced(cx, &self.pool),
+            _ => {}
         }
     }
 
@@ -315,9 +353,13 @@ impl Member {
     ) {
         let batch = &installed.block.batch;
         self.pool.on_installed(cx, batch, out);
-        let began = self.agreement.began.unwrap_or(cx.now);
-        self.agreement = Agreement::new(cx, self.seat);
-        self.agreement.begins = self.spacing.on_installed(began, batch);
+        self.confirmer.on_installed(cx, &mut self.pool, out);
+        let last = std::mem::replace(&mut self.agreement, Agreement::new(cx, self.seat));
+        // Counted from when the height began, so that a slow height uses the wait up.
+        self.agreement.begins = match batch.signatures().next() {
+            Some(_) => last.began.unwrap_or(cx.now) + ORDER_AFTER,
+            None => last.begins,
+        };
         self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
             self.motions.on_nominated(cx.now);
@@ -325,10 +367,17 @@ impl Member {
         self.read_ballots(cx);
     }
 
-    /// The block has changed who may report. Returns the cases that are left, to be made again.
-    pub fn give_up_cases(&mut self, installed: &Installed, out: &mut Vec<Output>) -> Vec<Case> {
+    /// Returns the cases that the block has left it unable to propose: those that are no longer
+    /// open, or `all` if the block has changed who may report.
+    pub fn give_up_cases(
+        &mut self,
+        cx: Context,
+        installed: &Installed,
+        all: bool,
+        out: &mut Vec<Output>,
+    ) -> Vec<Case> {
         self.pool.save_proofs(installed.height, &installed.block.batch, out);
-        self.pool.take_cases()
+        self.pool.take_cases(|signature| all || !cx.chain.is_open(signature))
     }
 
     fn read_ballots(&mut self, cx: Context) {
@@ -347,6 +396,11 @@ impl Member {
         if self.beat_at <= cx.now {
             self.beat(cx, out);
         }
+        if self.confirmer.needs_sync(cx, &mut self.pool, out) {
+            self.syncs.push_back((cx.now, SyncFor::Confirmation));
+            out.push(Output::Sync);
+        }
+        self.confirmer.advance(cx, &self.key, out);
         self.noting_syncs(cx, out, |member, out| {
             while member.agreement.advance(cx, &mut member.pool, &member.peers, out) {
                 member.read_ballots(cx);
@@ -367,7 +421,7 @@ impl Member {
         let before = out.len();
         act(self, out);
         let syncs = out[before..].iter().filter(|output| matches!(output, Output::Sync));
-        self.syncs.extend(syncs.map(|_| (cx.now, cx.chain.height().next())));
+        self.syncs.extend(syncs.map(|_| (cx.now, SyncFor::Vote(cx.chain.height().next()))));
     }
 
     fn beat(&mut self, cx: Context, out: &mut Vec<Output>) {
@@ -379,11 +433,13 @@ impl Member {
         let accepted = |host| has_accepted(&self.pool, host);
         let motions = self.motions.review(cx, &self.peers, &self.key, accepted).to_vec();
         self.on_beat(cx, self.seat, motions.clone());
-        out.push(Output::to_others(cx, Message::Beat { height: cx.chain.height(), motions }));
+        let (height, sequence) = (cx.chain.height(), cx.sequence());
+        out.push(Output::to_others(cx, Message::Beat { height, sequence, motions }));
     }
 
     pub fn next_tick(&self) -> Time {
-        let others = [self.agreement.next_tick(), self.pool.next_tick(self.now)];
+        let others =
+            [self.confirmer.next_tick(), self.agreement.next_tick(), self.pool.next_tick(self.now)];
         others.into_iter().flatten().fold(self.beat_at, Time::min)
     }
 }

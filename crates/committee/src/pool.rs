@@ -7,13 +7,9 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{Batch, Case, Context, Entry, Height, Replayed, Seat, Signature, Time};
 
+use crate::timing::ORDER_AFTER;
 use crate::{Message, Note, Output, Proof};
 
-/// Past either limit a member answers new cases with `Busy`.
-const ENTRIES_MAX: usize = 4096;
-const BYTES_MAX: usize = 48 << 20;
-/// How many unproved entries one seat may have been the first to name: several rounds' worth.
-const WANTED_PER_SEAT_MAX: usize = 4 * Batch::ENTRIES_MAX;
 /// Acceptances wait for each other, so that a handover costs the fleet one certificate.
 const ACCEPTS_WAIT: Time = Time::from_millis(600);
 /// A case usually comes from its detector at about the time that a fellow member names it.
@@ -25,6 +21,26 @@ const WIDENINGS: u32 = 3;
 /// After so many asks the wait for an answer grows by a trip, up to a limit.
 const ASKS_PER_BACKOFF: u32 = 3;
 const BACKOFF_TRIPS_MAX: u32 = 8;
+
+/// How much a member takes from others. None of these applies to what it reads from its own disk.
+///
+/// An agent always runs with the defaults. The simulator also runs with far smaller limits, so
+/// that its short runs reach each of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Checked entries, and the size of their inputs. Past either, new cases get `Busy`.
+    pub entries: usize,
+    pub bytes: usize,
+    /// How many unproved entries one seat may have been the first to name. Any more are ignored
+    /// until they are named again.
+    pub wanted_per_seat: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { entries: 4096, bytes: 48 << 20, wanted_per_seat: 4 * Batch::ENTRIES_MAX }
+    }
+}
 
 struct Candidate {
     proof: Proof,
@@ -46,14 +62,21 @@ struct Wanted {
 
 #[derive(Default)]
 pub(crate) struct Pool {
+    limits: Limits,
     checked: BTreeMap<Entry, Candidate>,
     bytes: usize,
+    /// When the signature that has waited longest is reason enough to start a height.
+    signatures_due: Option<Time>,
     wanted: BTreeMap<Entry, Wanted>,
     wanted_by: BTreeMap<Seat, usize>,
     ask_at: Option<Time>,
 }
 
 impl Pool {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
     pub fn has(&self, entry: &Entry) -> bool {
         self.checked.contains_key(entry)
     }
@@ -75,7 +98,7 @@ impl Pool {
     }
 
     pub fn has_room(&self) -> bool {
-        self.checked.len() < ENTRIES_MAX && self.bytes < BYTES_MAX
+        self.checked.len() < self.limits.entries && self.bytes < self.limits.bytes
     }
 
     pub fn proof(&self, entry: &Entry) -> Option<&Proof> {
@@ -86,12 +109,11 @@ impl Pool {
         self.checked.keys()
     }
 
-    /// The only way in for a signature.
-    pub fn admit(&mut self, cx: Context, replayed: Replayed) {
-        if replayed.is_still_backed(cx.chain) {
-            let case = replayed.into_case();
-            self.insert(cx, Entry::Signature(case.signature), Proof::Case(case));
-        }
+    /// The only way in for a signature. Returns whether it is new.
+    pub fn admit(&mut self, cx: Context, replayed: Replayed) -> bool {
+        let (case, before) = (replayed.into_case(), self.checked.len());
+        self.insert(cx, Entry::Signature(case.signature), Proof::Case(case));
+        self.checked.len() > before
     }
 
     /// The way in for all else, whose seals the caller has checked.
@@ -102,9 +124,8 @@ impl Pool {
             self.entries().any(|e| matches!(e, Entry::Accept(accept) if accept.host == host))
         };
         if cx.chain.nominees().iter().all(|nominee| nominee.key.is_some() || is_in(nominee.host)) {
-            self.checked
-                .values_mut()
-                .for_each(|candidate| candidate.due = candidate.due.min(cx.now));
+            let others = self.checked.iter_mut().filter(|(entry, _)| entry.signature().is_none());
+            others.for_each(|(_, candidate)| candidate.due = candidate.due.min(cx.now));
         }
     }
 
@@ -116,8 +137,14 @@ impl Pool {
         if let Some(count) = named_by.and_then(|seat| self.wanted_by.get_mut(&seat)) {
             *count -= 1;
         }
-        let waits = matches!(entry, Entry::Accept(_)) && named_by.is_none();
-        let due = if waits { cx.now + ACCEPTS_WAIT } else { cx.now };
+        let due = match entry {
+            Entry::Signature(_) => cx.now + ORDER_AFTER,
+            Entry::Accept(_) if named_by.is_none() => cx.now + ACCEPTS_WAIT,
+            _ => cx.now,
+        };
+        if entry.signature().is_some() {
+            self.signatures_due.get_or_insert(due);
+        }
         self.bytes += size(&proof);
         self.checked.insert(entry, Candidate { proof, due, saved: false });
     }
@@ -129,34 +156,59 @@ impl Pool {
         self.entries().filter(move |entry| accepts || !is_accept(entry))
     }
 
+    /// Until when a first round waits, if only signatures are due and they do not fill a block.
+    /// `begins` is the earliest that the last block allows.
+    pub fn signatures_wait(&self, cx: Context, begins: Time) -> Option<Time> {
+        let until = self.signatures_due?.max(begins);
+        let may_wait = cx.now < until
+            && self.checked.len() < Batch::ENTRIES_MAX
+            && self.others().all(|candidate| cx.now < candidate.due);
+        may_wait.then_some(until)
+    }
+
+    /// All but the signatures. These sort last, so this does not walk a backlog.
+    fn others(&self) -> impl Iterator<Item = &Candidate> {
+        let others = self.checked.iter().rev().take_while(|(entry, _)| entry.signature().is_none());
+        others.map(|(_, candidate)| candidate)
+    }
+
     /// `seat` has voted for `batch`, and so must be able to prove each entry.
     pub fn want(&mut self, cx: Context, seat: Seat, batch: &Batch) {
-        for entry in batch.entries() {
-            if let Some(candidate) = self.checked.get_mut(entry) {
+        batch.entries().iter().for_each(|entry| self.want_entry(cx, seat, entry));
+    }
+
+    /// `seat` has confirmed these, and so must have the case for each.
+    pub fn want_signatures(&mut self, cx: Context, seat: Seat, signatures: &[Signature]) {
+        signatures.iter().for_each(|&it| self.want_entry(cx, seat, &Entry::Signature(it)));
+    }
+
+    fn want_entry(&mut self, cx: Context, seat: Seat, entry: &Entry) {
+        if let Some(candidate) = self.checked.get_mut(entry) {
+            if entry.signature().is_none() {
                 candidate.due = candidate.due.min(cx.now);
-            } else if let Some(wanted) = self.wanted.get_mut(entry) {
-                if !wanted.sources.contains(&seat) {
-                    wanted.sources.push(seat);
-                }
-            } else if let count = self.wanted_by.entry(seat).or_default()
-                && *count < WANTED_PER_SEAT_MAX
-                && cx.chain.admits(entry).is_ok()
-            {
-                *count += 1;
-                let ask_at = cx.now + ASK_AFTER;
-                self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
-                self.wanted.insert(
-                    entry.clone(),
-                    Wanted {
-                        first: seat,
-                        sources: vec![seat],
-                        since: cx.now,
-                        ask_at,
-                        asks: 0,
-                        urgent: false,
-                    },
-                );
             }
+        } else if let Some(wanted) = self.wanted.get_mut(entry) {
+            if !wanted.sources.contains(&seat) {
+                wanted.sources.push(seat);
+            }
+        } else if let count = self.wanted_by.entry(seat).or_default()
+            && *count < self.limits.wanted_per_seat
+            && cx.chain.admits(entry).is_ok()
+        {
+            *count += 1;
+            let ask_at = cx.now + ASK_AFTER;
+            self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
+            self.wanted.insert(
+                entry.clone(),
+                Wanted {
+                    first: seat,
+                    sources: vec![seat],
+                    since: cx.now,
+                    ask_at,
+                    asks: 0,
+                    urgent: false,
+                },
+            );
         }
     }
 
@@ -244,14 +296,18 @@ impl Pool {
 
     /// `height` is the block's for which they were checked.
     pub fn save_proofs(&mut self, height: Height, batch: &Batch, out: &mut Vec<Output>) {
-        for entry in batch.entries() {
-            if let Some(candidate) =
-                self.checked.get_mut(entry).filter(|candidate| !candidate.saved)
-            {
-                candidate.saved = true;
-                let note = Note::Proof(entry.clone(), candidate.proof.clone());
-                out.push(Output::Save(height, note));
-            }
+        batch.entries().iter().for_each(|entry| self.save_proof(height, entry, out));
+    }
+
+    /// As [`Pool::save_proofs`], for signatures that are to be confirmed.
+    pub fn save_cases(&mut self, height: Height, signatures: &[Signature], out: &mut Vec<Output>) {
+        signatures.iter().for_each(|&it| self.save_proof(height, &Entry::Signature(it), out));
+    }
+
+    fn save_proof(&mut self, height: Height, entry: &Entry, out: &mut Vec<Output>) {
+        if let Some(candidate) = self.checked.get_mut(entry).filter(|candidate| !candidate.saved) {
+            candidate.saved = true;
+            out.push(Output::Save(height, Note::Proof(entry.clone(), candidate.proof.clone())));
         }
     }
 
@@ -267,23 +323,24 @@ impl Pool {
         // A note lasts for its height only, so what is still pending will be written again.
         self.checked.values_mut().for_each(|candidate| candidate.saved = false);
         self.bytes = self.checked.values().map(|candidate| size(&candidate.proof)).sum();
+        let signatures = self.checked.iter().filter(|(entry, _)| entry.signature().is_some());
+        self.signatures_due = signatures.map(|(_, candidate)| candidate.due).min();
         self.wanted.clear();
         self.wanted_by.clear();
         self.ask_at = None;
     }
 
-    pub fn take_cases(&mut self) -> Vec<Case> {
-        self.bytes = 0;
-        let cases = self.checked.extract_if(.., |entry, _| entry.signature().is_some());
+    /// Call [`Pool::on_installed`] afterwards, if the pool is still to be used.
+    pub fn take_cases(&mut self, test: impl Fn(Signature) -> bool) -> Vec<Case> {
+        let cases = self.checked.extract_if(.., |entry, _| entry.signature().is_some_and(&test));
         cases
             .filter_map(|(_, c)| if let Proof::Case(case) = c.proof { Some(case) } else { None })
             .collect()
     }
 
     pub fn next_tick(&self, now: Time) -> Option<Time> {
-        // Acceptances sort after every signature, so this does not walk a backlog.
-        let others = self.checked.iter().rev().take_while(|(entry, _)| entry.signature().is_none());
-        others.map(|(_, candidate)| candidate.due).filter(|&due| now < due).chain(self.ask_at).min()
+        let due = self.others().map(|candidate| candidate.due);
+        due.filter(|&due| now < due).chain(self.ask_at).min()
     }
 }
 

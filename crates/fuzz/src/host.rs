@@ -30,7 +30,7 @@ static SETUPS: LazyLock<[Setup; 2]> = LazyLock::new(|| {
         term_keys: vec![(Epoch(0), SecretKey::from_seed(first_term(me.0 as u8)))],
         high_water: Height(0),
         restarted: false,
-        push_time: cordon_host::gossip::PUSH_TIME,
+        limits: Default::default(),
         seed: [0; 32],
     })
 });

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
 use cordon_host::{Message, Presence, gossip, intake, vouch};
 use cordon_ledger::{
-    Accept, Batch, Block, BuildId, Case, Digest, Entry, Epoch, Height, HostId, LogIndex, Module,
-    Order, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Signature, SignedOrder,
+    Accept, Batch, Block, BuildId, Case, Certificate, Confirmation, Digest, Entry, Epoch, Height,
+    HostId, LogIndex, Module, Order, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Sequence,
+    Signature, SignedOrder,
 };
 
 use crate::fleet::{ROSTER, chain};
@@ -63,9 +64,14 @@ fn ballot(round: u32, phase: Phase, bug: Option<u8>) -> Message {
     Message::Committee(committee::Message::Ballot(ballot))
 }
 
+fn confirmation(bugs: &[u8]) -> Confirmation {
+    let signatures = bugs.iter().map(|&bug| case(bug).signature).collect();
+    Confirmation { sequence: Sequence::default().next(), height: Height(0), signatures }
+}
+
 fn agreement(members: &[HostId]) -> Vec<Conversation> {
     use committee::Message::{
-        Accuse, Beat, Polka as ShowPolka, Proof as Prove, Ticket, WantProofs,
+        Accuse, Beat, Confirm, Countersign, Polka as ShowPolka, Proof as Prove, WantProofs,
     };
     let all = |message: Message| members.iter().map(|&m| (m, message.clone())).collect::<Vec<_>>();
     let says = |message| vec![(members[0], Message::Committee(message))];
@@ -75,8 +81,15 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
     let (seat, height, round, phase) = (Seat(2), Height(1), Round(0), Phase::Prevote);
     let votes = [(None, SEAL), (Some(Digest::default()), SEAL)];
     let draw = Entry::Draw { epoch: Epoch(0), draw: 0 };
-    let key = cordon_ledger::SecretKey::from_seed([0; 32]);
-    let ticket = cordon_ledger::Ticket::new(&key, Digest::default());
+    let confirming = [
+        admit.clone(),
+        says(Confirm { list: confirmation(&[1, 2]), seal: SEAL }),
+        all(Message::Committee(Countersign {
+            digest: confirmation(&[1]).digest(&chain()),
+            seal: SEAL,
+        })),
+        all(Message::Committee(Confirm { list: confirmation(&[1]), seal: SEAL })),
+    ];
     let step = |round, phase, bug| all(ballot(round, phase, bug));
     let calm = [admit.clone(), step(0, phase, Some(1)), step(0, Phase::Precommit, Some(1))];
     let contested = [
@@ -87,14 +100,17 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         says(Prove(other, Proof::Case(case(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),
-        all(Message::Committee(Ticket { height, round: Round(4), ticket })),
     ];
     let motions = [
         says(Accuse(Equivocation { seat, height, round, phase, votes })),
         says(Prove(draw.clone(), Proof::Motion(quorum()))),
-        all(Message::Committee(Beat { height, motions: vec![(draw, SEAL)] })),
+        all(Message::Committee(Beat {
+            height,
+            sequence: Sequence::default(),
+            motions: vec![(draw, SEAL)],
+        })),
     ];
-    vec![calm.concat(), contested.concat(), motions.concat()]
+    vec![calm.concat(), contested.concat(), motions.concat(), confirming.concat()]
 }
 
 fn reporting() -> Conversation {
@@ -116,31 +132,38 @@ fn reporting() -> Conversation {
 
 pub fn voucher(nonce: u64) -> Message {
     let (words, nonces) = (quorum(), vec![nonce]);
-    let heights = vec![Height(0); words.seals.len()];
+    let progress = vec![(Height(0), 0); words.seals.len()];
     Message::Vouch(vouch::Message::Voucher(vouch::Voucher {
         epoch: Epoch(0),
         nonces,
-        heights,
+        progress,
         words,
     }))
 }
 
 fn vouching(members: &[HostId]) -> Conversation {
     use vouch::Message::{Ask, Call, Word};
-    let (callers, height, seal) = (vouch::callers(&[7]), Height(0), Seal::default());
+    let (callers, progress, seal) = (vouch::callers(&[7]), (Height(0), 0), Seal::default());
     let mut said = vec![(HostId(9), Ask { nonce: 7 }), (members[0], Call(callers))];
-    said.extend(members.iter().map(|&member| (member, Word { callers, height, seal })));
+    said.extend(members.iter().map(|&member| (member, Word { callers, progress, seal })));
     let said = said.into_iter().map(|(from, message)| (from, Message::Vouch(message)));
     said.chain([(members[0], voucher(7))]).collect()
 }
 
 fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
-    use gossip::Message::{Blocks, Have, Poll, Pull};
+    use gossip::Message::{Blocks, Have, Poll, Pull, PullCertificate};
     let block = |e| Block { batch: Batch([e].into()), round: Round(0), certificate: quorum() };
     let (first, blocks) = (Height(1), entries.into_iter().map(block).collect());
     let (digest, signature) = (Digest([2; 32]), case(1).signature);
-    let gossip =
-        [Have(Height(9)), Blocks { first, blocks, more: true }, Poll(first), Pull { first }];
+    let certificate = Certificate { confirmation: confirmation(&[1, 2]), quorum: quorum() };
+    let gossip = [
+        Have(Height(9), certificate.sequence()),
+        gossip::Message::Certificate(certificate),
+        PullCertificate,
+        Blocks { first, blocks, more: true },
+        Poll(first, Sequence::default()),
+        Pull { first },
+    ];
     let rest = [
         Message::Roll { nonce: 0 },
         Message::Present { nonce: 0, presence: Presence::default() },

@@ -8,10 +8,11 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use clap::Parser;
-use cordon_gossip::{Gossip, Message, Output, PUSH_TIME};
+use cordon_gossip::{Gossip, Message, Output};
 use cordon_ledger::{
-    Batch, Block, BuildId, Chain, Charter, Claim, Context, Digest, Entry, Height, HostId,
-    HostRecord, Module, Operator, PublicKey, Roster, Round, Seal, Signature, Time, Verifier,
+    Batch, Block, BuildId, Chain, Charter, Claim, Confirmed, Context, Digest, Entry, Height,
+    HostId, HostRecord, Module, Operator, PublicKey, Roster, Round, Seal, Sequence, Signature,
+    Time, Verifier,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -102,8 +103,8 @@ impl World {
                 return None;
             }
             let swallows = lot < options.dead + options.swallowing;
-            let cx = Context { now: Time::ZERO, me, chain: &chain };
-            let gossip = Gossip::new(cx, PUSH_TIME, StdRng::from_rng(&mut rng), &mut Vec::new());
+            let cx = Context { now: Time::ZERO, me, chain: &chain, confirmed: Confirmed::NONE };
+            let gossip = Gossip::new(cx, StdRng::from_rng(&mut rng), &mut Vec::new());
             let alarm = gossip.next_tick();
             events.push(Reverse((alarm, me, Event::Tick)));
             Some(Host { gossip, swallows, installed: false, busy_until: Time::ZERO, alarm })
@@ -124,7 +125,9 @@ impl World {
         let healthy = self.hosts.iter().flatten().filter(|host| !host.swallows).count();
         while let Some(Reverse((at, me, event))) = self.events.pop() {
             // The last announcements go out five push times after the last install.
-            if self.installs.len() == healthy && at > self.installs[healthy - 1] + 6 * PUSH_TIME {
+            if self.installs.len() == healthy
+                && at > self.installs[healthy - 1] + Time::from_millis(700)
+            {
                 break;
             }
             self.step(at, me, event);
@@ -140,7 +143,12 @@ impl World {
             return;
         }
         let (mut now, mut out) = (at.max(host.busy_until) + DATAGRAM, Vec::new());
-        let cx = Context { now, me, chain: &self.chains[usize::from(host.installed)] };
+        let cx = Context {
+            now,
+            me,
+            chain: &self.chains[usize::from(host.installed)],
+            confirmed: Confirmed::NONE,
+        };
         let blocks = || vec![self.block.clone()];
         let mut hear =
             |from, message| (Some(from), host.gossip.on_message(cx, from, message, &mut out));
@@ -148,8 +156,8 @@ impl World {
             Event::Block(from) => {
                 hear(from, Message::Blocks { first: Height(1), blocks: blocks(), more: false })
             }
-            Event::Have(from, height) => hear(from, Message::Have(height)),
-            Event::Poll(from, height) => hear(from, Message::Poll(height)),
+            Event::Have(from, height) => hear(from, Message::Have(height, Sequence::default())),
+            Event::Poll(from, height) => hear(from, Message::Poll(height, Sequence::default())),
             Event::Pull(from, first) => hear(from, Message::Pull { first }),
             Event::Decided => (None, blocks()),
             Event::Tick => {
@@ -160,7 +168,7 @@ impl World {
         if !news.is_empty() && !std::mem::replace(&mut host.installed, true) {
             now += CHECK;
             self.installs.extend((!host.swallows).then_some(now));
-            let cx = Context { now, me, chain: &self.chains[1] };
+            let cx = Context { now, me, chain: &self.chains[1], confirmed: Confirmed::NONE };
             host.gossip.on_installed(cx, from, news, &mut out);
         }
         let alarm = host.gossip.next_tick().max(now);
@@ -186,11 +194,14 @@ impl World {
 fn datagrams(me: HostId, output: Output) -> impl Iterator<Item = (HostId, Event)> {
     let (to, event) = match output {
         Output::Send(to, Message::Blocks { .. }) => (to, Event::Block(me)),
-        Output::Send(to, Message::Have(height)) => (to, Event::Have(me, height)),
-        Output::Send(to, Message::Poll(height)) => (to, Event::Poll(me, height)),
+        Output::Send(to, Message::Have(height, _)) => (to, Event::Have(me, height)),
+        Output::Send(to, Message::Poll(height, _)) => (to, Event::Poll(me, height)),
         Output::Send(to, Message::Pull { first }) => (to, Event::Pull(me, first)),
         Output::Serve { to, .. } => (vec![to], Event::Block(me)),
-        Output::Warm(_) => (Vec::new(), Event::Tick),
+        Output::Send(_, Message::Certificate(_) | Message::PullCertificate)
+        | Output::Warm(_)
+        | Output::ServeCertificate(_)
+        | Output::Check(..) => (Vec::new(), Event::Tick),
     };
     to.into_iter().map(move |to| (to, event))
 }

@@ -1,7 +1,7 @@
-//! When to tell the far neighbours that the log has grown.
+//! When to tell the far neighbours that there is something new.
 //!
 //! They need it only if everything near them has failed. Sent early, it would slow the very flood
-//! that makes it needless, so it waits until that is over.
+//! that makes it needless, so it waits until the certificate and its block have both gone by.
 
 use std::ops::Range;
 
@@ -9,42 +9,36 @@ use cordon_ledger::{Block, Order, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-/// In push times after the install.
-const DELAY: Range<f32> = 3.0..5.0;
-/// In a stream of blocks, announcements are this many of their own delays apart.
-const REST: u32 = 2;
+/// A host that the flood missed then still has well over a second of its deadline.
+const DELAY_MS: Range<u64> = 400..600;
 /// A change of seats has no deadline, so polls will do for any host that the flood misses. But the
 /// gap must stay short enough to be pulled at once when a signature follows.
 const UNTOLD_MAX: usize = 2;
 
+#[derive(Default)]
 pub(crate) struct Announcer {
-    push_time: Time,
     due: Option<Time>,
-    sent: Option<Time>,
-    /// How many blocks have come since then.
+    /// How many blocks have come since the last announcement.
     untold: usize,
 }
 
 impl Announcer {
-    pub fn new(push_time: Time) -> Self {
-        Self { push_time, due: None, sent: None, untold: 0 }
-    }
-
     pub fn on_installed(&mut self, now: Time, blocks: &[Block], rng: &mut StdRng) {
         self.untold += blocks.len();
-        if self.untold <= UNTOLD_MAX && blocks.iter().all(only_changes_seats) {
-            return;
+        if self.untold > UNTOLD_MAX || !blocks.iter().all(only_changes_seats) {
+            self.schedule(now, rng);
         }
-        let delay = self.push_time.mul_f32(rng.random_range(DELAY));
-        let rested = self.sent.map_or(now, |sent| sent + REST * delay);
-        self.due.get_or_insert((now + delay).max(rested));
+    }
+
+    pub fn schedule(&mut self, now: Time, rng: &mut StdRng) {
+        self.due.get_or_insert_with(|| now + Time::from_millis(rng.random_range(DELAY_MS)));
     }
 
     /// Whether to announce now.
     pub fn on_tick(&mut self, now: Time) -> bool {
         let due = self.due.take_if(|due| *due <= now).is_some();
         if due {
-            (self.sent, self.untold) = (Some(now), 0);
+            self.untold = 0;
         }
         due
     }

@@ -53,8 +53,7 @@ impl Flood {
         }
         let height = cx.chain.height();
         let Some(fresh) = self.fresh.take() else {
-            return out
-                .push(Output::Send(self.tell(overlay.near(), height), Message::Have(height)));
+            return out.push(Output::Send(self.tell(overlay.near(), height), Message::have(cx)));
         };
         for (first, block) in (height.next().0 - fresh.len() as u64..).map(Height).zip(fresh) {
             let message = Message::Blocks { first, blocks: vec![block], more: false };

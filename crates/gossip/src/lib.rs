@@ -1,14 +1,16 @@
-//! Takes each certified block to every host.
+//! Takes each certificate of confirmation, and each block, to every host.
 //!
-//! 1. **Push.** Members seed every datacenter, and a tree takes the block to one host in 16.
+//! 1. **Push.** Members seed every datacenter, and a tree takes it to one host in 16.
 //! 2. **Flood.** Each host hands it to its near neighbours, which goes round any that are bad.
-//! 3. **Announce.** A little later each host tells its far neighbours its height; any behind pulls.
-//! 4. **Poll.** Once a second each host compares heights with a privately chosen peer.
+//! 3. **Announce.** A little later each host tells its far neighbours what it has; any behind pulls.
+//! 4. **Poll.** Once a second each host compares what it has with a privately chosen peer.
 //!
-//! `overlay` says who talks to whom. `pull` and `ahead` fetch what a host finds that it lacks.
+//! `overlay` says who talks to whom. `pull` and `ahead` fetch the blocks that a host lacks,
+//! and `certificates` the newest certificate.
 
 mod ahead;
 mod announce;
+mod certificates;
 mod flood;
 mod overlay;
 mod poll;
@@ -16,19 +18,18 @@ mod pull;
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Block, Context, Epoch, Height, HostId, Time};
+use cordon_ledger::{Block, Certificate, Context, Epoch, Height, HostId, Sequence, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use announce::Announcer;
+use certificates::Certificates;
 use flood::Flood;
 pub use overlay::Overlay;
 use poll::Poller;
 use pull::{Claim, Puller};
 
-/// Enough for hosts that each have a machine of their own.
-pub const PUSH_TIME: Time = Time::from_millis(20);
 /// More new blocks than this are a catch-up: peers are told, and pull if they need to.
 const PUSH_BLOCKS_MAX: usize = 4;
 /// The longest that a host puts off pulling a long gap from afar, and its share for each host in
@@ -44,15 +45,32 @@ pub enum Message {
         blocks: Vec<Block>,
         more: bool,
     },
-    Have(Height),
+    /// The sender's log is this long, and this is its newest certificate of confirmation.
+    Have(Height, Sequence),
     /// As `Have`, and asks for the receiver's.
-    Poll(Height),
+    Poll(Height, Sequence),
     Pull {
         first: Height,
     },
+    Certificate(Certificate),
+    /// Asks for the receiver's newest certificate.
+    PullCertificate,
 }
 
 impl Message {
+    pub fn have(cx: Context) -> Self {
+        Self::Have(cx.chain.height(), cx.sequence())
+    }
+
+    fn poll(cx: Context) -> Self {
+        Self::Poll(cx.chain.height(), cx.sequence())
+    }
+
+    /// Whether this is a certificate or a lone block, which reach a host from many peers.
+    pub fn is_push(&self) -> bool {
+        matches!(self, Self::Certificate(_)) || self.pushed().is_some()
+    }
+
     /// The height of the one block that this brings, if it is a push and no page of a catch-up.
     pub fn pushed(&self) -> Option<Height> {
         match self {
@@ -70,6 +88,11 @@ pub enum Output {
         to: HostId,
         first: Height,
     },
+    /// Send this peer the newest certificate.
+    ServeCertificate(HostId),
+    /// This is newer than any that the host has. The caller checks it, and then calls
+    /// [`Gossip::on_certificate`] or [`Gossip::on_forged`].
+    Check(HostId, Certificate),
     /// These peers will be needed in a hurry: derive their keys ahead of time.
     Warm(Vec<HostId>),
 }
@@ -79,6 +102,7 @@ pub struct Gossip {
     /// What the overlay was derived from.
     derived_at: (Epoch, u32),
     flood: Flood,
+    certificates: Certificates,
     announcer: Announcer,
     poller: Poller,
     puller: Puller,
@@ -86,17 +110,17 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    /// `push_time` is about how long a push takes to cross this host's datacenter.
-    pub fn new(cx: Context, push_time: Time, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
+    pub fn new(cx: Context, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
         let overlay = Overlay::derive(cx.chain, cx.me);
         out.push(Output::Warm(overlay.peers().collect()));
         Self {
             overlay,
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().ids()),
             flood: Flood::default(),
-            announcer: Announcer::new(push_time),
+            certificates: Certificates::default(),
+            announcer: Announcer::default(),
             poller: Poller::new(cx, &mut rng),
-            puller: Puller::new(push_time),
+            puller: Puller::default(),
             rng,
         }
     }
@@ -119,15 +143,27 @@ impl Gossip {
             Message::Pull { first } if first <= height => {
                 out.push(Output::Serve { to: from, first })
             }
-            Message::Pull { .. } => out.push(Output::Send(vec![from], Message::Have(height))),
-            Message::Poll(theirs) => {
-                out.push(Output::Send(vec![from], Message::Have(height)));
+            Message::Pull { .. } => out.push(Output::Send(vec![from], Message::have(cx))),
+            Message::Poll(theirs, sequence) => {
+                out.push(Output::Send(vec![from], Message::have(cx)));
                 self.poller.on_polled(cx, &mut self.rng, out);
-                self.on_height(cx, from, theirs, out);
+                self.on_heard(cx, from, (theirs, sequence), out);
             }
-            Message::Have(theirs) => {
+            Message::Have(theirs, sequence) => {
                 self.poller.on_answer(cx, from, &self.overlay, out);
-                self.on_height(cx, from, theirs, out);
+                self.on_heard(cx, from, (theirs, sequence), out);
+            }
+            Message::PullCertificate => out.push(Output::ServeCertificate(from)),
+            Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
+                out.push(Output::Check(from, certificate))
+            }
+            Message::Certificate(Certificate { confirmation, .. }) => {
+                // It is a copy, or else it has overtaken the handover to its committee.
+                let is_ahead = confirmation.sequence.epoch > cx.chain.committee().epoch();
+                self.certificates.on_known(cx, &self.overlay, from, confirmation.sequence);
+                if is_ahead {
+                    self.on_heard(cx, from, (confirmation.height, confirmation.sequence), out);
+                }
             }
             Message::Blocks { first, mut blocks, more } => {
                 // A check costs 400 µs, so only those whom we asked or expect get one.
@@ -156,11 +192,22 @@ impl Gossip {
         self.puller.ahead.take(cx)
     }
 
-    /// Whether `message` is a push of the next block that this host will check. A liar can have
-    /// that said of one forgery, and is then shunned.
+    /// Whether `message` is a certificate, or a push of the next block, that this host will check.
+    /// A liar can have that said of one forgery, and is then shunned.
     pub fn is_news(&self, cx: Context, from: HostId, message: &Message) -> bool {
+        if let Message::Certificate(certificate) = message {
+            return self.will_check(cx, from, certificate);
+        }
         message.pushed() == Some(cx.chain.height().next())
             && self.is_source(cx, from)
+            && !self.puller.shuns(cx, from)
+    }
+
+    fn will_check(&self, cx: Context, from: HostId, certificate: &Certificate) -> bool {
+        let (theirs, mine) = (certificate.sequence(), cx.sequence());
+        theirs > mine
+            && theirs.epoch == mine.epoch
+            && (self.is_source(cx, from) || self.certificates.has_asked(from))
             && !self.puller.shuns(cx, from)
     }
 
@@ -172,24 +219,43 @@ impl Gossip {
         self.overlay.near().contains(&peer) || self.overlay.parent == Some(peer)
     }
 
-    /// `peer` says that its log is this long. It may be lying.
-    pub fn on_height(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
-        self.flood.on_height(cx, &self.overlay, peer, theirs);
-        if theirs > cx.chain.height() {
-            let known = self.is_source(cx, peer)
-                || self.overlay.far().contains(&peer)
-                || self.poller.has(peer);
-            self.on_claim(cx, peer, theirs, known);
+    /// `peer` says that it has this log and this certificate. It may be lying.
+    pub fn on_heard(
+        &mut self,
+        cx: Context,
+        peer: HostId,
+        (height, sequence): (Height, Sequence),
+        out: &mut Vec<Output>,
+    ) {
+        self.flood.on_height(cx, &self.overlay, peer, height);
+        self.certificates.on_known(cx, &self.overlay, peer, sequence);
+        if height <= cx.chain.height() && sequence <= cx.sequence() {
+            return;
+        }
+        let known =
+            self.is_source(cx, peer) || self.overlay.far().contains(&peer) || self.poller.has(peer);
+        if known && !self.puller.shuns(cx, peer) {
+            self.certificates.on_claim(cx, peer, sequence, out);
+        }
+        if height > cx.chain.height() {
+            self.on_claim(cx, peer, height, known);
             self.puller.pull(cx, out);
         }
     }
 
-    /// As [`Gossip::on_height`], from a peer that this host chose to ask.
-    pub fn on_answer(&mut self, cx: Context, peer: HostId, theirs: Height, out: &mut Vec<Output>) {
-        if pull::is_long(cx, theirs) {
+    /// As [`Gossip::on_heard`], from a peer that this host chose to ask.
+    pub fn on_answer(
+        &mut self,
+        cx: Context,
+        peer: HostId,
+        (height, sequence): (Height, Sequence),
+        out: &mut Vec<Output>,
+    ) {
+        if pull::is_long(cx, height) {
             self.poller.poll_near(cx, &self.overlay, out);
         }
-        self.on_claim(cx, peer, theirs, true);
+        self.certificates.on_claim(cx, peer, sequence, out);
+        self.on_claim(cx, peer, height, true);
         self.puller.pull(cx, out);
     }
 
@@ -227,7 +293,7 @@ impl Gossip {
                 Message::Blocks { first, blocks: blocks.clone(), more: false },
             )
         } else {
-            (self.overlay.children.clone(), Message::Have(height))
+            (self.overlay.children.clone(), Message::have(cx))
         };
         for &peer in to.iter().chain(&from) {
             self.flood.on_height(cx, &self.overlay, peer, height);
@@ -236,20 +302,40 @@ impl Gossip {
         // In the middle of a catch-up a host is too busy to serve those whom it would tell.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
         self.announcer.on_installed(cx.now, &blocks, &mut self.rng);
-        self.flood
-            .on_installed(cx.now + if busy { self.puller.pace() } else { Time::ZERO }, blocks);
+        self.flood.on_installed(cx.now + if busy { pull::PAGE_TIME } else { Time::ZERO }, blocks);
         let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
         if key != self.derived_at {
             // A handover travels by the overlay that its receivers still have.
             self.flood.send(cx, &self.overlay, out);
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), key);
             self.flood.on_overlay(&self.overlay);
+            self.certificates.on_overlay(&self.overlay);
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
         if paging {
             self.poller.poll_near(cx, &self.overlay, out);
         }
         self.puller.pull(cx, out);
+        self.certificates.pull(cx, out);
+    }
+
+    /// The host has taken a newer certificate. `from` sent it, unless this host made it itself.
+    pub fn on_certificate(&mut self, cx: Context, from: Option<HostId>, out: &mut Vec<Output>) {
+        let Some(newest) = cx.confirmed.newest(cx.chain) else { return };
+        let mut to = self.push_targets(cx, from);
+        for &peer in to.iter().chain(&from) {
+            self.certificates.on_known(cx, &self.overlay, peer, newest.sequence());
+        }
+        // The fleet is waiting for this, and members have most likely made their own.
+        to.sort_by_key(|&peer| cx.chain.committee().has(peer));
+        out.push(Output::Send(to, Message::Certificate(newest.clone())));
+        self.certificates.on_taken(cx.now);
+        self.announcer.schedule(cx.now, &mut self.rng);
+        // The certificate leaves out what the log had at its height.
+        if let Some(from) = from.filter(|_| newest.confirmation.height > cx.chain.height()) {
+            self.on_claim(cx, from, newest.confirmation.height, true);
+            self.puller.pull(cx, out);
+        }
     }
 
     fn push_targets(&self, cx: Context, from: Option<HostId>) -> Vec<HostId> {
@@ -271,22 +357,26 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.certificates.flood(cx, &self.overlay, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, out);
         }
         if self.announcer.on_tick(cx.now) {
-            let height = cx.chain.height();
-            out.push(Output::Send(
-                self.flood.tell(self.overlay.far(), height),
-                Message::Have(height),
-            ));
+            let mut to = BTreeSet::from_iter(self.certificates.tell(cx, self.overlay.far()));
+            to.extend(self.flood.tell(self.overlay.far(), cx.chain.height()));
+            out.push(Output::Send(to.into_iter().collect(), Message::have(cx)));
         }
         self.poller.on_tick(cx, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
 
     pub fn next_tick(&self) -> Time {
-        let others = [self.flood.next_tick(), self.announcer.next_tick(), self.puller.next_tick()];
+        let others = [
+            self.certificates.next_tick(),
+            self.flood.next_tick(),
+            self.announcer.next_tick(),
+            self.puller.next_tick(),
+        ];
         others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
     }
 }

@@ -58,7 +58,7 @@ impl Poller {
         if std::mem::take(&mut self.misses) >= MISSES_WHEN_CUT_OFF {
             let others =
                 (1..=ASKED_ON_RETURN).map(|k| self.peers[(self.polls + PEERS - k) % PEERS]);
-            out.push(Output::Send(others.collect(), Message::Poll(cx.chain.height())));
+            out.push(Output::Send(others.collect(), Message::poll(cx)));
             self.poll_near(cx, overlay, out);
         }
     }
@@ -68,7 +68,7 @@ impl Poller {
         if self.polled_neighbours.is_none_or(|at| cx.now > at + Time::from_secs(1)) {
             self.polled_neighbours = Some(cx.now);
             let some = overlay.near().iter().copied().take(NEAR_POLLED).collect();
-            out.push(Output::Send(some, Message::Poll(cx.chain.height())));
+            out.push(Output::Send(some, Message::poll(cx)));
         }
     }
 
@@ -97,7 +97,7 @@ impl Poller {
         if self.polls.is_multiple_of(REDRAW_EVERY) {
             *peer = draw(cx, rng);
         }
-        out.push(Output::Send(vec![*peer], Message::Poll(cx.chain.height())));
+        out.push(Output::Send(vec![*peer], Message::poll(cx)));
         self.awaited = Some(cx.now + cx.chain.fleet().charter().round_trip + PATIENCE);
         self.due = from + Time::from_millis(rng.random_range(PERIOD_MS));
     }

@@ -18,7 +18,10 @@ const CLAIMS_MAX: usize = 32;
 /// Strangers are many, so they get only this much of the queue.
 const STRANGERS_CLAIMS_MAX: usize = 4;
 const RACERS: usize = 2;
-const PAGE_PUSH_TIMES: u32 = 4;
+/// How long a neighbour may take over a page while the whole datacenter is catching up.
+pub(crate) const PAGE_TIME: Time = Time::from_millis(80);
+/// How long it may take once another has already failed to answer.
+const NEXT_PAGE_TIME: Time = Time::from_millis(20);
 /// After this long the next peer is asked too. A late reply is still welcome.
 const HEDGE: Time = Time::from_millis(30);
 /// One peer is asked for one page this seldom. Liars who answer each pull with a new claim would
@@ -56,7 +59,6 @@ fn is_far(cx: Context, peer: HostId) -> bool {
 #[derive(Default)]
 pub(crate) struct Puller {
     pub ahead: Ahead,
-    push_time: Time,
     claims: VecDeque<Claim>,
     /// The recent pulls for the next block, oldest first.
     racing: Vec<Racer>,
@@ -69,10 +71,6 @@ pub(crate) struct Puller {
 }
 
 impl Puller {
-    pub fn new(push_time: Time) -> Self {
-        Self { push_time, ..Self::default() }
-    }
-
     pub fn on_claim(&mut self, cx: Context, claim: Claim, known: bool) {
         let peer = claim.peer;
         if claim.height <= cx.chain.height() || self.shuns(cx, peer) || peer.as_operator().is_some()
@@ -105,11 +103,6 @@ impl Puller {
         was_asked
     }
 
-    /// How long a neighbour may take over a page while the whole datacenter is catching up.
-    pub fn pace(&self) -> Time {
-        PAGE_PUSH_TIMES * self.push_time
-    }
-
     /// The winner of the last race runs in the next. Returns whether it has more.
     pub fn on_installed(
         &mut self,
@@ -127,7 +120,7 @@ impl Puller {
         }
         match self.claims.front().filter(|claim| self.paging && is_long(cx, claim.height)) {
             Some(&Claim { peer, .. }) if blocks.len() as u64 > SHORT_GAP_MAX => {
-                for first in self.ahead.on_page(cx, blocks, self.pace()) {
+                for first in self.ahead.on_page(cx, blocks, PAGE_TIME) {
                     self.ask(peer, first, out);
                 }
             }
@@ -181,7 +174,7 @@ impl Puller {
         let first =
             self.racing.iter().all(|racer| !racer.long || !self.asked.contains(&racer.peer));
         let way = if is_far(cx, peer) { cx.chain.fleet().charter().round_trip } else { Time::ZERO };
-        HEDGE + way + if first && !self.paging { self.pace() } else { self.push_time }
+        HEDGE + way + if first && !self.paging { PAGE_TIME } else { NEXT_PAGE_TIME }
     }
 
     pub fn shun(&mut self, cx: Context, peer: HostId) {

@@ -1,7 +1,7 @@
 //! Answers to detectors, and keeping what they caught until the log has it.
 //!
 //! A captured exploit cannot be recomputed, so `Reported` means that it is safe: synced here, or
-//! already in the log. A host whose marshals say that others are on it waits a moment for the log,
+//! already confirmed. A host whose marshals say that others are on it waits a moment for that,
 //! which spares a storm 5,000 syncs. Their word alone is not enough: they may lie or lose power.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,14 +26,17 @@ pub(crate) struct Catches {
 impl Catches {
     /// The signatures that `catch` still needs, or the reply if it needs none.
     pub fn needs(cx: Context, catch: &Catch) -> Result<Vec<Signature>, Reply> {
-        let open: Vec<_> =
-            catch.signatures().filter(|&signature| cx.chain.is_open(signature)).collect();
+        let is_needed = |&it: &Signature| cx.chain.is_open(it) && !cx.is_confirmed(it);
+        let open: Vec<_> = catch.signatures().filter(is_needed).collect();
         if !open.is_empty() {
             return Ok(open);
         }
         let standings = catch.signatures().map(|signature| cx.chain.standing(signature));
         Err(standings.fold(Reply::Revoked, |reply, standing| match (reply, standing) {
-            (Reply::Revoked, Standing::Enforced(index)) => Reply::Covered(index),
+            (Reply::Revoked | Reply::Covered(None), Standing::Enforced(index)) => {
+                Reply::Covered(Some(index))
+            }
+            (Reply::Revoked, Standing::Open) => Reply::Covered(None),
             // The build was replaced while the input was being replayed. Ask again.
             (_, Standing::NoSuchBuild) => Reply::Busy,
             _ => reply,
@@ -64,17 +67,18 @@ impl Catches {
         concerned.map(|(ticket, _)| ticket).collect()
     }
 
-    /// Returns the tickets that the log has overtaken.
-    pub fn on_installed(&mut self, cx: Context) -> Vec<Ticket> {
+    /// Returns the tickets whose signatures are all confirmed by now, or settled by the log.
+    pub fn take_safe(&mut self, cx: Context) -> Vec<Ticket> {
         self.saved.retain(|&signature| cx.chain.is_open(signature));
-        if self.saved.is_empty() {
-            self.sync_at = None;
-        }
         let done = |_: &Ticket, awaited: &mut Vec<Signature>| {
-            awaited.retain(|&signature| cx.chain.is_open(signature));
+            awaited.retain(|&it| cx.chain.is_open(it) && !cx.is_confirmed(it));
             awaited.is_empty()
         };
-        self.tickets.extract_if(.., done).map(|(ticket, _)| ticket).collect()
+        let safe = self.tickets.extract_if(.., done).map(|(ticket, _)| ticket).collect();
+        if self.tickets.is_empty() {
+            self.sync_at = None;
+        }
+        safe
     }
 
     /// Once the log has had its chance: the tickets to be answered after a sync.

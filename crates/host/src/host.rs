@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cordon_committee::{self as committee, Member, Note, Spacing};
+use cordon_committee::{self as committee, Member, Note};
 use cordon_gossip::Gossip;
 use cordon_intake::{self as intake, Intake};
 use cordon_ledger::{
-    Chain, Context, Epoch, Height, HostId, PublicKey, Rejection, SecretKey, Signature, Time,
+    Case, Chain, Confirmed, Context, Epoch, Height, HostId, PublicKey, Rejection, SecretKey,
+    Signature, Time,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -18,6 +19,7 @@ use crate::modules::Modules;
 use crate::roll::{Past, RollCall};
 use crate::term::TermKeys;
 use crate::term_clock::TermClock;
+use crate::upgrades::Upgrades;
 use crate::vouch::Collector;
 use crate::{Action, Catch, Input, Job, Message, Protocol, Record, Recovery, Reply, Stage, Ticket};
 
@@ -34,8 +36,7 @@ pub struct Setup {
     pub high_water: Height,
     /// Whether the host has run before, as far as it knows.
     pub restarted: bool,
-    /// About how long a push takes to cross this host's datacenter.
-    pub push_time: Time,
+    pub limits: (intake::Limits, committee::Limits),
     /// Fresh at each start, and secret.
     pub seed: [u8; 32],
 }
@@ -61,6 +62,7 @@ pub struct Host {
     pub(crate) me: HostId,
     pub(crate) now: Time,
     pub(crate) chain: Chain,
+    pub(crate) confirmed: Confirmed,
     pub(crate) gossip: Gossip,
     pub(crate) intake: Intake,
     /// Present while this host holds a seat, has its key and is sure of its log.
@@ -69,6 +71,7 @@ pub struct Host {
     pub(crate) collector: Collector,
     pub(crate) keys: TermKeys,
     pub(crate) catches: Catches,
+    pub(crate) upgrades: Upgrades,
     pub(crate) modules: Modules,
     pub(crate) archive: Archive,
     pub(crate) allowances: Allowances,
@@ -76,10 +79,11 @@ pub struct Host {
     pub(crate) out: Outbox,
     pub(crate) rng: StdRng,
     pub(crate) identity: SecretKey,
-    pub(crate) spacing: Spacing,
+    pub(crate) member_limits: committee::Limits,
     /// From the disk, and held back until the host is sure of its log.
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) old_catches: Vec<Catch>,
+    pub(crate) old_cases: Vec<(Height, Case)>,
     pub(crate) voted_through: Height,
     /// What the disk says of `roll.is_lost()`.
     pub(crate) saved_lost: Option<bool>,
@@ -93,14 +97,22 @@ pub struct Host {
     pub(crate) ready: bool,
     /// When a message last came from another host.
     pub(crate) last_heard: Time,
+    /// Since when it has had work for the log, without the log moving.
+    pub(crate) waiting_since: Option<Time>,
+    pub(crate) certificates_checked: u64,
     pub(crate) forged_blocks: u64,
     pub(crate) overridden: bool,
 }
 
-/// Borrows only the chain, so that a part can be changed while it is told the context.
+/// Borrows only the chain and what is confirmed, so that a part can be changed while it is told the context.
 macro_rules! cx {
     ($host:expr) => {
-        cordon_ledger::Context { now: $host.now, me: $host.me, chain: &$host.chain }
+        cordon_ledger::Context {
+            now: $host.now,
+            me: $host.me,
+            chain: &$host.chain,
+            confirmed: &$host.confirmed,
+        }
     };
 }
 pub(crate) use cx;
@@ -109,10 +121,10 @@ impl Host {
     /// Refuses a log that no committee certified. The first step does what there is to do at a start.
     pub fn new(now: Time, mut setup: Setup, disk: Recovery) -> Result<Self, Rejection> {
         let chain = disk.log.prove()?;
-        let lag = setup.push_time.saturating_sub(cordon_gossip::PUSH_TIME);
+        let confirmed = disk.unordered.confirmed(&chain);
         let mut rng = StdRng::from_seed(setup.seed);
         let mut out = Outbox::default();
-        let cx = Context { now, me: setup.me, chain: &chain };
+        let cx = Context { now, me: setup.me, chain: &chain, confirmed: &confirmed };
         setup
             .term_keys
             .retain(|(epoch, _)| *epoch > Epoch(0) || disk.first_committee.contains(&cx.me));
@@ -127,13 +139,14 @@ impl Host {
         Ok(Self {
             me: setup.me,
             now,
-            gossip: Gossip::new(cx, setup.push_time, StdRng::from_rng(&mut rng), &mut out.gossip),
-            intake: Intake::new(setup.identity.clone(), lag, StdRng::from_rng(&mut rng)),
+            gossip: Gossip::new(cx, StdRng::from_rng(&mut rng), &mut out.gossip),
+            intake: Intake::new(setup.identity.clone(), setup.limits.0, StdRng::from_rng(&mut rng)),
             member: None,
             roll: RollCall::new(cx, &mut rng, past),
             collector: Collector::default(),
             keys: TermKeys::new(setup.term_keys),
             catches: Catches::default(),
+            upgrades: Upgrades::default(),
             modules,
             archive: Archive::new(cx, disk.cases),
             allowances: Allowances::default(),
@@ -141,9 +154,10 @@ impl Host {
             out,
             rng,
             identity: setup.identity,
-            spacing: Spacing::new(lag),
+            member_limits: setup.limits.1,
             notes: disk.notes,
-            old_catches: disk.catches,
+            old_catches: disk.unordered.catches,
+            old_cases: disk.unordered.cases.into_values().collect(),
             voted_through: disk.voted_through,
             saved_lost: None,
             seated_for: None,
@@ -153,7 +167,10 @@ impl Host {
             ready: false,
             last_heard: now,
             overridden: false,
+            waiting_since: None,
+            certificates_checked: 0,
             forged_blocks: 0,
+            confirmed,
             chain,
         })
     }
@@ -166,6 +183,15 @@ impl Host {
         &self.chain
     }
 
+    /// The signatures that it enforces ahead of its log.
+    pub fn confirmed(&self) -> &Confirmed {
+        &self.confirmed
+    }
+
+    pub fn context(&self) -> Context<'_> {
+        cx!(self)
+    }
+
     pub fn overlay(&self) -> &cordon_gossip::Overlay {
         self.gossip.overlay()
     }
@@ -175,7 +201,7 @@ impl Host {
         self.ready
     }
 
-    /// Whether `message` brings the next block, from a peer that has not been caught forging one.
+    /// Whether `message` brings a newer certificate or the next block, from a peer that has not been caught forging one.
     pub fn is_news(&self, from: HostId, message: &Message) -> bool {
         matches!(message, Message::Gossip(push) if self.gossip.is_news(cx!(self), from, push))
     }
@@ -214,6 +240,12 @@ impl Host {
             }
             Input::Replayed { job: Job::Archive, bugs } => {
                 self.archive.on_replayed(cx, &bugs.unwrap_or_default(), &mut self.out.actions);
+            }
+            Input::Replayed { job: Job::Upgrade, bugs } => {
+                if let Some(catch) = self.upgrades.on_replayed(self.now, bugs) {
+                    self.out.actions.push(Action::Save(Record::Catch(catch.clone())));
+                    self.resume(catch);
+                }
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.overridden = overridden,
@@ -307,6 +339,7 @@ impl Protocol for Host {
             self.keys.next_tick(),
             self.term_clock.next_tick(),
             self.catches.next_tick(),
+            self.upgrades.next_tick(),
             self.modules.next_tick(),
             self.archive.next_tick(),
         ];

@@ -2,8 +2,8 @@
 
 use cordon_ledger::{Block, HostId, Installed, Order};
 
+use crate::Action;
 use crate::host::{AfterSync, Host, SYNCS_MAX, cx};
-use crate::{Action, Reply};
 
 impl Host {
     /// Checks `blocks` and installs them. `from` is `None` for this member's own decision.
@@ -29,18 +29,20 @@ impl Host {
         if done == 0 {
             return;
         }
+        self.waiting_since = None;
+        for (signature, input) in self.intake.on_installed(cx!(self)) {
+            self.carry_over(signature, input);
+        }
         let cx = cx!(self);
         self.gossip.on_installed(cx, from, blocks[..done].to_vec(), &mut self.out.gossip);
         self.roll.on_installed(cx, self.keys.succession(cx, &before));
-        self.intake.on_installed(cx);
         if reporters_changed {
             self.intake.on_handover(cx, &mut self.out.intake);
         }
         if blocks.iter().any(|block| block.batch.order().is_some()) {
             self.modules.follow_log(cx, &mut self.out.actions);
         }
-        let replies = self.catches.on_installed(cx).into_iter();
-        self.out.actions.extend(replies.map(|ticket| Action::Reply(ticket, Reply::Reported)));
+        self.answer_detectors();
         // The block goes out before the member's disk is troubled with it.
         self.route_gossip();
         if before.has(self.me) && self.syncs.len() < SYNCS_MAX {
@@ -51,6 +53,7 @@ impl Host {
 
     /// Returns whether the block changed who may report.
     fn on_installed(&mut self, installed: Installed) -> bool {
+        self.confirmed.on_installed(&self.chain);
         let cx = cx!(self);
         if installed.height > self.voted_through && installed.signers().any(|s| s == self.me) {
             self.roll.on_forgotten_seal();
@@ -61,12 +64,10 @@ impl Host {
         let reporters_changed = handover || changes_hosts;
         self.out.actions.push(Action::Install(installed.clone()));
         self.notes.remove(&installed.height);
+        let mut cases = Vec::new();
         if let Some(member) = &mut self.member {
-            if reporters_changed {
-                for case in member.give_up_cases(&installed, &mut self.out.committee) {
-                    self.intake.inherit(cx, case, &mut self.out.intake);
-                }
-            }
+            cases =
+                member.give_up_cases(cx, &installed, reporters_changed, &mut self.out.committee);
             if handover {
                 self.convicts = member.convicts(&installed.committee);
                 self.member = None;
@@ -76,6 +77,7 @@ impl Host {
             }
         }
         self.archive.on_installed(cx, &installed, self.member.is_some());
+        cases.into_iter().for_each(|case| self.resubmit(case));
         reporters_changed
     }
 }

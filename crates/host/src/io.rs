@@ -26,6 +26,7 @@ pub struct Ticket(pub u64);
 pub enum Job {
     Intake(JobId),
     Archive,
+    Upgrade,
     /// Never issued by a host: for whatever wraps one.
     Other(u64),
 }
@@ -82,6 +83,8 @@ pub enum Action {
     },
     /// These peers will be needed in a hurry: derive their keys when there is time.
     Warm(Vec<HostId>),
+    /// Enforce these signatures, which are confirmed and not yet in the log.
+    Enforce(Vec<Signature>),
     /// Enforce this block, and save it as a [`Record::Block`].
     Install(Installed),
     Replay {
@@ -140,7 +143,8 @@ pub enum Query {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
     Reported,
-    Covered(LogIndex),
+    /// With the signature's entry, unless it is only confirmed so far.
+    Covered(Option<LogIndex>),
     Revoked,
     Busy,
 }
@@ -151,6 +155,7 @@ pub enum Stage {
     Caught,
     Witnessed,
     Admitted,
+    Confirmed,
     Prevoted,
     Precommitted,
     Certified,

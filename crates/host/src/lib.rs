@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `io`, `message`, `record` | what goes in and out: of the shell, the wire and the disk |
 //! | `host`, `route`, `install` | one step: who gets each message, and what a new block changes |
+//! | `confirmed`, `unordered`, `upgrades` | signatures that are confirmed and not yet in the log |
 //! | `recovery`, `roll`, `standing`, `status` | from a start to being ready, and seated |
 //! | `calls`, `answers`, `search`, `vouch` | the roll call's parts: whom it asks, and what counts |
 //! | `catches`, `archive`, `cases`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
@@ -19,6 +20,7 @@ mod archive;
 mod calls;
 mod cases;
 mod catches;
+mod confirmed;
 mod health;
 mod host;
 mod install;
@@ -34,6 +36,8 @@ mod standing;
 mod status;
 mod term;
 mod term_clock;
+mod unordered;
+mod upgrades;
 pub mod vouch;
 
 pub use cordon_committee as committee;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cordon_ledger::{Case, Digest, Entry, Epoch, Height, HostId, LogIndex, Signature};
+use cordon_ledger::{Case, Digest, Entry, Epoch, Height, HostId, LogIndex, Sequence, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::Stage;
@@ -122,6 +122,16 @@ pub struct Presence {
     pub isolated: bool,
     /// Random at each start, which tells an asker that the host has restarted between answers.
     pub run: u64,
+    /// The number of its newest certificate of confirmation by the committee of `epoch`.
+    pub certificate: u64,
+    /// It has had work for the log for some seconds, and the log has not moved.
+    pub stalled: bool,
+}
+
+impl Presence {
+    pub fn sequence(&self) -> Sequence {
+        Sequence { epoch: self.epoch, number: self.certificate }
+    }
 }
 
 #[cfg(test)]

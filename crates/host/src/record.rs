@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use cordon_committee::Note;
 use cordon_ledger::{
-    Block, BugId, BuildId, Case, Digest, Epoch, Height, HostId, Installed, LogIndex, Signature,
+    Block, BugId, BuildId, Case, Certificate, Digest, Epoch, Height, HostId, Installed, LogIndex,
+    Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ pub enum Record {
     Case(Height, Case),
     /// How far a member had counted through the term. The last one holds.
     TermAge(crate::TermAge),
+    /// A certificate of confirmation, so that a restart does not forget what it enforces.
+    Certificate(Certificate),
 }
 
 /// A block, with what it takes to show it without reading the log before it.
@@ -32,19 +35,28 @@ pub struct LoggedBlock {
     pub block: Block,
     pub signers: Vec<HostId>,
     /// By this host's wall clock, since 1970.
-    pub enforced_at_us: u64,
+    pub logged_at_us: u64,
+    /// For each signature in turn, how long before that this host had begun to enforce it.
+    pub enforced_before_us: Vec<u64>,
 }
 
 impl LoggedBlock {
-    pub fn new(installed: &Installed, enforced_at_us: u64) -> Self {
+    pub fn new(installed: &Installed, logged_at_us: u64) -> Self {
         Self {
             height: installed.height,
             epoch: installed.committee.epoch(),
             previous: installed.previous,
             block: installed.block.clone(),
             signers: installed.signers().collect(),
-            enforced_at_us,
+            logged_at_us,
+            enforced_before_us: Vec::new(),
         }
+    }
+
+    /// When this host first enforced the block's entry at `index`. Signatures come first in a block.
+    pub fn enforced_at_us(&self, index: LogIndex) -> u64 {
+        let nth = index.0.saturating_sub(self.previous.0.next().0) as usize;
+        self.logged_at_us.saturating_sub(self.enforced_before_us.get(nth).copied().unwrap_or(0))
     }
 }
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use cordon_committee::{Intent, Note};
-use cordon_ledger::{Chain, Entry, Height, HostId, Recall, Standing};
+use cordon_ledger::{Chain, Entry, Height, HostId, Recall};
 
-use crate::{Cases, Catch, LoggedBlock, Record, TermAge};
+use crate::unordered::Unordered;
+use crate::{Cases, LoggedBlock, Record, TermAge};
 
 /// Bounds memory when the log has a gap. More heights than this are never left unsynced.
 const NOTED_HEIGHTS_MAX: usize = 16;
@@ -18,7 +19,7 @@ pub struct Recovery {
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
     pub(crate) voted_through: Height,
     pub(crate) locked_through: Height,
-    pub(crate) catches: Vec<Catch>,
+    pub(crate) unordered: Unordered,
     pub(crate) cases: Cases<()>,
     pub(crate) lost: bool,
     pub(crate) term_age: TermAge,
@@ -32,7 +33,7 @@ impl Recovery {
             notes: BTreeMap::new(),
             voted_through: Height(0),
             locked_through: Height(0),
-            catches: Vec::new(),
+            unordered: Unordered::default(),
             cases: Cases::default(),
             lost: false,
             term_age: TermAge::default(),
@@ -43,6 +44,7 @@ impl Recovery {
     pub fn add(&mut self, record: Record) -> bool {
         let height = self.chain().height();
         self.cases.add(&record, ());
+        self.unordered.add(self.log.unproved(), &record);
         match record {
             Record::Block(logged) if logged.height == self.chain().height().next() => {
                 self.install(logged)
@@ -66,10 +68,12 @@ impl Recovery {
                     self.notes.pop_first();
                 }
             }
-            Record::Catch(catch) => self.catches.push(catch),
             Record::Lost(lost) => self.lost = lost,
             Record::TermAge(age) => self.term_age = age,
-            Record::Case(..) | Record::UndatedCase(_) => {}
+            Record::Case(..)
+            | Record::UndatedCase(_)
+            | Record::Catch(_)
+            | Record::Certificate(_) => {}
         }
         self.chain().height() > height
     }
@@ -86,9 +90,7 @@ impl Recovery {
             return;
         }
         self.notes.retain(|&height, _| height > logged.height);
-        let chain = self.log.unproved();
-        let settled = |signature| matches!(chain.standing(signature), Standing::Enforced(_));
-        self.catches.retain(|catch| !catch.signatures().all(settled));
+        self.unordered.on_installed(self.log.unproved());
     }
 }
 

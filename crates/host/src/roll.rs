@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Context, Digest, Height, HostId, Time};
+use cordon_ledger::{Context, Digest, Height, HostId, Sequence, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -62,8 +62,8 @@ pub(crate) struct RollCall {
     search: Search,
     /// The members who owe this host a voucher. Each is checked once.
     asked: BTreeSet<HostId>,
-    /// The lowest height that a voucher has shown to be enough.
-    vouched: Option<Height>,
+    /// A log and a certificate that a voucher has shown to be enough. The least, if several have.
+    vouched: Option<(Height, Sequence)>,
 
     knowledge: Knowledge,
     progress: Progress,
@@ -157,15 +157,20 @@ impl RollCall {
         true
     }
 
-    /// Returns the height that this host must reach, if the voucher is for it and is sound.
-    pub fn on_voucher(&mut self, cx: Context, from: HostId, voucher: &Voucher) -> Option<Height> {
+    /// Returns the log and the certificate that this host must reach, if the voucher is for it and is sound.
+    pub fn on_voucher(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        voucher: &Voucher,
+    ) -> Option<(Height, Sequence)> {
         let expected = !self.is_ready()
             && voucher.epoch == cx.chain.committee().epoch()
             && voucher.nonces.iter().any(|&nonce| self.answers.has_called(nonce))
             && self.asked.remove(&from);
-        let height = expected.then(|| voucher.verify(cx.chain))??;
-        self.vouched = Some(self.vouched.map_or(height, |known| known.min(height)));
-        Some(height)
+        let needed = expected.then(|| voucher.verify(cx.chain))??;
+        self.vouched = Some(self.vouched.map_or(needed, |known| known.min(needed)));
+        Some(needed)
     }
 
     /// The log has this host's seal on a block that its disk has no vote for.
@@ -222,7 +227,9 @@ impl RollCall {
     /// Makes what it can of the answers so far.
     fn conclude(&mut self, cx: Context) {
         let (height, seated) = (cx.chain.height(), is_seated(cx));
-        let vouched = self.vouched.is_some_and(|enough| height >= enough.max(self.past.high_water));
+        let vouched = self.vouched.is_some_and(|(enough, sequence)| {
+            height >= enough.max(self.past.high_water) && cx.sequence() >= sequence
+        });
         let becomes_sure =
             !self.is_sure() && if seated { self.member_is_current(cx) } else { vouched };
         if becomes_sure {
@@ -261,7 +268,7 @@ impl RollCall {
         }
         let height = cx.chain.height();
         height >= self.past.high_water
-            && self.quorum_says(cx, |answer| answer.height <= height)
+            && self.quorum_says(cx, |it| it.height <= height && it.sequence() <= cx.sequence())
             && self.search.is_wide_enough(cx, &self.answers)
             // Once sure, it has had a quorum's word. A liar's claim must not hold up a new committee.
             && (self.has_been_sure() || !self.search.awaits_a_claim(cx, &self.answers))

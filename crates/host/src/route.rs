@@ -3,7 +3,7 @@
 use cordon_committee::{self as committee, Member, Proof};
 use cordon_gossip as gossip;
 use cordon_intake::{self as intake, Seated};
-use cordon_ledger::{HostId, Phase, Signature};
+use cordon_ledger::{Certificate, HostId, Phase, Signature};
 
 use crate::archive::is_keeper;
 use crate::host::{AfterSync, Host, cx};
@@ -32,6 +32,8 @@ impl Host {
                 while let Some((from, blocks)) = self.gossip.take_early(cx!(self)) {
                     self.extend(Some(from), &blocks);
                 }
+                // A certificate is checked before anything else can change what is newest.
+                self.route_gossip();
             }
             Message::Intake(message) => {
                 if operator && let intake::Message::Handoff { signature, .. } = message {
@@ -51,7 +53,12 @@ impl Host {
             Message::Present { nonce, presence }
                 if !operator && self.roll.on_present(cx, from, nonce, presence) =>
             {
-                self.gossip.on_answer(cx, from, presence.height, &mut self.out.gossip);
+                self.gossip.on_answer(
+                    cx,
+                    from,
+                    (presence.height, presence.sequence()),
+                    &mut self.out.gossip,
+                );
             }
             Message::Submit(entry) if operator || self.chain.awaits(from) => {
                 if let Some(member) = &mut self.member {
@@ -112,16 +119,16 @@ impl Host {
                     && (self.chain.nominees().is_empty()
                         || self.member.as_ref().is_some_and(|m| !m.may_have_handed_over(cx)));
                 if let Some((_, key)) = gives_word.then(|| self.keys.seat(cx)).flatten() {
-                    let word = vouch::give_word(cx.chain, &key, callers);
+                    let word = vouch::give_word(cx, &key, callers);
                     self.out.send(vec![from], Message::Vouch(word));
                 }
             }
-            vouch::Message::Word { callers, height, seal } => {
-                self.collector.on_word(cx, from, callers, height, seal)
+            vouch::Message::Word { callers, progress, seal } => {
+                self.collector.on_word(cx, from, callers, progress, seal)
             }
             vouch::Message::Voucher(voucher) => {
-                if let Some(height) = self.roll.on_voucher(cx, from, &voucher) {
-                    self.gossip.on_answer(cx, from, height, &mut self.out.gossip);
+                if let Some(needed) = self.roll.on_voucher(cx, from, &voucher) {
+                    self.gossip.on_answer(cx, from, needed, &mut self.out.gossip);
                 }
             }
         }
@@ -135,6 +142,16 @@ impl Host {
         }
     }
 
+    /// As with the newest block, one that fits a datagram is never held back.
+    fn serve_certificate(&mut self, to: HostId) {
+        let is_allowed = |newest: &&Certificate| {
+            newest.confirmation.signatures.len() <= 3 || self.allowances.allows(cx!(self), to)
+        };
+        if let Some(newest) = self.confirmed.newest(&self.chain).filter(is_allowed).cloned() {
+            self.answer(to, Message::Gossip(gossip::Message::Certificate(newest)));
+        }
+    }
+
     pub(crate) fn answer(&mut self, to: HostId, message: Message) {
         let bytes = match &message {
             Message::Gossip(gossip::Message::Blocks { blocks, .. }) => {
@@ -144,6 +161,7 @@ impl Host {
             | Message::Committee(committee::Message::Proof(_, Proof::Case(case))) => {
                 case.input.len() + 68 * case.reports.len()
             }
+            Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
             Message::Module { bytes, .. } => bytes.len(),
             _ => 0,
         };
@@ -193,6 +211,10 @@ impl Host {
                 gossip::Output::Serve { to, first } => {
                     self.serve(to, Query::Blocks { first, last: self.chain.height() })
                 }
+                gossip::Output::ServeCertificate(to) => self.serve_certificate(to),
+                gossip::Output::Check(from, certificate) => {
+                    self.check_certificate(from, certificate)
+                }
                 gossip::Output::Warm(peers) => self.out.actions.push(Action::Warm(peers)),
             }
         }
@@ -220,18 +242,15 @@ impl Host {
                         self.out
                             .actions
                             .push(Action::Reached(replayed.case().signature, Stage::Admitted));
-                        member.admit(cx, replayed);
+                        member.admit(cx, replayed, &mut self.out.committee);
                     }
-                    None => self.intake.inherit(cx, replayed.into_case(), &mut self.out.intake),
+                    None => self.resubmit(replayed.into_case()),
                 },
                 intake::Output::FalseProof { from } => {
                     self.member.iter_mut().for_each(|member| member.convict(cx, from))
                 }
                 intake::Output::Behind(peer) => {
-                    self.out.send(
-                        vec![peer],
-                        Message::Gossip(gossip::Message::Have(self.chain.height())),
-                    );
+                    self.out.send(vec![peer], Message::Gossip(gossip::Message::have(cx)));
                 }
                 intake::Output::Marshalled { hold: true, .. } => self.catches.on_held(self.now),
                 intake::Output::Marshalled { signature, hold: false } => {
@@ -271,9 +290,11 @@ impl Host {
                     }
                     _ => self.modules.want(&module, Some((from, self.now)), &mut self.out.actions),
                 },
-                committee::Output::Heard(peer, height) => {
-                    self.gossip.on_height(cx, peer, height, &mut self.out.gossip)
+                committee::Output::Heard(peer, height, sequence) => {
+                    self.gossip.on_heard(cx, peer, (height, sequence), &mut self.out.gossip)
                 }
+                committee::Output::Confirmed(verified) => self.take_certificate(None, verified),
+                committee::Output::Resubmit(case) => self.resubmit(case),
                 committee::Output::Voted(phase, batch) => {
                     let stage =
                         if phase == Phase::Prevote { Stage::Prevoted } else { Stage::Precommitted };

@@ -3,9 +3,8 @@
 use cordon_committee::{Member, Term};
 use cordon_ledger::Height;
 
-use crate::catches::Catches;
 use crate::host::{AfterSync, Host, cx};
-use crate::{Action, Record};
+use crate::{Action, Catch, Record};
 
 impl Host {
     pub(crate) fn take_stock(&mut self) {
@@ -18,8 +17,12 @@ impl Host {
         self.may_sit = self.may_sit || (self.roll.has_been_sure() && self.modules.has_all(cx));
         if !self.ready && self.roll.is_ready() && self.modules.has_all(cx) {
             self.ready = true;
-            self.resume_catches();
+            std::mem::take(&mut self.old_catches).into_iter().for_each(|catch| self.resume(catch));
         }
+        self.upgrades.advance(cx!(self), &self.modules, &mut self.out.actions);
+        let pending = self.member.as_ref().map_or(0, Member::pending) + self.intake.pursuing();
+        let has_work = pending > 0 || !self.confirmed.is_empty();
+        self.waiting_since = has_work.then(|| self.waiting_since.unwrap_or(self.now));
         if self.ready {
             self.keys.accept(cx!(self), &self.identity, &mut self.out.actions);
         }
@@ -32,11 +35,26 @@ impl Host {
         }
     }
 
-    fn resume_catches(&mut self) {
-        let cx = cx!(self);
-        for catch in std::mem::take(&mut self.old_catches) {
-            for signature in Catches::needs(cx, &catch).unwrap_or_default() {
-                self.intake.on_caught(cx, signature, catch.input.clone(), &mut self.out.intake);
+    /// Takes up a detection that this host accepted earlier. No limit applies to it a second time.
+    pub(crate) fn resume(&mut self, catch: Catch) {
+        for signature in catch.signatures() {
+            if self.chain.is_open(signature) {
+                let input = catch.input.clone();
+                self.intake.on_caught(cx!(self), signature, input, &mut self.out.intake);
+            } else {
+                self.carry_over(signature, catch.input.clone());
+            }
+        }
+    }
+
+    /// Takes up the cases that it had synced as a member, and that the log has not ordered since.
+    fn recall_cases(&mut self) {
+        for (saved_for, case) in std::mem::take(&mut self.old_cases) {
+            let ordered = self.chain.certified_in(case.signature).is_some_and(|at| at >= saved_for);
+            match &mut self.member {
+                _ if ordered => {}
+                Some(member) => member.recall_case(cx!(self), case, &mut self.out.committee),
+                None => self.resubmit(case),
             }
         }
     }
@@ -49,12 +67,14 @@ impl Host {
         self.member = self.keys.seat(cx).map(|(seat, key)| {
             let forgetful_through =
                 if self.keys.is_old(&key) { self.roll.forgetful_through() } else { Height(0) };
-            let term = Term { seat, key, forgetful_through, spacing: self.spacing };
+            let term = Term { seat, key, forgetful_through, limits: self.member_limits };
             let mut member = Member::new(cx, term, notes, &mut self.out.committee);
             // Or a liar would be pardoned whenever some other seat changed hands first.
             convicts.into_iter().for_each(|host| member.convict(cx, host));
             member
         });
+        self.recall_cases();
+        let cx = cx!(self);
         self.archive.on_seated(cx, self.member.is_some());
         if self.chain.committee().has(self.me) {
             self.out.actions.push(Action::Warm(self.chain.committee().hosts().collect()));

@@ -2,11 +2,14 @@
 
 use cordon_committee::Member;
 use cordon_intake as intake;
-use cordon_ledger::Round;
+use cordon_ledger::{Round, Time};
 use serde::Serialize;
 
 use crate::host::{Host, cx};
 use crate::{NotReady, Presence};
+
+/// A healthy log takes well under a second over any entry.
+const STALLED_AFTER: Time = Time::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -16,7 +19,7 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// For a member: the round that it is in.
     pub round: Option<Round>,
-    /// Whether it leads that round, as far as it knows.
+    /// Whether it leads that round.
     pub leads: bool,
     /// Entries that this member has checked and that are not in the log yet.
     pub pending: usize,
@@ -25,6 +28,10 @@ pub struct Status {
     /// Cases that it should keep, and has yet to copy.
     pub cases_missing: usize,
     pub counts: intake::Counts,
+    /// Signatures that it enforces, and that are not in its log yet.
+    pub unordered: usize,
+    /// Certificates of confirmation from peers whose seals it has checked.
+    pub certificates_checked: u64,
     pub forged_blocks: u64,
     /// The committee is sitting beyond its term, because a draw could not fill its seats.
     pub rotation_stalled: bool,
@@ -70,18 +77,22 @@ impl Host {
             fetching: !self.modules.has_all(cx),
             isolated: self.is_isolated(),
             run: self.roll.run,
+            certificate: cx.sequence().number,
+            stalled: self.waiting_since.is_some_and(|since| self.now >= since + STALLED_AFTER),
         };
         Status {
             presence,
             not_ready: self.not_ready(),
             waiting,
             round: self.member.as_ref().map(Member::round),
-            leads: self.member.as_ref().is_some_and(|member| member.leads(cx)),
+            leads: self.member.as_ref().is_some_and(Member::leads),
             pending: self.member.as_ref().map_or(0, Member::pending),
             queued: self.intake.queued(),
             pursuing: self.intake.pursuing(),
             cases_missing: self.archive.missing(),
             counts: self.intake.counts(),
+            unordered: self.confirmed.iter(&self.chain).count(),
+            certificates_checked: self.certificates_checked,
             forged_blocks: self.forged_blocks,
             rotation_stalled: self.chain.is_rotation_stalled(),
         }

@@ -1,4 +1,5 @@
-//! How an ordinary host learns that its log is whole, without troubling every member.
+//! How an ordinary host learns that it has the whole log and the newest certificate,
+//! without troubling every member.
 //!
 //! It needs the word of 2f+1 members, given after it started. If each host asked each member, a
 //! fleet that restarts would cost every member 40,000 key derivations. So a host asks a few, and a
@@ -8,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
-    Chain, Context, Digest, Epoch, Height, HostId, Quorum, Seal, Seat, SecretKey, Statement, Time,
+    Chain, Context, Digest, Epoch, Height, HostId, Quorum, Seal, Seat, SecretKey, Sequence,
+    Statement, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,9 @@ const ROUND_EVERY: Time = Time::from_millis(60);
 /// Added to a round trip before those who have not answered are asked again.
 const ASK_AGAIN: Time = Time::from_millis(60);
 
+/// The height of a member's log, and the number of its newest certificate of confirmation.
+pub type Progress = (Height, u64);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// From a host that has started, to a member.
@@ -28,10 +33,10 @@ pub enum Message {
     },
     /// From that member to the others, with the hash of its callers' nonces.
     Call(Digest),
-    /// My roll call is over, and my log is this long.
+    /// My roll call is over, and I have come this far.
     Word {
         callers: Digest,
-        height: Height,
+        progress: Progress,
         seal: Seal,
     },
     Voucher(Voucher),
@@ -43,20 +48,23 @@ pub struct Voucher {
     pub epoch: Epoch,
     pub nonces: Vec<u64>,
     /// One for each seal.
-    pub heights: Vec<Height>,
+    pub progress: Vec<Progress>,
     pub words: Quorum,
 }
 
 impl Voucher {
-    /// A log this long has all that was saved before the nonces were drawn. `None` if it is false.
-    pub(crate) fn verify(&self, chain: &Chain) -> Option<Height> {
+    /// This log and this certificate have all that was saved before the nonces were drawn. `None` if
+    /// the voucher is false.
+    pub(crate) fn verify(&self, chain: &Chain) -> Option<(Height, Sequence)> {
         let mut claims = chain.committee().claims(&self.words, Digest::default()).ok()?;
         let callers = callers(&self.nonces);
-        for (claim, &height) in claims.iter_mut().zip(&self.heights) {
-            claim.digest = word(chain, height, callers).digest(chain.fleet().id());
+        for (claim, &progress) in claims.iter_mut().zip(&self.progress) {
+            claim.digest = word(chain, progress, callers).digest(chain.fleet().id());
         }
-        let sound = self.heights.len() == claims.len() && chain.verify(&claims);
-        self.heights.iter().copied().max().filter(|_| sound)
+        let sound = self.progress.len() == claims.len() && chain.verify(&claims);
+        let height = self.progress.iter().map(|progress| progress.0).max()?;
+        let number = self.progress.iter().map(|progress| progress.1).max()?;
+        sound.then_some((height, Sequence { epoch: chain.committee().epoch(), number }))
     }
 }
 
@@ -64,15 +72,16 @@ pub fn callers(nonces: &[u64]) -> Digest {
     Digest::of("cordon callers", &nonces)
 }
 
-pub fn word(chain: &Chain, height: Height, callers: Digest) -> Statement<'static> {
-    Statement::Word { epoch: chain.committee().epoch(), height, callers }
+pub fn word(chain: &Chain, (height, number): Progress, callers: Digest) -> Statement<'static> {
+    let sequence = Sequence { epoch: chain.committee().epoch(), number };
+    Statement::Word { sequence, height, callers }
 }
 
 /// The answer to a call, from a member that is sure of its log.
-pub(crate) fn give_word(chain: &Chain, key: &SecretKey, callers: Digest) -> Message {
-    let height = chain.height();
-    let seal = key.seal(chain.fleet().id(), &word(chain, height, callers));
-    Message::Word { callers, height, seal }
+pub(crate) fn give_word(cx: Context, key: &SecretKey, callers: Digest) -> Message {
+    let progress = (cx.chain.height(), cx.sequence().number);
+    let seal = key.seal(cx.chain.fleet().id(), &word(cx.chain, progress, callers));
+    Message::Word { callers, progress, seal }
 }
 
 struct Round {
@@ -80,7 +89,7 @@ struct Round {
     hosts: Vec<HostId>,
     nonces: Vec<u64>,
     callers: Digest,
-    words: BTreeMap<Seat, (Height, Seal)>,
+    words: BTreeMap<Seat, (Progress, Seal)>,
 }
 
 #[derive(Default)]
@@ -108,15 +117,15 @@ impl Collector {
         self.waiting.insert((caller.served, from));
     }
 
-    pub fn on_word(&mut self, cx: Context, from: HostId, of: Digest, height: Height, seal: Seal) {
+    pub fn on_word(&mut self, cx: Context, from: HostId, of: Digest, at: Progress, seal: Seal) {
         let committee = cx.chain.committee();
         if let Some(round) = self.round.as_mut().filter(|round| round.callers == of)
             && let Some(seat) = committee.seat_of(from)
             && !round.words.contains_key(&seat)
             && let key = committee.key_of(seat)
-            && cx.chain.verify_seal(key, &word(cx.chain, height, of), seal)
+            && cx.chain.verify_seal(key, &word(cx.chain, at, of), seal)
         {
-            round.words.insert(seat, (height, seal));
+            round.words.insert(seat, (at, seal));
         }
     }
 
@@ -165,12 +174,13 @@ impl Collector {
 }
 
 impl Round {
-    /// Only of heights that this member has reached, so that a traitor's sets nobody waiting.
+    /// Only of progress that this member has made itself, so that a traitor's sets nobody waiting.
     fn voucher(&self, cx: Context) -> Option<Voucher> {
-        let borne_out = self.words.iter().filter(|(_, (height, _))| *height <= cx.chain.height());
+        let has = |(height, number)| height <= cx.chain.height() && number <= cx.sequence().number;
+        let borne_out = self.words.iter().filter(|(_, (progress, _))| has(*progress));
         let words = cx.chain.committee().gather(borne_out.map(|(&seat, word)| (seat, word.1)))?;
-        let heights = words.iter().map(|(seat, _)| self.words[&seat].0).collect();
-        Some(Voucher { epoch: self.epoch, nonces: self.nonces.clone(), heights, words })
+        let progress = words.iter().map(|(seat, _)| self.words[&seat].0).collect();
+        Some(Voucher { epoch: self.epoch, nonces: self.nonces.clone(), progress, words })
     }
 }
 

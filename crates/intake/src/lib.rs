@@ -10,6 +10,7 @@
 
 mod assign;
 mod bans;
+mod limits;
 mod marshal;
 mod pursuit;
 mod queue;
@@ -29,16 +30,12 @@ use serde::{Deserialize, Serialize};
 
 pub use assign::{marshals, witnesses};
 use bans::Bans;
+pub use limits::Limits;
 use marshal::Marshal;
 use pursuit::Pursuit;
 use queue::{Job, Queue, Rank, Task};
 use repeats::Repeats;
 use retries::Retries;
-
-const PURSUITS_MAX: usize = 1024;
-const PURSUIT_BYTES_MAX: usize = 16 << 20;
-/// A detector may wait three times this, which must leave it some of its second.
-const LAG_MAX: Time = Time::from_millis(190);
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -137,14 +134,13 @@ pub struct Counts {
 
 pub struct Intake {
     identity: SecretKey,
+    limits: Limits,
     pursuits: BTreeMap<Signature, Pursuit>,
     retries: Retries,
     marshal: Marshal,
     queue: Queue,
     bans: Bans,
     repeats: Repeats,
-    /// How much slower than a fleet with a machine for each host this one is to take a block.
-    lag: Time,
     rng: StdRng,
     counts: Counts,
 }
@@ -158,16 +154,16 @@ pub trait Seated {
 }
 
 impl Intake {
-    pub fn new(identity: SecretKey, lag: Time, rng: StdRng) -> Self {
+    pub fn new(identity: SecretKey, limits: Limits, rng: StdRng) -> Self {
         Self {
             identity,
+            limits,
             pursuits: BTreeMap::new(),
             retries: Retries::default(),
             marshal: Marshal::default(),
             queue: Queue::default(),
             bans: Bans::default(),
             repeats: Repeats::default(),
-            lag: lag.min(LAG_MAX),
             rng,
             counts: Counts::default(),
         }
@@ -192,8 +188,8 @@ impl Intake {
     /// Whether there is room to pursue `signatures` more, each with an input of this size.
     pub fn has_room(&self, signatures: usize, input_bytes: usize) -> bool {
         let held: usize = self.pursuits.values().map(|pursuit| pursuit.input().len()).sum();
-        self.pursuits.len() + signatures <= PURSUITS_MAX
-            && (held == 0 || held + signatures * input_bytes <= PURSUIT_BYTES_MAX)
+        self.pursuits.len() + signatures <= self.limits.pursuits
+            && (held == 0 || held + signatures * input_bytes <= self.limits.pursuit_bytes)
     }
 
     /// This host's own replay of `input` tripped `signature`. It is pursued until the log has it.
@@ -210,12 +206,20 @@ impl Intake {
         }
     }
 
-    /// Takes over a case that this host admitted for a committee which has since handed over.
+    /// Takes over a case that this host admitted as a member. It may have confirmed the signature,
+    /// so no limit applies. The member's own limits have bounded these cases already.
     pub fn inherit(&mut self, cx: Context, case: Case, out: &mut Vec<Output>) {
-        if cx.chain.is_open(case.signature) && self.has_room(1, case.input.len()) {
-            let identity = &self.identity;
-            let pursuit = || Pursuit::inherited(cx, case.clone(), identity, out);
-            self.pursuits.entry(case.signature).or_insert_with(pursuit);
+        let identity = &self.identity;
+        let pursuit = || Pursuit::inherited(cx, case.clone(), identity, out);
+        self.pursuits.entry(case.signature).or_insert_with(pursuit);
+    }
+
+    /// These signatures have just been confirmed.
+    pub fn on_confirmed(&mut self, cx: Context, signatures: &[Signature]) {
+        for signature in signatures {
+            if let Some(pursuit) = self.pursuits.get_mut(signature) {
+                pursuit.on_confirmed(cx, &mut self.rng);
+            }
         }
     }
 
@@ -305,7 +309,7 @@ impl Intake {
     /// Whether it found a place.
     fn enqueue(&mut self, job: Job, out: &mut Vec<Output>) -> bool {
         let (name, mut placed) = ((job.from, job.task.signature()), true);
-        for refused in self.queue.push(job) {
+        for refused in self.queue.push(job, self.limits) {
             placed &= name != (refused.from, refused.task.signature());
             if let Task::Admit(case) = &refused.task {
                 self.counts.reports_refused += case.reports.len() as u64;
@@ -419,10 +423,12 @@ impl Intake {
             liars.into_iter().filter(|&liar| self.bans.ban(cx.now, liar, rank)).count() as u64;
     }
 
-    pub fn on_installed(&mut self, cx: Context) {
-        self.pursuits.retain(|&signature, _| cx.chain.is_open(signature));
+    /// Returns the inputs that it pursues no longer, since their signatures are no longer open.
+    pub fn on_installed(&mut self, cx: Context) -> Vec<(Signature, Bytes)> {
         self.repeats.on_installed(cx);
         self.retries.on_installed(cx.now);
+        let ended = self.pursuits.extract_if(.., |&signature, _| !cx.chain.is_open(signature));
+        ended.map(|(signature, pursuit)| (signature, pursuit.input().clone())).collect()
     }
 
     /// The committee has changed, or who may report has, so members have dropped their cases.
@@ -441,7 +447,7 @@ impl Intake {
                 break;
             }
             let before = out.len();
-            pursuit.on_due(cx, self.lag, &mut self.rng, out);
+            pursuit.on_due(cx, &mut self.rng, out);
             self.retries.charge(cx.now, &out[before..]);
         }
     }

@@ -24,12 +24,11 @@ use crate::{Message, Output, marshal, report};
 /// One marshal may lie either way, so it takes two to send a detector on or hold it back.
 const MARSHALS_NEEDED: usize = 2;
 const MARSHAL_WINDOWS: u32 = 2;
-/// An input of this size earns all the patience that there is for slow marshals and witnesses.
-const COSTLY_BYTES: usize = 16 << 10;
-const WAITS_MAX: u32 = 3;
 /// How long a marshal, and then a held detector, leave it to those who went ahead.
 const ADOPTED_STANDBY_MS: Range<u64> = 150..250;
 const HELD_STANDBY_MS: Range<u64> = 300..500;
+/// Once the signature is confirmed, members carry it to the log, and others only check on them.
+const CONFIRMED_STANDBY_MS: Range<u64> = 3000..6000;
 const RETRY_MAX: Time = Time::from_millis(500);
 /// A wave of witnesses in this datacenter has this long, and longer for a large input.
 const WAVE: Time = Time::from_millis(15);
@@ -60,8 +59,6 @@ pub(crate) struct Pursuit {
     attempts: u32,
     /// How often it has come due.
     tries: u32,
-    /// How often it has waited longer for those who may only be slow.
-    waits: u32,
     /// Checked only once there are f+1, in one batch.
     reports: BTreeMap<HostId, Seal>,
     /// Witnesses that have been asked, and may answer once.
@@ -83,7 +80,6 @@ impl Pursuit {
             due: cx.now,
             attempts: 0,
             tries: 0,
-            waits: 0,
             reports: BTreeMap::from([(cx.me, report(cx, identity, signature, digest))]),
             asked: BTreeSet::new(),
             wanting: BTreeSet::new(),
@@ -186,7 +182,7 @@ impl Pursuit {
                 let input = self.input.clone();
                 out.push(Output::Send(vec![from], Message::Handoff { signature, input }));
             }
-            Message::Held(_) if self.heeds_marshals() && is_marshal() => {
+            Message::Held(_) if matches!(self.stage, Stage::Marshals { .. }) && is_marshal() => {
                 self.holding.insert(from);
                 if self.holding.len() == MARSHALS_NEEDED {
                     out.push(Output::Marshalled { signature, hold: true });
@@ -197,17 +193,6 @@ impl Pursuit {
             }
             // A busy peer is asked again at the next attempt, like a silent one.
             _ => {}
-        }
-    }
-
-    /// A detector that went ahead only because its marshals were slow still stands down for them.
-    fn heeds_marshals(&self) -> bool {
-        match self.stage {
-            Stage::Marshals { .. } => true,
-            Stage::Witnesses { .. } => {
-                self.waits > 0 && self.attempts == 0 && self.wanting.is_empty()
-            }
-            _ => false,
         }
     }
 
@@ -239,11 +224,13 @@ impl Pursuit {
         });
     }
 
-    /// `lag` is how long a host may wait for a core while the fleet takes a block.
-    pub fn on_due(&mut self, cx: Context, lag: Time, rng: &mut StdRng, out: &mut Vec<Output>) {
+    /// Thousands of detectors would otherwise go on offering it until its block arrives.
+    pub fn on_confirmed(&mut self, cx: Context, rng: &mut StdRng) {
+        self.stand_by(cx, Time::from_millis(rng.random_range(CONFIRMED_STANDBY_MS)));
+    }
+
+    pub fn on_due(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Output>) {
         self.tries = self.tries.saturating_add(1);
-        let lag = lag * self.input.len().min(COSTLY_BYTES) as u32 / COSTLY_BYTES as u32;
-        let may_wait = self.waits < WAITS_MAX && !lag.is_zero();
         match self.stage {
             Stage::HandedOver => {
                 self.drop_forged_reports(cx);
@@ -252,25 +239,14 @@ impl Pursuit {
             Stage::Marshals { windows } if windows < MARSHAL_WINDOWS => {
                 self.ask_marshals(cx, windows + 1, out)
             }
-            // Five marshals are seldom all dead. More likely they are slow, and a storm that went
-            // ahead without them would send each of its inputs to fifty hosts.
-            Stage::Marshals { windows }
-                if windows < 2 * MARSHAL_WINDOWS && self.wanting.is_empty() && may_wait =>
-            {
-                self.ask_marshals(cx, windows + 1, out);
-                (self.waits, self.due) = (self.waits + 1, self.due + lag);
-            }
             Stage::Marshals { .. } => self.go_ahead(cx, out),
-            // Nor are three witnesses in four, and asking more would only slow the rest.
-            Stage::Witnesses { asked } if 4 * self.reports.len() <= asked && may_wait => {
-                (self.waits, self.due) = (self.waits + 1, cx.now + lag);
-            }
             Stage::Witnesses { asked } => self.ask_witnesses(cx, asked, out),
             Stage::Standby => self.offer(cx, out),
             Stage::Members => {
                 let wanted = self.members(cx, &self.wanting) > 0;
                 let safe = self.members(cx, &self.holding) >= cx.chain.committee().plurality();
                 match self.case(cx) {
+                    _ if safe && cx.is_confirmed(self.signature) => self.on_confirmed(cx, rng),
                     None if wanted && !safe => self.gather(cx, out),
                     Some(_) if self.attempts == 1 && !safe => self.offer(cx, out),
                     // A host that never had to gather is one of a crowd, and can be patient.

@@ -9,12 +9,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cordon_ledger::{Backed, BugId, Case, Context, HostId, Signature, Time};
 
-use crate::JobId;
 use crate::assign::{NEAR_WITNESSES, marshals, witnesses};
+use crate::{JobId, Limits};
 
-const JOBS_MAX: usize = 1024;
-const BYTES_MAX: usize = 16 << 20;
-const JOBS_PER_SENDER_MAX: usize = 64;
 /// One of them is kept for trusted jobs, so junk never stands between the truth and the sandbox.
 const RUNNING_MAX: usize = 2;
 /// After a false claim, doubted jobs rest this many times as long as it took: a tenth of a core.
@@ -122,9 +119,9 @@ impl Queue {
 
     /// Returns the jobs that there is no room for: the worst, which may be this one.
     #[must_use]
-    pub fn push(&mut self, job: Job) -> Vec<Job> {
+    pub fn push(&mut self, job: Job, limits: Limits) -> Vec<Job> {
         let senders_jobs = self.per_sender.entry(job.from).or_default();
-        if *senders_jobs >= JOBS_PER_SENDER_MAX {
+        if *senders_jobs >= limits.jobs_per_sender {
             return vec![job];
         }
         *senders_jobs += 1;
@@ -132,7 +129,7 @@ impl Queue {
         self.numbered += 1;
         self.waiting.insert((job.rank, self.numbered), job);
         let mut refused = Vec::new();
-        while (self.waiting.len() > JOBS_MAX || self.bytes > BYTES_MAX)
+        while (self.waiting.len() > limits.jobs || self.bytes > limits.job_bytes)
             && let Some((_, worst)) = self.waiting.pop_last()
         {
             refused.push(self.release(worst));

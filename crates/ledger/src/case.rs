@@ -99,6 +99,12 @@ impl Backed {
         &self.case
     }
 
+    /// For a case from this host's own disk. It wrote the case only after replaying it, and each
+    /// record is authenticated with a key that no other host has.
+    pub fn replayed_before_restart(self) -> Replayed {
+        Replayed(self)
+    }
+
     /// `bugs` is what this host's own sandbox found in the input.
     pub fn replayed(self, bugs: &[BugId]) -> Result<Replayed, Self> {
         if bugs.contains(&self.case.signature.bug) { Ok(Replayed(self)) } else { Err(self) }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use crate::rotation::Rotation;
 use crate::{
     Block, Claim, Committee, Digest, Entry, Epoch, Fleet, Height, HostId, LogIndex, Nominee, Order,
-    Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Seat, Services, Signature,
-    SignedOrder, Statement, Verifier,
+    Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Services, Signature, SignedOrder,
+    Statement, Verifier,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,12 +186,10 @@ impl Chain {
         Statement::Vote { epoch, height, round, phase, head }
     }
 
-    /// What a seat's ticket to lead this round of the next height is drawn on.
-    ///
-    /// Only the last to accept a seat can steer this hash, where any traitor could steer a later one
-    /// by the bugs that it logs. The seat keeps one who copies a member's key from using its tickets.
-    pub fn lottery(&self, round: Round, seat: Seat) -> Digest {
-        Digest::of("cordon lottery", &(self.seated, self.height.next(), round, seat))
+    /// The log's hash when the committee took its seats. Only the last to accept a seat can steer
+    /// this hash, where any traitor could steer a later one by the bugs that it logs.
+    pub fn seated(&self) -> Digest {
+        self.seated
     }
 
     /// Checks the certificates of the blocks that come next, all in one batch.
@@ -340,7 +338,7 @@ impl Chain {
                 self.fleet.change(self.last.0, *host, None);
                 self.rotation.on_left(&self.fleet, *host);
             }
-            order => self.services.obey(order),
+            order => self.services.obey(order, self.last.0),
         }
     }
 }

@@ -28,10 +28,6 @@ impl SecretKey {
         PublicKey(VerificationKeyBytes::from(&*self.0).into())
     }
 
-    pub(crate) fn seed(&self) -> &[u8] {
-        (*self.0).as_ref()
-    }
-
     pub fn seal(&self, fleet: Digest, statement: &Statement) -> Seal {
         let signature = self.0.sign(&statement.digest(fleet).0);
         Seal([*signature.r_bytes(), *signature.s_bytes()])

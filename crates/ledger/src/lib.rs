@@ -8,6 +8,7 @@ mod budget;
 mod case;
 mod chain;
 mod committee;
+mod confirmation;
 mod draw;
 mod entry;
 mod fleet;
@@ -20,13 +21,13 @@ mod rotation;
 mod services;
 mod shuffle;
 mod statement;
-mod ticket;
 
 pub use block::{Batch, Block};
 pub use budget::Budget;
 pub use case::{Backed, Case, Replayed, Report};
 pub use chain::{Certified, Chain, Installed, Standing};
 pub use committee::{Committee, Member, Quorum};
+pub use confirmation::{Certificate, Confirmation, Confirmed, Sequence, Verified};
 pub use draw::{DRAWS_PER_TERM_MAX, candidates_per_draw, chance_of_capture};
 pub use entry::{Accept, Entry, Signature};
 pub use fleet::Fleet;
@@ -39,7 +40,6 @@ pub use rotation::Nominee;
 pub use services::{Build, Module, Service, Services};
 pub use shuffle::Shuffle;
 pub use statement::{Phase, Statement};
-pub use ticket::Ticket;
 
 /// What every part of the protocol is told at each step.
 #[derive(Clone, Copy)]
@@ -47,6 +47,19 @@ pub struct Context<'a> {
     pub now: Time,
     pub me: HostId,
     pub chain: &'a Chain,
+    pub confirmed: &'a Confirmed,
+}
+
+impl Context<'_> {
+    /// How far this host has followed the sitting committee's certificates of confirmation.
+    pub fn sequence(&self) -> Sequence {
+        self.confirmed.sequence(self.chain)
+    }
+
+    /// Whether this host enforces `signature` ahead of its log.
+    pub fn is_confirmed(&self, signature: Signature) -> bool {
+        self.confirmed.has(self.chain, signature)
+    }
 }
 
 /// Why something that a peer sent is not valid.

@@ -8,8 +8,8 @@ use crate::{BuildId, Digest, HostId, HostRecord, LogIndex, Module, Seal, Stateme
 pub enum Order {
     /// Adds a service, or stages a new build of one. Signatures can be proved on a staged build.
     Enrol(Module),
-    /// Puts a staged build in the place of the active one. Refused if the active build has a
-    /// signature after `carried_through`, so no known bug is left behind unseen.
+    /// Puts a staged build in the place of the active one. Refused if any signature of the active
+    /// build was certified, revoked or allowed after `carried_through`, so the upgrade misses nothing.
     Activate {
         build: BuildId,
         carried_through: LogIndex,

@@ -26,6 +26,8 @@ pub struct Build {
     pub revoked: BTreeMap<BugId, LogIndex>,
     /// Revoked, and then allowed to be certified again.
     allowed: BTreeMap<BugId, LogIndex>,
+    /// The last entry that certified, revoked or allowed any of its bugs.
+    changed_at: LogIndex,
 }
 
 impl Build {
@@ -101,8 +103,25 @@ impl Services {
     }
 
     pub(crate) fn enforce(&mut self, signature: Signature, index: LogIndex) {
-        self.builds[signature.build.0 as usize].allowed.remove(&signature.bug);
-        self.builds[signature.build.0 as usize].enforced.insert(signature.bug, index);
+        let build = self.change(signature.build, index);
+        build.allowed.remove(&signature.bug);
+        build.enforced.insert(signature.bug, index);
+    }
+
+    fn change(&mut self, build: BuildId, index: LogIndex) -> &mut Build {
+        let build = &mut self.builds[build.0 as usize];
+        build.changed_at = index;
+        build
+    }
+
+    /// The build that has replaced `signature`'s, if that happened before the log settled it.
+    /// The operator's upgrade cannot have seen it, so those who hold its input replay it there.
+    pub fn overtaken_by(&self, signature: Signature) -> Option<BuildId> {
+        let old = self.build(signature.build)?;
+        let active = self.get(&old.module.name)?.active;
+        let settled =
+            [&old.enforced, &old.revoked].iter().any(|it| it.contains_key(&signature.bug));
+        (active > signature.build && !settled).then_some(active)
     }
 
     pub(crate) fn enrol(&mut self, module: Module) {
@@ -112,7 +131,7 @@ impl Services {
             .and_modify(|service| service.staged = Some(id))
             .or_insert(Service { active: id, staged: None, observe_only: false });
         let [enforced, revoked, allowed] = Default::default();
-        self.builds.push(Build { module, enforced, revoked, allowed });
+        self.builds.push(Build { module, enforced, revoked, allowed, changed_at: LogIndex(0) });
     }
 
     /// The signature that the entry at `index` put among a build's `bugs`.
@@ -140,9 +159,10 @@ impl Services {
                 let Some(service) = self.by_name.values().find(|s| s.staged == Some(*build)) else {
                     return refuse("that build is not staged");
                 };
-                let known = &self.builds[service.active.0 as usize].enforced;
-                if known.values().any(|index| index > carried_through) {
-                    return refuse("the active build has a newer signature; run the upgrade again");
+                if self.builds[service.active.0 as usize].changed_at > *carried_through {
+                    return refuse(
+                        "the active build's signatures have changed; run the upgrade again",
+                    );
                 }
                 Ok(())
             }
@@ -161,7 +181,8 @@ impl Services {
         }
     }
 
-    pub(crate) fn obey(&mut self, order: &Order) {
+    /// `at` is the command's own entry.
+    pub(crate) fn obey(&mut self, order: &Order, at: LogIndex) {
         match order {
             Order::Enrol(module) => self.enrol(module.clone()),
             Order::Activate { build, .. } => {
@@ -176,14 +197,16 @@ impl Services {
             }
             Order::Revoke(index) => {
                 if let Some(Signature { build, bug }) = self.find(*index, |build| &build.enforced) {
-                    self.builds[build.0 as usize].enforced.remove(&bug);
-                    self.builds[build.0 as usize].revoked.insert(bug, *index);
+                    let build = self.change(build, at);
+                    build.enforced.remove(&bug);
+                    build.revoked.insert(bug, *index);
                 }
             }
             Order::Allow(index) => {
                 if let Some(Signature { build, bug }) = self.find(*index, |build| &build.revoked) {
-                    self.builds[build.0 as usize].revoked.remove(&bug);
-                    self.builds[build.0 as usize].allowed.insert(bug, *index);
+                    let build = self.change(build, at);
+                    build.revoked.remove(&bug);
+                    build.allowed.insert(bug, *index);
                 }
             }
             _ => {}

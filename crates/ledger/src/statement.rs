@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Entry, Epoch, Height, Order, PublicKey, Round, Signature};
+use crate::{
+    Confirmation, Digest, Entry, Epoch, Height, Order, PublicKey, Round, Sequence, Signature,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Phase {
@@ -26,8 +28,10 @@ pub enum Statement<'a> {
     Order { serial: u64, order: &'a Order },
     /// An operator's approval of the roster, whose hash is the fleet's identity.
     Roster,
-    /// A member's word that its log was this long after these callers had started.
-    Word { epoch: Epoch, height: Height, callers: Digest },
+    /// A member's word that it had this log and this certificate after these callers had started.
+    Word { sequence: Sequence, height: Height, callers: Digest },
+    /// A member's word that it has replayed the evidence for these signatures, and synced it.
+    Confirmation(&'a Confirmation),
 }
 
 impl Statement<'_> {

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use cordon_board::Role;
 use cordon_host::{Message, gossip, intake};
 use cordon_ledger::{
-    Batch, Block, BuildId, Case, Chain, Committee, Digest, Entry, Height, HostId, LogIndex, Phase,
-    Quorum, Report, Round, Seal, Seat, SecretKey, Signature, Statement,
+    Batch, Block, BuildId, Case, Certificate, Chain, Committee, Confirmation, Digest, Entry,
+    Height, HostId, LogIndex, Phase, Quorum, Report, Round, Seal, Seat, SecretKey, Signature,
+    Statement,
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -132,4 +133,19 @@ pub(crate) fn spoil(chain: &Chain, block: &mut Block, rng: &mut StdRng) {
         }
         _ => seals.last_mut().into_iter().for_each(|seal| *seal = Seal::default()),
     }
+}
+
+/// The next certificate of confirmation, for an invented signature. It has the seals of the last
+/// true one, if there is one, so that it costs a whole check to refuse.
+pub(crate) fn forge_certificate(host: &cordon_host::Host, rng: &mut StdRng) -> Message {
+    let cx = host.context();
+    let signatures = invented(cx.chain, rng.random()).signature().into_iter().collect();
+    let (sequence, height) = (cx.sequence().next(), cx.chain.height());
+    let blank = || {
+        let committee = cx.chain.committee();
+        committee.gather(committee.seats().map(|seat| (seat, Seal::default()))).unwrap_or_default()
+    };
+    let quorum = cx.confirmed.newest(cx.chain).map_or_else(blank, |newest| newest.quorum.clone());
+    let confirmation = Confirmation { sequence, height, signatures };
+    Message::Gossip(gossip::Message::Certificate(Certificate { confirmation, quorum }))
 }

@@ -67,7 +67,7 @@ impl Part for Forker {
                 Some(_),
             ) => *more = true,
             (
-                Action::Send { message: Message::Gossip(gossip::Message::Have(have)), .. },
+                Action::Send { message: Message::Gossip(gossip::Message::Have(have, _)), .. },
                 Some(_),
             ) => {
                 *have = have.next();
@@ -85,7 +85,10 @@ impl Part for Forker {
             if let Some(offer) = self.offer(scene, false) {
                 scene.lie(peers.clone(), offer);
             }
-            let claim = gossip::Message::Have(scene.chain().height().next());
+            let claim = gossip::Message::Have(
+                scene.chain().height().next(),
+                scene.host.context().sequence(),
+            );
             scene.send(peers, Message::Gossip(claim));
         }
     }

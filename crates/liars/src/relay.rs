@@ -1,12 +1,12 @@
 //! An ordinary host that lies in gossip. Each kind tries to be the one that its peers pull from.
 
 use cordon_board::BadRelay;
-use cordon_host::gossip::Message::{Blocks, Have, Poll, Pull};
+use cordon_host::gossip::Message::{Blocks, Certificate, Have, Poll, Pull};
 use cordon_host::{Action, Input, Message};
-use cordon_ledger::{Height, Time};
+use cordon_ledger::{Height, Sequence, Time};
 use rand::RngExt;
 
-use crate::forge::{Slot, spoil};
+use crate::forge::{Slot, forge_certificate, spoil};
 use crate::{Part, Scene};
 
 /// Unprompted claims are spread this thin because a fifth of the fleet may be making them.
@@ -22,15 +22,15 @@ impl Relay {
         Self { lie, due: None }
     }
 
-    fn claim(&self, scene: &mut Scene) -> Height {
-        let height = scene.chain().height().0;
-        Height(match self.lie {
-            BadRelay::FalseHeight => {
-                [0, height + 1, height + 10_000, u64::MAX][scene.kit.rng.random_range(0..4)]
-            }
-            BadRelay::Garbage => height + 1,
-            BadRelay::Swallow | BadRelay::Mixed => height,
-        })
+    fn claim(&self, scene: &mut Scene) -> (Height, Sequence) {
+        let which = scene.kit.rng.random_range(0..4);
+        let bend = |truth: u64| match self.lie {
+            BadRelay::FalseHeight => [0, truth + 1, truth + 10_000, u64::MAX][which],
+            BadRelay::Garbage => truth + 1,
+            BadRelay::Swallow | BadRelay::Mixed => truth,
+        };
+        let Sequence { epoch, number } = scene.host.context().sequence();
+        (Height(bend(scene.chain().height().0)), Sequence { epoch, number: bend(number) })
     }
 }
 
@@ -68,9 +68,20 @@ impl Part for Relay {
                 scene.count_lie();
             }
             Message::Module { bytes, .. } if garbles => *bytes = vec![0; bytes.len()].into(),
-            Message::Gossip(Blocks { .. }) | Message::Module { .. } => return scene.count_lie(),
-            Message::Gossip(Have(height) | Poll(height)) => *height = self.claim(scene),
-            Message::Present { presence, .. } => presence.height = self.claim(scene),
+            Message::Gossip(Certificate(_)) if garbles => {
+                message = forge_certificate(scene.host, &mut scene.kit.rng);
+                scene.count_lie();
+            }
+            Message::Gossip(Blocks { .. } | Certificate(_)) | Message::Module { .. } => {
+                return scene.count_lie();
+            }
+            Message::Gossip(Have(height, sequence) | Poll(height, sequence)) => {
+                (*height, *sequence) = self.claim(scene)
+            }
+            Message::Present { presence, .. } => {
+                let (height, sequence) = self.claim(scene);
+                (presence.height, presence.certificate) = (height, sequence.number);
+            }
             _ => {}
         }
         scene.send(to, message);
@@ -82,7 +93,8 @@ impl Part for Relay {
         }
         let wait = Time::from_millis(scene.kit.rng.random_range(CLAIM_EVERY_MS));
         self.due = Some(scene.now + wait);
-        let (overlay, claim) = (scene.host.overlay(), Have(self.claim(scene)));
+        let (height, sequence) = self.claim(scene);
+        let (overlay, claim) = (scene.host.overlay(), Have(height, sequence));
         scene.lie([&overlay.children[..], &overlay.neighbours].concat(), Message::Gossip(claim));
     }
 

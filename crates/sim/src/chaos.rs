@@ -4,7 +4,7 @@
 //!
 //! Each seed leaves some kinds of fault out altogether, so that the rest go deeper.
 
-use cordon_host::Waiting;
+use cordon_host::{Waiting, committee, intake};
 use cordon_ledger::{Epoch, Height, HostId, Order, Time};
 use cordon_liars::{BadRelay, Junk, JunkKind, Role, Treason};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -16,7 +16,7 @@ use crate::trace::note;
 use crate::{Ailment, Dice, Loss, Plan, Promise, Tactics, Verdict, Weather, World, ms};
 
 pub const HEIGHTS: Height = Height(5);
-/// Seeds from here on have a crowded fleet, whose blocks are spaced and whose repairs wait longer.
+/// Seeds from here on have limits so small that every queue fills, and bursts that fill a block.
 pub const FIRST_CROWDED_SEED: u64 = 1_000_000_000;
 /// Rounds that failed for a long time have long timeouts, and a wiped fleet is surveyed.
 const RECOVERY: Time = Time::from_secs(60);
@@ -66,6 +66,7 @@ pub struct Chaos {
     pub confirmed: Time,
     dice: Dice,
     kinds: Vec<Fault>,
+    is_crowded: bool,
     bugs: u32,
     roster_changed: bool,
     stranded: Vec<HostId>,
@@ -86,8 +87,9 @@ impl Chaos {
         if dice.random_ratio(1, 3) {
             plan.replace_after = ms(dice.random_range(1000..3000));
         }
-        if seed >= FIRST_CROWDED_SEED {
-            plan.push_time = ms(dice.random_range(21..=250));
+        let is_crowded = seed >= FIRST_CROWDED_SEED;
+        if is_crowded {
+            plan.limits = small_limits(&mut dice);
         }
         let count = dice.random_range(1..=6);
         let kinds = FAULTS.sample(&mut dice, count).copied().collect();
@@ -98,6 +100,7 @@ impl Chaos {
             confirmed: Time::ZERO,
             dice,
             kinds,
+            is_crowded,
             bugs: 0,
             roster_changed: false,
             stranded: Vec::new(),
@@ -157,7 +160,13 @@ impl Chaos {
 
     /// Outbreaks that race each other, with faults that strike in the middle of them.
     fn storm(&mut self) -> Verdict {
-        for _ in 0..self.dice.random_range(1..=3) {
+        let burst = match self.is_crowded {
+            // More than a block holds. It takes long to simulate, so it is rare.
+            true if self.world.plan.seats == 4 && self.dice.random_ratio(1, 40) => 300,
+            true => 20,
+            false => 3,
+        };
+        for _ in 0..self.dice.random_range(1 + burst / 4 * 3..=burst) {
             self.bugs += 1;
             for _ in 0..self.dice.random_range(1..=2) {
                 let detector = self.any_host();
@@ -393,13 +402,26 @@ impl Chaos {
     fn timed_outbreak(&mut self) -> Verdict {
         let (began, height) = self.outbreak()?;
         let confirmed = self.world.now() - began;
-        self.confirmed = confirmed;
+        self.confirmed = self.world.confirmed_at(self.bugs).map_or(confirmed, |at| at - began);
         self.world.expect("every host installs", RECOVERY, |world| world.all_have(height))?;
         let installed = self.world.now() - began;
         Promise::Deadline.holds(confirmed <= ms(1000) && installed <= ms(2000), || {
-            format!("confirmed after {confirmed:?}, and on every host after {installed:?}")
+            format!("in the log after {confirmed:?}, and on every host after {installed:?}")
         })
     }
+}
+
+/// An input here has 8 bytes.
+fn small_limits(dice: &mut Dice) -> (intake::Limits, committee::Limits) {
+    let mut few = || dice.random_range(2..10);
+    let intake = intake::Limits {
+        pursuits: few(),
+        pursuit_bytes: 8 * few(),
+        jobs: few(),
+        job_bytes: 8 * few(),
+        jobs_per_sender: few() / 2,
+    };
+    (intake, committee::Limits { entries: 2 * few(), bytes: 16 * few(), wanted_per_seat: few() })
 }
 
 /// One of the lab's parts.

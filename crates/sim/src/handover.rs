@@ -17,8 +17,8 @@ pub enum Restarts {
     Nominees,
 }
 
-/// How long confirmation took.
-pub fn outbreak_at_handover(restarts: Restarts, seed: u64) -> Result<Time, Broken> {
+/// How long the catch took to be confirmed, and to reach the log.
+pub fn outbreak_at_handover(restarts: Restarts, seed: u64) -> Result<[Time; 2], Broken> {
     // With two, every quorum takes the whole round trip.
     let datacenters = [2, 4, 12][(seed % 3) as usize];
     let mut world = World::new(Plan { datacenters, eligible: 72, ..Plan::new(31, seed) });
@@ -58,5 +58,6 @@ pub fn outbreak_at_handover(restarts: Restarts, seed: u64) -> Result<Time, Broke
     let (began, detector) = (world.now(), world.ordinary().choose(&mut world.dice).copied());
     world.catch(detector.expect("f+1 are honest"), 1);
     world.expect("it is certified", PATIENCE, |world| world.is_certified(1))?;
-    Ok(world.now() - began)
+    let confirmed = world.confirmed_at(1).expect("what is in the log is enforced");
+    Ok([confirmed - began, world.now() - began])
 }

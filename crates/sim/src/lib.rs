@@ -14,7 +14,7 @@
 //! | `cabal` | traitors and lying hosts, who see everything and act as one |
 //! | `judge`, `evidence` | the promises: at every step, and at the end |
 //! | `chaos`, `sweep` | one random script, and many |
-//! | `pressure` | how long confirmation takes when traitors keep members split |
+//! | `pressure` | how long confirmation and ordering take when traitors keep members split |
 //! | `handover` | how long it takes when the committee changes under it |
 
 mod cabal;

@@ -7,12 +7,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
+use cordon_liars::Treason;
 use cordon_sim::Broken;
 use cordon_sim::chaos::Chaos;
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
-use cordon_sim::pressure::{
-    TRAITORS, Traitors, Worst, bugs_at_once, spaced_stream, straddled, stream,
-};
+use cordon_sim::pressure::{Run, TRAITORS, Traitors, Trouble, stream};
 use cordon_sim::sweep::{judge, sweep};
 use rayon::prelude::*;
 
@@ -24,7 +23,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run many seeds, and list those that break a promise. RAYON_NUM_THREADS limits the cores.
     ///
-    /// Seeds from 1000000000 on have a crowded fleet, whose blocks are spaced.
+    /// Seeds from 1000000000 on have limits so small that every queue fills.
     Sweep {
         #[command(flatten)]
         committee: Committee,
@@ -40,29 +39,16 @@ enum Command {
         #[arg(long)]
         seed: u64,
     },
-    /// Time confirmation under ten bad leaders who release true bugs ever faster.
-    Pressure {
+    /// Time confirmation, enforcement and ordering under each kind of traitor and of trouble.
+    Deadlines {
         #[arg(long, default_value_t = 0)]
         first: u64,
-        /// For each kind of traitor and each rate.
-        #[arg(long, default_value_t = 2)]
-        seeds: u64,
-        /// How long each stream lasts, in virtual seconds.
-        #[arg(long, default_value_t = 60)]
-        seconds: u64,
-        /// Bugs a second.
-        #[arg(long, value_delimiter = ',', default_value = "2,20,200")]
-        rates: Vec<NonZero<u32>>,
-        /// Space the blocks of each stream as far apart as they can be.
-        #[arg(long)]
-        spaced: bool,
-    },
-    /// Time catches while ten traitors spend true bugs on every round. Some will be late.
-    Straddle {
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[arg(long, default_value = "100")]
+        /// For each row.
+        #[arg(long, default_value = "20")]
         seeds: NonZero<u64>,
+        /// Only the rows whose names contain this.
+        #[arg(long, default_value = "")]
+        only: String,
     },
     /// Time an outbreak that meets a handover, with ten traitors in each committee.
     Handover {
@@ -99,75 +85,85 @@ fn main() -> ExitCode {
             writeln!(std::io::stdout(), "{verdict:?}").ok();
             verdict.is_ok()
         }
-        Command::Pressure { first, seeds, seconds, rates, spaced } => {
-            println!("The slowest confirmation in ms (and the highest round), under {TRAITORS:?}");
-            let lasts = Duration::from_secs(seconds);
-            let seeds = first..first.saturating_add(seeds);
-            let stream = if spaced { spaced_stream } else { stream };
-            let mut kept =
-                row("20 at once", &seeds, |traitors, seed| bugs_at_once(traitors, 20, seed));
-            for rate in rates {
-                let run = |traitors, seed| stream(traitors, rate.get(), lasts, seed);
-                kept &= row(&format!("{rate} a second"), &seeds, run);
-            }
-            kept
+        Command::Deadlines { first, seeds, only } => {
+            deadlines(&(first..first.saturating_add(seeds.get())), &only)
         }
         Command::Handover { first, seeds } => {
             let seeds = first..first.saturating_add(seeds.get());
-            let run = |restarts| move |seed| Ok(vec![outbreak_at_handover(restarts, seed)?]);
-            tail("Nobody restarted", &seeds, run(Restarts::None))
-                & tail("Nominees restarted", &seeds, run(Restarts::Nominees))
-        }
-        Command::Straddle { first, seeds } => {
-            let seeds = first..first.saturating_add(seeds.get());
-            tail("Not spaced", &seeds, |seed| straddled(false, seed))
-                & tail("Spaced", &seeds, |seed| straddled(true, seed))
+            handover(&seeds, Restarts::None) & handover(&seeds, Restarts::Nominees)
         }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-/// Prints how long confirmation took. Returns whether it always met its deadline.
-fn tail(
+/// Runs every seed. If one breaks a promise, prints that.
+fn each<T: Send>(
     name: &str,
     seeds: &Range<u64>,
-    run: impl Fn(u64) -> Result<Vec<Duration>, Broken> + Sync,
-) -> bool {
-    let run = |seed| match run(seed) {
-        Ok(waits) => Ok(waits.iter().map(|wait| (wait.as_millis(), seed)).collect()),
-        Err(broken) => Err(format!("seed {seed}: {broken:?}")),
-    };
-    let runs: Result<Vec<Vec<_>>, _> = seeds.clone().into_par_iter().map(run).collect();
-    let Ok(runs) = runs.inspect_err(|how| println!("{name}: {how}")) else { return false };
-    let mut times = runs.concat();
-    times.sort();
-    let at = |percent| times[(times.len() - 1) * percent / 100];
-    let ((median, _), (p99, _), (worst, seed)) = (at(50), at(99), at(100));
-    let late = times.iter().filter(|time| time.0 > 1000).count();
-    let all = times.len();
-    println!(
-        "{name}: median {median} ms, p99 {p99}, worst {worst} (seed {seed}), {late} of {all} late"
-    );
-    late == 0
+    run: impl Fn(u64) -> Result<T, Broken> + Sync,
+) -> Option<Vec<T>> {
+    let run = |seed| run(seed).map_err(|broken| format!("seed {seed}: {broken:?}"));
+    let runs: Result<Vec<T>, _> = seeds.clone().into_par_iter().map(run).collect();
+    runs.inspect_err(|how| println!("| {name} | {how} |")).ok()
 }
 
-/// Prints a row of a Markdown table. A missed deadline is a result, and anything else a failure.
-fn row(
-    name: &str,
-    seeds: &Range<u64>,
-    run: impl Fn(Traitors, u64) -> Result<Worst, Broken> + Sync,
-) -> bool {
-    let cell = |traitors| {
-        let runs = seeds.clone().into_par_iter().map(|seed| run(traitors, seed));
-        let runs = runs.collect::<Result<Vec<_>, Broken>>()?;
-        let confirmed = runs.iter().map(|run| run.confirmed).max().unwrap_or_default();
-        let round = runs.iter().map(|run| run.round).max().unwrap_or_default();
-        Ok(format!("{} ({round})", confirmed.as_millis()))
+/// The median and the worst in ms, and how many were over `limit` seconds.
+fn spread(times: impl Iterator<Item = Duration>, limit: u64) -> (String, usize) {
+    let mut times = Vec::from_iter(times);
+    times.sort();
+    let late = times.iter().filter(|&&time| time > Duration::from_secs(limit)).count();
+    let [median, worst] = [times.len() / 2, times.len() - 1].map(|at| times[at].as_millis());
+    let note = if late > 0 { format!("; {late} over {limit} s") } else { String::new() };
+    (format!("{median}, {worst}{note}"), late)
+}
+
+fn handover(seeds: &Range<u64>, restarts: Restarts) -> bool {
+    let name = format!("Restarted: {restarts:?}");
+    let Some(runs) = each(&name, seeds, |seed| outbreak_at_handover(restarts, seed)) else {
+        return false;
     };
-    let cells: Result<Vec<_>, Broken> = TRAITORS.into_par_iter().map(cell).collect();
-    match &cells {
-        Ok(cells) => println!("| {name} | {} |", cells.join(" | ")),
-        Err(broken) => println!("| {name} | {broken:?} |"),
+    let [confirmed, ordered] = [0, 1].map(|at| spread(runs.iter().map(|run| run[at]), 1));
+    println!("{name}. Median and worst ms: confirmed {}; ordered {}", confirmed.0, ordered.0);
+    confirmed.1 == 0
+}
+
+/// Prints a Markdown table. Returns whether every catch was confirmed and enforced in time.
+fn deadlines(seeds: &Range<u64>, only: &str) -> bool {
+    println!(
+        "| Trouble, traitors | Catches | Confirmed | Enforced | Ordered | Certificates a second | Handovers |"
+    );
+    let troubles = [
+        (Trouble::None, 2),
+        (Trouble::Stream(100), 2),
+        (Trouble::Handovers, 2),
+        (Trouble::OrderingStopped, 20),
+    ];
+    let others = [Traitors::Lab(Treason::Fake), Traitors::Straddling, Traitors::Rivals];
+    let mut kept = true;
+    for (trouble, seconds) in troubles {
+        for traitors in TRAITORS.into_iter().chain(others) {
+            let (name, lasts) =
+                (format!("{trouble:?}, {traitors:?}"), Duration::from_secs(seconds));
+            if name.contains(only) {
+                let runs = each(&name, seeds, |seed| stream(traitors, trouble, lasts, seed));
+                kept &= runs.is_some_and(|runs| row(&name, &runs));
+            }
+        }
     }
-    cells.is_ok()
+    kept
+}
+
+fn row(name: &str, runs: &[Run]) -> bool {
+    let waits = || runs.iter().flat_map(|run| &run.waits);
+    let confirmed = spread(waits().map(|waits| waits.confirmed), 1);
+    let enforced = spread(waits().map(|waits| waits.enforced), 2);
+    let ordered = spread(waits().map(|waits| waits.ordered), 1);
+    let rate = runs
+        .iter()
+        .map(|run| run.certificates as f64 / run.lasted.as_secs_f64())
+        .fold(0.0, f64::max);
+    let (catches, handovers) = (waits().count(), runs.iter().map(|run| run.handovers).sum::<u64>());
+    let times = [&confirmed, &enforced, &ordered].map(|cell| cell.0.as_str()).join(" | ");
+    println!("| {name} | {catches} | {times} | {rate:.1} | {handovers} |");
+    confirmed.1 + enforced.1 == 0
 }

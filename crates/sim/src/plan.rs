@@ -2,7 +2,8 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use cordon_ledger::{Charter, Digest, Epoch, HostId, HostRecord, Operator, Roster, Time};
+use cordon_host::{committee, intake};
+use cordon_ledger::{BuildId, Charter, Digest, Epoch, HostId, HostRecord, Operator, Roster, Time};
 
 use crate::seals::{KeyName, key};
 use crate::{ms, sandbox};
@@ -19,7 +20,7 @@ pub struct Plan {
     pub round_trip: Time,
     pub rotate_every: Time,
     pub replace_after: Time,
-    pub push_time: Time,
+    pub limits: (intake::Limits, committee::Limits),
 }
 
 impl Plan {
@@ -35,7 +36,7 @@ impl Plan {
             round_trip: ms(80),
             rotate_every: Time::from_secs(86_400),
             replace_after: Time::from_secs(30),
-            push_time: cordon_host::gossip::PUSH_TIME,
+            limits: Default::default(),
         }
     }
 
@@ -53,7 +54,7 @@ impl Plan {
             rotate_every: self.rotate_every,
             replace_after: self.replace_after,
             datacenters: (0..self.datacenters).map(|number| format!("dc{number}")).collect(),
-            services: vec![sandbox::module()],
+            services: vec![sandbox::module(BuildId(0))],
         };
         let hosts = self.eligible + self.others;
         // Both kinds of host are spread evenly over the datacenters.

@@ -1,27 +1,31 @@
-//! The cases that defeat a leaderless round, timed: 31 members in 12 datacenters, 80 ms between
-//! the farthest, and traitors in the ten seats whose turn to lead comes first.
+//! Confirmation and ordering, timed under attack: 31 members in 12 datacenters, 80 ms between the
+//! farthest, and traitors in the ten seats that are due to lead first.
 //!
 //! Time here is the network's, the disks' and the protocol's. Checking a seal takes none.
 
-use cordon_host::committee::leader_by_turn;
+use cordon_host::committee::leaders;
 use cordon_ledger::{Height, HostId, Round, Time};
 use cordon_liars::{Role, Treason};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::{Broken, Plan, Tactics, World, ms};
+use crate::{Broken, Plan, Tactics, Weather, World, ms};
 
-const PATIENCE: Time = Time::from_secs(60);
+/// Ten traitors who lead in a row, and split every round, can hold one height this long.
+const PATIENCE: Time = Time::from_secs(120);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Traitors {
     Lab(Treason),
     /// They complete polkas at single members, and show them to others at random.
     HiddenPolkas,
-    /// See `cabal/straddle.rs`. These can break the deadline, and so are timed apart.
+    /// They spend true bugs to split every round of ordering: see `cabal/straddle.rs`.
     Straddling,
+    /// They spend true bugs to split every certificate: see `cabal/confirmations.rs`.
+    Rivals,
 }
 
+/// Those who spend no true bugs of their own, and so cannot hold the log up for long either.
 pub const TRAITORS: [Traitors; 7] = [
     Traitors::Lab(Treason::Silent),
     Traitors::Lab(Treason::Stall),
@@ -32,12 +36,49 @@ pub const TRAITORS: [Traitors; 7] = [
     Traitors::HiddenPolkas,
 ];
 
-/// The worst of a run.
+/// What else happens while honest hosts catch about two bugs a second.
+#[derive(Clone, Copy, Debug)]
+pub enum Trouble {
+    None,
+    /// Traitors give this many true bugs a second to different members.
+    Stream(u32),
+    /// Each rotation is ordered as soon as the last has ended.
+    Handovers,
+    /// Every vote is lost, so no block is made.
+    OrderingStopped,
+}
+
+/// How long one catch took to each point.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Worst {
+pub struct Waits {
+    /// The first correct host has a certificate.
     pub confirmed: Time,
-    pub round: Round,
+    /// The last correct host enforces it.
+    pub enforced: Time,
+    /// The first correct host has it in its log.
+    pub ordered: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Run {
+    pub waits: Vec<Waits>,
+    /// How long honest hosts were catching bugs, the blocks and handovers made meanwhile, and the
+    /// most certificates that any one correct host checked.
+    pub lasted: Time,
     pub blocks: usize,
+    pub handovers: u64,
+    pub certificates: u64,
+}
+
+impl Run {
+    pub fn worst(&self) -> Waits {
+        let most = |of: fn(&Waits) -> Time| self.waits.iter().map(of).max().unwrap_or_default();
+        Waits {
+            confirmed: most(|waits| waits.confirmed),
+            enforced: most(|waits| waits.enforced),
+            ordered: most(|waits| waits.ordered),
+        }
+    }
 }
 
 /// Nobody is replaced, so that the last outbreak is as hard as the first.
@@ -45,14 +86,9 @@ fn plan(seed: u64) -> Plan {
     Plan { datacenters: 12, replace_after: 60 * PATIENCE, ..Plan::new(31, seed) }
 }
 
-/// A fleet so crowded that its blocks are spaced as far apart as they can be.
-fn spaced_plan(seed: u64) -> Plan {
-    Plan { push_time: ms(208), ..plan(seed) }
-}
-
 fn in_turn(world: &World) -> impl Iterator<Item = HostId> + use<> {
-    let first = leader_by_turn(world.chain().committee(), Height(1), Round(0));
-    world.members().into_iter().cycle().skip(first.index())
+    let members = world.members();
+    leaders(world.chain(), Round(0)).into_iter().map(move |seat| members[seat.index()])
 }
 
 fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
@@ -60,7 +96,7 @@ fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
     for host in in_turn(&world).take(world.plan.f()) {
         match traitors {
             Traitors::Lab(treason) => world.cast(host, Role::Traitor(treason)),
-            Traitors::HiddenPolkas | Traitors::Straddling => world.corrupt(host),
+            _ => world.corrupt(host),
         }
     }
     let none = Tactics::default();
@@ -70,6 +106,7 @@ fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
             world.set_tactics(Tactics { silence: 1.0, flattery: 0.1, revelation: 0.5, ..none })
         }
         Traitors::Straddling => world.set_tactics(Tactics { straddles: true, ..none }),
+        Traitors::Rivals => world.set_tactics(Tactics { rivalry: 1.0, ..none }),
     }
     world.start_all()?;
     world.expect("the first start", PATIENCE, |world| world.all_have(Height(0)))?;
@@ -77,16 +114,24 @@ fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
 }
 
 /// Bug `n + 1` was caught at `caught[n]`.
-fn waits(world: &mut World, caught: &[Time]) -> Result<Vec<Time>, Broken> {
+fn finish(mut world: World, caught: &[Time]) -> Result<Run, Broken> {
+    let honest = world.hosts().into_iter().filter(|&host| world.is_honest(host));
+    let checked = honest.filter_map(|host| Some(world.host(host)?.status().certificates_checked));
+    let (certificates, blocks) = (checked.max().unwrap_or(0), world.log().len());
+    let lasted = world.now() - caught[0];
+    let handovers = world.chain().committee().epoch().0;
     let bugs = || (1..).zip(caught);
-    world.expect("all are certified", PATIENCE, |w| bugs().all(|(bug, _)| w.is_certified(bug)))?;
-    Ok(bugs().filter_map(|(bug, &at)| Some(world.certified_at(bug)? - at)).collect())
-}
-
-fn worst(mut world: World, caught: &[Time]) -> Result<Worst, Broken> {
-    let confirmed = waits(&mut world, caught)?.into_iter().max().unwrap_or_default();
-    let rounds = world.log().iter().map(|logged| logged.installed.block.round);
-    Ok(Worst { confirmed, round: rounds.max().unwrap_or_default(), blocks: world.log().len() })
+    world.expect("all are enforced", PATIENCE, |w| bugs().all(|(bug, _)| w.all_enforce(bug)))?;
+    world.set_weather(Weather::default());
+    world.expect("all are ordered", PATIENCE, |w| bugs().all(|(bug, _)| w.is_certified(bug)))?;
+    let waits = bugs().filter_map(|(bug, &at)| {
+        Some(Waits {
+            confirmed: world.confirmed_at(bug)? - at,
+            enforced: world.last_enforced_at(bug)? - at,
+            ordered: world.certified_at(bug)? - at,
+        })
+    });
+    Ok(Run { waits: waits.collect(), lasted, blocks, handovers, certificates })
 }
 
 fn catch(world: &mut World, caught: &mut Vec<Time>) {
@@ -96,14 +141,14 @@ fn catch(world: &mut World, caught: &mut Vec<Time>) {
 }
 
 /// Different true bugs, caught at one instant by different hosts.
-pub fn bugs_at_once(traitors: Traitors, bugs: u32, seed: u64) -> Result<Worst, Broken> {
+pub fn bugs_at_once(traitors: Traitors, bugs: u32, seed: u64) -> Result<Run, Broken> {
     let (mut world, mut caught) = (world(traitors, plan(seed))?, Vec::new());
     (0..bugs).for_each(|_| catch(&mut world, &mut caught));
-    worst(world, &caught)
+    finish(world, &caught)
 }
 
 /// One catch, while traitors who are not due to lead bait the correct leaders: see `cabal/bait.rs`.
-pub fn baited(baits: u32, seed: u64) -> Result<Worst, Broken> {
+pub fn baited(baits: u32, seed: u64) -> Result<Run, Broken> {
     let (mut world, mut caught) = (World::new(plan(seed)), Vec::new());
     let last = in_turn(&world).skip(2 * world.plan.f() + 1).take(world.plan.f());
     last.for_each(|host| world.corrupt(host));
@@ -111,57 +156,68 @@ pub fn baited(baits: u32, seed: u64) -> Result<Worst, Broken> {
     world.start_all()?;
     world.expect("the first start", PATIENCE, |world| world.all_have(Height(0)))?;
     catch(&mut world, &mut caught);
-    worst(world, &caught)
+    finish(world, &caught)
 }
 
-/// How long each of six catches waited. With each, half the members get a bug of the traitors' own,
-/// which splits the first round.
-pub fn straddled(spaced: bool, seed: u64) -> Result<Vec<Time>, Broken> {
-    let plan = if spaced { spaced_plan(seed) } else { plan(seed) };
-    let (mut world, mut caught) = (world(Traitors::Straddling, plan)?, Vec::new());
-    for _ in 0..6 {
-        catch(&mut world, &mut caught);
-        let half: Vec<_> = world.members().sample(&mut world.dice, 15).copied().collect();
-        let lead = ms(world.dice.random_range(0..30));
-        world.run_for(lead)?;
-        world.release_bug(&half);
-        let pause = ms(world.dice.random_range(250..750));
-        world.run_for(pause)?;
+/// Honest hosts catch about two bugs a second for as long as it `lasts`, and with `Handovers` until
+/// there has been one.
+pub fn stream(traitors: Traitors, trouble: Trouble, lasts: Time, seed: u64) -> Result<Run, Broken> {
+    let (mut world, mut caught) = (world(traitors, plan_for(traitors, trouble, seed))?, Vec::new());
+    let (end, never) = (world.now() + lasts, world.now() + lasts + PATIENCE);
+    let (mut release_at, mut catch_at) = (never, world.now());
+    let awaits_handover = |world: &World| {
+        matches!(trouble, Trouble::Handovers) && world.chain().committee().epoch().0 == 0
+    };
+    match trouble {
+        Trouble::Stream(_) | Trouble::Handovers => release_at = world.now(),
+        Trouble::OrderingStopped => world.stop_ordering(),
+        Trouble::None => {}
     }
-    waits(&mut world, &caught)
-}
-
-/// Traitors give true bugs to different members, while honest hosts catch two a second.
-pub fn stream(traitors: Traitors, per_s: u32, lasts: Time, seed: u64) -> Result<Worst, Broken> {
-    play_stream(world(traitors, plan(seed))?, per_s, lasts)
-}
-
-/// The same with blocks spaced.
-pub fn spaced_stream(
-    traitors: Traitors,
-    per_s: u32,
-    lasts: Time,
-    seed: u64,
-) -> Result<Worst, Broken> {
-    play_stream(world(traitors, spaced_plan(seed))?, per_s, lasts)
-}
-
-fn play_stream(mut world: World, per_s: u32, lasts: Time) -> Result<Worst, Broken> {
-    let mut caught = Vec::new();
-    let (end, gap) = (world.now() + lasts, ms(1000) / per_s);
-    let (mut release_at, mut catch_at) = (world.now(), world.now());
-    while world.now() < end {
-        if release_at <= world.now() {
-            let count = world.dice.random_range(1..=20);
-            let some: Vec<_> = world.members().sample(&mut world.dice, count).copied().collect();
-            world.release_bug(&some);
-            release_at += gap;
+    while world.now() < end || (awaits_handover(&world) && world.now() < never) {
+        match trouble {
+            _ if world.now() < release_at => {}
+            Trouble::Stream(per_s) => {
+                let count = world.dice.random_range(1..=20);
+                let some: Vec<_> =
+                    world.members().sample(&mut world.dice, count).copied().collect();
+                world.release_bug(&some);
+                release_at += ms(1000) / per_s;
+            }
+            _ => {
+                if !world.has_orders() && world.chain().nominees().is_empty() {
+                    world.order_rotation();
+                }
+                release_at += ms(50);
+            }
         }
         if catch_at <= world.now() {
             catch(&mut world, &mut caught);
             catch_at += ms(world.dice.random_range(250..750));
+            if matches!(traitors, Traitors::Straddling) {
+                split_first_round(&mut world)?;
+            }
         }
-        world.run_for(release_at.min(catch_at) - world.now())?;
+        world.run_for(release_at.min(catch_at).saturating_sub(world.now()))?;
     }
-    worst(world, &caught)
+    finish(world, &caught)
+}
+
+/// Only the sitting members may be drawn, so all ten traitors sit in every term. Silent ones would
+/// never accept a seat, and so need others to take their places.
+fn plan_for(traitors: Traitors, trouble: Trouble, seed: u64) -> Plan {
+    let plan = plan(seed);
+    match (trouble, traitors) {
+        (_, Traitors::Lab(Treason::Silent) | Traitors::HiddenPolkas) => plan,
+        (Trouble::Handovers, _) => Plan { eligible: 31, others: plan.eligible - 31, ..plan },
+        _ => plan,
+    }
+}
+
+/// Half the members get a bug of the traitors' own, at about the same time as the honest one.
+fn split_first_round(world: &mut World) -> Result<(), Broken> {
+    let half: Vec<_> = world.members().sample(&mut world.dice, 15).copied().collect();
+    let lead = ms(world.dice.random_range(0..30));
+    world.run_for(lead)?;
+    world.release_bug(&half);
+    Ok(())
 }

@@ -1,17 +1,28 @@
 //! A program whose bugs are numbered, and whose inputs say which one they trip.
 
 use bytes::Bytes;
-use cordon_ledger::{BugId, BuildId, Digest, Module, Signature};
+use cordon_ledger::{BugId, BuildId, Chain, Digest, Module, Signature};
 
 /// No input trips a bug from here on, so a signature that names one is a fake.
 pub const FIRST_FAKE: u32 = 1_000_000;
 
-pub fn module() -> Module {
-    Module { name: "toy".into(), digest: Digest::of_bytes(b"toy"), bytes: 3 }
+/// Every build has the same bugs.
+pub fn module(build: BuildId) -> Module {
+    Module { name: "toy".into(), digest: Digest([build.0 as u8; 32]), bytes: 3 }
+}
+
+pub fn build_of(module: Digest) -> BuildId {
+    BuildId(module.0[0].into())
 }
 
 pub fn signature(bug: u32) -> Signature {
     Signature { build: BuildId(0), bug: u128::from(bug).to_be_bytes() }
+}
+
+/// The bug's signature on the build that guards use at the end of `chain`.
+pub fn active_signature(chain: &Chain, bug: u32) -> Signature {
+    let build = chain.services().get("toy").map_or(BuildId(0), |service| service.active);
+    Signature { build, ..signature(bug) }
 }
 
 pub fn number(signature: Signature) -> u32 {

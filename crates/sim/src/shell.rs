@@ -5,9 +5,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use cordon_host::{
-    Action, Host, Input, LoggedBlock, Message, Protocol, Record, Recovery, Reply, Setup,
+    Action, Host, Input, Job, LoggedBlock, Message, Protocol, Record, Recovery, Reply, Setup,
+    committee,
 };
-use cordon_ledger::{Epoch, Height, HostId, PublicKey, SecretKey, Time, decode, encode};
+use cordon_ledger::{
+    BugId, BuildId, Epoch, Height, HostId, PublicKey, SecretKey, Sequence, Time, decode, encode,
+};
 use cordon_store::{Flush, Store};
 use rand::RngExt;
 
@@ -47,8 +50,8 @@ pub(crate) struct Process {
     tick_at: Option<Time>,
     /// The last tick, and how many came at that instant.
     ticked: (Time, u32),
-    /// With the syncs that it will answer and the height that it will have saved.
-    flushing: Option<(Flush<FakeDisk>, usize, Height)>,
+    /// With the syncs that it will answer and the log and the certificate that it will have saved.
+    flushing: Option<(Flush<FakeDisk>, usize, (Height, Sequence))>,
     syncs: usize,
     flush_at: Option<Time>,
 }
@@ -81,6 +84,7 @@ pub(crate) enum Event {
 
 pub(crate) enum Chore {
     Input(Box<Input>),
+    Replayed { job: Job, build: BuildId, bugs: Vec<BugId> },
     Tick,
     StartFlush,
     EndFlush,
@@ -133,13 +137,16 @@ impl World {
             term_keys: machine.term_keys.clone(),
             high_water: machine.high_water,
             restarted: machine.life > 0,
-            push_time: self.plan.push_time,
+            limits: self.plan.limits,
             seed: self.dice.random(),
         };
         let host = Host::new(Time::ZERO, setup.clone(), recovery);
         let host = host.map_err(|error| Promise::Progress.broken(error.to_string()))?;
         note!(self, "h{me} STARTS at #{}, high water #{}", host.chain().height(), setup.high_water);
         self.judge.on_start(me, host.chain())?;
+        for (signature, _) in host.confirmed().iter(host.chain()) {
+            self.judge.on_enforce(self.now, me, host.chain(), signature)?;
+        }
         machine.life += 1;
         machine.clock = Clock { set_at: self.now, showed: Time::ZERO, ..machine.clock };
         machine.process = Some(Process {
@@ -208,6 +215,10 @@ impl World {
         let machine = &mut self.machines[at];
         match chore {
             Chore::Input(input) => self.step(at, *input)?,
+            Chore::Replayed { job, build, bugs } => {
+                self.judge.on_replayed(machine.host, build, &bugs);
+                self.step(at, Input::Replayed { job, bugs: Some(bugs) })?;
+            }
             Chore::Tick => self.tick(at)?,
             Chore::StartFlush => self.start_flush(at),
             Chore::EndFlush => self.end_flush(at)?,
@@ -255,9 +266,6 @@ impl World {
         let (host, shows) = (self.machines[at].host, self.machines[at].clock.shows(self.now));
         loop {
             self.steps += 1;
-            if let Input::Replayed { bugs: Some(bugs), .. } = &input {
-                self.judge.on_replayed(host, bugs);
-            }
             if let Input::Message { from, message: Message::Present { presence, .. } } = &input {
                 self.judge.on_answer(host, *from, presence.height);
             }
@@ -273,7 +281,7 @@ impl World {
         if !process.ready && state.is_ready() {
             process.ready = true;
             note!(self, "h{host} is ready at #{}", state.chain().height());
-            self.judge.on_ready(host, state.chain().height())?;
+            self.judge.on_ready(host, state.chain().height(), state.context().sequence())?;
         }
         self.wind_alarm(at);
         Ok(())
@@ -288,6 +296,13 @@ impl World {
         };
         match action {
             Action::Send { to, message } => self.send(at, &to, message)?,
+            Action::Enforce(signatures) => {
+                note!(self, "h{host} ENFORCES {}", trace::signatures(&signatures));
+                let chain = self.machines[at].process().protocol.host().chain();
+                signatures
+                    .iter()
+                    .try_for_each(|&it| self.judge.on_enforce(self.now, host, chain, it))?;
+            }
             Action::Install(installed) => {
                 let batch = &installed.block.batch;
                 note!(self, "h{host} INSTALLS #{} {}", installed.height, trace::batch(batch));
@@ -311,9 +326,10 @@ impl World {
                 let block = self.machines[at].process().store.block(height);
                 return Ok(block.map(|block| Input::Signers { signature, signers: block.signers }));
             }
-            Action::Replay { job, input, .. } => {
-                let takes = up_to(REPLAY_TAKES, &mut self.dice);
-                self.post(at, takes, Input::Replayed { job, bugs: Some(sandbox::replay(&input)) });
+            Action::Replay { job, module, input } => {
+                let (takes, bugs) = (up_to(REPLAY_TAKES, &mut self.dice), sandbox::replay(&input));
+                let chore = Chore::Replayed { job, build: sandbox::build_of(module), bugs };
+                self.chore(at, self.now + takes, chore);
             }
             Action::LoadModule { module, .. } => {
                 return Ok(Some(Input::Module { digest: module.digest, loaded: true }));
@@ -348,6 +364,9 @@ impl World {
 
     pub(crate) fn transmit(&mut self, at: usize, to: &[HostId], bytes: &[u8]) {
         let Some(message) = decode::<Message>(bytes).map(Rc::new) else { return };
+        if let Message::Committee(committee::Message::Confirm { list, .. }) = &*message {
+            self.judge.on_proposed(list);
+        }
         let Machine { host: from, key_changes, datacenter, .. } = self.machines[at];
         for &peer in to {
             let Some(&(home, twin)) = self.homes.get(peer.0 as usize) else { continue };
@@ -387,9 +406,10 @@ impl World {
     fn start_flush(&mut self, at: usize) {
         let (now, process) = (self.now, self.machines[at].process());
         if process.flushing.is_none() && process.flush_at.take_if(|due| *due <= now).is_some() {
-            let (syncs, height) =
-                (std::mem::take(&mut process.syncs), process.protocol.host().chain().height());
-            process.flushing = Some((process.store.flush(), syncs, height));
+            let (syncs, cx) =
+                (std::mem::take(&mut process.syncs), process.protocol.host().context());
+            process.flushing =
+                Some((process.store.flush(), syncs, (cx.chain.height(), cx.sequence())));
             let takes = up_to(self.machines[at].sync_takes, &mut self.dice);
             self.chore(at, now + takes, Chore::EndFlush);
         }
@@ -397,7 +417,8 @@ impl World {
 
     fn end_flush(&mut self, at: usize) -> Verdict {
         let (host, process) = (self.machines[at].host, self.machines[at].process());
-        let (flush, syncs, height) = process.flushing.take().expect("each start has one end");
+        let (flush, syncs, (height, sequence)) =
+            process.flushing.take().expect("each start has one end");
         // Sooner or later the kernel writes back what nobody asked it to sync.
         let sync = syncs > 0 || self.dice.random_ratio(1, 3);
         let Ok(flushed) = flush.run(sync) else {
@@ -409,7 +430,7 @@ impl World {
         process.store.on_flushed(flushed);
         if sync {
             note!(self, "h{host} has synced");
-            self.judge.on_synced(host, height);
+            self.judge.on_synced(host, height, sequence);
         } else {
             self.flush_by(at, self.now + ms(LAZY_WRITE_MS.end));
         }

@@ -2,7 +2,7 @@
 
 use cordon_host::committee::{self, Note};
 use cordon_host::{Message, Record, gossip};
-use cordon_ledger::{Batch, Entry, Phase, Round};
+use cordon_ledger::{Batch, Confirmation, Entry, Phase, Round, Signature};
 
 use crate::sandbox;
 
@@ -33,6 +33,14 @@ pub(crate) fn batch(batch: &Batch) -> String {
     list(batch.entries().iter().map(entry))
 }
 
+pub(crate) fn signatures(all: &[Signature]) -> String {
+    list(all.iter().map(|&signature| entry(&Entry::Signature(signature))))
+}
+
+fn confirmation(of: &Confirmation) -> String {
+    format!("{} at #{} {}", of.sequence, of.height, signatures(&of.signatures))
+}
+
 pub(crate) fn vote(round: Round, phase: Phase, of: Option<&Batch>) -> String {
     format!("r{round} {phase:?} {}", of.map_or("nil".to_owned(), batch))
 }
@@ -48,14 +56,16 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Committee(Polka { height, polka }) => {
             format!("Polka #{height} r{} {}", polka.round, batch(&polka.batch))
         }
-        Message::Committee(Ticket { height, round, ticket }) => {
-            format!("Ticket #{height} r{round} {:016x}", ticket.number().unwrap_or(u64::MAX))
+        Message::Committee(Confirm { list, .. }) => format!("Confirm {}", confirmation(list)),
+        Message::Committee(Countersign { digest, .. }) => format!("Countersign {digest:?}"),
+        Message::Gossip(gossip::Message::Certificate(certificate)) => {
+            format!("Certificate {}", confirmation(&certificate.confirmation))
         }
         Message::Committee(WantProofs(all)) => {
             format!("WantProofs {}", list(all.iter().map(entry)))
         }
         Message::Committee(Proof(proved, _)) => format!("Proof {}", entry(proved)),
-        Message::Committee(Beat { height, motions }) => {
+        Message::Committee(Beat { height, motions, .. }) => {
             format!("Beat #{height} {}", list(motions.iter().map(|motion| entry(&motion.0))))
         }
         Message::Committee(Accuse(proof)) => format!("Accuse seat {}", proof.seat),
@@ -69,7 +79,7 @@ pub(crate) fn message(message: &Message) -> String {
             format!("{name} bug {}", sandbox::number(other.signature()))
         }
         Message::Vouch(cordon_host::vouch::Message::Voucher(voucher)) => {
-            format!("Voucher for epoch {} at {:?}", voucher.epoch, voucher.heights)
+            format!("Voucher for epoch {} at {:?}", voucher.epoch, voucher.progress)
         }
         Message::Roll { .. } => "Roll".to_owned(),
         Message::Present { presence, .. } => format!("{presence:?}"),
@@ -94,6 +104,7 @@ pub(crate) fn record(record: &Record) -> String {
         Record::Case(height, case) => {
             format!("#{height} case of bug {}", sandbox::number(case.signature))
         }
+        Record::Certificate(it) => format!("certificate {}", confirmation(&it.confirmation)),
         Record::Catch(_) => "its catch".to_owned(),
         other => format!("{other:?}"),
     }

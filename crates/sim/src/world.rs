@@ -6,7 +6,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use cordon_host::{Catch, Host, Input, LoggedBlock, Ticket};
-use cordon_ledger::{BuildId, Case, Chain, Height, HostId, Roster, Time, Verifier, encode};
+use cordon_ledger::{
+    BuildId, Case, Chain, Height, HostId, Roster, Signature, Standing, Time, Verifier, encode,
+};
 use rand::{RngExt, SeedableRng};
 
 use crate::cabal::Cabal;
@@ -216,8 +218,11 @@ impl World {
         honest.filter_map(|h| self.host(h)).all(|h| h.is_ready() && h.chain().height() >= height)
     }
 
+    /// Whether the log has the bug, on any build.
     pub fn is_certified(&self, bug: u32) -> bool {
-        self.judge.certified.contains_key(&sandbox::signature(bug))
+        let on = |build| Signature { build: BuildId(build), ..sandbox::signature(bug) };
+        let active = sandbox::active_signature(self.chain(), bug).build;
+        (0..=active.0).any(|build| self.judge.certified.contains_key(&on(build)))
     }
 
     /// When the first honest host installed the bug's signature.
@@ -225,9 +230,42 @@ impl World {
         self.judge.certified.get(&sandbox::signature(bug)).copied()
     }
 
-    /// Whether the log has every catch whose detector was told that it was safe.
+    fn enforced_at(&self, bug: u32) -> impl Iterator<Item = Time> {
+        let by_host = self.judge.confirmations.enforced.get(&sandbox::signature(bug));
+        by_host.into_iter().flat_map(|by_host| by_host.values().copied())
+    }
+
+    /// When the first honest host enforced the bug's signature, in the log or not.
+    pub fn confirmed_at(&self, bug: u32) -> Option<Time> {
+        self.enforced_at(bug).min()
+    }
+
+    /// When the latest honest host to do so began to enforce it.
+    pub fn last_enforced_at(&self, bug: u32) -> Option<Time> {
+        self.enforced_at(bug).max()
+    }
+
+    /// Whether the host is running, and blocks the bug on the build that it guards with.
+    pub fn enforces(&self, host: HostId, bug: u32) -> bool {
+        self.host(host).map(Host::context).is_some_and(|cx| {
+            let signature = sandbox::active_signature(cx.chain, bug);
+            cx.is_confirmed(signature)
+                || matches!(cx.chain.standing(signature), Standing::Enforced(_))
+        })
+    }
+
+    /// Whether every honest host that is running does.
+    pub fn all_enforce(&self, bug: u32) -> bool {
+        let running = |&host: &HostId| self.is_honest(host) && self.host(host).is_some();
+        self.chain().fleet().hosts().filter(running).all(|host| self.enforces(host, bug))
+    }
+
+    /// Whether the log has every catch whose detector was told that it was safe, and every signature
+    /// that any honest host has enforced.
     pub fn owes_nothing(&self) -> bool {
-        self.judge.owed.iter().all(|&(_, bug)| self.is_certified(bug))
+        let enforced = self.judge.confirmations.enforced.keys();
+        let caught = self.judge.owed.iter().map(|&(_, bug)| bug);
+        caught.chain(enforced.map(|&it| sandbox::number(it))).all(|bug| self.is_certified(bug))
     }
 
     /// What the host would give to someone who asked.
@@ -350,6 +388,11 @@ impl World {
         self.network.weather = weather;
     }
 
+    /// Loses every ballot and polka until the weather changes, and nothing else.
+    pub fn stop_ordering(&mut self) {
+        self.set_weather(Weather { blind_spots: 1.0, ..Weather::default() });
+    }
+
     /// Loses all that `from` send to `to`, and nothing in the other direction.
     pub fn cut(&mut self, from: &[HostId], to: &[HostId]) {
         note!(self, "CUT from {from:?} to {to:?}");
@@ -371,10 +414,11 @@ impl World {
 
     /// The host's detector hands in a variant of the bug, if the host is ready for it.
     pub fn catch(&mut self, host: HostId, bug: u32) {
-        if self.is_ready(host) {
+        if let Some(state) = self.host(host).filter(|state| state.is_ready()) {
+            let build = sandbox::active_signature(state.chain(), bug).build;
             note!(self, "h{host} CATCHES bug {bug}");
             let input = sandbox::input(bug, self.dice.random());
-            let catch = Catch { build: BuildId(0), bugs: sandbox::replay(&input), input };
+            let catch = Catch { build, bugs: sandbox::replay(&input), input };
             let ticket = Ticket(u64::from(self.queue.serial) << 32 | u64::from(bug));
             self.post(self.home(host), Time::ZERO, Input::Caught { ticket, catch });
         }

@@ -55,7 +55,8 @@ fn block(height: u64) -> Record {
             certificate: Quorum::default(),
         },
         signers: Vec::new(),
-        enforced_at_us: 0,
+        logged_at_us: 0,
+        enforced_before_us: Vec::new(),
     })
 }
 

@@ -5,13 +5,11 @@ mod propose;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{
-    Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Ticket, Time,
-};
+use cordon_ledger::{Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time};
 
 use crate::batches::Batches;
 use crate::choice::Named;
-use crate::leaders::Leaders;
+use crate::leaders::leader;
 use crate::motions::Peers;
 use crate::pace::Pace;
 use crate::pool::Pool;
@@ -28,7 +26,8 @@ pub(crate) struct Agreement {
     rules: Rules,
     pace: Pace,
     named: Named,
-    leaders: Leaders,
+    /// Who leads the round that it is in.
+    leader: Option<Seat>,
     /// The last leader that it asked for the proofs of a proposal.
     asked: Option<(Round, Seat)>,
     batches: Batches,
@@ -44,7 +43,7 @@ pub(crate) struct Agreement {
     /// It may have forgotten a prevote of round 0, so it prevotes for nothing there. A second
     /// one could give the round two polkas, and lock correct members apart for good.
     pub abstains: bool,
-    /// Until then it proposes nothing, unless the others have begun.
+    /// Until then signatures alone do not make it propose, unless the others have begun.
     pub begins: Time,
     /// When it first voted, or saw that the others had begun.
     pub began: Option<Time>,
@@ -61,7 +60,7 @@ impl Agreement {
             rules: Rules::new(seats, me),
             pace: Pace::new(seats, cx.now),
             named: Named::default(),
-            leaders: Leaders::default(),
+            leader: None,
             asked: None,
             batches: Batches::default(),
             proposed: Vec::new(),
@@ -114,8 +113,8 @@ impl Agreement {
         self.rules.round()
     }
 
-    pub fn leads(&self, cx: Context) -> bool {
-        self.leaders.of(cx, self.round()) == Some(self.me)
+    pub fn leads(&self) -> bool {
+        self.leader == Some(self.me)
     }
 
     pub fn has_voted(&self) -> bool {
@@ -218,10 +217,6 @@ impl Agreement {
         self.rules.add_polka(round, head, &polka.prevotes);
     }
 
-    pub fn on_ticket(&mut self, cx: Context, seat: Seat, round: Round, ticket: Ticket) {
-        self.leaders.on_ticket(cx, self.round(), seat, round, ticket);
-    }
-
     /// The oldest unsealed vote is on the disk. This is the only place where a vote is sealed.
     pub fn on_synced(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
         let Some(intent) = self.voice.unsynced.pop_front() else { return };
@@ -233,7 +228,6 @@ impl Agreement {
         self.count(cx, self.me, Cast { round, phase, head }, intent.batch.as_ref(), seal);
         out.extend(intent.batch.clone().map(|batch| Output::Voted(phase, batch)));
         self.voice.on_sealed(intent, seal);
-        self.leaders.draw(cx, self.me, key, round.next());
         self.broadcast(cx, head.is_some() && self.contested, out);
     }
 
@@ -244,9 +238,6 @@ impl Agreement {
         let height = cx.chain.height().next();
         if let Some(polka) = best.and_then(|(round, head)| self.polka(cx, round, head)) {
             out.push(Output::to_others(cx, Message::Polka { height, polka }));
-        }
-        if let Some((round, ticket)) = self.leaders.own() {
-            out.push(Output::to_others(cx, Message::Ticket { height, round, ticket }));
         }
         out.push(Output::to_others(cx, Message::Ballot(self.voice.speak(cx))));
     }
@@ -281,6 +272,7 @@ impl Agreement {
         }
         self.rules.advance_to(self.pace.round_of_plurality(cx));
         if self.pace.enter(cx, self.round()) {
+            self.leader = leader(cx.chain, self.round());
             self.proposed.clear();
             let has_polka = |head| self.rules.polkas().any(|polka| polka.1 == head);
             self.batches.enter(self.rules.round(), has_polka);

@@ -27,7 +27,7 @@ impl Agreement {
     /// Once, and only in the leader's own round, or traitors could keep starting the wait again.
     fn ask_leader(&mut self, cx: Context, pool: &mut Pool) {
         let round = self.round();
-        let leader = self.leaders.of(cx, round).filter(|&it| self.asked != Some((round, it)));
+        let leader = self.leader.filter(|&it| self.asked != Some((round, it)));
         let Some(leader) = leader else { return };
         if leader == self.me {
             self.asked = Some((round, leader));
@@ -46,7 +46,7 @@ impl Agreement {
         let follow =
             |head| self.batches.get(head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
         let settled = best.is_some_and(|(polka_round, _)| polka_round == round);
-        let (leader, deadline) = (self.leaders.of(cx, round), self.pace.leader_deadline(cx));
+        let (leader, deadline) = (self.leader, self.pace.leader_deadline(cx));
         if let Some(leader) = leader.filter(|&leader| leader != self.me && !settled) {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
                 Some((Some(head), _)) if self.is_censored(cx, head) => {}
@@ -63,8 +63,11 @@ impl Agreement {
         let entered = self.pace.entered();
         match best {
             Some((_, head)) => follow(head),
-            None if round == Round(0) && cx.now < self.begins && !self.pace.has_begun(cx) => {
-                Choice::Wait(self.begins)
+            None if round == Round(0)
+                && let Some(at) = pool.signatures_wait(cx, self.begins)
+                && !self.pace.has_begun(cx) =>
+            {
+                Choice::Wait(at)
             }
             None if round == Round(0) => choice::own(cx, pool),
             None if leader == Some(self.me) => {

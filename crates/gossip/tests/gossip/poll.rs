@@ -1,6 +1,6 @@
 //! Whom a host polls, and how often.
 
-use cordon_gossip::{Gossip, Message, Output, PUSH_TIME};
+use cordon_gossip::{Gossip, Message, Output};
 use cordon_ledger::{Context, Height, HostId, Time};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -8,20 +8,25 @@ use rand::rngs::StdRng;
 /// The datacenter that each of a minute's polls goes to, from a host in the first of twelve.
 fn polls(answers: fn(u8) -> bool, is_polled: bool) -> Vec<u8> {
     let chain = crate::chain(12, 300);
-    let at = |now| Context { chain: &chain, me: HostId(0), now };
+    let at = |now| Context {
+        chain: &chain,
+        me: HostId(0),
+        now,
+        confirmed: cordon_ledger::Confirmed::NONE,
+    };
     let (mut out, mut polled) = (Vec::new(), Vec::new());
-    let mut gossip = Gossip::new(at(Time::ZERO), PUSH_TIME, StdRng::seed_from_u64(1), &mut out);
+    let mut gossip = Gossip::new(at(Time::ZERO), StdRng::seed_from_u64(1), &mut out);
     for cx in (0..6000).map(|tick| at(Time::from_millis(10 * tick))) {
         gossip.on_tick(cx, &mut out);
         if is_polled {
-            gossip.on_message(cx, HostId(1), Message::Poll(Height(0)), &mut out);
+            gossip.on_message(cx, HostId(1), Message::Poll(Height(0), cx.sequence()), &mut out);
         }
         for output in std::mem::take(&mut out) {
-            let Output::Send(to, Message::Poll(_)) = output else { continue };
+            let Output::Send(to, Message::Poll(..)) = output else { continue };
             let datacenter = chain.fleet().datacenter_of(to[0]).unwrap();
             polled.push(datacenter);
             if answers(datacenter) {
-                gossip.on_message(cx, to[0], Message::Have(Height(0)), &mut out);
+                gossip.on_message(cx, to[0], Message::Have(Height(0), cx.sequence()), &mut out);
             }
         }
     }

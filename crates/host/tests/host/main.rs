@@ -5,7 +5,6 @@ mod handover;
 mod health;
 mod hostile;
 mod paging;
-mod patience;
 mod rank;
 mod recall;
 mod roll;
@@ -118,14 +117,15 @@ fn let_it_ask(host: &mut Host, now: &mut Time) -> (HostId, u64) {
 
 /// The first seats of `chain`'s committee give their word for these heights.
 fn voucher(chain: &Chain, nonce: u64, heights: [u64; 3]) -> Voucher {
-    let (committee, heights) = (chain.committee(), heights.map(Height).to_vec());
+    let (committee, heights) =
+        (chain.committee(), heights.map(|height| (Height(height), 0)).to_vec());
     let seal = |(host, &height)| {
         let word = vouch::word(chain, height, vouch::callers(&[nonce]));
         term_key(committee.epoch(), host).seal(chain.fleet().id(), &word)
     };
     let seals = committee.seats().zip(committee.hosts().zip(&heights).map(seal));
     let words = committee.gather(seals).unwrap();
-    Voucher { epoch: committee.epoch(), nonces: vec![nonce], heights, words }
+    Voucher { epoch: committee.epoch(), nonces: vec![nonce], progress: heights, words }
 }
 
 fn vouching(from: HostId, message: vouch::Message) -> Input {
@@ -139,7 +139,7 @@ fn setup(me: HostId, epoch: Epoch) -> Setup {
         term_keys: vec![(epoch, term_key(epoch, me))],
         high_water: Height(0),
         restarted: false,
-        push_time: gossip::PUSH_TIME,
+        limits: Default::default(),
         seed: [0; 32],
     }
 }

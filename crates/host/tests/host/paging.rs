@@ -48,9 +48,12 @@ fn catch_up(serve: impl Fn(Time, HostId, usize) -> Option<(Time, usize)>) -> Tim
             let Action::Send { to, message: Message::Gossip(message) } = action else { continue };
             for from in to {
                 let answer = match message {
-                    gossip::Message::Poll(_) => {
+                    gossip::Message::Poll(..) => {
                         let delay = if is_near(from) { Time::ZERO } else { ROUND_TRIP };
-                        Some((delay, gossip::Message::Have(Height(BLOCKS as u64))))
+                        Some((
+                            delay,
+                            gossip::Message::Have(Height(BLOCKS as u64), Default::default()),
+                        ))
                     }
                     gossip::Message::Pull { first } if first.0 <= BLOCKS as u64 => {
                         serve(now, from, pulls.next().unwrap()).map(|(delay, length)| {

@@ -21,11 +21,17 @@ fn the_member_in_between_can_neither_reuse_a_voucher_nor_change_it() {
     let lies: [fn(u64) -> Voucher; 5] = [
         |nonce| voucher(&genesis(), !nonce, [0; 3]),
         |nonce| Voucher { nonces: vec![nonce], ..voucher(&genesis(), !nonce, [0; 3]) },
-        |nonce| Voucher { heights: vec![Height(0); 3], ..voucher(&genesis(), nonce, [0, 0, 1]) },
-        |nonce| Voucher { heights: vec![Height(0); 2], ..voucher(&genesis(), nonce, [0, 0, 1]) },
+        |nonce| Voucher {
+            progress: vec![(Height(0), 0); 3],
+            ..voucher(&genesis(), nonce, [0, 0, 1])
+        },
+        |nonce| Voucher {
+            progress: vec![(Height(0), 0); 2],
+            ..voucher(&genesis(), nonce, [0, 0, 1])
+        },
         |nonce| {
             let mut short = voucher(&genesis(), nonce, [0; 3]);
-            (short.words.signers, _, _) = (0b11, short.words.seals.pop(), short.heights.pop());
+            (short.words.signers, _, _) = (0b11, short.words.seals.pop(), short.progress.pop());
             short
         },
     ];
@@ -64,16 +70,16 @@ fn callers_share_a_round_and_a_traitors_height_is_left_out_of_it() {
         let [(_, Call(callers))] = calls[..] else { panic!("{calls:?}") };
         let mut answers = Vec::new();
         for (from, height) in [(traitor, Height(99)), (third, Height(0)), (fourth, Height(0))] {
-            let word = vouch::word(&chain, height, callers);
+            let word = vouch::word(&chain, (height, 0), callers);
             let seal = term_key(Epoch(0), from).seal(chain.fleet().id(), &word);
             answers.extend(said(step(
                 &mut host,
                 now,
-                vouching(from, Word { callers, height, seal }),
+                vouching(from, Word { callers, progress: (height, 0), seal }),
             )));
         }
         let [(to, vouch::Message::Voucher(voucher))] = &answers[..] else { panic!("{answers:?}") };
-        assert_eq!((&to[..], &voucher.heights[..]), (served, &[Height(0); 3][..]));
+        assert_eq!((&to[..], &voucher.progress[..]), (served, &[(Height(0), 0); 3][..]));
         calls = said(step(&mut host, now + Time::from_millis(100), Input::Tick));
     }
 }

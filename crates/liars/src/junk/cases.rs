@@ -7,7 +7,7 @@ use cordon_ledger::{Case, Epoch, HostId, Signature};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use crate::forge::{Gang, Slot};
+use crate::forge::{Gang, Slot, forge_certificate};
 use crate::{Sample, Scene};
 
 /// With f+1 reports this fits one datagram, which is the most harm for the liar's own effort.
@@ -86,7 +86,10 @@ impl Forge {
             let stranger = HostId(scene.kit.rng.random_range(0..chain.fleet().ids()));
             let overlay = scene.host.overlay();
             scene.lie([&overlay.children, overlay.near(), &[stranger]].concat(), forged);
-            let claim = gossip::Message::Have(chain.height().next());
+            let forged = forge_certificate(scene.host, &mut scene.kit.rng);
+            scene.lie([&overlay.children, overlay.near(), &[stranger]].concat(), forged);
+            let sequence = scene.host.context().sequence().next();
+            let claim = gossip::Message::Have(chain.height().next(), sequence);
             scene.send(vec![stranger], Message::Gossip(claim));
         } else if self.junk.kind == JunkKind::Poison || scene.kit.rng.random_ratio(1, 4) {
             // An offer uses up the marshal's turn for this bug, and a handoff its sandbox.

@@ -14,7 +14,7 @@ use cordon_host::committee::{self, Ballot, Proof};
 use cordon_host::{Action, Input, Message, gossip};
 use cordon_ledger::{Entry, Height, HostId, Round, Statement, Time};
 
-use crate::forge::{Gang, Slot};
+use crate::forge::{Gang, Slot, forge_certificate};
 use crate::{Part, Sample, Scene};
 use ambush::Ambush;
 use straddle::Straddle;
@@ -93,11 +93,14 @@ impl Traitor {
             key.as_ref().map(|key| key.seal(chain.fleet().id(), &motion)).map(|seal| (entry, seal))
         };
         let motions = victim.into_iter().chain([Entry::Draw { epoch, draw }]);
-        committee::Message::Beat { height, motions: motions.filter_map(seal).collect() }
+        let sequence = scene.host.context().sequence();
+        committee::Message::Beat { height, sequence, motions: motions.filter_map(seal).collect() }
     }
 
     fn say_to_members(&mut self, scene: &mut Scene, to: Vec<HostId>, message: committee::Message) {
-        use committee::Message::{Accuse, Ballot, Beat, Polka, Proof, WantProofs};
+        use committee::Message::{
+            Accuse, Ballot, Beat, Confirm, Countersign, Polka, Proof, WantProofs,
+        };
         let newest = || scene.kit.plot.tip(scene.chain(), Outbreak::Newest).map(Entry::Signature);
         let message = match message {
             Beat { .. } | WantProofs(_) | Proof(..) if self.straddle.is_some() => message,
@@ -105,7 +108,11 @@ impl Traitor {
             _ if self.straddle.is_some() => return,
             Ballot(ballot) => return self.on_own_ballot(scene, &ballot),
             Beat { height, .. } if self.treason == Treason::Fake => Self::false_beat(scene, height),
-            Beat { height, .. } => Beat { height, motions: Vec::new() },
+            Beat { height, sequence, .. } => Beat { height, sequence, motions: Vec::new() },
+            // A slow traitor's seal comes too late to be of use, and the others keep theirs.
+            Confirm { .. } | Countersign { .. } if self.treason != Treason::Slow => {
+                return scene.count_lie();
+            }
             // These would give away the honest votes of the host inside, or a fellow traitor.
             Polka { .. } | Accuse(_) => return,
             Proof(entry, _)
@@ -161,7 +168,9 @@ impl Part for Traitor {
             _ if self.treason == Treason::Stall => scene.send(to, message),
             Message::Committee(message) => self.say_to_members(scene, to, message),
             // It seeds no datacenter, and keeps to itself a certificate that only it could make.
-            Message::Gossip(gossip::Message::Blocks { .. }) if self.treason != Treason::Slow => {
+            Message::Gossip(gossip::Message::Blocks { .. } | gossip::Message::Certificate(_))
+                if self.treason != Treason::Slow =>
+            {
                 scene.count_lie();
             }
             message => self.pass_on(scene, to, message),
@@ -179,7 +188,11 @@ impl Part for Traitor {
             let theirs = fellows.iter().flat_map(|&host| scene.kit.plot.term_keys(host));
             let keys: Vec<_> = scene.voting_key().into_iter().chain(theirs).collect();
             let forged = Slot::next(chain).forge(chain, &keys, &mut scene.kit.rng);
-            scene.lie([&correct[..], &scene.host.overlay().seeds].concat(), forged);
+            let to = [&correct[..], &scene.host.overlay().seeds].concat();
+            let certificate = forge_certificate(scene.host, &mut scene.kit.rng);
+            // The first forgery has it shunned, so it sends one kind or the other.
+            let even = chain.committee().seat_of(scene.me()).is_some_and(|seat| seat.0 % 2 == 0);
+            scene.lie(to, if even { forged } else { certificate });
         }
     }
 

@@ -2,7 +2,7 @@
 //! hand one to each leader in turn, which proposes it in good faith.
 
 use cordon_host::committee::{self, Ballot};
-use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round};
+use cordon_ledger::{Batch, Entry, HostId, Phase, Round};
 
 use crate::{World, sandbox};
 
@@ -17,7 +17,7 @@ impl World {
         if spent >= self.cabal.tactics.baits || round != Round(spent) {
             return;
         }
-        let [last, next] = [round, round.next()].map(|it| self.next_leader(height, it));
+        let [last, next] = [round, round.next()].map(|it| self.next_leader(it));
         let bug = self.release_bug(&[next]);
         // Round 2 takes what f+1 seats named in round 1. To split it, one member sees that of the first bug.
         let (first, shown) =
@@ -32,14 +32,8 @@ impl World {
         }
     }
 
-    /// Who leads from `round` on, if traitors draw no tickets. The cabal is lent the others' keys,
-    /// to know that sooner than it could.
-    fn next_leader(&self, height: Height, round: Round) -> HostId {
-        let (seated, round) = (self.chain().committee(), round.max(Round(3)));
-        if !committee::is_drawn(round) {
-            return seated.host_of(committee::leader_by_turn(seated, height, round));
-        }
-        let number = |&host: &HostId| self.ticket(host, round).number();
-        seated.hosts().filter(|&host| !self.judge.lies(host)).min_by_key(number).expect("2f+1 are")
+    /// Who leads the first round from `round` on that has a leader.
+    fn next_leader(&self, round: Round) -> HostId {
+        self.chain().committee().host_of(committee::leaders(self.chain(), round)[0])
     }
 }

@@ -1,6 +1,7 @@
 //! Messages that are almost right: small changes find more bugs than noise does (ByzzFuzz).
 
 use cordon_host::committee::{self, Ballot, Proof};
+use cordon_host::gossip::Message::{Have, Poll};
 use cordon_host::{Message, gossip, intake, vouch};
 use cordon_ledger::{
     Accept, Batch, Case, Digest, Entry, Height, HostId, Order, Phase, Quorum, Report, Round,
@@ -9,11 +10,9 @@ use cordon_ledger::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::FIRST_OWN_BUG;
 use crate::seals::{KeyName, key};
 use crate::{World, sandbox};
-
-/// True bugs that only the cabal knows.
-const FIRST_OWN_BUG: u32 = 500_000;
 
 impl World {
     pub(super) fn mutate(&mut self, liar: HostId, mut message: Message) -> Vec<u8> {
@@ -26,23 +25,28 @@ impl World {
             Message::Committee(committee::Message::Ballot(ballot)) => {
                 message = self.mutate_ballot(liar, ballot);
             }
-            Message::Committee(committee::Message::Beat { height, .. })
-            | Message::Gossip(gossip::Message::Have(height) | gossip::Message::Poll(height))
-            | Message::Gossip(gossip::Message::Pull { first: height })
+            Message::Committee(committee::Message::Beat { height, sequence, .. })
+            | Message::Gossip(Have(height, sequence) | Poll(height, sequence)) => {
+                (*height, sequence.number) = (other_height, other_height.0)
+            }
+            Message::Gossip(gossip::Message::Pull { first: height })
             | Message::Gossip(gossip::Message::Blocks { first: height, .. }) => {
                 *height = other_height
             }
             Message::Present { presence, .. } => {
-                presence.height = other_height;
+                (presence.height, presence.certificate) = (other_height, other_height.0);
                 (presence.ready, presence.lost) = (true, self.dice.random_ratio(1, 4));
                 presence.voting = self.dice.random_ratio(1, 4);
             }
-            Message::Vouch(vouch::Message::Word { callers, height, seal }) => {
-                let word = vouch::word(self.chain(), other_height, *callers);
+            Message::Vouch(vouch::Message::Word { callers, progress, seal }) => {
+                *progress = (other_height, other_height.0);
+                let word = vouch::word(self.chain(), *progress, *callers);
                 let key = self.term_key(liar, Height(top).next());
-                (*height, *seal) = (other_height, key.seal(self.chain().fleet().id(), &word));
+                *seal = key.seal(self.chain().fleet().id(), &word);
             }
-            Message::Vouch(vouch::Message::Voucher(voucher)) => voucher.heights.fill(other_height),
+            Message::Vouch(vouch::Message::Voucher(voucher)) => {
+                voucher.progress.fill((other_height, 0))
+            }
             Message::Intake(said @ intake::Message::Want(_)) => {
                 *said = intake::Message::Held(said.signature());
             }
@@ -183,7 +187,8 @@ impl World {
                 self.term_key(traitor, height.next()).seal(self.chain().fleet().id(), &statement);
             quorum.signers |= committee.seat_of(traitor).map_or(0, |seat| 1 << seat.0);
             quorum.seals.push(seal);
-            let beat = committee::Message::Beat { height, motions: vec![(entry.clone(), seal)] };
+            let (sequence, motions) = (Default::default(), vec![(entry.clone(), seal)]);
+            let beat = committee::Message::Beat { height, sequence, motions };
             self.say(traitor, &self.members(), &Message::Committee(beat));
         }
         (entry, Proof::Motion(quorum))

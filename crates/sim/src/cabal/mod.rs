@@ -3,12 +3,15 @@
 
 mod bait;
 mod cast;
+mod confirmations;
 mod lies;
 mod straddle;
 mod votes;
 
-use cordon_host::{Host, Message, Protocol, Setup, committee};
-use cordon_ledger::{HostId, encode};
+use std::collections::BTreeSet;
+
+use cordon_host::{Host, Message, Protocol, Setup, committee, gossip};
+use cordon_ledger::{HostId, Sequence, encode};
 use cordon_liars::{Liar, Plot, Role};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -17,6 +20,9 @@ use rustc_hash::FxHashSet;
 use crate::shell::Machine;
 use crate::trace::note;
 use crate::{Dice, World};
+
+/// True bugs that only the cabal knows are numbered from here.
+const FIRST_OWN_BUG: u32 = 500_000;
 
 /// How often the cabal does each thing, from 0 to 1.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,9 +37,11 @@ pub struct Tactics {
     pub revelation: f64,
     /// Sends a certificate, a case, a motion or an order that is not quite what it must be.
     pub forgery: f64,
+    /// Spends true bugs to make members' lists differ, and races them with certificates of its own.
+    pub rivalry: f64,
     /// How many true bugs it spends as bait for the leaders of one height.
     pub baits: u32,
-    /// Whether it spends true bugs on every round, and keeps back its honest votes.
+    /// Whether it spends true bugs on every round, and keeps back its honest votes and seals.
     pub straddles: bool,
 }
 
@@ -46,6 +54,7 @@ impl Tactics {
             flattery: rate(),
             revelation: rate(),
             forgery: rate() * 0.3,
+            rivalry: rate() * 0.2,
             ..Self::default()
         }
     }
@@ -62,6 +71,10 @@ pub(crate) struct Cabal {
     /// How many of its own true bugs it has spent.
     released: u32,
     straddle: straddle::Straddle,
+    /// The members who have had a fresh bug during each certificate.
+    fed: BTreeSet<(Sequence, HostId)>,
+    /// The last certificate with which it raced the correct members.
+    raced: Sequence,
 }
 
 impl Cabal {
@@ -119,11 +132,15 @@ impl World {
 
     /// Sends what a liar's honest code wants sent, or something like it.
     pub(crate) fn distort(&mut self, at: usize, to: &[HostId], message: Message) {
-        use committee::Message::{Ballot, Polka, Ticket};
-        let Tactics { silence, mutation, straddles, .. } = self.cabal.tactics;
-        if straddles
-            && matches!(message, Message::Committee(Ballot(_) | Polka { .. } | Ticket { .. }))
-        {
+        use committee::Message::{Ballot, Confirm, Countersign, Polka};
+        let Tactics { silence, mutation, straddles, rivalry, .. } = self.cabal.tactics;
+        let is_withheld = match message {
+            Message::Committee(Ballot(_) | Polka { .. }) => straddles,
+            Message::Committee(Confirm { .. } | Countersign { .. })
+            | Message::Gossip(gossip::Message::Certificate(_)) => straddles || rivalry > 0.0,
+            _ => false,
+        };
+        if is_withheld {
             return;
         }
         let mut to = to.to_vec();
@@ -144,9 +161,27 @@ impl World {
         self.transmit(self.home(liar), to, &encode(message));
     }
 
-    /// A correct member has just sealed a vote.
+    /// A correct member has just sealed a vote or a list.
     pub(crate) fn conspire(&mut self, at: usize, message: &Message) {
-        let Message::Committee(committee::Message::Ballot(ballot)) = message else { return };
+        let Tactics { rivalry, forgery, .. } = self.cabal.tactics;
+        match message {
+            Message::Committee(committee::Message::Ballot(ballot)) => self.on_vote(at, ballot),
+            Message::Committee(committee::Message::Confirm { list, .. }) => {
+                if self.chance(rivalry) {
+                    self.rival(self.machines[at].host, list);
+                }
+                if self.chance(forgery * 4.0 / f64::from(self.plan.seats)) {
+                    self.forge_certificate();
+                }
+            }
+            Message::Committee(committee::Message::Countersign { digest, .. }) if rivalry > 0.0 => {
+                self.race(*digest)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_vote(&mut self, at: usize, ballot: &committee::Ballot) {
         self.bait(ballot);
         self.straddle(ballot);
         let Tactics { flattery, revelation, forgery, .. } = self.cabal.tactics;

@@ -2,21 +2,11 @@
 //! Whatever count of prevotes a rule asks for, some members then have it and others do not. That
 //! splits every round which no correct member leads, and takes no fine timing.
 
-use std::sync::LazyLock;
-
-use cordon_host::Message;
-use cordon_host::committee::{self, Ballot};
-use cordon_ledger::{Batch, Digest, Entry, Height, HostId, Phase, Round, Ticket};
+use cordon_host::committee::Ballot;
+use cordon_ledger::{Batch, Entry, Height, Phase, Round};
 use rand::seq::IndexedRandom;
 
-use crate::seals::{KeyName, key};
 use crate::{World, sandbox};
-
-/// Low enough to win nearly every lot, if it were not checked.
-static FALSE_TICKET: LazyLock<Ticket> = LazyLock::new(|| {
-    let draw = |n| Ticket::new(&key(KeyName::Operator), Digest::of("another lottery", &n));
-    (0..1000_u32).map(draw).min_by_key(Ticket::number).expect("there are some")
-});
 
 #[derive(Default)]
 pub(super) struct Straddle {
@@ -52,27 +42,10 @@ impl World {
         let cover: Vec<_> = theirs.chain(&straddle.spent).cloned().collect();
         straddle.through = (height, round);
         straddle.spent.extend(fresh.clone());
-        self.show_tickets(&traitors, height, round.next(), &correct);
         for (traitor, bug) in traitors.into_iter().zip(fresh.iter().cycle()) {
             let batch = Batch::select(cover.iter().chain([bug]));
             let prevote = self.ballot(traitor, height, &[(round, Phase::Prevote, batch)]);
             self.say(traitor, &few, &prevote);
-        }
-    }
-
-    /// To all, so that those who never get the winner's prevote wait for it. The traitor with the
-    /// highest has nothing to lose, and shows a false one.
-    fn show_tickets(&mut self, traitors: &[HostId], height: Height, round: Round, to: &[HostId]) {
-        if !committee::is_drawn(round) {
-            return;
-        }
-        let mut tickets: Vec<_> = traitors.iter().map(|&it| (it, self.ticket(it, round))).collect();
-        if let Some(highest) = tickets.iter_mut().max_by_key(|(_, ticket)| ticket.number()) {
-            highest.1 = *FALSE_TICKET;
-        }
-        for (traitor, ticket) in tickets {
-            let message = committee::Message::Ticket { height, round, ticket };
-            self.say(traitor, to, &Message::Committee(message));
         }
     }
 }

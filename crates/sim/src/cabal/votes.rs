@@ -4,7 +4,7 @@ use cordon_host::committee::{self, Ballot, Polka, Vote};
 use cordon_host::{Message, gossip};
 use cordon_ledger::{
     Batch, Block, Digest, Entry, Epoch, Height, HostId, Phase, Quorum, Round, Seal, Seat,
-    SecretKey, Statement, Ticket,
+    SecretKey, Statement,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -27,13 +27,6 @@ impl World {
         let public = committee.members().iter().find(|m| m.host == host).map(|m| m.key);
         let mut keys = (0..=committee.epoch().0).rev().map(|e| key(KeyName::Term(host, Epoch(e))));
         keys.find(|key| Some(key.public()) == public).unwrap_or(key(KeyName::Term(host, Epoch(0))))
-    }
-
-    /// The ticket of a member, for the next height.
-    pub(super) fn ticket(&self, host: HostId, round: Round) -> Ticket {
-        let chain = self.chain();
-        let seat = chain.committee().seat_of(host).expect("it is a member");
-        Ticket::new(&self.term_key(host, chain.height().next()), chain.lottery(round, seat))
     }
 
     fn seal_vote(&mut self, host: HostId, height: Height, (round, phase, batch): &Step) -> Seal {

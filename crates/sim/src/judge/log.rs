@@ -13,6 +13,7 @@ impl Judge {
         let (height, saved, open) = (chain.height(), self.saved, self.open_handovers.clone());
         let after = self.log.get(height.0 as usize);
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
+        self.watched(host).must_have = self.saved_certificate;
         let watched = self.watched(host);
         (watched.height, watched.must_reach, watched.may_finish) = (height, saved, open);
         watched.answers.clear();
@@ -47,6 +48,7 @@ impl Judge {
         if !self.lies(host) {
             for signature in batch.entries().iter().filter_map(Entry::signature) {
                 self.certified.entry(signature).or_insert(now);
+                self.confirmations.on_enforced(now, host, signature);
             }
         }
         if known.is_none() { self.extend(now, new) } else { Ok(()) }
@@ -81,6 +83,9 @@ impl Judge {
             };
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
             self.note_unseated(entry);
+            if matches!(new.block.batch.order(), Some(Order::Leave(_) | Order::Update { .. })) {
+                self.confirmations.included_from = None;
+            }
         }
         let run = self.chain.certify(std::slice::from_ref(&new.block));
         let run = run.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)));

@@ -3,6 +3,7 @@
 //! The judge counts its own quorums and keeps its own record of who sealed what. It asks the code
 //! under test only what an entry does to the roster and the committee, and checks that too.
 
+mod confirmations;
 mod log;
 mod votes;
 
@@ -11,9 +12,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use cordon_ledger::{
-    BugId, BuildId, Chain, Committee, Height, HostId, Installed, Signature, SignedOrder, Time,
+    BugId, BuildId, Chain, Committee, Height, HostId, Installed, Sequence, Signature, SignedOrder,
+    Time,
 };
 
+use confirmations::{Confirmations, Evidence};
 pub(crate) use votes::Tally;
 use votes::Voter;
 
@@ -21,12 +24,14 @@ use votes::Voter;
 pub enum Promise {
     /// No two certificates for one height can be put together, and every log is one gap-free log.
     OneLog,
-    /// What is installed has the precommits of 2f+1 distinct members of its own epoch.
+    /// What is installed has the precommits of 2f+1 distinct members of its own epoch, and what is
+    /// enforced sooner has their confirmations, from after any revocation.
     Certified,
-    /// A correct member votes only for what it has replayed and f+1 ordinary hosts have reported.
+    /// A correct member votes for and confirms only what it has replayed and f+1 ordinary hosts have reported.
     /// So no fake is installed, and no order that the operator did not give.
     Verified,
-    /// A correct member's vote is on its disk before it is sealed.
+    /// A correct member's vote is on its disk before it is sealed, and so is the case for what it
+    /// confirms. No certificate drops a signature that an earlier one had.
     Durable,
     /// A correct member votes once a step, precommits only on a polka, and keeps its lock.
     Consistent,
@@ -82,6 +87,10 @@ struct Watched {
     synced: Height,
     /// What had been saved when it last started.
     must_reach: Height,
+    must_have: Sequence,
+    /// The newest certificate on its disk.
+    certificate: Sequence,
+    evidence: Evidence,
     /// The handovers that were open then.
     may_finish: BTreeSet<Height>,
     /// How often each host has answered its roll call since, and the shortest log that it showed.
@@ -97,6 +106,9 @@ pub(crate) struct Judge {
     pub chain: Chain,
     pub log: Vec<Logged>,
     pub certified: BTreeMap<Signature, Time>,
+    pub confirmations: Confirmations,
+    /// The newest certificate that has been on the disks of 2f+1 members.
+    saved_certificate: Sequence,
     /// The bugs whose detectors were told that their catch was safe.
     pub owed: BTreeSet<(HostId, u32)>,
     pub orders: Vec<SignedOrder>,
@@ -124,6 +136,8 @@ impl Judge {
             chain,
             log: Vec::new(),
             certified: BTreeMap::new(),
+            confirmations: Confirmations::new(),
+            saved_certificate: Sequence::default(),
             owed: BTreeSet::new(),
             orders: Vec::new(),
             tallies: vec![Tally::default()],
@@ -175,8 +189,8 @@ impl Judge {
         members.filter(|&member| self.lies(member) || test(member)).count() > 2 * self.f()
     }
 
-    pub fn on_replayed(&mut self, host: HostId, bugs: &[BugId]) {
-        let signatures = bugs.iter().map(|&bug| Signature { build: BuildId(0), bug });
+    pub fn on_replayed(&mut self, host: HostId, build: BuildId, bugs: &[BugId]) {
+        let signatures = bugs.iter().map(|&bug| Signature { build, bug });
         self.watched(host).replayed.extend(signatures);
     }
 
@@ -193,14 +207,26 @@ impl Judge {
 
     pub fn on_disk_lost(&mut self, host: HostId) {
         self.excuse(host);
+        self.confirmations.included_from = None;
         let watched = self.watched(host);
         watched.has_lost_a_disk = true;
+        (watched.evidence, watched.certificate) = Default::default();
         let held = std::mem::take(&mut watched.synced);
         watched.forgot_through = watched.forgot_through.max(held).max(watched.voter.forget());
     }
 
-    pub fn on_synced(&mut self, host: HostId, height: Height) {
-        self.watched(host).synced = height;
+    pub fn on_synced(&mut self, host: HostId, height: Height, certificate: Sequence) {
+        let watched = self.watched(host);
+        (watched.synced, watched.certificate) = (height, certificate);
+        let has_it = |member: HostId| {
+            self.hosts.get(member.0 as usize).is_some_and(|it| it.certificate >= certificate)
+        };
+        if certificate > self.saved_certificate
+            && certificate.number > 0
+            && self.could_be_quorum(height.next(), has_it)
+        {
+            self.saved_certificate = certificate;
+        }
         if height > self.saved && self.is_on_a_quorum(height) {
             self.saved = height;
         }
@@ -229,8 +255,13 @@ impl Judge {
             && self.committee(height).others(host).filter(lacks).count() >= 2 * self.f()
     }
 
-    pub fn on_ready(&mut self, host: HostId, height: Height) -> Verdict {
-        let Watched { lies, must_reach, .. } = *self.watched(host);
+    pub fn on_ready(&mut self, host: HostId, height: Height, certificate: Sequence) -> Verdict {
+        let Watched { lies, must_reach, must_have, .. } = *self.watched(host);
+        Promise::CaughtUp.holds(lies || certificate >= must_have, || {
+            format!(
+                "h{host} is ready with {certificate}, and {must_have} was saved before it started"
+            )
+        })?;
         Promise::CaughtUp.holds(lies || height >= must_reach, || {
             format!("h{host} is ready at #{height}, and #{must_reach} was saved before it started")
         })

@@ -28,7 +28,7 @@ pub(super) struct Voter {
     sealed: BTreeMap<(Height, Round, Phase), Option<Batch>>,
     /// The record in which it wrote each vote.
     written: BTreeMap<(Height, Step), Vec<u8>>,
-    backed: BTreeSet<(Height, Signature)>,
+    pub backed: BTreeSet<(Height, Signature)>,
     pub motions: BTreeSet<Entry>,
 }
 
@@ -50,7 +50,7 @@ impl Judge {
             Note::Lock(polka) => (polka.round, Phase::Precommit, Some(polka.batch.clone())),
             Note::Proof(_, Proof::Case(case)) if self.is_backed(*height, case) => {
                 self.watched(host).voter.backed.insert((*height, case.signature));
-                return;
+                return self.on_save_case(host, record);
             }
             Note::Proof(..) => return,
         };
@@ -72,7 +72,7 @@ impl Judge {
         sound.map(|report| report.host).collect::<BTreeSet<_>>().len() > self.f()
     }
 
-    /// Returns whether the message holds a vote that had not been seen before.
+    /// Returns whether the message holds a vote or a confirmation that had not been seen before.
     pub fn on_send(
         &mut self,
         host: HostId,
@@ -89,7 +89,7 @@ impl Judge {
                 self.watched(host).voter.motions.extend(entries);
                 Ok(false)
             }
-            _ => Ok(false),
+            _ => self.on_confirmation(host, message, disk),
         }
     }
 

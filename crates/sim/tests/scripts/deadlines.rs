@@ -1,17 +1,22 @@
 //! In virtual time, so that a slow machine cannot fail them.
 
-use cordon_sim::pressure::{
-    TRAITORS, Traitors, baited, bugs_at_once, spaced_stream, straddled, stream,
-};
+use cordon_sim::pressure::{Run, TRAITORS, Traitors, Trouble, baited, bugs_at_once, stream};
 use rayon::prelude::*;
 
 use super::*;
 
+/// Blocks begin 200 ms apart, and a host checks ten certificates a second.
+fn is_paced(run: &Run) {
+    let lasted_ms = run.lasted.as_millis() as u64;
+    assert!(run.blocks as u64 <= 1 + lasted_ms / 200, "{} blocks in {lasted_ms} ms", run.blocks);
+    assert!(run.certificates <= 2 + lasted_ms / 100, "{} certificates", run.certificates);
+}
+
 #[test]
-fn twenty_bugs_at_once_are_confirmed_in_a_second_under_ten_bad_leaders() -> Verdict {
+fn twenty_bugs_at_once_are_in_the_log_in_a_second_under_ten_bad_leaders() -> Verdict {
     TRAITORS.into_par_iter().try_for_each(|traitors| {
-        let worst = bugs_at_once(traitors, 20, 1)?;
-        assert!(worst.confirmed <= ms(1000), "{traitors:?}: {worst:?}");
+        let worst = bugs_at_once(traitors, 20, 1)?.worst();
+        assert!(worst.ordered <= ms(1000), "{traitors:?}: {worst:?}");
         Ok(())
     })
 }
@@ -19,8 +24,8 @@ fn twenty_bugs_at_once_are_confirmed_in_a_second_under_ten_bad_leaders() -> Verd
 #[test]
 fn two_bugs_a_second_from_ten_bad_leaders_delay_no_catch_past_a_second() -> Verdict {
     TRAITORS.into_par_iter().try_for_each(|traitors| {
-        let worst = stream(traitors, 2, ms(10_000), 1)?;
-        assert!(worst.confirmed <= ms(1000), "{traitors:?}: {worst:?}");
+        let worst = stream(traitors, Trouble::Stream(2), ms(10_000), 1)?.worst();
+        assert!(worst.ordered <= ms(1000), "{traitors:?}: {worst:?}");
         Ok(())
     })
 }
@@ -29,9 +34,9 @@ fn two_bugs_a_second_from_ten_bad_leaders_delay_no_catch_past_a_second() -> Verd
 fn spaced_blocks_do_not_make_a_case_wait_for_a_slow_height_and_then_a_gap() -> Verdict {
     (1..=8).into_par_iter().try_for_each(|seed| {
         let slow = Traitors::Lab(cordon_liars::Treason::Slow);
-        let worst = spaced_stream(slow, 20, ms(10_000), seed)?;
-        assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
-        assert!(worst.blocks <= 25, "they are still 450 ms apart: {worst:?}");
+        let run = stream(slow, Trouble::Stream(20), ms(10_000), seed)?;
+        assert!(run.worst().ordered <= ms(1000), "seed {seed}: {:?}", run.worst());
+        is_paced(&run);
         Ok(())
     })
 }
@@ -41,9 +46,9 @@ fn a_whole_gap_and_then_three_rounds_leave_a_tenth_of_the_second() -> Verdict {
     use cordon_liars::Treason::{Censor, Partial, Slow};
     [(Slow, 20), (Partial, 2), (Censor, 20)].into_par_iter().try_for_each(|(treason, per_s)| {
         (25..41).into_par_iter().try_for_each(|seed| {
-            let worst = spaced_stream(Traitors::Lab(treason), per_s, ms(10_000), seed)?;
-            assert!(worst.confirmed <= ms(900), "{treason:?}, seed {seed}: {worst:?}");
-            assert!(worst.blocks <= 25, "they are still 450 ms apart: {worst:?}");
+            let run = stream(Traitors::Lab(treason), Trouble::Stream(per_s), ms(10_000), seed)?;
+            assert!(run.worst().ordered <= ms(900), "{treason:?}, seed {seed}: {:?}", run.worst());
+            is_paced(&run);
             Ok(())
         })
     })
@@ -54,8 +59,8 @@ fn a_whole_gap_and_then_three_rounds_leave_a_tenth_of_the_second() -> Verdict {
 fn a_leader_who_leaves_a_case_out_is_not_followed() -> Verdict {
     [16, 77, 162, 5158, 5229, 5352, 5479].into_par_iter().try_for_each(|seed| {
         let censors = Traitors::Lab(cordon_liars::Treason::Censor);
-        let worst = spaced_stream(censors, 20, ms(10_000), seed)?;
-        assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
+        let worst = stream(censors, Trouble::Stream(20), ms(10_000), seed)?.worst();
+        assert!(worst.ordered <= ms(1000), "seed {seed}: {worst:?}");
         Ok(())
     })
 }
@@ -63,22 +68,36 @@ fn a_leader_who_leaves_a_case_out_is_not_followed() -> Verdict {
 #[test]
 fn a_correct_leader_ends_a_height_though_its_entries_were_named_long_before() -> Verdict {
     (0..20).into_par_iter().try_for_each(|seed| {
-        let worst = baited(20, seed)?;
-        assert!(worst.confirmed <= ms(1000), "seed {seed}: {worst:?}");
+        let worst = baited(20, seed)?.worst();
+        assert!(worst.ordered <= ms(1000), "seed {seed}: {worst:?}");
         Ok(())
     })
 }
 
-/// Not the promise, which these traitors break when they win the lot. With leaders who took turns,
-/// nine catches in ten were late, and the median took 22 s.
+/// When protection waited for agreement, these traitors made one catch in eight late.
 #[test]
-fn traitors_who_split_every_round_that_they_can_make_few_catches_late() -> Verdict {
-    let runs: Result<Vec<_>, _> =
-        (0..16).into_par_iter().map(|seed| straddled(false, seed)).collect();
-    let mut waits = runs?.concat();
-    waits.sort();
-    assert!(waits[waits.len() * 2 / 3] <= ms(1000) && waits.last() <= Some(&ms(5000)), "{waits:?}");
-    Ok(())
+fn traitors_who_split_every_round_that_they_can_make_no_catch_late() -> Verdict {
+    (0..16).into_par_iter().try_for_each(|seed| {
+        let worst = stream(Traitors::Straddling, Trouble::None, ms(3000), seed)?.worst();
+        assert!(worst.confirmed <= ms(1000) && worst.enforced <= ms(2000), "{seed}: {worst:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn nor_do_traitors_who_split_every_certificate_and_race_with_their_own() -> Verdict {
+    [Trouble::None, Trouble::Stream(100), Trouble::OrderingStopped].into_par_iter().try_for_each(
+        |trouble| {
+            let run = stream(Traitors::Rivals, trouble, ms(2000), 1)?;
+            let worst = run.worst();
+            assert!(
+                worst.confirmed <= ms(1000) && worst.enforced <= ms(2000),
+                "{trouble:?}: {worst:?}"
+            );
+            is_paced(&run);
+            Ok(())
+        },
+    )
 }
 
 #[test]

@@ -19,6 +19,7 @@ const EVERY_TRICK: Tactics = Tactics {
     flattery: 0.5,
     revelation: 0.5,
     forgery: 0.2,
+    rivalry: 0.0,
     baits: 0,
     straddles: false,
 };

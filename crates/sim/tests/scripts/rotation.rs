@@ -60,8 +60,8 @@ fn an_outbreak_at_any_moment_of_a_handover_meets_its_deadlines() -> Verdict {
 #[test]
 fn so_does_one_among_traitors_when_the_nominees_have_restarted() -> Verdict {
     for seed in 0..12 {
-        let confirmed = outbreak_at_handover(Restarts::Nominees, seed)?;
-        assert!(confirmed <= ms(1000), "seed {seed} took {confirmed:?}");
+        let [_, ordered] = outbreak_at_handover(Restarts::Nominees, seed)?;
+        assert!(ordered <= ms(1000), "seed {seed} took {ordered:?}");
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ fn no_seed_breaks_a_promise() {
 }
 
 #[test]
-fn no_seed_breaks_a_promise_where_blocks_are_spaced() {
+fn no_seed_breaks_a_promise_where_every_queue_fills() {
     for (seats, seeds) in [(4, 800), (7, 160), (31, 8)] {
         let totals = sweep(seats, FIRST_CROWDED_SEED..FIRST_CROWDED_SEED + seeds);
         assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");

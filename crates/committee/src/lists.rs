@@ -1,0 +1,141 @@
+//! The lists of signatures that members have proposed for one certificate, and the seals on each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cordon_ledger::{Confirmation, Context, Digest, Seal, Seat, Signature};
+
+pub(crate) struct List {
+    pub confirmation: Confirmation,
+    pub authors: BTreeSet<Seat>,
+    /// Not checked yet, but the link has shown that each came from its seat.
+    pub seals: BTreeMap<Seat, Seal>,
+    /// How many of its signatures, from the first, this member is known to hold.
+    held: usize,
+    /// It lacks something that this member requires.
+    refused: bool,
+    /// It is some member's first, and this member's own list does not include it yet.
+    is_first: bool,
+}
+
+impl List {
+    fn is_held(&mut self, held: &BTreeSet<Signature>) -> bool {
+        let rest = &self.confirmation.signatures[self.held..];
+        self.held += rest.iter().take_while(|signature| held.contains(signature)).count();
+        self.held == self.confirmation.signatures.len()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lists {
+    by_digest: BTreeMap<Digest, List>,
+    /// How many different lists each seat has proposed.
+    proposed: BTreeMap<Seat, usize>,
+    /// Seats that have sent a false seal.
+    ignored: BTreeSet<Seat>,
+}
+
+impl Lists {
+    fn entry(&mut self, digest: Digest, confirmation: Confirmation) -> &mut List {
+        self.by_digest.entry(digest).or_insert_with(|| List {
+            confirmation,
+            authors: BTreeSet::new(),
+            seals: BTreeMap::new(),
+            held: 0,
+            refused: false,
+            is_first: false,
+        })
+    }
+
+    /// Nearly every list is one that is known, and comparing is cheaper than hashing.
+    fn digest(&self, cx: Context, confirmation: &Confirmation) -> Digest {
+        let known = self.by_digest.iter().find(|(_, list)| list.confirmation == *confirmation);
+        known.map_or_else(|| confirmation.digest(cx.chain), |(&digest, _)| digest)
+    }
+
+    /// Returns this member's seal on the list, if it has made one that the author may lack.
+    ///
+    /// A correct member extends its list once for each other seat at most. Any more are dropped.
+    pub fn add(
+        &mut self,
+        cx: Context,
+        me: Seat,
+        author: Seat,
+        confirmation: Confirmation,
+        seal: Seal,
+    ) -> Option<(Digest, Seal)> {
+        let digest = self.digest(cx, &confirmation);
+        let is_repeat = self.by_digest.get(&digest).is_some_and(|it| it.authors.contains(&author));
+        let count = self.proposed.entry(author).or_default();
+        *count += usize::from(!is_repeat);
+        let is_first = *count == 1 && !is_repeat;
+        if *count > cx.chain.committee().size() || self.ignored.contains(&author) {
+            return None;
+        }
+        let list = self.entry(digest, confirmation);
+        list.is_first |= is_first;
+        list.authors.insert(author);
+        list.seals.insert(author, seal);
+        // Its seal on a list of its own has gone to every member already.
+        let own = list.seals.get(&me).filter(|_| is_repeat || !list.authors.contains(&me));
+        own.map(|&own| (digest, own))
+    }
+
+    pub fn add_own(&mut self, cx: Context, me: Seat, confirmation: Confirmation, seal: Seal) {
+        let list = self.entry(self.digest(cx, &confirmation), confirmation);
+        list.authors.insert(me);
+        list.seals.insert(me, seal);
+    }
+
+    /// Returns whether the seal is new, and for a list that is known.
+    pub fn add_seal(&mut self, seat: Seat, digest: Digest, seal: Seal) -> bool {
+        let list = self.by_digest.get_mut(&digest).filter(|_| !self.ignored.contains(&seat));
+        list.is_some_and(|list| list.seals.insert(seat, seal).is_none())
+    }
+
+    /// Whether a member that holds just `held` holds the whole of some list.
+    pub fn has_one_to_seal(&mut self, held: &BTreeSet<Signature>) -> bool {
+        self.by_digest.values_mut().any(|list| list.is_held(held))
+    }
+
+    /// The signatures of each first list that has become wholly held since the last call.
+    pub fn take_first_lists(&mut self, held: &BTreeSet<Signature>) -> Vec<Signature> {
+        let mut signatures = Vec::new();
+        for list in self.by_digest.values_mut().filter(|list| list.is_first) {
+            if list.is_held(held) {
+                list.is_first = false;
+                signatures.extend_from_slice(&list.confirmation.signatures);
+            }
+        }
+        signatures
+    }
+
+    /// The lists that this member may seal, and has not.
+    pub fn sealable(
+        &mut self,
+        me: Seat,
+        required: &[Signature],
+        held: &BTreeSet<Signature>,
+    ) -> impl Iterator<Item = (&Digest, &mut List)> {
+        self.by_digest.iter_mut().filter_map(move |(digest, list)| {
+            if list.refused || list.seals.contains_key(&me) || !list.is_held(held) {
+                return None;
+            }
+            list.refused = !required.iter().all(|&it| list.confirmation.contains(it));
+            (!list.refused).then_some((digest, list))
+        })
+    }
+
+    pub fn with_seals(&self, count: usize) -> Option<(Digest, &List)> {
+        let mut lists = self.by_digest.iter();
+        lists.find(|(_, list)| list.seals.len() >= count).map(|(&digest, list)| (digest, list))
+    }
+
+    /// Drops all that these seats have sealed or will seal. Returns `None` if there are none.
+    pub fn ignore(&mut self, forgers: &[Seat]) -> Option<()> {
+        self.ignored.extend(forgers);
+        for list in self.by_digest.values_mut() {
+            list.seals.retain(|seat, _| !forgers.contains(seat));
+        }
+        forgers.first().map(drop)
+    }
+}

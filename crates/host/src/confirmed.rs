@@ -1,0 +1,69 @@
+//! What a host does with a certificate of confirmation, and with a case that it must not lose.
+
+use bytes::Bytes;
+use cordon_ledger::{Case, Certificate, HostId, Signature, Verified};
+
+use crate::host::{AfterSync, Host, cx};
+use crate::{Action, Record, Reply, Stage};
+
+impl Host {
+    /// Gossip has let `certificate` through as newer than any that this host has.
+    pub(crate) fn check_certificate(&mut self, from: HostId, certificate: Certificate) {
+        self.certificates_checked += 1;
+        match certificate.verify(&self.chain) {
+            Ok(verified) => self.take_certificate(Some(from), verified),
+            Err(_) => {
+                self.forged_blocks += 1;
+                self.gossip.on_forged(cx!(self), from, &mut self.out.gossip);
+            }
+        }
+    }
+
+    /// `from` is `None` if this member has put the certificate together itself.
+    pub(crate) fn take_certificate(&mut self, from: Option<HostId>, verified: Verified) {
+        let certificate = verified.certificate().clone();
+        if certificate.sequence() <= cx!(self).sequence() {
+            return;
+        }
+        let new = self.confirmed.add(&self.chain, verified);
+        let cx = cx!(self);
+        if from.is_none() {
+            self.out.actions.extend(new.iter().map(|&it| Action::Reached(it, Stage::Confirmed)));
+        }
+        self.intake.on_confirmed(cx, &new);
+        self.out.actions.push(Action::Enforce(new));
+        self.gossip.on_certificate(cx, from, &mut self.out.gossip);
+        self.out.actions.push(Action::Save(Record::Certificate(certificate)));
+        if let Some(member) = &mut self.member {
+            member.on_certificate(cx, &mut self.out.committee);
+        }
+        self.answer_detectors();
+    }
+
+    /// A detection is safe once its signatures are confirmed: f+1 correct members have synced them.
+    pub(crate) fn answer_detectors(&mut self) {
+        let replies = self.catches.take_safe(cx!(self)).into_iter();
+        self.out.actions.extend(replies.map(|ticket| Action::Reply(ticket, Reply::Reported)));
+    }
+
+    /// This host has replayed `case` as a member, and may have confirmed it, but cannot propose it
+    /// now. It submits the case until the log has it, whether or not it still has a seat.
+    pub(crate) fn resubmit(&mut self, case: Case) {
+        if self.chain.is_open(case.signature) {
+            self.intake.inherit(cx!(self), case, &mut self.out.intake);
+        } else {
+            self.carry_over(case.signature, case.input);
+        }
+    }
+
+    /// If an upgrade has overtaken `signature`, its input is replayed on the new build.
+    pub(crate) fn carry_over(&mut self, signature: Signature, input: Bytes) {
+        if self.chain.services().overtaken_by(signature).is_some() {
+            self.upgrades.add(signature, input);
+            let tickets = self.catches.take(signature);
+            if !tickets.is_empty() {
+                self.sync(AfterSync::Reply(tickets));
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What a restart finds on the disk that was still on its way to the log: the detections that the
+//! host accepted, the cases that it may have confirmed, and the certificates that it enforced.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cordon_committee::{Note, Proof};
+use cordon_ledger::{Case, Certificate, Chain, Confirmed, Height, Sequence, Signature, Standing};
+
+use crate::{Catch, Record};
+
+#[derive(Default)]
+pub(crate) struct Unordered {
+    pub catches: Vec<Catch>,
+    /// Each with the height of the block for which it was last saved.
+    pub cases: BTreeMap<Signature, (Height, Case)>,
+    /// For each signature, the newest certificate that names it.
+    certificates: BTreeMap<Signature, Arc<Certificate>>,
+    newest: Option<Arc<Certificate>>,
+}
+
+impl Unordered {
+    /// Takes each record in turn. `chain` is the log as far as it has been read.
+    pub fn add(&mut self, chain: &Chain, record: &Record) {
+        match record {
+            Record::Catch(catch) => {
+                // A later build's detection of the same input is what an upgrade made of the older.
+                let is_replaced = |signature: Signature, input: &[u8]| {
+                    chain.services().overtaken_by(signature).is_some()
+                        && signature.build < catch.build
+                        && input == catch.input
+                };
+                self.catches.retain(|old| !old.signatures().any(|it| is_replaced(it, &old.input)));
+                self.cases.retain(|&signature, (_, old)| !is_replaced(signature, &old.input));
+                self.catches.push(catch.clone());
+            }
+            Record::Note(height, Note::Proof(_, Proof::Case(case)))
+                if chain.certified_in(case.signature) < Some(*height) =>
+            {
+                self.cases.insert(case.signature, (*height, case.clone()));
+            }
+            Record::Certificate(certificate) => {
+                let certificate = Arc::new(certificate.clone());
+                let signatures = certificate.confirmation.signatures.iter();
+                self.certificates.extend(signatures.map(|&it| (it, certificate.clone())));
+                if self.newest.as_ref().is_none_or(|it| it.sequence() < certificate.sequence()) {
+                    self.newest = Some(certificate);
+                }
+            }
+            // Even a block that follows a gap in the log shows that its signatures are ordered.
+            Record::Block(logged) => {
+                for signature in logged.block.batch.signatures() {
+                    if self.cases.get(&signature).is_some_and(|(at, _)| *at <= logged.height) {
+                        self.cases.remove(&signature);
+                    }
+                    let confirmed = self.certificates.get(&signature);
+                    if confirmed.is_some_and(|it| it.confirmation.height < logged.height) {
+                        self.certificates.remove(&signature);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_installed(&mut self, chain: &Chain) {
+        let settled = |signature| matches!(chain.standing(signature), Standing::Enforced(_));
+        self.catches.retain(|catch| !catch.signatures().all(settled));
+    }
+
+    /// Checks the certificates that still matter. The disk is not trusted to say what is enforced.
+    pub fn confirmed(&self, chain: &Chain) -> Confirmed {
+        let open = self.certificates.iter().filter(|(signature, _)| chain.is_open(**signature));
+        let all = open.map(|(_, certificate)| certificate).chain(&self.newest);
+        let needed: BTreeMap<Sequence, _> = all.map(|it| (it.sequence(), it)).collect();
+        let mut confirmed = Confirmed::default();
+        for certificate in needed.into_values() {
+            if let Ok(verified) = Certificate::clone(certificate).verify_saved(chain) {
+                confirmed.add(chain, verified);
+            }
+        }
+        confirmed
+    }
+}

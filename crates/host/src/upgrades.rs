@@ -1,0 +1,65 @@
+//! Inputs that were on their way to the log when their service was upgraded.
+//!
+//! An operator's upgrade carries over only the signatures that the log has. So a host that has
+//! accepted a detection, or confirmed a signature, replays its input on the new build, and treats
+//! what that trips as a detection of its own.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use cordon_ledger::{BugId, BuildId, Context, Signature, Time};
+
+use crate::modules::Modules;
+use crate::{Action, Catch, Job};
+
+/// How long to wait when the sandbox could not be run.
+const TRY_AGAIN: Time = Time::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Upgrades {
+    /// These are work that the host has accepted, under the limits of intake, so none is dropped.
+    waiting: VecDeque<(Signature, Bytes)>,
+    /// The build on which the first is being replayed.
+    running: Option<BuildId>,
+    rest_until: Option<Time>,
+}
+
+impl Upgrades {
+    pub fn add(&mut self, signature: Signature, input: Bytes) {
+        if self.waiting.iter().all(|(_, other)| *other != input) {
+            self.waiting.push_back((signature, input));
+        }
+    }
+
+    pub fn advance(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
+        self.rest_until.take_if(|until| *until <= cx.now);
+        let services = cx.chain.services();
+        while let Some((signature, input)) = self.waiting.front()
+            && (self.running, self.rest_until) == (None, None)
+        {
+            let new = services.overtaken_by(*signature);
+            let Some((id, build)) = new.and_then(|id| Some((id, services.build(id)?))) else {
+                self.waiting.pop_front();
+                continue;
+            };
+            let module = build.module.digest;
+            if modules.has(module) {
+                self.running = Some(id);
+                out.push(Action::Replay { job: Job::Upgrade, module, input: input.clone() });
+            }
+            break;
+        }
+    }
+
+    /// Returns the input as a detection on the new build. It is to be saved even if it trips nothing
+    /// there, since that record is what tells a later start that the input has been dealt with.
+    pub fn on_replayed(&mut self, now: Time, bugs: Option<Vec<BugId>>) -> Option<Catch> {
+        let build = self.running.take()?;
+        self.rest_until = bugs.is_none().then(|| now + TRY_AGAIN);
+        Some(Catch { build, bugs: bugs?, input: self.waiting.pop_front()?.1 })
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.rest_until
+    }
+}
