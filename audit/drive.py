@@ -41,7 +41,7 @@ class Run:
             for host in plan.local:
                 fleet.read_disk(host)
         else:
-            plan.found(options.work, options.push_time)
+            plan.found(options.work)
             fleet.note("fleet", roster=plan.roster_file.hex(), place=plan.place, size=plan.size)
         try:
             for host in plan.local:

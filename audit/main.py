@@ -21,8 +21,8 @@ FULL = [
     (30, 7, []),
     (30, 7, ["--beyond"]),
     (72, 31, []),
-    (30, 7, ["--push-time", "200"]),
-    (48, 13, ["--push-time", "170", "--large"]),
+    (30, 7, ["--loss", "0.03"]),
+    (48, 13, ["--large"]),
     (30, 7, ["--at-handover"]),
 ]
 
@@ -52,7 +52,6 @@ def parse():
     one.add_argument("--hosts", type=int, default=30)
     one.add_argument("--committee", type=int, default=7)
     one.add_argument("--loss", type=float, default=0, help="the share of packets that is lost")
-    one.add_argument("--push-time", type=int, help="the hosts' push_time_ms; a long one spaces blocks out")
     one.add_argument("--large", action="store_true", help="pad the inputs of one bug in three to 16 KB or more")
     one.add_argument("--at-handover", action="store_true", help="rotate the committee just before each fault")
     one.add_argument("--beyond", action="store_true", help="also take the disks of f+1 members, or of all")

@@ -85,7 +85,7 @@ class Plan:
         address = bytes(10) + b"\xff\xff" + socket.inet_aton(ip) + port.to_bytes(2, "big")
         return keys + address + bytes([self.datacenter(host), host in self.honest])
 
-    def found(self, work, push_time_ms):
+    def found(self, work):
         """Writes what `cordon keygen` and `cordon roster create` would, for this machine's hosts."""
         modules = [str(SERVICES / name / "build") for name in GUARDED]
         common = f'fleet = "{self.roster.fleet.hex()}"\nroster = "{work}/roster"\nmodules = {modules}\n'
@@ -97,7 +97,6 @@ class Plan:
             for name in "identity", "disk", "term-0":
                 write_key(work / f"{host}/keys/{name}.key", self.secret(name, host))
             own = f'host = {host}\nlisten = "%s:%d"\ncode_cache = "{work}/code"\n' % self.behind_relay(host)
-            own += f"push_time_ms = {push_time_ms}\n" if push_time_ms else ""
             (work / f"{host}/agent.toml").write_text(common + own + 'keys = "keys"\ndata = "data"\napi = "api.sock"\n')
         os.sync()
 

@@ -243,6 +243,6 @@ pub(crate) fn timeline(agent: &Agent, chain: &Chain, index: LogIndex) -> Option<
 /// For `cordon log`.
 pub(crate) fn times(agent: &Agent, chain: &Chain, first: Height) -> Message {
     let store = lock(&agent.store);
-    let time = |height| Some(store.block(Height(height))?.enforced_at_us);
+    let time = |height| Some(store.block(Height(height))?.logged_at_us);
     Message::Times(first, (first.0..=chain.height().0).take(Message::TIMES_MAX).map(time).collect())
 }

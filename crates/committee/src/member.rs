@@ -126,6 +126,12 @@ impl Member {
         self.pool.holds(signature)
     }
 
+    /// The case for a signature that it holds.
+    pub fn case(&self, signature: Signature) -> Option<&Case> {
+        let proof = self.pool.proof(&Entry::Signature(signature))?;
+        if let Proof::Case(case) = proof { Some(case) } else { None }
+    }
+
     pub fn pending(&self) -> usize {
         self.pool.len()
     }

@@ -71,7 +71,12 @@ impl Host {
                     || self.chain.committee().has(from)
                     || is_keeper(cx, from, signature) =>
             {
-                if let Some(height) = self.chain.certified_in(signature) {
+                let pending = self.member.as_ref().filter(|_| cx.is_confirmed(signature));
+                if let Some(case) = pending.and_then(|member| member.case(signature)) {
+                    if self.allowances.allows(cx, from) {
+                        self.answer(from, Message::Evidence(case.clone()));
+                    }
+                } else if let Some(height) = self.chain.certified_in(signature) {
                     self.serve(from, Query::Evidence(height, signature));
                 }
             }

@@ -27,7 +27,7 @@ pub struct Build {
     /// Revoked, and then allowed to be certified again.
     allowed: BTreeMap<BugId, LogIndex>,
     /// The last entry that certified, revoked or allowed any of its bugs.
-    changed_at: LogIndex,
+    pub changed_at: LogIndex,
 }
 
 impl Build {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::{self, Format};
 use crate::history::History;
 use crate::session::{Reach, Session};
+use crate::unordered::Unordered;
 
 #[derive(Debug, Serialize)]
 pub struct Audit {
@@ -26,6 +27,8 @@ pub struct Audit {
     pub head: String,
     pub certificates: u64,
     pub signatures: usize,
+    /// Signatures that are confirmed and not in the log yet. An export has none.
+    pub unordered: usize,
     /// Empty if all is well.
     pub problems: Vec<String>,
 }
@@ -128,6 +131,7 @@ impl Auditor {
             head: chain.last().1.to_string(),
             certificates: chain.height().0,
             signatures: self.signatures,
+            unordered: 0,
             problems: self.problems,
         }
     }
@@ -146,6 +150,18 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
     if blocks.len() < remembered.blocks.len() || !remembered.blocks.iter().zip(&blocks).all(kept) {
         auditor.problems.push("the log has lost or changed entries that were seen here".into());
     }
+    let unordered = session.unordered();
+    let proved = session.unordered_cases(&unordered)?;
+    if proved.len() < unordered.len() {
+        session.catch_up();
+    }
+    // One that a block has ordered meanwhile is left to the next audit.
+    let is_unproved = |it: &&Unordered| {
+        !proved.contains_key(&it.signature) && session.chain().is_open(it.signature)
+    };
+    auditor.problems.extend(unordered.iter().filter(is_unproved).map(|it| {
+        format!("bug {} is confirmed, but found no evidence with f+1 reports that trips it", it.bug)
+    }));
     let (mut modules, mut cases) = (BTreeMap::new(), Vec::new());
     for build in auditor.builds() {
         auditor.programs.insert(build, session.program(build)?);
@@ -163,7 +179,7 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
     if let Some(path) = export {
         Export { roster: roster.to_bytes().into(), blocks, modules, cases }.save(path)?;
     }
-    Ok(auditor.finish())
+    Ok(Audit { unordered: unordered.len(), ..auditor.finish() })
 }
 
 /// Needs no fleet and no key. The caller must see that `fleet` is the one that they meant.
@@ -190,6 +206,9 @@ impl fmt::Display for Audit {
         let Self { fleet, height, head, certificates, signatures, .. } = self;
         writeln!(f, "fleet {fleet}\nhead  {head}")?;
         writeln!(f, "{height} entries, {certificates} certificates, {signatures} signatures")?;
+        if self.unordered > 0 {
+            writeln!(f, "{} more are confirmed, and not in the log yet", self.unordered)?;
+        }
         self.problems.iter().try_for_each(|problem| writeln!(f, "problem: {problem}"))?;
         writeln!(f, "{}", if self.ok { "The log and its evidence verify." } else { "FAILED" })
     }

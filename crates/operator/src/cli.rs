@@ -105,7 +105,7 @@ pub enum See {
     },
     /// Say why an entry is in the log, or why a request is blocked
     Explain {
-        #[arg(value_name = "INDEX|SERVICE")]
+        #[arg(value_name = "INDEX|BUG|SERVICE")]
         subject: String,
         /// A file that holds the request
         request: Option<PathBuf>,
@@ -191,8 +191,9 @@ pub enum Act {
 
 #[derive(clap::Args)]
 pub struct Index {
-    /// The signature's entry in the log
-    pub(crate) index: u64,
+    /// The signature's entry in the log, or its bug as `cordon status` or `cordon log` shows it
+    #[arg(value_name = "INDEX|BUG")]
+    pub(crate) index: String,
 }
 
 #[derive(clap::Subcommand)]

@@ -4,11 +4,13 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use cordon_host::Presence;
 use cordon_ledger::{BuildId, HostId, LogIndex, Signature, Standing};
 use cordon_stock::fresh;
 use serde::Serialize;
 
 use crate::Session;
+use crate::exploits::Exploits;
 use crate::status::list;
 
 const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
@@ -33,20 +35,28 @@ impl Session {
         let detectors = self.detectors()?;
 
         let started = Instant::now();
-        self.certify_through(&detectors, [(signature, input.into())].into())?;
+        let exploits = Exploits::from([(signature, input.into())]);
+        let is_logged = |session: &Self, it| !session.chain().is_open(it);
+        self.certify_through(&detectors, exploits.clone(), |session, it| {
+            session.confirmed.has(session.chain(), it) || is_logged(session, it)
+        })?;
         let confirm_ms = started.elapsed().as_millis();
-        let Standing::Enforced(entry) = self.chain().standing(signature) else {
-            bail!("another operator changed the drill's service meanwhile; run it again");
-        };
+        // A host that has both of these has the signature from one or the other.
+        let (entries, sequence) = (self.chain().last().0, self.sequence());
+        let lacks_it = |answer: &Presence| answer.entries < entries || answer.sequence() < sequence;
         let (mut missing, mut immunity_ms) = (up.clone(), confirm_ms);
         while !missing.is_empty() && started.elapsed() < SPREAD_PATIENCE {
             let answers = self.roll(&missing, 1);
             let before = missing.len();
-            missing.retain(|host| answers.get(host).is_none_or(|answer| answer.entries < entry));
+            missing.retain(|host| answers.get(host).is_none_or(lacks_it));
             if missing.len() < before {
                 immunity_ms = started.elapsed().as_millis();
             }
         }
+        self.certify_through(&detectors, exploits, is_logged)?;
+        let Standing::Enforced(entry) = self.chain().standing(signature) else {
+            bail!("another operator changed the drill's service meanwhile; run it again");
+        };
         let (installed, unreachable) = (up.len() - missing.len(), all.len() - up.len());
         Ok(Drill { entry, confirm_ms, immunity_ms, installed, missing, unreachable })
     }

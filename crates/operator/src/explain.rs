@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Context, Result};
-use cordon_ledger::{HostId, LogIndex};
+use cordon_ledger::{HostId, LogIndex, Signature};
 use cordon_sandbox::Fault;
 use serde::Serialize;
 
 use crate::Session;
 use crate::log::Line;
+use crate::unordered::{Named, Unordered};
 
 #[derive(Serialize)]
 pub(crate) struct Explanation {
@@ -17,26 +18,37 @@ pub(crate) struct Explanation {
     /// report the request, and wait for the outcome.
     #[serde(skip_serializing_if = "Option::is_none")]
     verdict: Option<&'static str>,
-    entries: Vec<Explained>,
+    entries: Vec<Explained<Line>>,
+    unordered: Vec<Explained<Unordered>>,
     /// The request's faults that the log has no signature for.
     uncertified: Vec<Fault>,
 }
 
 #[derive(Serialize)]
-struct Explained {
+struct Explained<Subject> {
     #[serde(flatten)]
-    line: Line,
+    line: Subject,
     faults: Vec<Fault>,
     reporters: Vec<HostId>,
 }
 
 impl Session {
-    pub(crate) fn explain_entry(&mut self, index: LogIndex) -> Result<Explanation> {
-        Ok(Explanation {
-            verdict: None,
-            entries: vec![self.explained(index)?],
-            uncertified: Vec::new(),
-        })
+    pub(crate) fn explain_entry(&mut self, name: &str) -> Result<Explanation> {
+        let (entries, unordered) = match self.find_signature(name)? {
+            Named::Entry(index) => (vec![self.explained(index)?], Vec::new()),
+            Named::Unordered(found) => (Vec::new(), vec![self.explained_unordered(found)?]),
+        };
+        Ok(Explanation { verdict: None, entries, unordered, uncertified: Vec::new() })
+    }
+
+    fn explained_unordered(&mut self, line: Unordered) -> Result<Explained<Unordered>> {
+        let (signature, mut faults, mut reporters) = (line.signature, Vec::new(), Vec::new());
+        if let Some(case) = self.unordered_cases(std::slice::from_ref(&line))?.remove(&signature) {
+            faults = self.program(signature.build)?.explain(&case.input)?;
+            faults.retain(|fault| fault.bug == signature.bug);
+            reporters = case.reporters().collect();
+        }
+        Ok(Explained { line, faults, reporters })
     }
 
     pub(crate) fn explain_request(&mut self, service: &str, request: &[u8]) -> Result<Explanation> {
@@ -52,14 +64,23 @@ impl Session {
         let outcome = program.screen(request)?;
         let mut entries = Vec::new();
         let names: BTreeSet<_> = outcome.names(|bug| entry(*bug).is_some()).collect();
-        for index in names.into_iter().filter_map(entry) {
+        for index in names.iter().copied().filter_map(entry) {
             // Where this request trips it, which may not be where the captured one did.
             let faults = faults.extract_if(.., |fault| entry(fault.bug) == Some(index)).collect();
             entries.push(Explained { faults, ..self.explained(index)? });
         }
+        let mut unordered = Vec::new();
+        for line in self.unordered() {
+            let Signature { build, bug } = line.signature;
+            if build == service.active && names.contains(&bug) {
+                let faults = faults.extract_if(.., |fault| fault.bug == bug).collect();
+                unordered.push(Explained { faults, ..self.explained_unordered(line)? });
+            }
+        }
         let unchecked = outcome.over_budget && program.blocks_unchecked();
         let enforces = !build.enforced.is_empty() && !service.observe_only;
         let blocks = entries.iter().any(|entry| entry.line.standing == Some("in_force"))
+            || (!unordered.is_empty() && !service.observe_only)
             || (unchecked && enforces);
         let holds = outcome.reportable.iter().any(|bug| entry(*bug).is_none()) && enforces;
         let verdict = Some(match (blocks, holds) {
@@ -67,10 +88,10 @@ impl Session {
             (false, true) => "hold",
             (false, false) => "allow",
         });
-        Ok(Explanation { verdict, entries, uncertified: faults })
+        Ok(Explanation { verdict, entries, unordered, uncertified: faults })
     }
 
-    fn explained(&mut self, index: LogIndex) -> Result<Explained> {
+    fn explained(&mut self, index: LogIndex) -> Result<Explained<Line>> {
         let last = self.chain().last().0;
         let line = self.line(index).with_context(|| format!("give an entry from 1 to {last}"))?;
         let (mut faults, mut reporters) = (Vec::new(), Vec::new());
@@ -107,6 +128,11 @@ impl fmt::Display for Explanation {
                 _ => writeln!(f, "  reporters {}", all(reporters))?,
             }
             writeln!(f, "  signers   {}", all(&line.signers))?;
+        }
+        for Explained { line, faults, reporters } in &self.unordered {
+            writeln!(f, "confirmed  {line}")?;
+            faults.iter().try_for_each(|fault| writeln!(f, "  fault      {fault}"))?;
+            writeln!(f, "  reporters {}\n  signers   {}", all(reporters), all(&line.signers))?;
         }
         self.uncertified.iter().try_for_each(|fault| {
             writeln!(f, "{}: {fault}", if fault.tolerated { "tolerated" } else { "no signature" })

@@ -34,6 +34,7 @@ mod status;
 #[cfg(test)]
 mod testing;
 mod times;
+mod unordered;
 mod webhook;
 
 pub use audit::{Audit, audit};

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cordon_ledger::{Fleet, HostId, HostRecord, LogIndex, Order};
 use serde::Serialize;
 
@@ -60,9 +60,7 @@ fn see(command: See) -> Result<()> {
             fleet.print(&fleet.connect()?.explain_request(&subject, &request)?)
         }
         See::Explain { subject, request: None, fleet } => {
-            let index =
-                subject.parse().ok().context("give an entry's index, or a service and a file")?;
-            fleet.print(&fleet.connect()?.explain_entry(LogIndex(index))?)
+            fleet.print(&fleet.connect()?.explain_entry(&subject)?)
         }
         See::Audit { offline, export, fleet } => {
             let audit = match offline {
@@ -85,10 +83,8 @@ fn see(command: See) -> Result<()> {
 
 fn act(command: Act) -> Result<()> {
     match command {
-        Act::Revoke(With { args, fleet }) => {
-            fleet.order(|_| Ok(Order::Revoke(LogIndex(args.index))))
-        }
-        Act::Allow(With { args, fleet }) => fleet.order(|_| Ok(Order::Allow(LogIndex(args.index)))),
+        Act::Revoke(With { args, fleet }) => fleet.order_about(&args.index, Order::Revoke),
+        Act::Allow(With { args, fleet }) => fleet.order_about(&args.index, Order::Allow),
         Act::Observe { service, switch, fleet } => {
             fleet.order(|_| Ok(Order::Observe { service, only: switch == "on" }))
         }
@@ -132,6 +128,13 @@ impl FleetOptions {
 
     fn order(&self, make: impl FnOnce(&Fleet) -> Result<Order>) -> Result<()> {
         self.saved(|session| session.order(make(session.chain().fleet())?))
+    }
+
+    fn order_about(&self, signature: &str, make: fn(LogIndex) -> Order) -> Result<()> {
+        self.saved(|session| {
+            let index = session.entry_of(signature)?;
+            session.order(make(index))
+        })
     }
 
     /// Prints the entry that `act` put in the log.

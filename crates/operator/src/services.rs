@@ -19,8 +19,10 @@ use serde::Serialize;
 use crate::exploits::{Exploits, STALL};
 use crate::{Session, file};
 
+const UPGRADE_TRIES: u32 = 5;
+
 /// Each list is of the old build's entries.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub(crate) struct Enrolled {
     service: String,
     module: String,
@@ -48,13 +50,24 @@ impl Session {
             self.order_with(Order::Enrol(module.clone()), bytes)?;
         }
         self.await_modules();
-        let mut report = Enrolled { service, module: digest.to_string(), ..Enrolled::default() };
+        let report = Enrolled { service, module: digest.to_string(), ..Enrolled::default() };
         let services = self.chain().services();
         let is_ours = |id: &BuildId| services.build(*id).is_some_and(|b| b.module == module);
         if let Some(service) = services.get(&module.name)
             && let Some(staged) = service.staged.filter(is_ours)
         {
-            self.upgrade(service.active, staged, force, &mut report)?;
+            // Activation is refused if a signature was certified, revoked or allowed meanwhile.
+            let (old, mut tries) = (service.active, 0);
+            let changed_at = |it: &Self| it.chain().services().build(old).map(|old| old.changed_at);
+            loop {
+                let (before, mut attempt) = (changed_at(self), report.clone());
+                tries += 1;
+                match self.upgrade(old, staged, force, &mut attempt) {
+                    Ok(()) => return Ok(attempt),
+                    Err(_) if changed_at(self) != before && tries < UPGRADE_TRIES => {}
+                    Err(error) => return Err(error),
+                }
+            }
         }
         Ok(report)
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use cordon_agent::setup::{Secret, load_roster, operator_number};
 use cordon_host::{Message, Presence, gossip};
-use cordon_ledger::{Block, Chain, Height, HostId};
+use cordon_ledger::{Block, Chain, Confirmed, Height, HostId};
 use rand::seq::IteratorRandom;
 
 use crate::Config;
@@ -31,6 +31,7 @@ pub struct Session {
     pub(crate) secret: Secret,
     pub(crate) operator: u8,
     pub(crate) history: History,
+    pub(crate) confirmed: Confirmed,
     peer: Peer,
     cached_blocks: usize,
 }
@@ -60,7 +61,15 @@ impl Session {
         let operator = operator_number(&roster, &secret)?;
         let history = History::cached(roster, &log_cache(&config));
         let peer = Peer::open(history.chain.fleet(), operator, secret.link())?;
-        Ok(Self { config, secret, operator, cached_blocks: history.blocks.len(), history, peer })
+        Ok(Self {
+            config,
+            secret,
+            operator,
+            cached_blocks: history.blocks.len(),
+            history,
+            confirmed: Confirmed::default(),
+            peer,
+        })
     }
 
     pub fn chain(&self) -> &Chain {
@@ -80,11 +89,14 @@ impl Session {
         self.peer.send(self.history.chain.fleet(), to, &message);
     }
 
-    /// Blocks are added to the history on the way.
+    /// Blocks and certificates are taken on the way.
     pub(crate) fn receive(&mut self, until: Instant) -> Option<(HostId, Message)> {
         let (from, message) = self.peer.receive(self.history.chain.fleet(), until)?;
         if let Message::Gossip(gossip::Message::Blocks { first, blocks, .. }) = &message {
             self.on_blocks(*first, blocks);
+        }
+        if let Message::Gossip(gossip::Message::Certificate(certificate)) = &message {
+            self.on_certificate(certificate);
         }
         Some((from, message))
     }
@@ -94,6 +106,7 @@ impl Session {
         if let Some(new) = known.and_then(|known| blocks.get(known as usize..)) {
             // A forged page adds nothing, which is all that callers need to know.
             self.history.extend(new).ok();
+            self.confirmed.on_installed(&self.history.chain);
         }
     }
 
@@ -151,6 +164,7 @@ impl Session {
             }
             answers.retain(|_, answer| answer.height <= self.chain().height());
         }
+        self.fetch_certificate(&answers);
         self.save_cache();
         reach
     }

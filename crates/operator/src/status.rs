@@ -9,6 +9,7 @@ use cordon_ledger::{Epoch, HostId, LogIndex};
 use serde::Serialize;
 
 use crate::Session;
+use crate::unordered::Unordered;
 
 const SETTLE_PATIENCE: Duration = Duration::from_secs(60);
 const PASSES: u32 = 4;
@@ -27,6 +28,10 @@ pub struct Status {
     pub overridden: Vec<HostId>,
     /// Fewer than 2f+1 members are able to vote.
     pub paused: bool,
+    /// Members have had work for the log for some seconds, and it has not moved.
+    pub stalled: bool,
+    /// Confirmed and in force, but not in the log yet.
+    pub unordered: Vec<Unordered>,
     pub epoch: Epoch,
     pub committee: Vec<HostId>,
     pub members: Vec<Member>,
@@ -71,12 +76,14 @@ impl Session {
         let hosts: Vec<HostId> = self.chain().fleet().hosts().collect();
         let answers = self.roll(&hosts, PASSES);
         let (chain, fleet) = (self.chain(), self.chain().fleet());
+        let unordered = self.unordered();
         let is_current = |host| {
             answers.get(&host).is_some_and(|answer| {
                 answer.ready
                     && !answer.fetching
                     && !answer.isolated
                     && answer.height >= chain.height()
+                    && (unordered.is_empty() || answer.sequence() >= self.sequence())
             })
         };
         let those = |test: &dyn Fn(HostId) -> bool| {
@@ -90,6 +97,8 @@ impl Session {
         let (behind, members) = (those(&|host| !is_current(host)), self.member_states(&answers));
         let voting = members.iter().filter(|member| member.state == "voting").count();
         let nominees = chain.nominees().iter();
+        let is_stalled = |host: &HostId| answers.get(host).is_some_and(|answer| answer.stalled);
+        let stalled = chain.committee().hosts().filter(is_stalled).count();
         Status {
             height: chain.last().0,
             head: chain.last().1.to_string(),
@@ -99,6 +108,7 @@ impl Session {
             unreachable: those(&|host| !answers.contains_key(&host)),
             overridden: those(&|host| answers.get(&host).is_some_and(|answer| answer.overridden)),
             paused: voting < chain.committee().quorum(),
+            stalled: stalled >= chain.committee().plurality(),
             epoch: chain.committee().epoch(),
             committee: self.members(),
             members,
@@ -107,6 +117,7 @@ impl Session {
             rotation_stalled: chain.is_rotation_stalled(),
             datacenters: (0..=u8::MAX).zip(&fleet.charter().datacenters).map(datacenter).collect(),
             services: self.services(),
+            unordered,
         }
     }
 
@@ -116,7 +127,7 @@ impl Session {
         loop {
             let status = self.status();
             let steady = !status.paused && status.behind.is_empty() && status.awaited.is_empty();
-            let settled = steady && status.height >= entries;
+            let settled = steady && status.unordered.is_empty() && status.height >= entries;
             if settled || Instant::now() > deadline {
                 return (status, settled);
             }
@@ -172,6 +183,15 @@ pub(crate) fn list(hosts: &[HostId]) -> String {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "log          {} entries, head {}", self.height, &self.head[..16])?;
+        if self.stalled {
+            writeln!(f, "             STALLED: work is pending, and the log is not moving")?;
+        }
+        for signature in self.unordered.iter().take(LISTED_MAX) {
+            writeln!(f, "confirmed    {signature}")?;
+        }
+        if let Some(more @ 1..) = self.unordered.len().checked_sub(LISTED_MAX) {
+            writeln!(f, "confirmed    and {more} more")?;
+        }
         writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
         let answers = |host: &HostId| self.unreachable.binary_search(host).is_err();
         for (label, hosts) in [

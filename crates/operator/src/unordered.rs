@@ -1,0 +1,145 @@
+//! The signatures that are confirmed, and so enforced, but that the log has not ordered yet.
+//!
+//! That usually lasts a third of a second. Such a signature has no index, so it goes by its bug.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use cordon_host::{Message, Presence, gossip};
+use cordon_ledger::{Backed, Case, Certificate, HostId, LogIndex, Sequence, Signature, Standing};
+use serde::Serialize;
+
+use crate::Session;
+
+const ORDERING_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Unordered {
+    #[serde(skip)]
+    pub(crate) signature: Signature,
+    pub service: String,
+    /// As `cordon log` will show it, and as `cordon revoke` and `cordon explain` take it.
+    pub bug: String,
+    pub signers: Vec<HostId>,
+}
+
+/// How a command's argument names a signature.
+pub(crate) enum Named {
+    Entry(LogIndex),
+    Unordered(Unordered),
+}
+
+impl Session {
+    /// A forged or an old certificate adds nothing, which is all that callers need to know.
+    pub(crate) fn on_certificate(&mut self, certificate: &Certificate) {
+        if certificate.sequence() > self.sequence()
+            && let Ok(verified) = certificate.clone().verify(self.chain())
+        {
+            self.confirmed.add(&self.history.chain, verified);
+        }
+    }
+
+    pub(crate) fn sequence(&self) -> Sequence {
+        self.confirmed.sequence(self.chain())
+    }
+
+    /// Asks the members who say that they have a newer certificate. It waits only for one that f+1
+    /// of them have, so that no liar can make it wait.
+    pub(crate) fn fetch_certificate(&mut self, answers: &BTreeMap<HostId, Presence>) {
+        let claim = |host| Some((answers.get(&host)?.sequence(), host));
+        let mut claims: Vec<_> = self.members().into_iter().filter_map(claim).collect();
+        claims.retain(|claim| claim.0 > self.sequence());
+        claims.sort_by(|a, b| b.cmp(a));
+        self.pull_certificate(claims.iter().map(|claim| claim.1));
+        let sure = claims.get(self.chain().committee().plurality() - 1).map(|claim| claim.0);
+        let until = Instant::now() + self.patience();
+        while Some(self.sequence()) < sure && self.receive(until).is_some() {}
+    }
+
+    pub(crate) fn pull_certificate(&mut self, from: impl IntoIterator<Item = HostId>) {
+        self.send(from, Message::Gossip(gossip::Message::PullCertificate));
+    }
+
+    pub(crate) fn unordered(&self) -> Vec<Unordered> {
+        let view = |(signature, signers): (Signature, &[HostId])| {
+            let service = self.chain().services().build(signature.build)?.module.name.clone();
+            Some(Unordered {
+                signature,
+                service,
+                bug: signature.short_name(),
+                signers: signers.into(),
+            })
+        };
+        self.confirmed.iter(self.chain()).filter_map(view).collect()
+    }
+
+    /// `name` is an entry's index, or a bug as `cordon status` or `cordon log` shows it.
+    pub(crate) fn find_signature(&self, name: &str) -> Result<Named> {
+        if let Some(found) = self.unordered().into_iter().find(|it| it.bug == name) {
+            return Ok(Named::Unordered(found));
+        }
+        let services = self.chain().services();
+        let logged = services.ever_certified().filter(|&it| it.short_name() == name);
+        let index = logged.filter_map(|it| services.certified_at(it)).max();
+        let index = index.or_else(|| name.parse().ok().map(LogIndex));
+        index.map(Named::Entry).with_context(|| {
+            format!("`{name}` is neither an entry's index nor a bug that `cordon status` shows")
+        })
+    }
+
+    /// The entry of the signature that `name` names. If it has none yet, this waits for the log, in
+    /// which any command about it would have to wait its turn anyway.
+    pub(crate) fn entry_of(&mut self, name: &str) -> Result<LogIndex> {
+        let signature = match self.find_signature(name)? {
+            Named::Entry(index) => return Ok(index),
+            Named::Unordered(unordered) => unordered.signature,
+        };
+        let deadline = Instant::now() + ORDERING_PATIENCE;
+        while self.chain().is_open(signature) {
+            ensure!(
+                Instant::now() < deadline,
+                "that signature is confirmed, but the log is not moving, so nothing has been \
+                 revoked; `cordon override` works on a host without the log"
+            );
+            self.follow(|_, _, _| ());
+        }
+        match self.chain().standing(signature) {
+            Standing::Enforced(index) => Ok(index),
+            _ => bail!(
+                "another operator has just revoked it or upgraded its service; see `cordon log`"
+            ),
+        }
+    }
+
+    /// The case behind each of `all` that has f+1 reports and trips its bug, if a member gives one.
+    pub(crate) fn unordered_cases(
+        &mut self,
+        all: &[Unordered],
+    ) -> Result<BTreeMap<Signature, Case>> {
+        let (mut programs, mut cases) = (BTreeMap::new(), BTreeMap::new());
+        for build in all.iter().map(|it| it.signature.build) {
+            if let std::collections::btree_map::Entry::Vacant(place) = programs.entry(build) {
+                place.insert(self.program(build)?);
+            }
+        }
+        let chain = self.chain().clone();
+        self.fetch_cases(all.iter().map(|it| (it.signature, chain.last().0.next())), |case| {
+            let (signature, input) = (case.signature, case.input.clone());
+            let trips = programs[&signature.build]
+                .run(&input)
+                .is_ok_and(|run| run.bugs.contains(&signature.bug));
+            trips
+                && Backed::verify(case.clone(), &chain).is_ok()
+                && cases.insert(signature, case).is_none()
+        });
+        Ok(cases)
+    }
+}
+
+impl fmt::Display for Unordered {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}, bug {}: in force, and not in the log yet", self.service, self.bug)
+    }
+}

@@ -1,0 +1,224 @@
+//! Signatures that are confirmed and not yet ordered, across all that can happen before their block.
+
+use cordon_ledger::{BuildId, LogIndex, Order, Standing};
+use cordon_sim::{Loss, Weather, sandbox};
+use rayon::prelude::*;
+
+use super::*;
+
+/// Ordering is stopped, and every host enforces bugs 1 to `bugs`. Their detector has lost its disk.
+fn unordered(seed: u64, bugs: u32) -> Result<World, Broken> {
+    let mut world = fleet(Plan::new(7, seed))?;
+    world.stop_ordering();
+    let detector = detector(&world);
+    (1..=bugs).for_each(|bug| world.catch(detector, bug));
+    world.expect("enforced", ms(2000), |world| (1..=bugs).all(|bug| world.all_enforce(bug)))?;
+    assert_eq!(world.chain().height(), Height(0));
+    world.lose_disk(detector, Loss::Empty, true);
+    world.start(detector)?;
+    Ok(world)
+}
+
+fn resume_ordering(world: &mut World) -> Verdict {
+    world.set_weather(Weather::default());
+    world.expect("all that is confirmed is ordered", PATIENCE, World::owes_nothing)
+}
+
+#[test]
+fn a_host_that_comes_back_enforces_it_before_it_is_ready_though_ordering_stands_still() -> Verdict {
+    for seed in 0..20 {
+        let mut world = unordered(seed, 1)?;
+        world.run_for(ms(500))?;
+        let [wiped, cut] = [1, 2].map(|nth| world.ordinary()[nth]);
+        world.isolate(&[cut]);
+        world.catch(detector(&world), 2);
+        world.run_for(ms(3000))?;
+        for host in [wiped, world.members()[0]] {
+            world.lose_disk(host, Loss::Empty, true);
+            world.start(host)?;
+            world.expect("it is ready", ms(5000), |world| world.is_ready(host))?;
+            assert!(world.enforces(host, 1) && world.enforces(host, 2), "seed {seed}");
+        }
+        world.heal();
+        world.expect("the host that was cut off", ms(5000), |world| world.enforces(cut, 2))?;
+        resume_ordering(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_host_that_restarts_alone_enforces_it_from_its_own_disk() -> Verdict {
+    let mut world = unordered(0, 1)?;
+    let host = world.ordinary()[1];
+    world.run_for(ms(3000))?;
+    world.isolate(&[host]);
+    world.crash(host);
+    world.start(host)?;
+    assert!(world.enforces(host, 1));
+    Ok(())
+}
+
+/// There are more signatures than a block holds, and more than one sender may have queued.
+#[test]
+fn a_power_cut_of_the_whole_fleet_loses_none_and_the_log_goes_on() -> Verdict {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        let mut world = unordered(seed, 300)?;
+        world.set_weather(Weather::default());
+        world.run_for(ms(60 * seed))?;
+        world.hosts().into_iter().for_each(|host| world.cut_power(host));
+        world.stop_ordering();
+        world.start_all()?;
+        world.expect("enforced", ms(5000), |world| (1..=300).all(|bug| world.all_enforce(bug)))?;
+        resume_ordering(&mut world)?;
+        outbreak(&mut world, 301)
+    })
+}
+
+#[test]
+fn it_reaches_the_log_though_every_member_loses_its_disk_in_turn() -> Verdict {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        let mut world = unordered(seed, 3)?;
+        for member in world.members() {
+            world.lose_disk(member, Loss::Empty, false);
+            world.start(member)?;
+            let has_all = |world: &World| (1..=3).all(|bug| world.has_a_case(member, bug));
+            world.expect("it copies the evidence", ms(5000), has_all)?;
+        }
+        world.hosts().into_iter().for_each(|host| world.crash(host));
+        world.start_all()?;
+        resume_ordering(&mut world)
+    })
+}
+
+/// The old committee confirms a signature while it is certifying its own handover, and then all of
+/// it loses power.
+#[test]
+fn signers_who_have_lost_their_seats_bring_it_to_the_log_after_a_power_cut() -> Verdict {
+    let run = |delay: u64| {
+        let mut world = fleet(Plan { eligible: 40, ..Plan::new(7, delay) })?;
+        let (old, detector) = (world.members(), detector(&world));
+        world.order_rotation();
+        world.run_for(ms(delay))?;
+        world.catch(detector, 1);
+        world.expect("confirmed", ms(1000), |world| world.confirmed_at(1).is_some())?;
+        let was_overtaken = world.run_until(ms(1000), |w| w.chain().committee().epoch().0 > 0)?
+            && !world.is_certified(1);
+        old.iter().chain(&world.hosts()).for_each(|&host| world.cut_power(host));
+        world.lose_disk(detector, Loss::Empty, true);
+        world.start_all()?;
+        resume_ordering(&mut world).map(|()| usize::from(was_overtaken))
+    };
+    let overtaken: Result<usize, _> = (0..80).into_par_iter().map(|nth| run(5 * nth)).sum();
+    assert!(overtaken? >= 5, "too few runs had a handover between confirming and ordering");
+    Ok(())
+}
+
+#[test]
+fn an_old_certificate_does_not_bring_back_what_was_revoked() -> Verdict {
+    for allowed_again in [false, true] {
+        let mut world = fleet(Plan::new(7, 0))?;
+        outbreak(&mut world, 1)?;
+        let commands = [Order::Revoke(LogIndex(1)), Order::Allow(LogIndex(1))];
+        commands.into_iter().take(1 + usize::from(allowed_again)).for_each(|it| world.order(it));
+        world.expect("it is revoked", PATIENCE, |world| !world.has_orders())?;
+        world.run_for(ms(3000))?;
+        // The newest certificate still names it. One host reads that from its disk, and one is sent it.
+        let [restarted, wiped] = [0, 1].map(|nth| world.ordinary()[nth]);
+        world.crash(restarted);
+        world.lose_disk(wiped, Loss::Empty, true);
+        world.start_all()?;
+        catch_up(&mut world, PATIENCE)?;
+        assert!(world.hosts().into_iter().all(|host| !world.enforces(host, 1)));
+    }
+    Ok(())
+}
+
+fn stage_a_build(world: &mut World) -> Verdict {
+    world.order(Order::Enrol(sandbox::module(BuildId(1))));
+    world.expect("it is staged", PATIENCE, |world| !world.has_orders())
+}
+
+fn activation(world: &World) -> Order {
+    Order::Activate { build: BuildId(1), carried_through: world.chain().last().0 }
+}
+
+fn is_upgraded(world: &World) -> bool {
+    sandbox::active_signature(world.chain(), 1).build == BuildId(1)
+}
+
+#[test]
+fn a_detection_or_a_confirmation_that_races_an_upgrade_is_carried_to_the_new_build() -> Verdict {
+    let run = |seed: u64| {
+        let mut world = fleet(Plan::new(7, seed))?;
+        stage_a_build(&mut world)?;
+        let detector = detector(&world);
+        world.order(activation(&world));
+        world.run_for(ms(2 * seed))?;
+        world.catch(detector, 1);
+        world.run_until(ms(1000), |world| is_upgraded(world) || world.is_certified(1))?;
+        if !is_upgraded(&world) {
+            // The signature came first, so the activation is refused and the operator starts again.
+            return Ok(0);
+        }
+        let was_confirmed = world.confirmed_at(1).is_some();
+        if was_confirmed {
+            world.lose_disk(detector, Loss::Empty, true);
+        }
+        if seed.is_multiple_of(2) {
+            world.hosts().into_iter().for_each(|host| world.cut_power(host));
+        }
+        world.start_all()?;
+        world.run_for(ms(5000))?;
+        assert!(world.owes_nothing() && (world.all_enforce(1) || !was_confirmed), "seed {seed}");
+        Ok(usize::from(was_confirmed))
+    };
+    let confirmed: Result<usize, Broken> = (0..80).into_par_iter().map(run).sum();
+    assert!(confirmed? >= 5, "too few runs had an upgrade between confirming and ordering");
+    Ok(())
+}
+
+#[test]
+fn a_detector_that_was_cut_off_through_an_upgrade_reports_on_the_new_build() -> Verdict {
+    for restarts in [false, true] {
+        let mut world = fleet(Plan::new(7, 0))?;
+        let detector = detector(&world);
+        world.isolate(&[detector]);
+        world.catch(detector, 1);
+        stage_a_build(&mut world)?;
+        world.order(activation(&world));
+        world.expect("it is active", PATIENCE, is_upgraded)?;
+        if restarts {
+            world.cut_power(detector);
+            world.start(detector)?;
+        }
+        world.heal();
+        world.expect("enforced", ms(5000), |world| world.all_enforce(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_activation_that_has_not_seen_a_revocation_is_refused() -> Verdict {
+    let mut world = fleet(Plan::new(7, 0))?;
+    outbreak(&mut world, 1)?;
+    stage_a_build(&mut world)?;
+    let stale = activation(&world);
+    world.order(Order::Revoke(LogIndex(1)));
+    world.order(stale);
+    world.expect("both are settled", PATIENCE, |world| !world.has_orders())?;
+    assert_eq!(world.chain().standing(sandbox::signature(1)), Standing::Revoked);
+    Ok(())
+}
+
+#[test]
+fn members_say_so_when_work_is_pending_and_the_log_is_not_moving() -> Verdict {
+    let mut world = unordered(0, 1)?;
+    let stalled = |world: &World| {
+        let members = world.members().into_iter().filter_map(|member| world.host(member));
+        members.filter(|member| member.status().presence.stalled).count()
+    };
+    assert_eq!(stalled(&world), 0);
+    world.expect("all say so", ms(6000), |world| stalled(world) == 7)?;
+    resume_ordering(&mut world)?;
+    world.expect("none says so", ms(1000), |world| stalled(world) == 0)
+}
