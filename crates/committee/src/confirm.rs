@@ -174,7 +174,8 @@ impl Confirmer {
         let is_behind = self.synced < self.sequence && !self.held.is_empty();
         let needed = self.syncing.is_none() && (is_behind || !self.unsynced.is_empty());
         if needed {
-            let signatures = std::mem::take(&mut self.unsynced);
+            let mut signatures = std::mem::take(&mut self.unsynced);
+            signatures.retain(|&signature| pool.holds(signature));
             pool.save_cases(cx.chain.height().next(), &signatures, out);
             self.syncing = Some((self.sequence, signatures));
         }

@@ -96,7 +96,14 @@ impl Member {
             // queue and past no limit, or it could be unable to finish a height that it voted on.
             match note {
                 Note::Proof(_, Proof::Case(case)) => self.recall_case(cx, case, out),
-                Note::Proof(entry, proof) => self.pool.admit_sealed(cx, entry, proof),
+                Note::Proof(entry, proof) => {
+                    if let Entry::Order(signed) = &entry
+                        && let Order::Enrol(module) = &signed.order
+                    {
+                        self.modules.insert(module.digest);
+                    }
+                    self.check(cx, cx.me, entry, proof, out)
+                }
                 Note::Vote(vote) => votes.push(vote),
                 Note::Lock(polka) => {
                     let batch = Some(polka.batch.clone());

@@ -386,6 +386,13 @@ impl Chaos {
     /// Returns when it began, and the height at which it was certified.
     fn outbreak(&mut self) -> Result<(Time, Height), crate::Broken> {
         let world = &mut self.world;
+        // With small limits, a detector that is still at work would rightly answer that it is busy.
+        let is_free = |world: &World, host| world.host(host).is_none_or(|it| !it.is_pursuing());
+        if self.is_crowded {
+            let all_free =
+                |world: &World| world.ordinary().into_iter().all(|it| is_free(world, it));
+            world.expect("every detector has room", RECOVERY, all_free)?;
+        }
         world.expect("every host catches up", RECOVERY, |world| {
             let idle = |host| world.host(host).is_none_or(|host| host.status().waiting.is_none());
             world.all_have(world.chain().height())

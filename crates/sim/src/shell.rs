@@ -281,7 +281,7 @@ impl World {
         if !process.ready && state.is_ready() {
             process.ready = true;
             note!(self, "h{host} is ready at #{}", state.chain().height());
-            self.judge.on_ready(host, state.chain().height(), state.context().sequence())?;
+            self.judge.on_ready(host, state.context())?;
         }
         self.wind_alarm(at);
         Ok(())

@@ -12,8 +12,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use cordon_ledger::{
-    BugId, BuildId, Chain, Committee, Height, HostId, Installed, Sequence, Signature, SignedOrder,
-    Time,
+    BugId, BuildId, Chain, Committee, Context, Height, HostId, Installed, Sequence, Signature,
+    SignedOrder, Time,
 };
 
 use confirmations::{Confirmations, Evidence};
@@ -255,9 +255,15 @@ impl Judge {
             && self.committee(height).others(host).filter(lacks).count() >= 2 * self.f()
     }
 
-    pub fn on_ready(&mut self, host: HostId, height: Height, certificate: Sequence) -> Verdict {
+    pub fn on_ready(&mut self, host: HostId, cx: Context) -> Verdict {
+        let (height, certificate) = (cx.chain.height(), cx.sequence());
         let Watched { lies, must_reach, must_have, .. } = *self.watched(host);
-        Promise::CaughtUp.holds(lies || certificate >= must_have, || {
+        let mut saved =
+            self.confirmations.proposed.values().filter(|it| it.list.sequence == must_have);
+        let is_in_its_log = saved.any(|it| {
+            it.is_certifiable && it.list.signatures.iter().all(|&it| !cx.chain.is_open(it))
+        });
+        Promise::CaughtUp.holds(lies || certificate >= must_have || is_in_its_log, || {
             format!(
                 "h{host} is ready with {certificate}, and {must_have} was saved before it started"
             )
