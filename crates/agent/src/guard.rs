@@ -188,10 +188,12 @@ impl Guard {
         bugs.filter_map(entry).collect()
     }
 
-    fn is_in_the_log(&self, build: BuildId, bug: &BugId) -> bool {
+    /// Whether the bug is confirmed, in force or revoked.
+    fn is_certified(&self, build: BuildId, bug: &BugId) -> bool {
         let table = self.table.read().expect("a panic aborts");
         let lists = [&table.signatures, &table.revoked];
         lists.iter().filter_map(|list| list.get(&build)).any(|bugs| bugs.contains_key(bug))
+            || table.confirmed.get(&build).is_some_and(|bugs| bugs.contains(bug))
     }
 
     /// Whether this host only counts what it would block.
@@ -225,7 +227,7 @@ impl Guard {
         let observes = self.observes(service, target);
         let overrides = self.overrides.read().expect("a panic aborts");
         // This matters only when no bug's own entry blocks, so one in force has been overridden.
-        let is_lifted = |bug: &BugId| self.is_in_the_log(*build, bug);
+        let is_lifted = |bug: &BugId| self.is_certified(*build, bug);
         let entries = self.entries(*build, outcome.names(is_lifted));
         let blocks = |entry: &&Option<LogIndex>| {
 !observes && !entry.is_some_and(|index| overrides.entries.contains(&index))
@@ -259,7 +261,7 @@ impl Guard {
     /// A host that only observes reports nothing, or it would start blocking on every other host.
     pub fn uncertified(&self, service: &str, replay: &Replay) -> Vec<BugId> {
         let open = replay.outcome.reportable.iter().copied();
-        let open: Vec<_> = open.filter(|bug| !self.is_in_the_log(replay.build, bug)).collect();
+        let open: Vec<_> = open.filter(|bug| !self.is_certified(replay.build, bug)).collect();
         let enforces = |it: Target| it.build == replay.build && !self.observes(service, it);
         let reports = !open.is_empty()
             && self.target(service).is_some_and(enforces)

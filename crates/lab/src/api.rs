@@ -13,7 +13,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
-use crate::history::{self, Counters, HostId, Reply};
+use crate::history::{self, Counters, HostId, Reply, Signature};
 
 /// A host that takes longer than this has not answered.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -41,6 +41,8 @@ pub struct Status {
     pub ready: bool,
     pub height: u64,
     pub head: String,
+    /// How many signatures it enforces that are not in its log yet.
+    pub unordered: usize,
     pub epoch: u64,
     pub committee: Vec<HostId>,
     pub leaders: Option<Vec<HostId>>,
@@ -59,7 +61,17 @@ pub struct Entry {
     #[serde(flatten)]
     pub entry: history::Entry,
     pub enforced_at_us: Option<i64>,
+    pub logged_at_us: Option<i64>,
     pub timeline: Option<BTreeMap<String, Option<i64>>>,
+}
+
+/// A signature that a host enforces on a certificate of confirmation, and has not logged.
+#[derive(Debug, Deserialize)]
+pub struct Unordered {
+    #[serde(flatten)]
+    pub signature: Signature,
+    pub signers: Vec<HostId>,
+    pub enforced_at_us: Option<i64>,
 }
 
 impl Api {
@@ -73,6 +85,22 @@ impl Api {
 
     pub async fn status(&self, host: HostId) -> Option<Status> {
         self.get_json(host, "/v1/status").await
+    }
+
+    /// The status of a host that has caught up, and its unordered signatures. All that it enforced when
+    /// the call began is among those, or in its log up to the status's height.
+    pub async fn status_and_unordered(&self, host: HostId) -> Option<(Status, Vec<Unordered>)> {
+        #[derive(Deserialize)]
+        struct Confirmed {
+            signatures: Vec<Unordered>,
+        }
+        let status = self.status(host).await.filter(Status::has_caught_up)?;
+        if status.unordered == 0 {
+            return Some((status, Vec::new()));
+        }
+        let Confirmed { signatures } = self.get_json(host, "/v1/confirmed").await?;
+        // A block may have taken some of them since the first status.
+        Some((self.status(host).await.filter(Status::has_caught_up)?, signatures))
     }
 
     pub async fn log(&self, host: HostId, from: u64) -> Option<Vec<Entry>> {
@@ -155,9 +183,9 @@ fn understand(response: &Response<Bytes>) -> Reply {
         (StatusCode::OK, "allow", _) => Reply::Allow,
         (StatusCode::OK, "block", entry) => {
             let held = body.held.is_some() && body.unchecked.is_none();
-            Reply::Block { entry: entry.unwrap_or(0), held }
+            Reply::Block { entry, held }
         }
-        (StatusCode::OK, "covered", Some(entry)) => Reply::Covered { entry },
+        (StatusCode::OK, "covered", entry) => Reply::Covered { entry },
         (StatusCode::ACCEPTED, "reported", _) => Reply::Reported,
         (StatusCode::UNPROCESSABLE_ENTITY, ..) => Reply::NotAnExploit,
         (StatusCode::SERVICE_UNAVAILABLE, "catching_up", _) => Reply::CatchingUp,

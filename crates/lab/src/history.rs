@@ -3,6 +3,7 @@
 //! The judge sees nothing else, so a run can be judged again, or merged, from its files alone.
 
 use std::collections::{BTreeMap, HashSet};
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -16,6 +17,27 @@ pub type Micros = i64;
 pub const SECOND: Micros = 1_000_000;
 
 pub type HostId = u32;
+
+/// A signature's position in [`Record::Wanted`].
+pub type WantedId = usize;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signature {
+    pub service: String,
+    pub bug: String,
+}
+
+impl Signature {
+    pub fn new(service: &str, bug: &str) -> Self {
+        Self { service: service.into(), bug: bug.into() }
+    }
+}
+
+impl fmt::Display for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{}", self.service, self.bug)
+    }
+}
 
 /// One line of `history.jsonl`. Lines are in no particular order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +53,10 @@ pub struct Line {
 #[serde(rename_all = "snake_case")]
 pub enum Record {
     Run(Run),
+    /// Every signature that an outbreak may need, in ascending order.
+    Wanted {
+        signatures: Vec<Signature>,
+    },
     /// This machine's hosts are all ready.
     Ready {
         cores: u32,
@@ -54,7 +80,8 @@ pub enum Record {
         hosts: Vec<HostId>,
         height: u64,
     },
-    /// A healed host was ready, and enforced the log up to the height that it was healed at.
+    /// A healed host was ready, had the log up to the height that it was healed at, and enforced
+    /// every signature that the lab then knew to be confirmed.
     CaughtUp {
         host: HostId,
     },
@@ -94,6 +121,11 @@ pub enum Record {
         host: HostId,
         entry: Entry,
     },
+    /// The same for a signature that was confirmed and not yet in the host's log.
+    Confirmed {
+        host: HostId,
+        confirmation: Confirmation,
+    },
     /// One reply to `GET log`: indexes and hashes. Most hosts give the same, so they share it.
     Page {
         id: String,
@@ -101,8 +133,13 @@ pub enum Record {
         entries: Vec<(u64, String)>,
     },
     Reading(Reading),
-    /// By `t`, the guards of these hosts had taken in the log up to `height`.
+    /// By `t`, the guards of these hosts enforced this signature.
     Enforcing {
+        hosts: Vec<HostId>,
+        signature: WantedId,
+    },
+    /// By `t`, these hosts had installed the log up to `height`.
+    Installed {
         hosts: Vec<HostId>,
         height: u64,
     },
@@ -275,8 +312,9 @@ pub enum Purpose {
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
     Reported,
+    /// With no entry while the signature is confirmed and not yet in the log.
     Covered {
-        entry: u64,
+        entry: Option<u64>,
     },
     NotAnExploit,
     Busy {
@@ -284,9 +322,9 @@ pub enum Reply {
     },
     CatchingUp,
     Allow,
-    /// By entry 0 if it is the service's policy, for a request that cannot be checked.
+    /// With no entry as for `Covered`, or by the service's policy for a request that cannot be checked.
     Block {
-        entry: u64,
+        entry: Option<u64>,
         /// The guard reported the request by itself, and waited for the signature.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         held: bool,
@@ -326,17 +364,30 @@ impl Entry {
         let [service, bug] = [&self.service, &self.bug].map(|name| name.as_deref().unwrap_or(""));
         (self.kind == "signature").then_some((service, bug))
     }
+
+    pub fn to_signature(&self) -> Option<Signature> {
+        self.signature().map(|(service, bug)| Signature::new(service, bug))
+    }
 }
 
-/// What a ready host answered to `GET status`, and to `GET log` just after.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub signature: Signature,
+    pub signers: Vec<HostId>,
+    /// The host's epoch when it was read. The signers sat then or earlier.
+    pub epoch: u64,
+}
+
+/// What a ready host answered to `GET status` and `GET confirmed`, and to `GET log` just after.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {
     pub host: HostId,
     pub height: u64,
     pub head: String,
     pub pages: Vec<String>,
-    /// For entries that an outbreak needs: the index, and when the host began to enforce it.
-    pub enforced: Vec<(u64, Micros)>,
+    /// For each wanted signature that is unordered, or is in a part of the log that was not read
+    /// before: when the host began to enforce it, and when it logged it.
+    pub times: Vec<(WantedId, Micros, Option<Micros>)>,
     /// Part of the sweep that ends the run.
     pub last: bool,
 }

@@ -13,6 +13,8 @@ use cordon_stock::{fresh, parser};
 use rand::{Rng, seq::SliceRandom};
 use rayon::prelude::*;
 
+use crate::history::Signature;
+
 #[derive(Clone)]
 pub struct Input {
     /// `service/bug/variant` or `service/legit/file`.
@@ -90,6 +92,10 @@ enum Variants {
 }
 
 impl Strain {
+    pub fn signatures(&self) -> impl Iterator<Item = Signature> {
+        self.bugs.iter().map(|bug| Signature::new(&self.service, bug))
+    }
+
     pub fn seen(&self, number: u64) -> Input {
         match &self.variants {
             Variants::Files { seen, .. } => seen[number as usize % seen.len()].clone(),

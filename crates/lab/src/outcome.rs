@@ -87,6 +87,9 @@ pub struct Outbreak {
     pub late: usize,
     pub confirm_ms: Option<f64>,
     pub immunity_ms: Spread,
+    /// The same two times for the signature's entry in the log. No deadline is judged on them.
+    pub ordered_ms: Option<f64>,
+    pub logged_ms: Spread,
     pub deadline_applies: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub excuse: Option<String>,
@@ -282,6 +285,8 @@ impl fmt::Display for Outcome {
                 confirm[0], immunity[0]
             )?;
         }
+        let logged = self.median_and_worst(|outbreak| outbreak.logged_ms.max);
+        writeln!(f, "time to every host's log: {}", words(logged.map(|[_, worst]| worst)))?;
         writeln!(f, "time to confirm: {}", confirm[1])?;
         writeln!(f, "time to immunity: {}", immunity[1])
     }

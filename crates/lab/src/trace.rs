@@ -105,10 +105,11 @@ impl Protocol for Traced {
         let (from_packet, before) = (matches!(input, Input::Message { .. }), out.len());
         self.inner.step(now, input, out);
         for action in &out[before..] {
-            if let Action::Install(installed) = action {
-                for signature in installed.block.batch.signatures() {
-                    self.note(signature, from_packet);
-                }
+            let note = |signature| _ = self.note(signature, from_packet);
+            match action {
+                Action::Enforce(signatures) => signatures.iter().copied().for_each(note),
+                Action::Install(installed) => installed.block.batch.signatures().for_each(note),
+                _ => {}
             }
         }
     }

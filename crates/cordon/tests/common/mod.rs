@@ -44,6 +44,7 @@ pub fn safe_and_live(out: &Path, output: &Output) -> Value {
     assert_eq!(result["catch_up_ms"]["never"], 0, "{said}");
     for outbreak in result["outbreaks"].as_array().unwrap() {
         assert!(outbreak["confirm_ms"].is_number(), "{outbreak}\n{said}");
+        assert!(outbreak["ordered_ms"].is_number(), "{outbreak}\n{said}");
         assert_eq!(outbreak["installed"], outbreak["healthy"], "{outbreak}\n{said}");
     }
     assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("The promises"));

@@ -1,41 +1,68 @@
-//! The log as correct hosts showed it, and when each began to enforce it.
+//! The log as correct hosts showed it, and when each host enforced and logged each signature.
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::history::{Entry, HostId, Line, Micros, Record};
+use crate::history::{Entry, HostId, Line, Micros, Record, Signature, WantedId};
+
+/// The two things that a host does with a signature. A block does both at once, unless a
+/// certificate of confirmation has come first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Event {
+    Enforced,
+    Logged,
+}
 
 #[derive(Default)]
 pub struct Log<'a> {
     /// The first version seen of each entry, and who showed it.
     pub entries: BTreeMap<u64, (HostId, &'a Entry)>,
-    /// The index of the first signature for each service and bug.
-    signatures: HashMap<(&'a str, &'a str), u64>,
-    /// For each index that an outbreak needs, when each host first enforced it.
-    enforced: HashMap<u64, HashMap<HostId, Micros>>,
-    /// The heights that the lab saw each host's guard at, and by when, in order of time.
-    glances: HashMap<HostId, Vec<(u64, Micros)>>,
+    /// The index of the first entry for each service and bug.
+    indexes: HashMap<(&'a str, &'a str), u64>,
+    /// The signatures that outbreaks need, in ascending order.
+    pub wanted: &'a [Signature],
+    /// By wanted signature, then by event, then by host: the first time that the host gave.
+    said: Vec<[Vec<Option<Micros>>; 2]>,
+    /// By when the lab saw a host's guard enforce a wanted signature.
+    seen_enforcing: HashMap<(HostId, WantedId), Micros>,
+    /// The heights that the lab saw each host's log at, and by when, in order of time.
+    seen_heights: HashMap<HostId, Vec<(u64, Micros)>>,
 }
 
 impl<'a> Log<'a> {
-    pub fn new(lines: &'a [Line]) -> Self {
+    /// `lines` are in order of time.
+    pub fn new(hosts: u32, lines: &'a [Line]) -> Self {
         let mut log = Self::default();
         for line in lines {
             match &line.record {
+                Record::Wanted { signatures } => {
+                    log.wanted = signatures;
+                    log.said = vec![Default::default(); signatures.len()];
+                }
                 Record::Entry { host, entry } => {
                     log.entries.entry(entry.index).or_insert((*host, entry));
                     if let Some(signature) = entry.signature() {
-                        let first = log.signatures.entry(signature).or_insert(entry.index);
+                        let first = log.indexes.entry(signature).or_insert(entry.index);
                         *first = entry.index.min(*first);
                     }
                 }
-                Record::Reading(reading) => {
-                    for &(index, at) in &reading.enforced {
-                        log.enforced.entry(index).or_default().entry(reading.host).or_insert(at);
+                Record::Reading(reading) if reading.host < hosts => {
+                    for &(id, enforced, logged) in &reading.times {
+                        let events = log.said.get_mut(id).into_iter().flatten();
+                        for (times, at) in events.zip([Some(enforced), logged]) {
+                            times.resize(hosts as usize, None);
+                            let first = &mut times[reading.host as usize];
+                            *first = first.or(at);
+                        }
                     }
                 }
-                Record::Enforcing { hosts, height } => {
-                    for host in hosts {
-                        log.glances.entry(*host).or_default().push((*height, line.t));
+                Record::Enforcing { hosts, signature } => {
+                    for &host in hosts {
+                        log.seen_enforcing.entry((host, *signature)).or_insert(line.t);
+                    }
+                }
+                Record::Installed { hosts, height } => {
+                    for &host in hosts {
+                        log.seen_heights.entry(host).or_default().push((*height, line.t));
                     }
                 }
                 _ => {}
@@ -45,31 +72,39 @@ impl<'a> Log<'a> {
     }
 
     pub fn index_of(&self, service: &str, bug: &str) -> Option<u64> {
-        self.signatures.get(&(service, bug)).copied()
+        self.indexes.get(&(service, bug)).copied()
     }
 
-    /// When `host` enforced the last of `indexes`, if it enforced them all.
-    pub fn enforced(&self, host: HostId, indexes: &[u64]) -> Option<Micros> {
-        let times = indexes.iter().map(|index| self.enforced.get(index)?.get(&host).copied());
-        times.collect::<Option<Vec<_>>>()?.into_iter().max()
+    pub fn wanted_id(&self, service: &str, bug: &str) -> Option<WantedId> {
+        self.wanted.binary_search_by_key(&(service, bug), |it| (&it.service, &it.bug)).ok()
     }
 
-    /// A host that lost an entry in a power cut gives the time at which it fetched it again.
-    /// The lab may have seen it earlier, but that never stands in for showing the entry at all.
-    pub fn first_enforced(&self, host: HostId, indexes: &[u64]) -> Option<Micros> {
-        let (own, last) = (self.enforced(host, indexes)?, indexes.iter().max()?);
-        let seen = self.glances.get(&host).into_iter().flatten().find(|(height, _)| height >= last);
-        Some(seen.map_or(own, |(_, by)| own.min(*by)))
+    pub fn index_of_wanted(&self, id: WantedId) -> Option<u64> {
+        let Signature { service, bug } = self.wanted.get(id)?;
+        self.index_of(service, bug)
     }
 
-    /// The indexes that outbreaks need, each with when any host first enforced it.
-    pub fn needed(&self) -> Vec<(u64, Micros)> {
-        let first = |index: &u64| Some((*index, self.enforcers(*index).map(|(_, at)| at).min()?));
-        self.enforced.keys().filter_map(first).collect()
+    /// When `host` says that it enforced, or logged, a signature.
+    pub fn said(&self, event: Event, host: HostId, id: WantedId) -> Option<Micros> {
+        *self.said.get(id)?[event as usize].get(host as usize)?
     }
 
-    pub fn enforcers(&self, index: u64) -> impl Iterator<Item = (HostId, Micros)> {
-        self.enforced.get(&index).into_iter().flatten().map(|(host, at)| (*host, *at))
+    /// A host that lost a signature in a power cut gives the time at which it fetched it again.
+    /// The lab may have seen it earlier, but that never stands in for showing the signature at all.
+    pub fn first(&self, event: Event, host: HostId, id: WantedId) -> Option<Micros> {
+        let said = self.said(event, host, id)?;
+        let enforcing = self.seen_enforcing.get(&(host, id)).filter(|_| event == Event::Enforced);
+        let logging = self.seen_heights.get(&host).and_then(|heights| {
+            let index = self.index_of_wanted(id)?;
+            heights.iter().find(|(height, _)| *height >= index).map(|(_, by)| by)
+        });
+        Some(enforcing.into_iter().chain(logging).copied().fold(said, Micros::min))
+    }
+
+    /// Every host that says that it enforced, or logged, a signature, and when.
+    pub fn hosts(&self, event: Event, id: WantedId) -> impl Iterator<Item = (HostId, Micros)> {
+        let times = self.said.get(id).into_iter().flat_map(move |said| &said[event as usize]);
+        (0..).zip(times).filter_map(|(host, at)| Some((host, (*at)?)))
     }
 
     pub fn certificate_count(&self) -> u64 {

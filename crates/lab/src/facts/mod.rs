@@ -12,6 +12,7 @@ use crate::history::{
 };
 use crate::outcome::round;
 use faults::Faults;
+pub use log::Event;
 use log::Log;
 
 pub struct Facts<'a> {
@@ -61,7 +62,7 @@ impl<'a> Facts<'a> {
         let missing: Vec<_> =
             (0..run.machines).filter(|place| !finished.contains(place) && !lost(place)).collect();
         ensure!(missing.is_empty(), "the history of places {missing:?} is missing or cut short");
-        let log = Log::new(lines);
+        let log = Log::new(run.hosts, lines);
         Ok(Self { run, lines, began, end, faults, log, milestones, checks, deliveries })
     }
 

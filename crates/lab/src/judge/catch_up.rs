@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use super::verdict::Verdict;
-use crate::facts::Facts;
-use crate::history::{HostId, Micros, Record, SECOND};
+use crate::facts::{Event, Facts};
+use crate::history::{HostId, Micros, Record, SECOND, WantedId};
 use crate::outcome::{CatchUp, Promise, millis};
 
 pub const CATCH_UP_WITHIN: Micros = 5 * SECOND;
@@ -17,16 +17,16 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) -> CatchUp {
         }
     }
     let mut outcome = CatchUp { hosts: 0, max: Some(0.0), never: 0 };
-    let needed = facts.log.needed();
+    let news = news(facts);
     for (host, back, height) in returns(facts) {
         let next_fault = facts.faults.during(host, back, Micros::MAX).map(|span| span.from).min();
         let watched_until = next_fault.unwrap_or(Micros::MAX);
         let mut times = caught_up.get(&host).into_iter().flatten().copied();
         let mut done = times.find(|at| (back..=watched_until).contains(at));
-        // On a busy machine the lab may not yet have heard of the newest signature. It counts too.
-        let unheard = needed.iter().filter(|(index, since)| *index > height && *since <= back);
-        if let Some((index, _)) = unheard.max() {
-            done = done.zip(facts.log.enforced(host, &[*index])).map(|(a, b)| a.max(b));
+        // On a busy machine the lab may not yet have heard of the newest signatures. They count too.
+        let unheard = |it: &&News| it.since <= back && it.index.is_none_or(|index| index > height);
+        for it in news.iter().filter(unheard) {
+            done = done.zip(facts.log.said(it.event, host, it.signature)).map(|(a, b)| a.max(b));
         }
         let start = match done {
             Some(done) if done - back <= CATCH_UP_WITHIN => Some(back),
@@ -49,6 +49,27 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) -> CatchUp {
         }
     }
     outcome
+}
+
+/// What a host may have missed: a signature was first enforced, or first logged, somewhere.
+struct News {
+    event: Event,
+    signature: WantedId,
+    since: Micros,
+    /// Its entry, if the log ever had it.
+    index: Option<u64>,
+}
+
+fn news(facts: &Facts) -> Vec<News> {
+    let mut news = Vec::new();
+    for signature in 0..facts.log.wanted.len() {
+        let index = facts.log.index_of_wanted(signature);
+        for event in [Event::Enforced, Event::Logged] {
+            let since = facts.log.hosts(event, signature).map(|(_, at)| at).min();
+            news.extend(since.map(|since| News { event, signature, since, index }));
+        }
+    }
+    news
 }
 
 /// Each time that a correct host's last fault ended, with the height that it was to reach.

@@ -17,7 +17,8 @@ pub fn no_false_block(facts: &Facts, verdict: &mut Verdict) -> Legit {
             (&call.reply, facts.faults.correct(call.host, at))
         {
             legit.blocked += 1;
-            let text = format!("host {} blocked {} by entry {entry}", call.host, call.input);
+            let by = entry.map_or(String::new(), |entry| format!(" by entry {entry}"));
+            let text = format!("host {} blocked {}{by}", call.host, call.input);
             verdict.breach(Promise::NoFalseBlock, text);
         }
     }
@@ -72,7 +73,7 @@ pub fn explicit_busy(facts: &Facts, verdict: &mut Verdict) -> u64 {
                 format!("got no answer ({error})")
             }
             Reply::Reported if was_lost(facts, line.t, call, needs) => {
-                "was accepted and never confirmed".into()
+                "was accepted and never reached the log".into()
             }
             _ => continue,
         };

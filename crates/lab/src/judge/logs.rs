@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use super::CATCH_UP_WITHIN;
 use super::verdict::Verdict;
 use crate::facts::Facts;
-use crate::history::{HostId, Reading, Record};
+use crate::history::{Confirmation, HostId, Reading, Record, Signature, WantedId};
 use crate::outcome::Promise;
 
 /// Every entry has 2f+1 signers from one committee; every signature has f+1 reporters and names
-/// a bug that exists; and the audit, which checks the cryptography, agrees.
+/// a bug that exists; and the audit, which checks the cryptography, agrees. A signature that is
+/// enforced ahead of the log needs the same signers, and a bug that exists.
 pub fn certified(facts: &Facts, verdict: &mut Verdict) {
     let mut breach = |text| verdict.breach(Promise::Certified, text);
     let (tolerated, committees) = (facts.faults.tolerated, &facts.faults.committees);
@@ -25,6 +27,16 @@ pub fn certified(facts: &Facts, verdict: &mut Verdict) {
         }
     }
     for line in facts.lines {
+        if let Record::Confirmed { host, confirmation } = &line.record {
+            let Signature { service, bug } = &confirmation.signature;
+            let at = format!("{}, confirmed at host {host},", confirmation.signature);
+            if let Some(flaw) = flaw_in_signers(facts, confirmation) {
+                breach(format!("{at} {flaw}"));
+            }
+            if !truth.contains(&(service, bug)) {
+                breach(format!("{at} is a signature for a bug that was never let loose"));
+            }
+        }
         let Record::Entry { host, entry } = &line.record else { continue };
         let at = format!("entry {} at host {host}", entry.index);
         let signers: BTreeSet<_> = entry.signers.iter().collect();
@@ -53,6 +65,19 @@ pub fn certified(facts: &Facts, verdict: &mut Verdict) {
     for at in unbacked.into_values().flatten() {
         breach(format!("{at}, which signed it, names no reporters, and nor does any other host"));
     }
+}
+
+fn flaw_in_signers(facts: &Facts, confirmation: &Confirmation) -> Option<String> {
+    let signers: BTreeSet<_> = confirmation.signers.iter().collect();
+    if signers.len() <= 2 * facts.faults.tolerated {
+        return Some(format!("has only {} distinct signers", signers.len()));
+    }
+    let committees = facts.faults.committees.iter();
+    let so_far: Vec<_> = committees.filter(|(_, epoch, _)| *epoch <= confirmation.epoch).collect();
+    // An epoch can be too short for the lab to see, and then the signers cannot be placed.
+    let all_seen = so_far.len() as u64 > confirmation.epoch;
+    let placed = so_far.iter().any(|(.., seated)| signers.iter().all(|s| seated.contains(s)));
+    (all_seen && !placed).then(|| "has signers who were not on one committee".into())
 }
 
 /// No gaps, and one hash for each index. Two hashes at different hosts break `one_log`; at the
@@ -125,6 +150,36 @@ pub fn durable(facts: &Facts, verdict: &mut Verdict) {
             verdict.breach(Promise::Durable, text);
         }
         _ => {}
+    }
+}
+
+/// A confirmed signature never vanishes from a ready host, and it reaches the log. The lab waits
+/// for that at the end, unless the committee then has no quorum.
+pub fn confirmations_last(facts: &Facts, verdict: &mut Verdict) {
+    let mut shown = HashMap::<HostId, BTreeSet<WantedId>>::new();
+    for (_, Reading { host, height, times, .. }) in facts.readings() {
+        let unordered = times.iter().filter(|(.., logged)| logged.is_none()).map(|(id, ..)| *id);
+        let before = shown.insert(*host, unordered.collect()).unwrap_or_default();
+        for &id in before.difference(&shown[host]) {
+            if facts.log.index_of_wanted(id).is_none_or(|index| index > *height) {
+                let name = facts.log.wanted.get(id).map_or(String::new(), Signature::to_string);
+                let text = format!("host {host} was ready without {name}, after enforcing it");
+                verdict.breach(Promise::Durable, text);
+            }
+        }
+    }
+    let calm = facts.end - CATCH_UP_WITHIN;
+    if facts.faults.most_faulty_members(calm, facts.end) > facts.faults.tolerated {
+        return;
+    }
+    let confirmed = facts.lines.iter().filter_map(|line| match &line.record {
+        Record::Confirmed { confirmation, .. } => Some(&confirmation.signature),
+        _ => None,
+    });
+    let lost = confirmed.filter(|it| facts.log.index_of(&it.service, &it.bug).is_none());
+    for signature in lost.collect::<BTreeSet<_>>() {
+        let text = format!("{signature} was confirmed, and never reached the log");
+        verdict.breach(Promise::Durable, text);
     }
 }
 

@@ -23,6 +23,7 @@ pub fn judge(facts: &Facts) -> Outcome {
     logs::certified(facts, verdict);
     logs::one_log(facts, verdict);
     logs::durable(facts, verdict);
+    logs::confirmations_last(facts, verdict);
     let outbreaks = Outbreak::all(facts);
     let cost = costs::cost(facts);
     let junk = costs::junk(facts, &cost);

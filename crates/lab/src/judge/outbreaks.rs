@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_board::wan;
 
 use super::verdict::Verdict;
-use crate::facts::Facts;
-use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, SECOND};
+use crate::facts::{Event, Facts};
+use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, SECOND, WantedId};
 use crate::outcome::{self, Promise, SlowHost, Spread, millis};
 
 const CONFIRM_WITHIN: Micros = SECOND;
@@ -22,8 +22,9 @@ pub struct Outbreak<'a> {
     /// When the first input was handed over. Both clocks start here.
     pub start: Micros,
     catches: Vec<Catch<'a>>,
-    /// The entries that the reporters' inputs need, if the log has them all.
-    pub indexes: Option<Vec<u64>>,
+    /// The signatures that the reporters' inputs need. An attack that the sandbox cannot see needs
+    /// none, and is never stopped.
+    signatures: Vec<WantedId>,
 }
 
 struct Catch<'a> {
@@ -58,10 +59,9 @@ impl<'a> Outbreak<'a> {
         for (id, catches) in catches {
             let (service, bug) = names.get(&id).copied().unwrap_or_default();
             let needs: BTreeSet<_> = catches.iter().flat_map(|catch| catch.needs).collect();
-            let indexes = needs.iter().map(|need| facts.log.index_of(service, need));
-            // An attack that the sandbox cannot see needs nothing, and is never stopped.
-            let indexes = indexes.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty());
-            outbreaks.push(Self { id, service, bug, start: catches[0].at, catches, indexes });
+            let signatures = needs.iter().map(|need| facts.log.wanted_id(service, need));
+            let signatures = signatures.collect::<Option<Vec<_>>>().unwrap_or_default();
+            outbreaks.push(Self { id, service, bug, start: catches[0].at, catches, signatures });
         }
         outbreaks.sort_by_key(|outbreak| outbreak.start);
         outbreaks
@@ -69,14 +69,23 @@ impl<'a> Outbreak<'a> {
 
     /// When `host` enforced everything that the reporters' inputs need.
     pub fn immune_at(&self, facts: &Facts, host: HostId) -> Option<Micros> {
-        facts.log.first_enforced(host, self.indexes.as_ref()?)
+        self.done_at(facts, Event::Enforced, host)
+    }
+
+    fn done_at(&self, facts: &Facts, event: Event, host: HostId) -> Option<Micros> {
+        let mut times = self.signatures.iter().map(|&id| facts.log.first(event, host, id));
+        let first = times.next()??;
+        times.try_fold(first, |last, at| Some(last.max(at?)))
     }
 
     pub fn judge(&self, facts: &Facts, verdict: &mut Verdict) -> outcome::Outbreak {
         let covered = self.covered(facts);
-        let confirm = if covered { Some(0) } else { self.confirmed(facts) };
+        let [confirm, ordered] = [Event::Enforced, Event::Logged]
+            .map(|event| if covered { Some(0) } else { self.first_anywhere(facts, event) });
+        let logged = self.at_healthy_hosts(facts, Event::Logged, covered);
+        let logged: Vec<_> = logged.into_iter().map(|(_, took)| took).collect();
         let (healthy, times): (Vec<_>, Vec<_>) =
-            self.immunities(facts, covered).into_iter().unzip();
+            self.at_healthy_hosts(facts, Event::Enforced, covered).into_iter().unzip();
         let late = times.iter().filter(|took| took.is_none_or(|us| us > IMMUNE_WITHIN)).count();
         let slowest = healthy.iter().zip(&times).rev().take(late.max(SLOWEST_LISTED));
         let worst = times.last().copied().unwrap_or(Some(0));
@@ -99,7 +108,8 @@ impl<'a> Outbreak<'a> {
             let (name, at) = (format!("{}/{}", self.service, self.bug), facts.seconds(self.start));
             verdict.breach(Promise::Deadline, format!("{name}, caught at {at:.1} s, {complaint}"));
         }
-        let entries = self.indexes.clone().unwrap_or_default();
+        let entries = self.signatures.iter().map(|&id| facts.log.index_of_wanted(id));
+        let entries: Vec<_> = entries.collect::<Option<_>>().unwrap_or_default();
         let rounds = entries.iter().filter_map(|index| facts.log.entries.get(index)?.1.round).max();
         let end = self.start + worst.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
         // In reverse, so that a reporter which had to try again keeps its first time.
@@ -113,6 +123,8 @@ impl<'a> Outbreak<'a> {
             late,
             confirm_ms: confirm.map(millis),
             immunity_ms: Spread::of(&times),
+            ordered_ms: ordered.map(millis),
+            logged_ms: Spread::of(&logged),
             deadline_applies: excuse.is_none(),
             excuse,
             in_time: complaint.is_none(),
@@ -133,34 +145,44 @@ impl<'a> Outbreak<'a> {
         }
     }
 
-    /// Whether the first reporter knew the bug, and the log had all that the others would need.
+    /// Whether the first reporter knew the bug, and all that the others would need was confirmed.
     fn covered(&self, facts: &Facts) -> bool {
-        let known = |index: &u64| facts.log.enforcers(*index).any(|(_, at)| at <= self.start);
+        let known = |&id: &_| facts.log.hosts(Event::Enforced, id).any(|(_, at)| at <= self.start);
         matches!(self.catches[0].call.reply, Reply::Covered { .. })
-            && self.indexes.as_ref().is_some_and(|indexes| indexes.iter().all(known))
+            && !self.signatures.is_empty()
+            && self.signatures.iter().all(known)
     }
 
-    /// How long until a correct host had certificates for all that the first input needs.
-    fn confirmed(&self, facts: &Facts) -> Option<Micros> {
+    /// How long until correct hosts had certificates for all that the first input needs. Any kind
+    /// of certificate lets a host enforce a signature, and only a block's lets it log one.
+    fn first_anywhere(&self, facts: &Facts, event: Event) -> Option<Micros> {
+        let certifies =
+            |stage| stage == "certified" || (stage, event) == ("confirmed", Event::Enforced);
         let first_certificate = |need: &String| {
-            let index = facts.log.index_of(self.service, need)?;
-            let certified = facts.milestones(index).filter(|(_, stage, _)| *stage == "certified");
-            let holders =
-                certified.map(|(host, _, at)| (host, at)).chain(facts.log.enforcers(index));
+            let id = facts.log.wanted_id(self.service, need)?;
+            let milestones =
+                facts.log.index_of_wanted(id).into_iter().flat_map(|i| facts.milestones(i));
+            let made = milestones.filter(|(_, stage, _)| certifies(*stage));
+            let holders = made.map(|(host, _, at)| (host, at)).chain(facts.log.hosts(event, id));
             holders.filter(|(host, at)| facts.faults.correct(*host, *at)).map(|(_, at)| at).min()
         };
         let times: Option<Vec<_>> = self.catches[0].needs.iter().map(first_certificate).collect();
         Some((times?.into_iter().max()? - self.start).max(0))
     }
 
-    /// Each healthy host's time to immunity, in order, with those that never got there last.
+    /// How long each healthy host took, in order, with those that never got there last.
     ///
-    /// For a host the outbreak lasts until it is immune or the deadline passes. Harm that comes
+    /// For a host the outbreak lasts until it has got there or the deadline passes. Harm that comes
     /// later excuses nothing, and nor does harm that was over before the start.
-    fn immunities(&self, facts: &Facts, covered: bool) -> Vec<(HostId, Option<Micros>)> {
+    fn at_healthy_hosts(
+        &self,
+        facts: &Facts,
+        event: Event,
+        covered: bool,
+    ) -> Vec<(HostId, Option<Micros>)> {
         let mut times = Vec::new();
         for host in 0..facts.run.hosts {
-            let took = self.immune_at(facts, host).map(|at| (at - self.start).max(0));
+            let took = self.done_at(facts, event, host).map(|at| (at - self.start).max(0));
             let took = took.map(|took| if covered { 0 } else { took });
             let end = self.start + took.unwrap_or(Micros::MAX).min(IMMUNE_WITHIN);
             if facts.faults.untouched(host, self.start, end) {

@@ -1,12 +1,13 @@
 //! The judge can fail: a clean history is spoiled in one way at a time.
 //!
 //! The fleet has eight hosts, of which 0 to 3 are members. Host 4 catches an exploit at 1 s, and
-//! host n enforces the signature 100 + 10n ms later.
+//! host n enforces the signature 100 + 10n ms later, and logs it 200 ms after that.
 
 use super::Promise::*;
 use super::*;
 use crate::history::{
-    Call, Cause, Delivery, Entry, Line, Micros, Purpose, Reading, Reply, Run, View,
+    Call, Cause, Confirmation, Delivery, Entry, Line, Micros, Purpose, Reading, Reply, Run,
+    Signature, View,
 };
 
 const MS: Micros = 1000;
@@ -18,6 +19,7 @@ impl Story {
         let mut story = Self(Vec::new());
         let (service, bug) = (String::from("mail"), String::from("b1"));
         story.at(0, Record::Run(Run { hosts: 8, committee: 4, machines: 1, ..Run::default() }));
+        story.at(0, Record::Wanted { signatures: vec![Signature::new(&service, &bug)] });
         story.at(0, Record::Began {});
         story.at(0, Record::View(View { committee: vec![0, 1, 2, 3], ..View::default() }));
         story.at(0, Record::Truth { service: service.clone(), bugs: vec![bug.clone()] });
@@ -26,10 +28,11 @@ impl Story {
         story.at(1200, Record::Entry { host: 0, entry: entry("h1") });
         story.at(9000, Record::Page { id: "p1".into(), from: 1, entries: vec![(1, "h1".into())] });
         for host in 0..8 {
-            let enforced = vec![(1, (1100 + 10 * Micros::from(host)) * MS)];
-            story.at(9000, Record::Reading(Reading { enforced, last: true, ..reading(host) }));
+            let enforced = (1100 + 10 * Micros::from(host)) * MS;
+            let times = vec![(0, enforced, Some(enforced + 200 * MS))];
+            story.at(9000, Record::Reading(Reading { times, last: true, ..reading(host) }));
         }
-        story.check(4000, 5, Purpose::Unseen(0), Reply::Block { entry: 1, held: false });
+        story.check(4000, 5, Purpose::Unseen(0), Reply::Block { entry: Some(1), held: false });
         story.check(4000, 5, Purpose::Legit, Reply::Allow);
         story.at(20_000, Record::Finished {});
         story
@@ -100,7 +103,28 @@ impl Story {
     }
 
     fn enforces(&mut self, hosts: &[HostId], ms: Option<Micros>) -> &mut Self {
-        self.edit_readings(hosts, |r| r.enforced = Vec::from_iter(ms.map(|ms| (1, ms * MS))))
+        self.edit_readings(hosts, |r| {
+            r.times = Vec::from_iter(ms.map(|ms| (0, ms * MS, Some(ms * MS))))
+        })
+    }
+
+    fn logs(&mut self, hosts: &[HostId], ms: Micros) -> &mut Self {
+        self.edit_readings(hosts, |reading| reading.times[0].2 = Some(ms * MS))
+    }
+
+    /// Every host enforces the signature, and the log stays empty. The lab has seen it confirmed.
+    fn never_ordered(&mut self) -> &mut Self {
+        self.0.retain(|line| !matches!(line.record, Record::Entry { .. } | Record::Page { .. }));
+        self.edit_readings(EVERYONE, |reading| {
+            (reading.height, reading.pages, reading.times[0].2) = (0, Vec::new(), None);
+        });
+        self.confirmed("b1", &[0, 1, 2])
+    }
+
+    fn confirmed(&mut self, bug: &str, signers: &[HostId]) -> &mut Self {
+        let (signature, signers) = (Signature::new("mail", bug), signers.into());
+        let confirmation = Confirmation { signature, signers, epoch: 0 };
+        self.at(1150, Record::Confirmed { host: 0, confirmation })
     }
 
     #[track_caller]
@@ -147,6 +171,7 @@ fn a_clean_history_holds_and_is_timed_from_the_first_catch() {
     assert_eq!((outbreak.healthy, outbreak.installed, outbreak.reporters), (8, 8, 2));
     assert_eq!(outbreak.confirm_ms, Some(100.0));
     assert_eq!((outbreak.immunity_ms.p50, outbreak.immunity_ms.max), (Some(130.0), Some(170.0)));
+    assert_eq!((outbreak.ordered_ms, outbreak.logged_ms.max), (Some(300.0), Some(370.0)));
     assert_eq!((outcome.attacks.sent, outcome.legit.sent, outcome.signatures), (1, 1, 1));
 }
 
@@ -225,7 +250,7 @@ fn a_wait_for_a_core_explains_a_late_host_and_does_not_excuse_it() {
 fn a_time_lost_in_a_power_cut_is_taken_from_when_the_lab_saw_the_guard_enforce() {
     let refetched = |shown_ms, seen_ms, hosts: &[HostId], height| {
         let mut story = Story::new();
-        let seen = Record::Enforcing { hosts: hosts.into(), height };
+        let seen = Record::Installed { hosts: hosts.into(), height };
         story.enforces(&[7], shown_ms).at(seen_ms, seen);
         story
     };
@@ -285,7 +310,7 @@ fn only_an_outbreak_that_was_covered_before_it_began_has_times_of_zero() {
     let mut story = Story::new();
     story.edit(|record| {
         if let Record::Detection { call, .. } = record {
-            call.reply = Reply::Covered { entry: 1 };
+            call.reply = Reply::Covered { entry: Some(1) };
         }
     });
     assert_eq!(story.breaks(&[]).outbreaks[0].immunity_ms.max, Some(170.0));
@@ -325,7 +350,7 @@ fn catching_up_includes_a_signature_that_the_lab_had_not_heard_of_yet() {
 fn one_legitimate_request_blocked_is_a_breach() {
     let mut story = Story::new();
     let outcome = story
-        .check(5000, 6, Purpose::Legit, Reply::Block { entry: 1, held: false })
+        .check(5000, 6, Purpose::Legit, Reply::Block { entry: Some(1), held: false })
         .breaks(&[NoFalseBlock]);
     assert_eq!((outcome.legit.sent, outcome.legit.blocked), (2, 1));
 }
@@ -365,7 +390,7 @@ fn a_host_that_lost_the_newest_signature_must_fetch_it_again_within_five_seconds
     let mut story = Story::new();
     story.returns_before_the_lab_has_heard(1500, 2500, FaultKind::Crashed, 7);
     story.enforces(&[7], Some(8500)).breaks(&[CatchUp]);
-    story.at(1300, Record::Enforcing { hosts: vec![7], height: 1 }).breaks(&[CatchUp]);
+    story.at(1300, Record::Installed { hosts: vec![7], height: 1 }).breaks(&[CatchUp]);
 }
 
 #[test]
@@ -376,4 +401,62 @@ fn a_promise_that_had_no_chance_to_break_is_not_said_to_have_held() {
     assert_eq!(outcome.untested, [Durable, Deadline, CatchUp]);
     let summary = outcome.to_string();
     assert!(summary.contains("NOT TESTED: Deadline") && !summary.contains("every promise held"));
+}
+
+#[test]
+fn the_deadline_ends_at_enforcement_however_long_the_log_takes() {
+    let outbreak = &Story::new().logs(EVERYONE, 8000).breaks(&[]).outbreaks[0];
+    assert_eq!((outbreak.confirm_ms, outbreak.ordered_ms), (Some(100.0), Some(7000.0)));
+}
+
+#[test]
+fn a_confirmation_needs_a_quorum_of_members_and_a_real_bug() {
+    Story::new().confirmed("b1", &[0, 1, 2]).breaks(&[]);
+    for signers in [&[0, 1][..], &[0, 1, 1], &[0, 1, 7]] {
+        Story::new().confirmed("b1", signers).breaks(&[Certified]);
+    }
+    Story::new().confirmed("invented", &[0, 1, 2]).breaks(&[Certified, Durable]);
+}
+
+#[test]
+fn a_confirmed_signature_must_reach_the_log_if_there_is_a_quorum() {
+    Story::new().never_ordered().breaks(&[Durable, ExplicitBusy]);
+    let outcome = Story::new().never_ordered().fault(1300, None, lying(), &[2, 3]).breaks(&[]);
+    let outbreak = &outcome.outbreaks[0];
+    assert_eq!((outbreak.immunity_ms.max, outbreak.ordered_ms), (Some(170.0), None));
+}
+
+#[test]
+fn a_confirmed_signature_never_vanishes_from_a_ready_host() {
+    let shows = |times| Record::Reading(Reading { host: 6, times, ..Reading::default() });
+    let mut story = Story::new();
+    story.at(1200, shows(vec![(0, 1160 * MS, None)])).breaks(&[]);
+    story.at(1250, shows(Vec::new())).breaks(&[Durable]);
+}
+
+#[test]
+fn catching_up_includes_what_is_confirmed_while_ordering_stands_still() {
+    let back = |enforced_ms| {
+        let mut story = Story::new();
+        story.returns_before_the_lab_has_heard(500, 1500, FaultKind::Cut, 7);
+        story.enforces(&[7], Some(enforced_ms)).logs(EVERYONE, 8000);
+        story
+    };
+    back(6500).breaks(&[]);
+    back(6501).breaks(&[CatchUp]);
+    back(1600).logs(&[0], 1400).breaks(&[CatchUp]);
+}
+
+#[test]
+fn a_confirmation_lost_in_a_power_cut_is_timed_from_when_the_lab_saw_it_enforced() {
+    let refetched = |shown_ms, seen_ms| {
+        let mut story = Story::new();
+        let seen = Record::Enforcing { hosts: vec![7], signature: 0 };
+        story.enforces(&[7], shown_ms).at(seen_ms, seen);
+        story
+    };
+    let outbreak = &refetched(Some(8000), 1300).breaks(&[]).outbreaks[0];
+    assert_eq!((outbreak.immunity_ms.max, outbreak.logged_ms.max), (Some(300.0), Some(7000.0)));
+    refetched(Some(8000), 3001).breaks(&[Deadline]);
+    refetched(None, 1300).breaks(&[Deadline]);
 }

@@ -6,12 +6,11 @@ use super::{chart::ticks, milliseconds, number};
 use crate::outcome::{Outbreak, Outcome};
 
 /// Each stretch is named for the work in it, and ends at the milestone beside the name.
-const STRETCHES: [(&str, &str); 7] = [
+const STRETCHES: [(&str, &str); 6] = [
     ("caught", "first replay"),
     ("witnessed", "witnesses' replays"),
     ("admitted", "to the committee"),
-    ("prevoted", "members' replays"),
-    ("certified", "agreement"),
+    ("confirmed", "confirmation"),
     ("p50", "gossip to half"),
     ("max", "gossip to the last"),
 ];
@@ -19,11 +18,11 @@ const STRETCHES: [(&str, &str); 7] = [
 const BARS_MAX: usize = 24;
 
 /// How long each stretch took. One whose milestone is unknown is counted in the next.
-fn lengths(outbreak: &Outbreak) -> [f64; 7] {
+fn lengths(outbreak: &Outbreak) -> [f64; 6] {
     let mut reached = 0.0;
     STRETCHES.map(|(milestone, _)| {
         let end = match milestone {
-            "certified" => outbreak.confirm_ms,
+            "confirmed" => outbreak.confirm_ms,
             "p50" => outbreak.immunity_ms.p50,
             "max" => outbreak.immunity_ms.max,
             // A member that was slow may have got there after the others had finished.
@@ -41,8 +40,8 @@ fn lengths(outbreak: &Outbreak) -> [f64; 7] {
 pub fn bars(outcome: &Outcome) -> Option<Markup> {
     let timed = (1..).zip(&outcome.outbreaks).filter(|(_, o)| o.deadline_applies && !o.covered);
     let mut bars: Vec<(u32, _)> = timed.map(|(n, outbreak)| (n, lengths(outbreak))).collect();
-    let total = |lengths: &[f64; 7]| lengths.iter().sum::<f64>();
-    let medians: [f64; 7] = std::array::from_fn(|stretch| {
+    let total = |lengths: &[f64; 6]| lengths.iter().sum::<f64>();
+    let medians: [f64; 6] = std::array::from_fn(|stretch| {
         let mut all: Vec<_> = bars.iter().map(|(_, lengths)| lengths[stretch]).collect();
         all.sort_by(f64::total_cmp);
         all.get(all.len() / 2).copied().unwrap_or_default()

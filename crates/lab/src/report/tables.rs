@@ -10,7 +10,7 @@ fn wording(promise: Promise) -> (&'static str, &'static str) {
     match promise {
         Promise::Certified => ("Certified", "2f+1 signers, f+1 reporters and a real bug"),
         Promise::OneLog => ("One log", "the same entries, in order, with no gaps"),
-        Promise::Durable => ("Durable", "no saved entry changes or vanishes"),
+        Promise::Durable => ("Durable", "nothing saved or confirmed changes or vanishes"),
         Promise::Deadline => ("Deadline", "confirmed in 1 s, on every host in 2 s"),
         Promise::CatchUp => ("Catch-up", "a host that comes back is current in 5 s"),
         Promise::NoFalseBlock => ("No false block", "every legitimate request passes"),
@@ -42,7 +42,17 @@ pub fn promises(outcome: &Outcome) -> Markup {
 }
 
 pub fn outbreaks(outcome: &Outcome) -> Markup {
-    let headings = ["Reporters", "Protected", "Rounds", "Confirmed", "Half", "99%", "Last host"];
+    let headings = [
+        "Reporters",
+        "Protected",
+        "Confirmed",
+        "Half",
+        "99%",
+        "Last host",
+        "Rounds",
+        "Ordered",
+        "Last log",
+    ];
     html! {
         section {
             h2 { "Outbreaks" }
@@ -55,11 +65,13 @@ pub fn outbreaks(outcome: &Outcome) -> Markup {
                         td { (format!("{:.1} s", outbreak.at_s)) }
                         td { (number(outbreak.reporters as f64)) }
                         td { (number(outbreak.installed as f64)) " of " (number(outbreak.healthy as f64)) }
-                        td { (outbreak.rounds.map_or("–".into(), |rounds| rounds.to_string())) }
                         td { (milliseconds(outbreak.confirm_ms)) }
                         td { (milliseconds(outbreak.immunity_ms.p50)) }
                         td { (milliseconds(outbreak.immunity_ms.p99)) }
                         td { b { (milliseconds(outbreak.immunity_ms.max)) } }
+                        td { (outbreak.rounds.map_or("–".into(), |rounds| rounds.to_string())) }
+                        td { (milliseconds(outbreak.ordered_ms)) }
+                        td { (milliseconds(outbreak.logged_ms.max)) }
                     }
                 }
             }

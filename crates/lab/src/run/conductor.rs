@@ -16,7 +16,7 @@ use super::stage::Stage;
 use super::world::{Cue, Harm, World};
 use crate::fleet::operator;
 use crate::history::{Cause, FaultKind, HostId, Micros, Record, Run, SECOND};
-use crate::inputs::Stock;
+use crate::inputs::{Stock, Strain};
 use crate::judge::CATCH_UP_WITHIN;
 use crate::scenario::{Action, Beat, event::Backlog};
 
@@ -24,6 +24,9 @@ const TICK: Micros = 5_000;
 /// A backlog hands out at most this many entries before it waits for them.
 const WAVE_MAX: u32 = 250;
 const WAVE_PATIENCE: Micros = 60 * SECOND;
+/// Ordering has no deadline against traitors who spend true bugs, but it must end. With f of them
+/// next in line to lead, one height can take about twenty seconds.
+const ORDERING_PATIENCE: Micros = 60 * SECOND;
 
 pub struct Conductor {
     stage: Arc<Stage>,
@@ -63,6 +66,7 @@ impl Conductor {
         self.wait_until(end, |_| false).await?;
         let last_catch = stage.link.recorder.sight().last_catch.max(last_beat);
         self.wait_until(last_catch + CATCH_UP_WITHIN + SECOND, Sight::promises_kept).await?;
+        self.await_ordering().await?;
         self.progress.say("reading every host's log");
         self.cue(Cue::Finish);
         let machines = stage.fleet.layout.machines();
@@ -71,7 +75,19 @@ impl Conductor {
         {
             self.wait_until(stage.now() + TICK, |_| false).await?;
         }
+        // The last readings may have shown more that is confirmed.
+        self.await_ordering().await?;
         self.audit().await
+    }
+
+    /// Waits until all that is confirmed now is in the log, if the committee has a quorum.
+    async fn await_ordering(&mut self) -> Result<()> {
+        if self.world.faulty_members() <= self.stage.scenario.tolerated() as usize {
+            let confirmed = self.stage.link.recorder.sight().unordered.clone();
+            let done = |sight: &Sight| confirmed.iter().all(|signature| sight.is_logged(signature));
+            self.wait_until(self.stage.now() + ORDERING_PATIENCE, done).await?;
+        }
+        Ok(())
     }
 
     /// By now every fault is lifted but crashes. With a quorum dead, evidence may be out of reach.
@@ -103,6 +119,7 @@ impl Conductor {
             wan_outside: stage.wan_outside,
             loss: scenario.loss,
         }));
+        stage.record(Record::Wanted { signatures: stage.plan.wanted.clone() });
         let absent = || -> Vec<_> {
             let peers = stage.link.peers.lock();
             (1..peers.len()).filter(|&place| peers[place].heard.is_none()).collect()
@@ -195,7 +212,8 @@ impl Conductor {
             let strains = strains.collect::<Result<Vec<_>>>()?;
             let hosts = reporters.by_ref().take(strains.len()).collect();
             self.cue(Cue::Wave { step, first, hosts });
-            let done = |sight: &Sight| strains.iter().all(|s| sight.confirmed(&s.service, &s.bugs));
+            let signatures: Vec<_> = strains.iter().flat_map(Strain::signatures).collect();
+            let done = |sight: &Sight| signatures.iter().all(|it| sight.is_logged(it));
             if !self.wait_until(stage.now() + WAVE_PATIENCE, done).await? {
                 bail!(
                     "a backlog is stuck after {first} entries: does the committee have a quorum?"
@@ -240,12 +258,14 @@ impl Conductor {
         if let Some(failure) = sight.failure.take() {
             bail!("{failure}");
         }
-        if sight.view != self.world.view {
+        if sight.view != self.world.view || !sight.unordered.iter().eq(self.world.unordered.iter())
+        {
             let needed = stage.plan.wanted.iter().filter_map(|bug| sight.signatures.get(bug));
             let needed: Vec<_> =
                 needed.filter(|i| !self.world.needed.contains(i)).copied().collect();
-            self.progress.confirmed(&needed);
-            self.cue(Cue::View { view: sight.view.clone(), needed });
+            self.progress.logged(&needed);
+            let unordered = sight.unordered.iter().cloned().collect();
+            self.cue(Cue::View { view: sight.view.clone(), needed, unordered });
         }
         for (step, hosts) in std::mem::take(&mut sight.infections) {
             self.cue(Cue::Infected { step, hosts });

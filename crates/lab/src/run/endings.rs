@@ -1,6 +1,5 @@
-//! How faults end, and how the run does.
+//! How the run ends.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cordon_board::{CUTS_MAX, Role};
@@ -10,81 +9,18 @@ use super::meter::Meter;
 use super::reader::{Depth, sweep};
 use super::stage::Stage;
 use super::world::World;
-use crate::history::{Cause, HostId, Micros, Record, SECOND};
+use crate::history::{HostId, Micros, Record, SECOND};
 use crate::judge::CATCH_UP_WITHIN;
 
 /// After the end, a host that is late gets this long, so that the result can say how late.
-const GRACE: Micros = CATCH_UP_WITHIN + SECOND;
+pub const GRACE: Micros = CATCH_UP_WITHIN + SECOND;
 
 /// The last sweep tries at least this many variants and legitimate requests, however few hosts.
 const LAST_TESTS_MIN: usize = 1000;
 
 impl Stage {
-    /// Records the end of a fault on this machine's share of `hosts`. Returns when that was, and
-    /// the log's height then.
-    pub fn healed(&self, cause: Cause, hosts: &[HostId]) -> (Micros, u64) {
-        let (now, height) = (self.now(), self.world.lock().view.height);
-        let hosts = self.fleet.layout.only_local(hosts);
-        if !hosts.is_empty() {
-            self.record_at(now, Record::Healed { cause, hosts, height });
-        }
-        (now, height)
-    }
-
-    /// Takes back hosts that were away, and times their catching up.
-    pub fn welcome(self: &Arc<Self>, cause: Cause, hosts: &[HostId]) {
-        let (back, height) = self.healed(cause, hosts);
-        let hosts = self.fleet.layout.only_local(hosts);
-        for &host in &hosts {
-            self.tasks.spawn(self.clone().await_catch_up(host, back, height, hosts.len()));
-        }
-    }
-
-    /// Asks now and then whether the host is current, then takes the exact moment from the host.
-    /// The more hosts came back together, the less often each is asked.
-    pub async fn await_catch_up(
-        self: Arc<Self>,
-        host: HostId,
-        back: Micros,
-        height: u64,
-        crowd: usize,
-    ) {
-        let (api, clock) = (&self.fleet.api, &self.link.recorder.clock);
-        let pause = Duration::from_micros(20_000 + 250 * crowd as u64);
-        let mut give_up = Micros::MAX;
-        tokio::time::sleep(pause.mul_f64(f64::from(host % 64) / 64.0)).await;
-        let status = loop {
-            if self.world.lock().finished {
-                give_up = give_up.min(self.now() + GRACE);
-            }
-            if !self.world.lock().healthy(host) || self.now() > give_up {
-                return;
-            }
-            match api.status(host).await {
-                Some(status) if status.ready && status.height >= height => break status,
-                _ => tokio::time::sleep(pause).await,
-            }
-        };
-        let (seen, ready) = (self.now(), status.ready_at_us.map(|wall| clock.at(wall)));
-        let enforced = match height {
-            0 => Some(back),
-            _ => api
-                .log(host, height)
-                .await
-                .and_then(|page| page.first()?.enforced_at_us)
-                .map(|wall| clock.at(wall)),
-        };
-        let at =
-            ready.zip(enforced).map_or(seen, |(ready, enforced)| ready.max(enforced).min(seen));
-        self.record_at(at.max(back), Record::CaughtUp { host });
-        self.read(host, Depth::News).await;
-        if let Some(&outbreak) = self.released().last() {
-            self.test(host, outbreak, host).await;
-        }
-    }
-
     /// The outbreaks of the steps that have started.
-    fn released(&self) -> Vec<u32> {
+    pub fn released(&self) -> Vec<u32> {
         self.world
             .lock()
             .started
@@ -107,7 +43,9 @@ impl Stage {
         let height = self.world.lock().view.height;
         let behind = async |host| {
             let status = self.fleet.api.status(host).await;
-            status.is_none_or(|status| !status.ready || status.height < height)
+            status.is_none_or(|status| {
+                !status.ready || status.height < height || status.unordered > 0
+            })
         };
         sweep(hosts.clone(), async |host| {
             while self.now() < give_up && self.world.lock().healthy(host) && behind(host).await {

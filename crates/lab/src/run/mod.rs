@@ -9,7 +9,7 @@
 //! | Place 0 | `conductor`, `casting` | when each step fires, and on which hosts |
 //! | | `sight`, `progress` | what the history shows so far, and telling the user |
 //! | Every machine | `stage`, `world`, `plan` | what its tasks share: the fleet, who is harmed, the bugs |
-//! | | `player`, `roles`, `takedown`, `endings` | starting faults and ending them |
+//! | | `player`, `roles`, `takedown`, `returns`, `endings` | starting faults and ending them |
 //! | | `attacks` | what clients send |
 //! | | `reader`, `seen`, `meter`, `stragglers`, `recorder` | what goes into the history |
 //! | Between them | `link`, `feed`, `clock` | cues out, records back, and one time for all |
@@ -27,6 +27,7 @@ mod player;
 mod progress;
 mod reader;
 mod recorder;
+mod returns;
 mod roles;
 mod seen;
 mod sight;
@@ -139,7 +140,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
         plan.name_spare_bugs(&inputs)?;
     }
     let wanted = plan.wanted.iter();
-    let wanted = wanted.filter_map(|(service, bug)| Some((&service[..], hex::decode(bug).ok()?)));
+    let wanted = wanted.filter_map(|it| Some((&it.service[..], hex::decode(&it.bug).ok()?)));
     let arrivals = Arrivals::create(&layout.dir, layout.local(), wanted)?;
     let recorder = Recorder::create(&options.out.join(HISTORY), layout.place)?;
     let board = fleet::board(&scenario, &layout, Some(std::process::id()))?;

@@ -1,6 +1,6 @@
 //! Which bug each step uses. Every machine works this out for itself, and gets the same.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use cordon_board::JunkKind;
 use rayon::prelude::*;
 
+use crate::history::{Signature, WantedId};
 use crate::inputs::{Inputs, Stock, Strain};
 use crate::scenario::{Action, Scenario, Step, event};
 
@@ -24,8 +25,8 @@ pub struct Plan {
     pub spare: Vec<Range<u32>>,
     /// By step, and at place 0 only: the log's names for those bugs.
     pub spare_bugs: Vec<Vec<String>>,
-    /// The service and bug of every signature that an outbreak may need.
-    pub wanted: HashSet<(String, String)>,
+    /// Every signature that an outbreak may need, in ascending order.
+    pub wanted: Vec<Signature>,
     toys_used: u32,
     real_used: u32,
 }
@@ -62,10 +63,13 @@ impl Plan {
             plan.spare.push(spare);
         }
         plan.supply_straddlers(scenario);
-        for strain in &plan.strains {
-            plan.wanted.extend(strain.bugs.iter().map(|bug| (strain.service.clone(), bug.clone())));
-        }
+        let wanted: BTreeSet<_> = plan.strains.iter().flat_map(Strain::signatures).collect();
+        plan.wanted = wanted.into_iter().collect();
         Ok(plan)
+    }
+
+    pub fn wanted_id(&self, signature: &Signature) -> Option<WantedId> {
+        self.wanted.binary_search(signature).ok()
     }
 
     /// Replays every spare bug now, so that the scenario's clock never waits for that.

@@ -264,8 +264,8 @@ impl Player {
                 let data = stage.fleet.layout.data(host);
                 synced.store(disk::harm(&data, disk, synced.load(SeqCst), earlier, rng)?, SeqCst);
                 let _runtime = runtime.enter();
-                let (back, height) = stage.healed(Cause::Step(step), &[host]);
-                stage.tasks.spawn(stage.clone().await_catch_up(host, back, height, crowd));
+                let healing = stage.healed(Cause::Step(step), &[host]);
+                stage.tasks.spawn(stage.clone().await_catch_up(host, healing, crowd));
                 Ok(())
             })
         })

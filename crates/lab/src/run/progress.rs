@@ -38,11 +38,11 @@ impl Progress {
         }
     }
 
-    pub fn confirmed(&self, entries: &[u64]) {
+    pub fn logged(&self, entries: &[u64]) {
         match entries {
             [] => {}
-            [index] => self.say(&format!("signature confirmed, as entry {index}")),
-            _ => self.say(&format!("{} signatures confirmed", entries.len())),
+            [index] => self.say(&format!("signature confirmed, and logged as entry {index}")),
+            _ => self.say(&format!("{} signatures confirmed and logged", entries.len())),
         }
     }
 

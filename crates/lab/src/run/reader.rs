@@ -1,8 +1,8 @@
-//! Reads hosts' logs into the history.
+//! Reads hosts' logs, and the signatures that they enforce ahead of them, into the history.
 //!
 //! Polling 10,000 hosts during an outbreak would cost more than the outbreak. So each host notes
-//! when it began to enforce an entry, and the lab reads that afterwards, or just before it takes
-//! the host away.
+//! when it enforced and logged a signature, and the lab reads that afterwards, or just before it
+//! takes the host away.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,8 +14,7 @@ use futures_util::{StreamExt, stream};
 use super::stage::Stage;
 use super::world::World;
 use crate::api;
-use crate::api::Status;
-use crate::history::{Entry, HostId, Micros, Reading, Record, View};
+use crate::history::{Confirmation, Entry, HostId, Micros, Reading, Record, View};
 
 /// The last sweep reads whole logs up to this many entries a machine. Beyond that it does so for
 /// members and an even sample, and holds the others to their head, which the hash chain makes
@@ -47,13 +46,18 @@ impl Stage {
         let cursor = self.seen.cursor(host);
         let mut read_to = cursor.lock().await;
         let t = self.now();
-        let Some(status) = self.fleet.api.status(host).await.filter(Status::has_caught_up) else {
+        let Some((status, unordered)) = self.fleet.api.status_and_unordered(host).await else {
             return;
         };
         let (height, last) = (status.height, depth == Depth::Last);
         let share = (self.fleet.layout.local().len() as u64 * height).div_ceil(WHOLE_ENTRIES_MAX);
         let whole = last && (u64::from(host) % share.max(1) == 0 || self.world.lock().member(host));
         let mut reading = Reading { host, height, head: status.head, last, ..Reading::default() };
+        for it in unordered {
+            let id = self.plan.wanted_id(&it.signature);
+            reading.times.extend(id.map(|id| (id, self.time_of(it.enforced_at_us), None)));
+            self.take_confirmation(host, status.epoch, it);
+        }
         let mut from = if whole { 1 } else { next_news(&self.world.lock(), *read_to) };
         while from <= height {
             let Some(page) = self.fleet.api.log(host, from).await else { break };
@@ -82,12 +86,15 @@ impl Stage {
         }
         reading.pages.push(id);
         let believed = self.world.lock().believed(host);
-        for api::Entry { entry, enforced_at_us, timeline } in page {
-            let signature = entry.service.clone().zip(entry.bug.clone());
-            if entry.index > read_to && signature.is_some_and(|s| self.plan.wanted.contains(&s)) {
-                // A host that cannot say when is taken to have begun just now.
-                let enforced = enforced_at_us.map_or(clock.now(), |wall| clock.at(wall));
-                reading.enforced.push((entry.index, enforced));
+        for api::Entry { entry, enforced_at_us, logged_at_us, timeline } in page {
+            if entry.index > read_to
+                && let Some(id) = entry.to_signature().and_then(|it| self.plan.wanted_id(&it))
+            {
+                reading.times.push((
+                    id,
+                    self.time_of(enforced_at_us),
+                    Some(self.time_of(logged_at_us)),
+                ));
                 for (stage, wall) in timeline.unwrap_or_default() {
                     wall.inspect(|wall| self.milestone(host, entry.index, stage, clock.at(*wall)));
                 }
@@ -95,6 +102,20 @@ impl Stage {
             if believed {
                 self.take_entry(host, entry);
             }
+        }
+    }
+
+    /// A host that cannot say when it did something is taken to have done it just now.
+    fn time_of(&self, wall_us: Option<i64>) -> Micros {
+        wall_us.map_or_else(|| self.now(), |wall| self.link.recorder.clock.at(wall))
+    }
+
+    fn take_confirmation(&self, host: HostId, epoch: u64, unordered: api::Unordered) {
+        let api::Unordered { signature, signers, .. } = unordered;
+        let confirmation = Confirmation { signature, signers, epoch };
+        let believed = self.world.lock().believed(host);
+        if believed && self.seen.is_new_confirmation(&confirmation) {
+            self.record(Record::Confirmed { host, confirmation });
         }
     }
 
@@ -120,8 +141,18 @@ impl Stage {
     /// power cut in that time takes the hosts' own notes with it.
     pub async fn glance(&self) {
         let mut known: Vec<_> = self.fleet.layout.local().map(|host| (host, 0)).collect();
+        let mut unprotected =
+            vec![Vec::from_iter(self.fleet.layout.local()); self.plan.wanted.len()];
         loop {
             tokio::time::sleep(GLANCE_EVERY).await;
+            for (signature, hosts) in unprotected.iter_mut().enumerate() {
+                let Some(column) = self.column(&self.plan.wanted[signature]) else { continue };
+                let enforces = |host: &mut HostId| self.arrivals.get(*host, column).is_some();
+                let hosts: Vec<_> = hosts.extract_if(.., enforces).collect();
+                if !hosts.is_empty() {
+                    self.record(Record::Enforcing { hosts, signature });
+                }
+            }
             let mut moved = BTreeMap::<u64, Vec<HostId>>::new();
             for (host, known) in &mut known {
                 let height = self.board.counter(*host, Counter::Enforced).load(SeqCst);
@@ -130,12 +161,12 @@ impl Stage {
                 }
             }
             for (height, hosts) in moved {
-                self.record(Record::Enforcing { hosts, height });
+                self.record(Record::Installed { hosts, height });
             }
         }
     }
 
-    /// Keeps place 0 informed of the log and the committee, by asking one local member.
+    /// Keeps place 0 informed of the log, the committee and what is confirmed, by asking one local member.
     pub async fn watch(&self) {
         let mut last = View::default();
         loop {
@@ -165,9 +196,13 @@ impl Stage {
         hosts
     }
 
-    /// The host's view, after recording the entries in it that nobody has told of yet.
+    /// The host's view, after recording the entries and confirmations that nobody has told of yet.
     async fn look(&self, host: HostId) -> Option<View> {
-        let status = self.fleet.api.status(host).await.filter(Status::has_caught_up)?;
+        let (status, unordered) = self.fleet.api.status_and_unordered(host).await?;
+        // The last sweep has the last word, so that the run can wait for all that it has recorded.
+        if !self.world.lock().finished {
+            unordered.into_iter().for_each(|it| self.take_confirmation(host, status.epoch, it));
+        }
         let mut from = self.world.lock().view.height + 1;
         while from <= status.height {
             let page = self.fleet.api.log(host, from).await.filter(|page| !page.is_empty())?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::history::{Entry, HostId, Micros};
+use crate::history::{Confirmation, Entry, HostId, Micros};
 
 /// How far a host's log has been read. Locked during a reading, so that readings are in order.
 type Cursor = Arc<tokio::sync::Mutex<u64>>;
@@ -13,6 +13,7 @@ type Cursor = Arc<tokio::sync::Mutex<u64>>;
 #[derive(Default)]
 pub struct Seen {
     pub entries: Mutex<HashSet<Entry>>,
+    confirmations: Mutex<HashSet<Confirmation>>,
     pages: Mutex<HashSet<String>>,
     earliest: Mutex<HashMap<(u64, String), Micros>>,
     cursors: Mutex<HashMap<HostId, Cursor>>,
@@ -21,6 +22,10 @@ pub struct Seen {
 impl Seen {
     pub fn cursor(&self, host: HostId) -> Cursor {
         self.cursors.lock().entry(host).or_default().clone()
+    }
+
+    pub fn is_new_confirmation(&self, confirmation: &Confirmation) -> bool {
+        self.confirmations.lock().insert(confirmation.clone())
     }
 
     pub fn is_new_page(&self, id: &str) -> bool {

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use crate::history::{Cause, FaultKind, HostId, Line, Micros, Purpose, Record, Reply, View};
+use crate::history::{
+    Cause, FaultKind, HostId, Line, Micros, Purpose, Record, Reply, Signature, View,
+};
 
 #[derive(Default)]
 pub struct Sight {
@@ -10,10 +12,12 @@ pub struct Sight {
     pub finished: BTreeSet<u32>,
     pub failure: Option<String>,
     pub view: View,
-    /// The index of each signature, by service and bug.
-    pub signatures: HashMap<(String, String), u64>,
+    /// The index of each signature in the log.
+    pub signatures: HashMap<Signature, u64>,
+    /// The signatures that are confirmed, and not in the log up to the view's height.
+    pub unordered: BTreeSet<Signature>,
     /// Every signature that a host promised to get confirmed.
-    pub promised: BTreeSet<(String, String)>,
+    pub promised: BTreeSet<Signature>,
     /// The outbreaks that have been caught, and when any was last.
     pub caught: BTreeSet<u32>,
     pub last_catch: Micros,
@@ -29,10 +33,21 @@ impl Sight {
             Record::Ready { .. } => drop(self.ready.insert(place)),
             Record::Finished {} => drop(self.finished.insert(place)),
             Record::Failed { error } => self.failure = Some(format!("at place {place}: {error}")),
-            Record::View(view) if view.supersedes(&self.view) => self.view = view,
+            Record::View(view) if view.supersedes(&self.view) => {
+                self.view = view;
+                let ordered =
+                    |it: &_| self.signatures.get(it).is_some_and(|&i| i <= self.view.height);
+                self.unordered.retain(|signature| !ordered(signature));
+            }
+            Record::Confirmed { confirmation, .. } => {
+                let index = self.signatures.get(&confirmation.signature);
+                if index.is_none_or(|&index| index > self.view.height) {
+                    self.unordered.insert(confirmation.signature);
+                }
+            }
             Record::Entry { entry, .. } => {
-                if let (Some(service), Some(bug)) = (entry.service, entry.bug) {
-                    self.signatures.entry((service, bug)).or_insert(entry.index);
+                if let Some(signature) = entry.to_signature() {
+                    self.signatures.entry(signature).or_insert(entry.index);
                 }
             }
             Record::Fault { cause: Cause::Step(step), kind: FaultKind::Infected, hosts } => {
@@ -43,7 +58,7 @@ impl Sight {
                     self.caught.insert(outbreak);
                     self.last_catch = self.last_catch.max(t);
                     let promised = needs.into_iter().filter(|_| call.reply == Reply::Reported);
-                    self.promised.extend(promised.map(|bug| (call.service().into(), bug)));
+                    self.promised.extend(promised.map(|bug| Signature::new(call.service(), &bug)));
                 }
             }
             Record::Check { call } if call.purpose == Purpose::Legit => {
@@ -54,11 +69,11 @@ impl Sight {
         }
     }
 
-    pub fn confirmed(&self, service: &str, bugs: &[String]) -> bool {
-        bugs.iter().all(|bug| self.signatures.contains_key(&(service.into(), bug.clone())))
+    pub fn is_logged(&self, signature: &Signature) -> bool {
+        self.signatures.contains_key(signature)
     }
 
     pub fn promises_kept(&self) -> bool {
-        self.promised.iter().all(|signature| self.signatures.contains_key(signature))
+        self.promised.iter().all(|signature| self.is_logged(signature))
     }
 }

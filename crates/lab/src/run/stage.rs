@@ -9,7 +9,7 @@ use tokio_util::task::TaskTracker;
 use super::{link::Link, plan::Plan, seen::Seen, stragglers::Stragglers, world::World};
 use crate::api::Endpoint;
 use crate::fleet::Fleet;
-use crate::history::{Call, HostId, Micros, Purpose, Record, Reply};
+use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, Signature};
 use crate::inputs::{Input, Inputs};
 use crate::scenario::Scenario;
 
@@ -53,6 +53,11 @@ impl Stage {
     pub fn local(&self, wanted: impl Fn(&World, HostId) -> bool) -> Vec<HostId> {
         let world = self.world.lock();
         self.fleet.layout.local().filter(|&host| wanted(&world, host)).collect()
+    }
+
+    /// A signature's column in the table of arrivals.
+    pub fn column(&self, signature: &Signature) -> Option<usize> {
+        self.arrivals.column(&signature.service, &hex::decode(&signature.bug).ok()?)
     }
 
     pub fn set_weather(&self, on: bool) {

@@ -86,8 +86,7 @@ impl Stage {
         hosts: impl Iterator<Item = HostId>,
     ) -> Vec<(HostId, Arrival)> {
         let strain = &self.plan.strains[outbreak as usize];
-        let column = |bug| self.arrivals.column(&strain.service, &hex::decode(bug).ok()?);
-        let columns: Vec<_> = strain.bugs.iter().filter_map(column).collect();
+        let columns: Vec<_> = strain.signatures().filter_map(|it| self.column(&it)).collect();
         let last = |host| {
             let arrivals = columns.iter().filter_map(|&column| self.arrivals.get(host, column));
             Some((host, arrivals.max_by_key(|arrival| arrival.enforced_us)?))

@@ -1,10 +1,11 @@
 //! The scenario's state. Every machine keeps a copy, by applying the same cues in the same order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Cause, HostId, Micros, View};
+use crate::history::{Cause, HostId, Micros, Signature, View};
 use crate::scenario::{Action, Scenario};
 
 /// A change in the scenario's state, announced by place 0. It can only point into the scenario
@@ -15,10 +16,11 @@ pub enum Cue {
     Boot,
     /// Every host is ready.
     Begin,
-    /// The log has grown. `needed` are new entries that an outbreak needs.
+    /// The log has grown, or more is confirmed. `needed` are new entries that an outbreak needs.
     View {
         view: View,
         needed: Vec<u64>,
+        unordered: Vec<Signature>,
     },
     /// A step fires at `at`, and `hosts` are the ones that the seed drew for it.
     Start {
@@ -90,6 +92,8 @@ impl Harm {
 
 pub struct World {
     pub view: View,
+    /// The signatures that are confirmed, and not in the log up to the view's height.
+    pub unordered: Arc<[Signature]>,
     /// Everyone who has been a member.
     pub sat: BTreeSet<HostId>,
     /// The entries that outbreaks need.
@@ -114,6 +118,7 @@ impl World {
     pub fn new(hosts: u32) -> Self {
         Self {
             view: View::default(),
+            unordered: Arc::default(),
             sat: BTreeSet::new(),
             needed: BTreeSet::new(),
             started: Vec::new(),
@@ -128,7 +133,8 @@ impl World {
 
     pub fn apply(&mut self, cue: &Cue, scenario: &Scenario) -> Ended {
         match cue {
-            Cue::View { view, needed } => {
+            Cue::View { view, needed, unordered } => {
+                self.unordered = unordered.as_slice().into();
                 self.view = view.clone();
                 self.sat.extend(&view.committee);
                 self.needed.extend(needed);

@@ -1,0 +1,96 @@
+//! Takes back hosts that were away, and times their catching up.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::endings::GRACE;
+use super::reader::Depth;
+use super::stage::Stage;
+use crate::api::Status;
+use crate::history::{Cause, HostId, Micros, Record, Signature};
+
+/// The moment at which a fault ended, and what the lab then knew the fleet to enforce.
+#[derive(Clone)]
+pub struct Healing {
+    at: Micros,
+    height: u64,
+    /// Confirmed, and not in the log up to that height.
+    unordered: Arc<[Signature]>,
+}
+
+impl Stage {
+    /// Records the end of a fault on this machine's share of `hosts`.
+    pub fn healed(&self, cause: Cause, hosts: &[HostId]) -> Healing {
+        let healing = {
+            let world = self.world.lock();
+            let (height, unordered) = (world.view.height, world.unordered.clone());
+            Healing { at: self.now(), height, unordered }
+        };
+        let hosts = self.fleet.layout.only_local(hosts);
+        if !hosts.is_empty() {
+            self.record_at(healing.at, Record::Healed { cause, hosts, height: healing.height });
+        }
+        healing
+    }
+
+    pub fn welcome(self: &Arc<Self>, cause: Cause, hosts: &[HostId]) {
+        let healing = self.healed(cause, hosts);
+        let hosts = self.fleet.layout.only_local(hosts);
+        for &host in &hosts {
+            self.tasks.spawn(self.clone().await_catch_up(host, healing.clone(), hosts.len()));
+        }
+    }
+
+    /// Asks now and then whether the host is current. The more hosts came back together, the less
+    /// often each is asked.
+    pub async fn await_catch_up(self: Arc<Self>, host: HostId, healing: Healing, crowd: usize) {
+        let pause = Duration::from_micros(20_000 + 250 * crowd as u64);
+        let mut give_up = Micros::MAX;
+        tokio::time::sleep(pause.mul_f64(f64::from(host % 64) / 64.0)).await;
+        let at = loop {
+            if self.world.lock().finished {
+                give_up = give_up.min(self.now() + GRACE);
+            }
+            if !self.world.lock().healthy(host) || self.now() > give_up {
+                return;
+            }
+            match self.caught_up_at(host, &healing).await {
+                Some(at) => break at,
+                None => tokio::time::sleep(pause).await,
+            }
+        };
+        self.record_at(at.max(healing.at), Record::CaughtUp { host });
+        self.read(host, Depth::News).await;
+        if let Some(&outbreak) = self.released().last() {
+            self.test(host, outbreak, host).await;
+        }
+    }
+
+    /// If the host is current, the exact moment at which it became so, by its own account.
+    async fn caught_up_at(&self, host: HostId, healing: &Healing) -> Option<Micros> {
+        let api = &self.fleet.api;
+        let (status, unordered) = api.status_and_unordered(host).await?;
+        let Status { ready, height, ready_at_us, .. } = status;
+        (ready && height >= healing.height).then_some(())?;
+        let seen = self.now();
+        let mut enforced: HashMap<_, _> =
+            unordered.into_iter().map(|it| (it.signature, it.enforced_at_us)).collect();
+        let mut times = vec![ready_at_us];
+        let last = if healing.unordered.is_empty() { healing.height } else { height };
+        let mut from = healing.height.max(1);
+        while from <= last {
+            let page = api.log(host, from).await.filter(|page| !page.is_empty())?;
+            from += page.len() as u64;
+            for item in page {
+                times.extend((item.entry.index == healing.height).then_some(item.logged_at_us));
+                enforced.extend(item.entry.to_signature().map(|it| (it, item.enforced_at_us)));
+            }
+        }
+        for signature in healing.unordered.iter() {
+            times.push(*enforced.get(signature)?);
+        }
+        let clock = &self.link.recorder.clock;
+        times.into_iter().map(|wall| wall.map_or(seen, |wall| clock.at(wall).min(seen))).max()
+    }
+}
