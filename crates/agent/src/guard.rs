@@ -230,8 +230,8 @@ impl Guard {
         let is_lifted = |bug: &BugId| self.is_certified(*build, bug);
         let entries = self.entries(*build, outcome.names(is_lifted));
         let blocks = |entry: &&Option<LogIndex>| {
-!observes && !entry.is_some_and(|index| overrides.entries.contains(&index))
-};
+            !observes && !entry.is_some_and(|index| overrides.entries.contains(&index))
+        };
         // A fault can never be decided if its request is too large to report, or if an upgrade has
         // replaced the build that it ran on.
         let undecidable = || {
