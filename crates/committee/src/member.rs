@@ -126,7 +126,7 @@ impl Member {
     }
 
     pub fn takes_cases(&self) -> bool {
-        self.pool.has_room()
+        self.pool.has_room_for_a_case()
     }
 
     pub fn holds(&self, signature: Signature) -> bool {
@@ -191,7 +191,7 @@ impl Member {
         // A nominee could seal any number of keys. One is enough.
         let again =
             matches!(&entry, Entry::Accept(accept) if has_accepted(&self.pool, accept.host));
-        if !again && self.pool.has_room() {
+        if !again && self.pool.has_room_for_another_entry() {
             self.check(cx, from, entry, Proof::Inside, out);
         }
     }

@@ -28,7 +28,8 @@ const BACKOFF_TRIPS_MAX: u32 = 8;
 /// that its short runs reach each of them.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Checked entries, and the size of their inputs. Past either, new cases get `Busy`.
+    /// Checked cases, and the size of their inputs. Past either, new cases get `Busy`. It takes as
+    /// many commands and acceptances, whose senders repeat any that are dropped.
     pub entries: usize,
     pub bytes: usize,
     /// How many unproved entries one seat may have been the first to name. Any more are ignored
@@ -97,8 +98,14 @@ impl Pool {
         self.checked.len()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.checked.len() < self.limits.entries && self.bytes < self.limits.bytes
+    pub fn has_room_for_a_case(&self) -> bool {
+        let cases = self.checked.len() - self.others().count();
+        cases < self.limits.entries && self.bytes < self.limits.bytes
+    }
+
+    /// Cases and other entries are counted apart, so that neither can crowd the other out.
+    pub fn has_room_for_another_entry(&self) -> bool {
+        self.others().count() < self.limits.entries
     }
 
     pub fn proof(&self, entry: &Entry) -> Option<&Proof> {

@@ -216,6 +216,7 @@ impl Intake {
 
     /// These signatures have just been confirmed.
     pub fn on_confirmed(&mut self, cx: Context, signatures: &[Signature]) {
+        self.retries.on_progress(cx.now);
         for signature in signatures {
             if let Some(pursuit) = self.pursuits.get_mut(signature) {
                 pursuit.on_confirmed(cx, &mut self.rng);
@@ -426,7 +427,7 @@ impl Intake {
     /// Returns the inputs that it pursues no longer, since their signatures are no longer open.
     pub fn on_installed(&mut self, cx: Context) -> Vec<(Signature, Bytes)> {
         self.repeats.on_installed(cx);
-        self.retries.on_installed(cx.now);
+        self.retries.on_progress(cx.now);
         let ended = self.pursuits.extract_if(.., |&signature, _| !cx.chain.is_open(signature));
         ended.map(|(signature, pursuit)| (signature, pursuit.input().clone())).collect()
     }

@@ -7,7 +7,7 @@ use cordon_ledger::{Budget, Time};
 
 use crate::{Message, Output};
 
-/// What one message costs while the log is growing, and while it stands still.
+/// What one message costs while signatures are being confirmed or ordered, and while none is.
 const COST_MOVING: Time = Time::from_micros(500);
 const COST_STALLED: Time = Time::from_millis(5);
 const STALLED_AFTER: Time = Time::from_secs(1);
@@ -32,7 +32,7 @@ impl Retries {
         self.budget.allowed_from()
     }
 
-    pub fn on_installed(&mut self, now: Time) {
+    pub fn on_progress(&mut self, now: Time) {
         self.moving_until = now + STALLED_AFTER;
     }
 

@@ -13,7 +13,6 @@ fn unordered(seed: u64, bugs: u32) -> Result<World, Broken> {
     let detector = detector(&world);
     (1..=bugs).for_each(|bug| world.catch(detector, bug));
     world.expect("enforced", PATIENCE, |world| (1..=bugs).all(|bug| world.all_enforce(bug)))?;
-    eprintln!("{:?}", world.now());
     assert_eq!(world.chain().height(), Height(0));
     world.lose_disk(detector, Loss::Empty, true);
     world.start(detector)?;
@@ -71,6 +70,7 @@ fn a_power_cut_of_the_whole_fleet_loses_none_and_the_log_goes_on() -> Verdict {
         world.start_all()?;
         world.expect("enforced", ms(5000), |world| (1..=300).all(|bug| world.all_enforce(bug)))?;
         resume_ordering(&mut world)?;
+        catch_up(&mut world, ms(5000))?;
         outbreak(&mut world, 301)
     })
 }
