@@ -7,9 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use anyhow::Result;
-use cordon_host::{
-    Action, Host, Input, Message, NotReady, Protocol, Query, Record, Reply, Ticket,
-};
+use cordon_host::{Action, Host, Input, Message, NotReady, Protocol, Query, Record, Reply, Ticket};
 use cordon_ledger::{Context, Epoch, Installed, LogIndex, Time};
 use cordon_store::Flushed;
 use mio::{Events, Poll};
