@@ -176,6 +176,7 @@ char *strtok(char *s, const char *separators) {
 }
 
 char *strerror(int error) { return "Unknown error"; }
+const char *strerrordesc_np(int error) { return strerror(error); }
 char *strerror_r(int error, char *to, size_t n) { return strerror(error); }
 int __xpg_strerror_r(int error, char *to, size_t n) { return strlcpy(to, strerror(error), n), 0; }
 int ffs(int bits) { return __builtin_ffs(bits); }

@@ -10,7 +10,9 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ioctl.h>
+#include <sys/random.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -55,6 +57,13 @@ int uname(struct utsname *to) { return *to = (struct utsname){"Linux", "localhos
 DEFINE(getrlimit, int resource, rlim_t to[2]) { return to[0] = to[1] = resource == RLIMIT_STACK ? 8 << 20 : 65536, 0; }
 DEFINE(getrlimit64, int resource, rlim_t to[2]) { return stands_for_getrlimit(resource, to); }
 DEFINE(getrusage, int who, struct rusage *to) { return *to = (struct rusage){0}, 0; }
+
+/* Portable programs use it for calls that are newer than their C library. */
+DEFINE(syscall, long number, void *to, size_t size) {
+    if (number == SYS_getrandom) return getrandom(to, size, 0);
+    if (number != SYS_gettid) cordon_unsupported();
+    return stands_for_gettid();
+}
 
 /* A machine with one processor and 8 GB. */
 long sysconf(int name) {

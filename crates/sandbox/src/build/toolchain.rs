@@ -37,7 +37,8 @@ const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrappin
 const FRONT_END: &str = "-S -emit-llvm -o - -O1 -Xclang -disable-llvm-passes -gline-tables-only \
     -fdebug-compilation-dir=. -fno-discard-value-names -fno-builtin -fwrapv -fno-strict-aliasing \
     -Xclang -fsanitize=address -fno-stack-protector -ffp-contract=off -Xclang -mlong-double-64 \
-    -D__linux__ -D__unix__ -U__wasm -U__wasm__ -U__wasm64 -U__wasm64__ -U_FORTIFY_SOURCE \
+    -D__linux__ -D__linux -D__gnu_linux__ -D__unix__ -D__unix \
+    -U__wasm -U__wasm__ -U__wasm64 -U__wasm64__ -U_FORTIFY_SOURCE \
     -D__NO_INLINE__ -D__NO_CTYPE -D__DATE__=\"1970-01-01\" -D__TIME__=\"00:00:00\" \
     -w -Wno-implicit-function-declaration -Wno-implicit-int -Wno-int-conversion \
     -Wno-incompatible-function-pointer-types -fno-color-diagnostics";

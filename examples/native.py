@@ -1,0 +1,96 @@
+"""The real server, built with AddressSanitizer, which is the ground truth."""
+import os
+import select
+import shutil
+import socket
+import subprocess
+import time
+from typing import NamedTuple
+
+REPORTED = 77
+SANITIZER_OPTIONS = (f"exitcode={REPORTED}:detect_leaks=0:symbolize=0:print_legend=0:quarantine_size_mb=16:"
+                     "allocator_may_return_null=1:hard_rss_limit_mb=4000")
+# A message that gets no reply may be half of a command, so the client soon sends the next.
+REPLY_WAIT_S = 0.003
+TIMEOUT_S = 30
+
+
+class Exchange(NamedTuple):
+    reply: bytes
+    faulted: bool
+
+
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+def talk(port, messages):
+    """Sends the messages on one connection, closes its side, and returns all that came back."""
+    reply = b""
+    with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as client:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        try:
+            for index, message in enumerate(messages):
+                if index and select.select([client], [], [], REPLY_WAIT_S)[0]:
+                    reply += client.recv(1 << 16)
+                client.sendall(message)
+            client.shutdown(socket.SHUT_WR)
+        except OSError:
+            pass  # The other side has closed, but its reply may still be there to read.
+        try:
+            while more := client.recv(1 << 16):
+                reply += more
+        except ConnectionError:
+            pass
+    return reply
+
+
+def wait_for(port, process):
+    deadline = time.monotonic() + TIMEOUT_S
+    while time.monotonic() < deadline and process.poll() is None:
+        try:
+            return socket.create_connection(("127.0.0.1", port)).close()
+        except ConnectionError:
+            time.sleep(0.005)
+    raise RuntimeError(f"{process.args[0]} did not start to listen")
+
+
+class Server:
+    """It is started again after each report, so that no input meets a damaged heap."""
+
+    def __init__(self, example, label):
+        self.example, self.recipe, self.port = example, example.recipe, free_port()
+        self.root = example.work / "running" / label
+
+    def __enter__(self):
+        shutil.rmtree(self.root, ignore_errors=True)
+        self.root.mkdir(parents=True)
+        self.recipe.configure(self.example, self.root, self.port)
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def start(self):
+        command = self.recipe.command(self.example.sanitized, self.root, self.port)
+        with open(self.root / "output", "w") as output:
+            self.process = subprocess.Popen(command, cwd=self.root, stdin=subprocess.DEVNULL, stdout=output,
+                                            stderr=output, env=os.environ | {"ASAN_OPTIONS": SANITIZER_OPTIONS})
+        wait_for(self.port, self.process)
+
+    def exchange(self, messages, port=None):
+        """Sends an input to the server, or to the proxy on `port`, and sees whether the server survives it."""
+        reply = talk(port or self.port, messages)
+        try:
+            # The server has one thread, so it has finished with the input by the time it answers this.
+            if talk(self.port, [self.recipe.PROBE]):
+                return Exchange(reply, False)
+        except ConnectionError:
+            pass
+        faulted = self.process.wait(TIMEOUT_S) == REPORTED
+        self.start()
+        return Exchange(reply, faulted)

@@ -1,0 +1,54 @@
+"""nginx with its usual HTTP modules and PCRE2, as a shared host runs it."""
+import re
+
+PACKAGES = ["nginx", "pcre2"]
+BUILD = """
+./configure --with-cc-opt="$FLAGS -Wno-error" --with-ld-opt="$FLAGS" --with-pcre=../pcre2 --without-http_gzip_module
+(cd ../pcre2 && CFLAGS="$FLAGS" ./configure --disable-shared --disable-maintainer-mode)
+sed -i '/^\\.\\.\\/pcre2\\/Makefile:/,/^$/d' objs/Makefile
+bear -- make -j$JOBS -f objs/Makefile binary
+"""
+# nginx's own switch, which takes every block of a pool from malloc so that AddressSanitizer can see it.
+SANITIZER_FLAGS = "-DNGX_DEBUG_PALLOC=1"
+SETTINGS = {
+    "max_request_bytes": 65536,
+    "include": [f"nginx/{folder}" for folder in "objs src/core src/event src/event/modules src/os/unix".split()]
+    + ["pcre2/src"],
+    "allocators": [{"function": name, "size": 2} for name in ["ngx_palloc", "ngx_pnalloc", "ngx_pcalloc"]],
+}
+REQUEST = "http"
+PORT = 8080
+PROBE = b"HEAD / HTTP/1.0\r\n\r\n"
+PAGES = {
+    "index.html": b"<!doctype html><title>Welcome</title>" + b"<p>Hello from a small site.</p>\n" * 20,
+    "about.html": b"<!doctype html><title>About</title>" + b"<p>We sell rope.</p>\n" * 100,
+    "docs/index.html": b"<!doctype html><title>Documents</title>",
+    "static/site.css": b"body { margin: 0 }\n" * 50,
+    "static/logo.png": bytes(range(256)) * 16,
+    "news.shtml": b'<p><!--# echo var="arg_title" default="News" --></p><!--# include virtual="/docs/" -->',
+}
+
+
+def is_needed(source):
+    """The harness includes the first of these, and stands in for the second."""
+    return not source.endswith(("/nginx.c", "/ngx_event_connect.c"))
+
+
+def configure(example, root, port):
+    for name, content in PAGES.items():
+        (root / "html" / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / "html" / name).write_bytes(content)
+    (root / "passwords").write_text("admin:{PLAIN}example\n")
+    site = (example.folder / "site.conf").read_text().replace("PORT", str(port))
+    (root / "sites.conf").write_text("".join(site.replace("NUMBER", str(n)) for n in range(example.options.sites)))
+    for folder, name in [(example.folder, "nginx.conf"), (example.sources / "nginx/conf", "mime.types"),
+                         (example.sources / "nginx/conf", "fastcgi_params")]:
+        (root / name).write_bytes((folder / name).read_bytes())
+
+
+def command(tree, root, port):
+    return [tree / "nginx/objs/nginx", "-p", root, "-c", "nginx.conf", "-e", "/dev/null"]
+
+
+def summary(reply):
+    return re.findall(rb"^HTTP/1\.1 (\d+)|^(Server: nginx)", reply, re.M)

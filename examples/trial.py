@@ -1,0 +1,134 @@
+"""Runs the real server behind `cordon proxy` on a fleet, and counts what gets through and what is blocked."""
+import http.client
+import json
+import multiprocessing
+import random
+import shutil
+import socket
+import subprocess
+import time
+from collections import Counter
+from contextlib import contextmanager
+
+import native
+
+HOSTS = 8
+# A generator may be wrong about what AddressSanitizer reports, but not this many times in a row.
+MISSES_MAX = 200
+KEPT_MAX = 5
+CONTROLS = 10
+
+
+def call(api, path, body=None):
+    connection = http.client.HTTPConnection("cordon")
+    connection.sock = socket.socket(socket.AF_UNIX)
+    connection.sock.connect(api)
+    connection.request("GET" if body is None else "POST", f"/v1/{path}", body)
+    return json.loads(connection.getresponse().read())
+
+
+@contextmanager
+def fleet(example):
+    """Yields each host's socket."""
+    cordon, folder = example.options.cordon, example.work / "fleet"
+    shutil.rmtree(folder, ignore_errors=True)
+    try:
+        subprocess.run([cordon, "lab", "up", "--dir", folder, f"--hosts={HOSTS}", "--committee=4",
+                        "--service", example.service], check=True, stdout=subprocess.DEVNULL)
+        yield [host["api"] for host in json.loads((folder / "fleet.json").read_text())["hosts"]]
+    finally:
+        subprocess.run([cordon, "lab", "down", "--dir", folder], stdout=subprocess.DEVNULL)
+
+
+@contextmanager
+def proxy(example, upstream, api):
+    """Yields its port. It fails open, so that only a verdict can keep a variant from the server."""
+    port = native.free_port()
+    process = subprocess.Popen([example.options.cordon, "proxy", example.name, f"--listen=127.0.0.1:{port}",
+                                f"--upstream=127.0.0.1:{upstream}", "--request", example.recipe.REQUEST,
+                                "--fail=open", "--api", api], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        native.wait_for(port, process)
+        yield port
+    finally:
+        process.kill()
+        process.wait()
+
+
+def draw(example, server, bug, rng):
+    """A variant that AddressSanitizer reports, or with no bug an input that it passes, and the server's reply."""
+    generator = example.inputs.BUGS[bug] if bug else example.inputs.legitimate
+    for _ in range(MISSES_MAX):
+        messages = example.generate(generator, rng)
+        direct = server.exchange(messages)
+        if direct.faulted == bool(bug):
+            return messages, direct.reply
+    raise RuntimeError(f"AddressSanitizer disagrees with the generator for {bug or 'legitimate requests'}")
+
+
+def detect(example, apis, bug):
+    """Hands one variant to the first host, and waits until every host blocks it."""
+    with native.Server(example, "detector") as server:
+        caught = b"".join(draw(example, server, bug, random.Random(f"{example.options.seed} {bug}"))[0])
+    began = time.monotonic()
+    status = call(apis[0], f"services/{example.name}/detections", caught).get("status")
+    for api in apis:
+        while call(api, f"services/{example.name}/check?report=false", caught).get("verdict") != "block":
+            if time.monotonic() > began + native.TIMEOUT_S:
+                (example.work / "results" / f"{bug}-detection").write_bytes(caught)
+                return f"{status}, and not blocked everywhere"
+            time.sleep(0.005)
+    return f"{status}, and blocked everywhere in {1000 * (time.monotonic() - began):.0f} ms"
+
+
+def send(example, api, bug, job, count):
+    """One job's share of the inputs. Each goes to the server directly, and then through the proxy."""
+    rng, counts = random.Random(f"{example.options.seed} {bug} {job}"), Counter()
+    summary, digests = example.recipe.summary, set()
+    with native.Server(example, str(job)) as server, proxy(example, server.port, api) as port:
+        for index in range(count):
+            messages, direct = draw(example, server, bug, rng)
+            guarded = server.exchange(messages, port)
+            digests.add(hash(b"".join(messages)))
+            wrong = guarded.faulted if bug else summary(guarded.reply) != summary(direct)
+            counts.update(sent=1, wrong=int(wrong))
+            if wrong and counts["wrong"] <= KEPT_MAX and job != "control":
+                (example.work / "results" / f"{bug or 'legitimate'}-{job}-{index}").write_bytes(b"".join(messages))
+    return counts, digests
+
+
+def send_all(example, apis, bug, count):
+    """The detector's own guard is left out. The jobs inherit `work`, since an example cannot be pickled."""
+    global work
+    jobs = example.options.jobs
+
+    def work(job):
+        return send(example, apis[1 + job % (HOSTS - 1)], bug, job, len(range(job, count, jobs)))
+
+    with multiprocessing.get_context("fork").Pool(jobs) as pool:
+        counts, digests = zip(*pool.map(work, range(jobs)))
+    total = sum(counts, Counter())
+    return {"sent": total["sent"], "distinct": len(set().union(*digests)), "wrong": total["wrong"]}
+
+
+def run(example):
+    """Returns whether no variant reached its bug, and no legitimate request was blocked."""
+    options, bugs, rows = example.options, example.inputs.BUGS, {}
+    shutil.rmtree(example.work / "results", ignore_errors=True)
+    (example.work / "results").mkdir()
+    with fleet(example) as apis:
+        counts, _ = send(example, apis[1], next(iter(bugs)), "control", CONTROLS)
+        print(f"with no signature, {counts['wrong']} of {CONTROLS} variants reached the bug")
+        if counts["wrong"] < CONTROLS:
+            print("the proxy refused the others by itself, so a count of 0 below says less")
+        for bug in bugs:
+            print(f"{bug}: the detection was {detect(example, apis, bug)}", flush=True)
+            row = rows[bug] = send_all(example, apis, bug, -(-options.variants // len(bugs)))
+            print("{bug}: {wrong} of {sent} variants ({distinct} distinct) reached the bug".format(bug=bug, **row))
+        row = rows["legitimate"] = send_all(example, apis, None, options.legitimate)
+        print("{wrong} of {sent} legitimate requests ({distinct} distinct) were blocked".format(**row))
+        entries = call(apis[0], "log?from=1")["entries"]
+    signatures = sum(entry["kind"] == "signature" for entry in entries)
+    print(f"{signatures} signatures for {len(bugs)} bugs")
+    (example.work / "results/counts.json").write_text(json.dumps({"signatures": signatures, "inputs": rows}, indent=1))
+    return not any(row["wrong"] for row in rows.values())
