@@ -248,6 +248,8 @@ Not yet read by anyone else. No limit or seed changed.
 | The lab counts the bugs of unseen variants as let loose | A guard may now get one certified. A signature for any other bug still breaks `certified` |
 | A guard's own report starts an outbreak's clocks, if it is the first | A second worm in one service may never meet a detector |
 | `a_real_fault_that_leads_to_exhaustion...` is folded into `budget.md` | The same request is now blocked by a certificate for its first fault. Without a report it is `unchecked`, which is **looser** than before |
+| `variants.rs` and `signatures.rs` accept a variant that the guard would report, and list the four bugs for which it would not | **Looser**, since the alias rules are gone. No bug's signature may block another bug, as before |
+| `spills.rs` is gone, and `shapes.c` has one of its cases. `a_small_number_in_a_function_pointer...` asks only for a report | The rule that they tested is gone |
 
 ## The proxy as the last hop
 

@@ -24,7 +24,6 @@ struct {
     u32 liar;     /* The outermost call under way, or the field, that promised more of the request than there is, */
     u32 promised; /* and how much, from the start of the request. UINT32_MAX is anything, on either side. */
     u32 unwatched;    /* A call is under way whose reads AddressSanitizer does not see. */
-    u32 moved, given; /* How many clues of each sort there are. */
     u32 cut_short;    /* A loop has been ended early. */
     u32 restarts;     /* The host counts how often the request has had to start again. */
     u32 fars_made;
@@ -47,8 +46,6 @@ void cordon_transfer(u64 to, u64 room, u64 from, u64 readable, int byte, u64 siz
 u64 cordon_kept(u64 pointer);
 void cordon_reallocated(void *old, void *block);
 void cordon_misuse(u32 misuse, u64 subject);
-void cordon_spoiled(u64 pointer, u32 label);
-void cordon_spilled(u32 label, u32 access);
 void cordon_descended(void);
 _Noreturn void cordon_give_up(void);
 _Noreturn void cordon_start_again(void);
@@ -81,10 +78,8 @@ static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room &&
 
 #include "checks/far.h"
 #include "checks/poison.h"
-#include "checks/spills.h"
 #include "checks/access.h"
 #include "checks/blame.h"
-#include "checks/clues.h"
 #include "checks/stack.h"
 #include "checks/pools.h"
 #include "checks/heap.h"
@@ -107,7 +102,6 @@ void cordon_start(void) {
     __builtin_memset(free_lists, 0, sizeof free_lists);
     heap_floor = cordon_state.heap_top + REQUEST_ROOM;
     zeroed_again = spare_slots = 0, next_descent = DESCENT_BYTES;
-    if (cordon_thorough) forget_spills();
     cordon_state = (typeof(cordon_state)){.heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow};
 }
 

@@ -1,12 +1,12 @@
 //! From what a request tripped to the bugs that it proves. `docs/signatures.md` argues the rules.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::layout::label;
-use crate::replay::{Kind, Place, Run, Trip};
-use crate::sites::{Relation, Sites};
+use crate::replay::{Kind, Place, Trip};
+use crate::sites::Sites;
 
 /// Names a bug within one module.
 pub type BugId = [u8; 16];
@@ -40,18 +40,12 @@ fn as_hex<S: serde::Serializer>(bug: &BugId, serializer: S) -> Result<S::Ok, S::
     serializer.serialize_str(&hex::encode(bug))
 }
 
-/// A class of bug, and the one or two things that a bug of that class is named after.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Name(pub &'static str, pub u32, pub u32);
-
-impl Name {
-    pub fn id(self) -> BugId {
-        let (Name(class, first, second), mut bug) = (self, BugId::default());
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(class.as_bytes()).update(&first.to_le_bytes()).update(&second.to_le_bytes());
-        hasher.finalize_xof().fill(&mut bug);
-        bug
-    }
+/// Hashes a class of bug, and the one or two things that a bug of that class is named after.
+fn bug_id(class: &str, first: u32, second: u32) -> BugId {
+    let (mut hasher, mut bug) = (blake3::Hasher::new(), BugId::default());
+    hasher.update(class.as_bytes()).update(&first.to_le_bytes()).update(&second.to_le_bytes());
+    hasher.finalize_xof().fill(&mut bug);
+    bug
 }
 
 pub struct Judge<'a> {
@@ -65,7 +59,7 @@ impl Judge<'_> {
         let mut extents = BTreeMap::new();
         for trip in trips {
             for name in self.names(trip) {
-                let extent = extents.entry((name.id(), trip.place)).or_insert(0);
+                let extent = extents.entry((name, trip.place)).or_insert(0);
                 *extent = trip.extent.max(*extent);
             }
         }
@@ -77,129 +71,42 @@ impl Judge<'_> {
         self.tolerated.iter().any(|known| {
             known.place == trip.place
                 && trip.extent <= known.extent
-                && self.names(trip).any(|name| name.id() == known.bug)
+                && self.names(trip).contains(&known.bug)
         })
     }
 
-    /// A run's trips, and each spill that may have caused one, since a longer spill would be a
-    /// fault of its own. A real fault must follow it, and none must name its struct already.
-    pub fn with_causes(&self, run: &Run) -> Vec<Trip> {
-        let real = || run.trips.iter().enumerate().filter(|(_, trip)| !self.tolerates(trip));
-        let last = real().next_back().map(|(index, _)| index);
-        let named: BTreeSet<_> = real().map(|(_, trip)| trip.object()).collect();
-        let causes = run.spills.iter().filter(|spill| Some(spill.after) <= last);
-        let causes = causes.map(|spill| spill.trip);
-        let causes = causes.filter(|it| !named.contains(&it.object()) && !self.tolerates(it));
-        run.trips.iter().copied().chain(causes).collect()
-    }
-
-    /// Each trip's bug. One that only carries on where a bug left off belongs to that bug, unless
-    /// its own function moved the cursor there: it would have faulted whoever had read first.
-    fn bugs_of(&self, trips: &[Trip]) -> Vec<BugId> {
-        let mut bugs: Vec<BugId> = Vec::with_capacity(trips.len());
-        for trip in trips {
-            let function = |site| self.sites.get(site).function_id;
-            let moved = |trip: &Trip| {
-                trip.clues.mover != 0 && function(trip.clues.mover) == function(trip.blamed)
-            };
-            let cause = trip.follows.filter(|earlier| {
-                let other = function(trips[*earlier].blamed) != function(trip.blamed);
-                let own = other && moved(trip);
-                !own && !self.tolerates(&trips[*earlier])
-            });
-            bugs.push(cause.map_or_else(|| self.refine(trip).id(), |earlier| bugs[earlier]));
-        }
-        bugs
-    }
-
-    /// The bugs that these trips prove, and the other names that they go by.
-    pub fn bugs(&self, trips: &[Trip]) -> (Vec<BugId>, Vec<BugId>) {
-        let (mut bugs, mut names) = (BTreeSet::new(), BTreeSet::new());
-        for (trip, bug) in trips.iter().zip(self.bugs_of(trips)) {
-            if !self.tolerates(trip) {
-                bugs.insert(bug);
-                names.extend(self.names(trip).map(Name::id));
-            }
-        }
-        let echoes = names.difference(&bugs).copied().collect();
-        (bugs.into_iter().collect(), echoes)
-    }
-
-    pub fn reportable(&self, trips: &[Trip]) -> Vec<BugId> {
-        let all = trips.iter().zip(self.bugs_of(trips));
-        let serious = all.filter(|(trip, _)| !trip.is_short_read() && !self.tolerates(trip));
-        serious.map(|(_, bug)| bug).collect::<BTreeSet<_>>().into_iter().collect()
-    }
-
-    /// What a trip would be named in another variant of its bug: a copy of the whole request may be a
-    /// copy of a part (or the other way round) or the request itself, and a field may not lie.
-    pub fn names(&self, trip: &Trip) -> impl Iterator<Item = Name> {
+    /// A fault's name, and those that it could have in another variant of its bug: a copy of the
+    /// whole request may be a copy of a part (or the other way round) or the request itself, and a
+    /// field that holds too long a length may hold a true one.
+    pub fn names(&self, trip: &Trip) -> [BugId; 4] {
         let blamed = if self.sites.is_field(trip.blamed) { trip.reader } else { trip.blamed };
         let label = if trip.object() == 0 { trip.label } else { trip.label ^ label::REQUEST };
         let original = if trip.reads_request() { label::REQUEST } else { trip.label };
-        let relabelled = [trip.label, label, original].map(|label| Trip { label, ..*trip });
-        let guises = relabelled.into_iter().chain([Trip { blamed, ..*trip }]);
-        guises.map(|guise| self.identify(&guise)).chain([self.refine(trip)])
+        let [copy, original] = [label, original].map(|label| Trip { label, ..*trip });
+        [*trip, copy, original, Trip { blamed, ..*trip }].map(|trip| self.name(&trip))
     }
 
     /// A bug is named after the object that it misuses, whichever instruction does so. Where the
-    /// object says nothing (there is none, it is the request, which all the code reads, or it was
-    /// handed over with its true size), the bug is named after the function that is to blame.
-    pub fn identify(&self, trip: &Trip) -> Name {
-        let object = trip.object();
-        let function = self.sites.get(trip.blamed).function_id;
-        let accessor = self.sites.get(trip.place.site).function_id;
-        let entrusted =
-            [accessor, function].into_iter().find(|id| self.sites.is_entrusted(*id, object));
-        let (class, subject) = match trip.place.kind {
-            Kind::Overrun | Kind::Underrun if object == 0 => ("request", function),
-            Kind::Overrun | Kind::Underrun if trip.reads_request() => {
-                return Name("copy", function, self.sites.family(object));
+    /// object says nothing (there is none, or it is the request, which all the code reads), the bug
+    /// is named after the function that is to blame.
+    pub fn name(&self, trip: &Trip) -> BugId {
+        let (object, function) = (trip.object(), self.sites.get(trip.blamed).function_id);
+        match trip.place.kind {
+            Kind::Overrun | Kind::Underrun if object == 0 || trip.reads_request() => {
+                bug_id("request", function, object)
             }
-            Kind::Overrun | Kind::Underrun if let Some(routine) = entrusted => {
-                ("entrusted", routine)
-            }
-            Kind::Overrun | Kind::Underrun | Kind::StackExhausted => {
-                ("bounds", self.sites.family(object))
-            }
-            Kind::UseAfterFree => ("freed", self.sites.kin(object)),
-            Kind::DoubleFree => ("freed twice", self.sites.kin(object)),
-            Kind::Overlap => ("overlap", function),
-            Kind::BadFree => ("bad free", function),
-            Kind::StaleVariable => ("stale", function),
-            Kind::Division => ("division", function),
-            // A pointer that was spoiled inside this struct: the same bug as overrunning it.
-            Kind::WildPointer if object != 0 => ("bounds", self.sites.family(object)),
-            Kind::WildPointer => {
-                let family = self.sites.expected_family(trip.place.site, trip.place.write);
-                family.map_or(("wild", function), |family| ("bounds", family))
-            }
-        };
-        Name(class, subject, 0)
-    }
-
-    /// Two names that are finer, and that `suspects.rs` keeps from letting a variant through.
-    pub fn refine(&self, trip: &Trip) -> Name {
-        let [blamed, mover, maker] = [trip.blamed, trip.clues.mover, trip.object()]
-            .map(|site| self.sites.get(site).function_id);
-        let owns = |family| {
-            let owners =
-                [Relation::Owners, Relation::Lenders].map(|it| self.sites.functions(it, family));
-            owners.into_iter().flatten().any(|owner| owner == maker)
-        };
-        match self.identify(trip) {
-            Name("request" | "copy", ..) if trip.first && mover != 0 && mover != blamed => {
-                Name("moved", mover, blamed)
-            }
-            Name("bounds", family, _) if maker == blamed && owns(family) => {
-                Name("owned", family, maker)
-            }
-            name => name,
+            Kind::Overrun | Kind::Underrun | Kind::StackExhausted => bug_id("bounds", object, 0),
+            Kind::UseAfterFree | Kind::DoubleFree => bug_id("freed", object, 0),
+            Kind::Overlap => bug_id("overlap", function, 0),
+            Kind::BadFree => bug_id("bad free", function, 0),
+            Kind::StaleVariable => bug_id("stale", function, 0),
+            Kind::Division => bug_id("division", function, 0),
+            Kind::WildPointer => bug_id("wild", function, 0),
         }
     }
 
     pub fn explain(&self, trips: &[Trip]) -> Vec<Fault> {
-        let explained = trips.iter().zip(self.bugs_of(trips)).map(|(trip, bug)| {
+        let explained = trips.iter().map(|trip| {
             let (site, object) = (self.sites.get(trip.place.site), self.sites.get(trip.object()));
             let (overrun, object) = match (object.variable, object.function) {
                 // Only the arguments of a variadic call can be overrun and have no label.
@@ -218,7 +125,6 @@ impl Judge<'_> {
                 }
             };
             let kind = match trip.place.kind {
-                Kind::Overrun if trip.checks == 0 => "intra-object-overflow",
                 Kind::Overrun => overrun,
                 Kind::Underrun if overrun.starts_with("stack") => "stack-buffer-underflow",
                 Kind::Underrun => overrun,
@@ -232,7 +138,7 @@ impl Judge<'_> {
                 Kind::Division => "FPE",
             };
             Fault {
-                bug,
+                bug: self.name(trip),
                 kind,
                 write: trip.place.write,
                 extent: trip.extent,

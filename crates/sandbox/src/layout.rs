@@ -7,7 +7,7 @@
 //! ```text
 //! pointer   | slot: 22 | generation: 8 | bias: 2 | address: 32 |
 //! object    | first pointer: 64 | size: 32 | flags and label: 32 |      one for each slot
-//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | clues | fars | cards
+//! memory    | scratch, stack <- | objects <- | constants | variables | heap -> | shadow | fars | cards
 //! heap      | blocks from start-up | the request | blocks from this request -> |
 //! ```
 
@@ -42,11 +42,7 @@ pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
 pub const REQUEST_ROOM: u64 = 20 << 20;
 pub const HEAP_END: u64 = (384 << 20) + REQUEST_ROOM;
 pub const SHADOW_START: u64 = HEAP_END;
-/// Two rings, of this many clues each: see `clues.h`.
-pub const CLUES_START: u64 = SHADOW_START + HEAP_END / 8;
-pub const MOVES: u64 = 8;
-pub const BUFFERS: u64 = 1 << 16;
-pub const FARS_START: u64 = CLUES_START + (2 << 20);
+pub const FARS_START: u64 = SHADOW_START + HEAP_END / 8;
 /// The card table has a byte for each KB of memory, which is set when that KB is written to.
 pub const CARDS_START: u64 = FARS_START + 16 * (FIRST_STACK_SLOT - FIRST_FAR_SLOT);
 pub const CARD_SHIFT: u32 = 10;
@@ -96,15 +92,6 @@ pub mod access {
     pub const SITE_SHIFT: u32 = 6;
 }
 
-/// A buffer that a routine was given is described by the parameter's site and these flags.
-pub mod given {
-    /// It came with no length.
-    pub const STRING: u32 = 1 << 31;
-    pub const OBEDIENT: u32 = 1 << 30;
-    /// The routine is obedient, and has no loop.
-    pub const SIMPLE: u32 = 1 << 29;
-}
-
 /// Faults that are not accesses.
 pub mod misuse {
     pub const BAD_FREE: u32 = 0;
@@ -131,9 +118,6 @@ pub fn defines() -> Vec<String> {
         ("HEAP_END", HEAP_END),
         ("OUTPUT_BYTES", OUTPUT_BYTES),
         ("SHADOW_START", SHADOW_START),
-        ("CLUES_START", CLUES_START),
-        ("MOVES", MOVES),
-        ("BUFFERS", BUFFERS),
         ("FARS_START", FARS_START),
         ("NATIVE_STACK_BYTES", NATIVE_STACK_BYTES),
         ("DESCENT_BYTES", DESCENT_BYTES),

@@ -2,7 +2,7 @@
 //!
 //! [`build()`] compiles the sources, puts a check on every access (`instrument`) and packs the result
 //! into a content-addressed module. [`Program`] loads one, runs a request in it (`replay`), and
-//! names the bugs that the request tripped (`bug`, `suspects`). `docs/signatures.md` explains the rules.
+//! names the bugs that the request tripped (`bug`). `docs/signatures.md` explains the rules.
 
 mod bug;
 mod build;
@@ -15,7 +15,6 @@ mod program;
 mod replay;
 mod session;
 mod sites;
-mod suspects;
 
 pub use bug::{BugId, Fault};
 pub use build::{Built, Config, build, build_with_progress};

@@ -1,13 +1,14 @@
 //! A loaded module, ready to judge requests.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use memmap2::Mmap;
 
 use crate::Error;
-use crate::bug::{BugId, Fault, Judge, Name};
+use crate::bug::{BugId, Fault, Judge};
 use crate::module::{Manifest, Module};
-use crate::replay::{self, Attempt, Run, Runner};
+use crate::replay::{self, Attempt, Run, Runner, Trip};
 
 /// The largest request that the sandbox can run, for any service.
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
@@ -19,12 +20,12 @@ pub struct Outcome {
     pub bugs: Vec<BugId>,
     /// Those of `bugs` that the guard may report by itself: all but the short over-reads.
     pub reportable: Vec<BugId>,
-    /// What its faults would be named in other circumstances, such as alone. These need no
-    /// signature; but one that has a signature blocks, or a decoy could lend a bug another name.
-    pub echoes: Vec<BugId>,
-    /// What other variants of its bugs may have been caught as, and what it trips if its stray
-    /// reads find something else. These are guesses, and only [`Program::screen`] makes them.
-    pub suspects: Vec<BugId>,
+    /// `bugs`, and what they would be named in other variants. A signature
+    /// for any of these blocks the request.
+    pub aliases: Vec<BugId>,
+    /// What it trips if its stray reads find something else. This is a guess, and only
+    /// [`Program::screen`] makes it.
+    pub guesses: Vec<BugId>,
     /// The replay could not be finished. That is never an exploit, but `bugs` found before are.
     pub over_budget: bool,
 }
@@ -35,16 +36,21 @@ impl Outcome {
     }
 
     fn judged(run: &Run, judge: &Judge) -> Outcome {
-        let trips = judge.with_causes(run);
-        let ((bugs, echoes), reportable) = (judge.bugs(&trips), judge.reportable(&trips));
-        Outcome { bugs, reportable, echoes, ..Outcome::faultless(run) }
+        let real = || run.trips.iter().filter(|trip| !judge.tolerates(trip));
+        let name = |trip: &Trip| judge.name(trip);
+        Outcome {
+            bugs: distinct(real().map(name)),
+            reportable: distinct(real().filter(|trip| !trip.is_short_read()).map(name)),
+            aliases: distinct(real().flat_map(|trip| judge.names(trip))),
+            ..Outcome::faultless(run)
+        }
     }
 
     /// A signature for any of these blocks the request. No guess counts against one whose bugs an
     /// operator has all lifted.
     pub fn names(&self, is_lifted: impl Fn(&BugId) -> bool) -> impl Iterator<Item = BugId> {
-        let suspects = if self.bugs.iter().all(is_lifted) { &[][..] } else { &self.suspects };
-        self.bugs.iter().chain(&self.echoes).chain(suspects).copied()
+        let guesses = if self.bugs.iter().all(is_lifted) { &[][..] } else { &self.guesses };
+        self.aliases.iter().chain(guesses).copied()
     }
 }
 
@@ -102,7 +108,7 @@ impl Program {
     pub fn check_tolerance(&self) -> Result<(), Error> {
         let mut trips = Vec::new();
         for request in self.module()?.benign {
-            trips.extend(self.replay(request)?.slips());
+            trips.extend(self.replay(request)?.trips);
         }
         match self.judge()?.tolerance(&trips) == self.manifest.tolerated {
             true => Ok(()),
@@ -145,26 +151,20 @@ impl Program {
         }
         let judge = self.judge()?;
         let mut outcome = Outcome::judged(&run, &judge);
-        if outcome.bugs.is_empty() {
-            return Ok(outcome);
-        }
-        let mut trips = judge.with_causes(&run);
         // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
-        if run.guessed && run.finished {
+        if run.guessed && run.finished && !outcome.bugs.is_empty() {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, steps, attempt)?;
             outcome.over_budget = second.checks_left == 0;
-            trips.extend(judge.with_causes(&second));
+            outcome.guesses = Outcome::judged(&second, &judge).aliases;
         }
-        let suspects = judge.suspects(&trips).into_iter().map(Name::id).collect();
-        Ok(Outcome { suspects, ..outcome })
+        Ok(outcome)
     }
 
     /// The faults that a request trips, tolerated ones included, in the order of their first trip.
     pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {
-        let judge = self.judge()?;
-        Ok(judge.explain(&judge.with_causes(&self.replay(input)?)))
+        Ok(self.judge()?.explain(&self.replay(input)?.trips))
     }
 
     /// The first fault in `input` that belongs to `bug`.
@@ -197,6 +197,10 @@ impl Program {
             sites.map_err(|problem| Error::BadModule { path: self.path.clone(), problem })?;
         Ok(Judge { sites, tolerated: &self.manifest.tolerated })
     }
+}
+
+fn distinct(bugs: impl Iterator<Item = BugId>) -> Vec<BugId> {
+    bugs.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 fn fits(input: &[u8], limit: usize) -> Result<(), Error> {

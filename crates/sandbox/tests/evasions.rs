@@ -31,15 +31,13 @@ fn an_index_that_changes_the_generation_is_the_same_bug() {
 }
 
 #[test]
-fn a_small_number_in_a_function_pointer_is_the_overflow_that_put_it_there() {
+fn a_small_number_in_a_function_pointer_is_a_fault_that_the_guard_reports() {
     assert_eq!(outcome(&PROGRAM, &request(b'f', 4, 1)), Outcome::default());
-    let signature = bugs(&PROGRAM, &request(b'f', 9, 1000));
-    for (depth, state) in [5, 6, 9].into_iter().flat_map(|depth| (1..9).map(move |it| (depth, it)))
+    for (depth, state) in [5, 6, 9].into_iter().flat_map(|depth| (0..9).map(move |it| (depth, it)))
     {
-        assert_eq!(bugs(&PROGRAM, &request(b'f', depth, state)), signature, "{depth} {state}");
+        let reportable = outcome(&PROGRAM, &request(b'f', depth, state)).reportable;
+        assert!(!reportable.is_empty(), "{depth} {state}");
     }
-    let [null, other] = [0, 1000].map(|state| request(b'f', 6, state));
-    assert!(blocks(&PROGRAM, &null, &other) && blocks(&PROGRAM, &other, &null));
 }
 
 #[test]

@@ -56,7 +56,6 @@ INLINE size_t cordon_room(const void *pointer) {
 static INLINE u64 span(const void *pointer, u64 size, u32 access) {
     u64 room = (access & WRITE) && !writable((u64)pointer) ? 0 : cordon_room(pointer);
     access |= RANGE | OBEDIENT;
-    if (access & WRITE && size) cordon_written((void *)pointer, (void *)pointer, size, access);
     if (LIKELY(size <= room) && unpoisoned((u64)pointer, size) == size) return size;
     if (size <= room) touch_poison((u64)pointer, size, access);
     else cordon_fault(home_of((u64)pointer), sum_of((u64)pointer), size, access);

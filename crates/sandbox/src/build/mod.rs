@@ -126,7 +126,7 @@ fn assemble(
     let runs = replay_benign(&runner, &program.sites.sites(), config, benign)?;
 
     let judge = Judge { sites: program.sites.sites(), tolerated: &[] };
-    let tolerated = judge.tolerance(runs.iter().flat_map(Run::slips));
+    let tolerated = judge.tolerance(runs.iter().flat_map(|run| &run.trips));
     let mut warnings = warnings(&judge, benign, &runs);
     warnings.extend(judge.explain(&runner.start_up_trips()?).first().map(|fault| {
         format!(

@@ -23,7 +23,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/sanitizer/asan_interface.h" "runtime.c"
     "checks/access.h" "checks/aftermath.h" "checks/blame.h" "checks/heap.h" "checks/poison.h"
     "checks/pools.h" "libc/system.c"
-    "checks/clues.h" "checks/far.h" "checks/output.h" "checks/spills.h" "checks/stack.h"
+    "checks/far.h" "checks/output.h" "checks/stack.h"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
     "libc/regex.c" "libc/search.c" "libc/files.c" "libc/folders.c" "libc/streams.c"

@@ -4,12 +4,7 @@
 //! not depend on what was inlined.
 
 mod addresses;
-mod arrays;
 mod callees;
-mod cursors;
-mod exposed;
-mod families;
-mod flows;
 mod frame;
 mod jumps;
 mod link;
@@ -17,14 +12,13 @@ mod makers;
 mod parts;
 mod pools;
 mod promises;
-mod relations;
 mod rewrite;
 mod roles;
 mod syntax;
 mod system;
 mod text;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 pub use link::Unit;
 pub use pools::Allocator;
@@ -69,7 +63,7 @@ struct Context<'a> {
     linked: &'a Linked,
     roles: Roles<'a>,
     /// See [`makers::constructors`].
-    constructors: BTreeMap<&'a str, u32>,
+    constructors: BTreeSet<&'a str>,
     objects: HashMap<&'a str, Object<'a>>,
     callees: Callees<'a>,
     /// See [`pools::sizes`].
@@ -84,15 +78,6 @@ impl Context<'_> {
     fn alignment<'t>(&self, asked: &'t str) -> &'t str {
         let small = ["align 1", "align 2", "align 4"].contains(&asked);
         if small && self.poisons { "align 8" } else { asked }
-    }
-
-    /// See [`cursors::moves`]. What an obedient routine is handed is its caller's affair already.
-    fn moves(&self, function: &Function) -> Vec<Vec<Operand>> {
-        cursors::moves(function, |call, index| match self.linked.functions.get(&call.callee) {
-            _ if self.roles.obedient.contains(&*call.callee) => None,
-            Some(callee) => Some(cursors::is_position(&callee.parameters.get(index)?.value)),
-            None => (!call.callee.starts_with('@')).then_some(false),
-        })
     }
 
     /// Gives every mention of a global the tag of its object, and of a function its number.
@@ -158,9 +143,6 @@ pub fn instrument(units: &[Unit], allocators: &[Allocator]) -> Result<Instrument
         setjmp,
         poisons,
     };
-
-    families::record(&context, &mut sites);
-    relations::record(&context, &mut sites);
 
     let mut ir = Vec::new();
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
@@ -246,8 +228,7 @@ fn declare(function: &Function) -> Option<String> {
     let attributes = match function.source_name.as_str() {
         "cordon_construct" | "llvm.memmove.p0.p0.i64" | "llvm.stacksave.p0" => return None,
         "cordon_unsupported" | "llvm.memset.p0.i64" => return None,
-        "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" | "cordon_spoiled"
-        | "cordon_spilled" => "#1",
+        "cordon_fault" | "cordon_overrun" | "cordon_kept" | "cordon_misuse" => "#1",
         "cordon_settle" | "cordon_transfer" | "cordon_reallocated" => "nounwind cold",
         "cordon_give_up" | "cordon_start_again" => "nounwind cold noreturn",
         _ => "",

@@ -2,11 +2,12 @@
 //! `(data, end)`, and the fields of a reader's struct that do the same. C has nothing but their
 //! names to go by. A wrong guess can only misname a bug.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use super::exposed::{Types, field_of, fields};
 use super::syntax::{Function, Op, Operand, Origin};
-use super::text::bare;
+use super::text::{bare, split};
+
+type Types = BTreeMap<String, String>;
 
 pub const LENGTHS: [&str; 4] = ["i8", "i16", "i32", "i64"];
 
@@ -25,8 +26,8 @@ pub struct Bound<'a> {
 pub fn bounds<'a>(function: &'a Function, types: &Types) -> HashMap<&'a str, Bound<'a>> {
     let found = function.body.iter().filter_map(|instruction| {
         let Op::Offset { ty, indices, .. } = &instruction.op else { return None };
-        let (address, index, all) =
-            (instruction.result.as_ref()?, field_of(indices)?, fields(ty, types));
+        let index: usize = indices.strip_prefix(", i32 0, i32 ")?.parse().ok()?;
+        let (address, all) = (instruction.result.as_ref()?, fields(ty, types));
         let value = address.trim_end_matches(|letter: char| letter.is_ascii_digit()).to_string();
         if !is_bound(&Operand { ty: all.get(index)?.to_string(), value }) {
             return None;
@@ -41,6 +42,11 @@ pub fn bounds<'a>(function: &'a Function, types: &Types) -> HashMap<&'a str, Bou
         Some((address.as_str(), Bound { name, record: ty, field: index, start }))
     });
     found.filter(|_| function.origin == Origin::Service).collect()
+}
+
+fn fields<'a>(ty: &str, types: &'a Types) -> Vec<&'a str> {
+    let body = types.get(ty).map_or("", |body| body.trim_matches(['<', '>']));
+    split(body.strip_prefix('{').and_then(|body| body.strip_suffix('}')).unwrap_or(""), b',')
 }
 
 /// A function such as `remaining(reader)` only consults a bound. It is its caller that reads.
@@ -67,7 +73,7 @@ pub fn of(function: &Function) -> Vec<[&Operand; 2]> {
     if function.origin == Origin::Service && bounds == pairs.len() { pairs } else { Vec::new() }
 }
 
-pub fn is_bound(parameter: &Operand) -> bool {
+fn is_bound(parameter: &Operand) -> bool {
     if parameter.value.is_empty() {
         return false;
     }

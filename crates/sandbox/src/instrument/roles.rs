@@ -11,7 +11,8 @@ use petgraph::visit::{Dfs, Reversed, Walker};
 use super::link::Linked;
 use super::promises;
 use super::syntax::{Call, Function, Op, Origin};
-use super::text::names;
+use super::text::{bare, names};
+use crate::replay::is_math;
 
 /// Stands for every function whose address is taken.
 const INDIRECT: &str = "*";
@@ -72,24 +73,6 @@ impl<'a> Roles<'a> {
     /// The functions whose address is taken.
     pub fn indirect_callees(&self) -> impl Iterator<Item = &'a str> {
         self.graph.neighbors(INDIRECT)
-    }
-
-    pub fn callees<'c>(&'c self, call: &'c Call) -> impl Iterator<Item = &'c str> {
-        let indirect = self.indirect_callees().take_while(|_| target(call) == INDIRECT);
-        indirect.map(|name| name as &str).chain([call.callee.as_str()])
-    }
-
-    /// A function, or if it is obedient, those whose orders it follows.
-    pub fn answerable<'c>(&'c self, function: &'c str) -> impl Iterator<Item = &'c str> {
-        let (mut found, mut queue) = (BTreeSet::new(), vec![function]);
-        while let Some(name) = queue.pop() {
-            let obedient =
-                self.obedient.get(name).copied().or((name == INDIRECT).then_some(INDIRECT));
-            if let (true, Some(name)) = (found.insert(name), obedient) {
-                queue.extend(self.graph.neighbors_directed(name, petgraph::Incoming));
-            }
-        }
-        found.into_iter().filter(|name| !self.obedient.contains(name))
     }
 
     pub fn allocates(&self, call: &Call) -> bool {
@@ -205,8 +188,10 @@ impl<'a> Flow<'a> {
 
     /// It steers by nothing that it reads. Unless it is shared it must also check nothing, and take
     /// no offset or length from what it reads: otherwise it is a handler that merely looks simple.
+    /// One without a loop answers for itself if it is told where the bytes end, and never if it cannot know.
     fn is_obedient(&self, callers: usize, obedient: &BTreeSet<&str>) -> bool {
-        let mut calls = self.function.calls().filter(|call| !call.callee.starts_with("@llvm."));
+        let computes = |callee: &str| callee.starts_with("@llvm.") || is_math(bare(callee));
+        let mut calls = self.function.calls().filter(|call| !computes(&call.callee));
         let mut steering = self.branches().filter(|branch| !branch.contains("label %cond.true"));
         let reaches_by_content =
             self.function.body.iter().any(|instruction| match &instruction.op {
@@ -218,9 +203,21 @@ impl<'a> Flow<'a> {
                 }
                 _ => false,
             });
-        (callers > 1 || (self.branches().all(is_loop) && !reaches_by_content))
-            && steering.all(|branch| self.of(branch) & CONTENT == 0)
-            && calls.all(|call| obedient.contains(target(call)))
+        let does_as_told = (callers > 1 || (self.branches().all(is_loop) && !reaches_by_content))
+            && steering.all(|branch| self.of(branch) & CONTENT == 0);
+        let obeys = match has_loop(self.function) {
+            true => does_as_told,
+            false if !promises::of(self.function).is_empty() => false,
+            false => does_as_told || self.cannot_know_the_end(),
+        };
+        obeys && calls.all(|call| obedient.contains(target(call)))
+    }
+
+    /// It is given one pointer, and finds no other behind that, so only its caller can check a length.
+    fn cannot_know_the_end(&self) -> bool {
+        let loads_pointer = |op: &Op| matches!(op, Op::Access { ty, address, .. } if ty == "ptr" && !address.ends_with(".addr"));
+        matches!(&self.function.parameters[..], [only] if only.ty == "ptr")
+            && !self.function.body.iter().any(|instruction| loads_pointer(&instruction.op))
     }
 
     /// One that also fills the block in a steered loop is a decoder, and owns what it allocates.

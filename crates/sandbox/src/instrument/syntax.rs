@@ -235,23 +235,9 @@ impl Function {
         self.body.iter().filter_map(Instruction::call)
     }
 
-    pub fn lines_calling(&self, callee: &str) -> impl Iterator<Item = u32> {
-        let calls =
-            self.body.iter().filter(move |it| it.call().is_some_and(|it| it.callee == callee));
-        calls.map(|call| call.line)
-    }
-
     /// Each value's instruction.
     pub fn values(&self) -> HashMap<&str, &Instruction> {
         self.body.iter().filter_map(|it| Some((it.result.as_deref()?, it))).collect()
-    }
-
-    /// The structs whose fields it uses, by a name that is the same in every file.
-    pub fn records(&self) -> impl Iterator<Item = &str> {
-        self.body.iter().filter_map(|instruction| match &instruction.op {
-            Op::Offset { ty, .. } if ty.starts_with('%') => text::bare(ty).split(':').next(),
-            _ => None,
-        })
     }
 
     pub fn signature(&self) -> String {

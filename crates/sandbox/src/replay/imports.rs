@@ -37,10 +37,6 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_kept" => Func::wrap(store, kept),
         "cordon_reallocated" => Func::wrap(store, reallocated),
         "cordon_misuse" => Func::wrap(store, misuse),
-        "cordon_spoiled" => Func::wrap(store, |mut guest: Guest, pointer: u64, label: u32| {
-            guest.data_mut().recorder.spoiled(pointer, label);
-        }),
-        "cordon_spilled" => Func::wrap(store, spilled),
         "cordon_descended" => Func::wrap(store, descended),
         "cordon_exit" => Func::wrap(store, || -> Result<()> { Err(Stop::Exit.into()) }),
         "cordon_give_up" => Func::wrap(store, || -> Result<()> { Err(Stop::GaveUp.into()) }),
@@ -118,12 +114,6 @@ fn reallocated(mut guest: Guest, old: u64, new: u64) -> Result<()> {
 fn misuse(mut guest: Guest, misuse: u32, subject: u64) -> Result<()> {
     let (recorder, mut memory) = enter(&mut guest)?;
     Ok(recorder.misuse(&mut memory, misuse, subject)?)
-}
-
-fn spilled(mut guest: Guest, label: u32, flags: u32) -> Result<()> {
-    let (recorder, memory) = enter(&mut guest)?;
-    recorder.spilled(&memory.state(), label, flags);
-    Ok(())
 }
 
 /// The limit is kept here, so that not even a damaged module can earn steps for ever.

@@ -8,7 +8,7 @@ use super::imports::{self, Host};
 use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
 use super::snapshot::Snapshot;
-use super::trip::{Spill, Stop, Trip};
+use super::trip::{Stop, Trip};
 use crate::Error;
 use crate::layout::{MEMORY_BYTES, STACK_TOP};
 use crate::module::MemoryMap;
@@ -19,7 +19,6 @@ const START_UP_STEPS_MAX: i64 = 4_000_000_000;
 
 pub struct Run {
     pub trips: Vec<Trip>,
-    pub spills: Vec<Spill>,
     pub steps: u64,
     pub finished: bool,
     /// `None` if the harness returned.
@@ -30,11 +29,6 @@ pub struct Run {
 }
 
 impl Run {
-    /// All that a benign request makes tolerated.
-    pub fn slips(&self) -> impl Iterator<Item = &Trip> {
-        self.trips.iter().chain(self.spills.iter().map(|spill| &spill.trip))
-    }
-
     pub fn why_it_ended(&self, sites: &Sites) -> String {
         let lossy = || "the program strayed too far outside an object to be followed".to_string();
         self.ending.as_ref().map_or_else(lossy, |ending| ending.describe(sites))
@@ -169,8 +163,7 @@ impl Instance {
     ) -> Result<Result<Run, Undecided>, Error> {
         let steps = steps.saturating_add(std::mem::take(&mut self.store.data_mut().steps_earned));
         let left = self.steps.get(&mut self.store).unwrap_i64();
-        let Recorder { trips, spills, detour, .. } =
-            std::mem::take(&mut self.store.data_mut().recorder);
+        let Recorder { trips, detour, .. } = std::mem::take(&mut self.store.data_mut().recorder);
         let memory = self.memory();
         let state = memory.state();
         let cause = match result {
@@ -189,7 +182,6 @@ impl Instance {
         };
         Ok(Ok(Run {
             trips,
-            spills,
             steps: steps.abs_diff(left),
             finished: cause.is_none_or(Cause::is_native) && !state.cut_short && !detour.is_lossy(),
             ending: cause.map(|cause| Ending::new(cause, &memory)),

@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CARD_SHIFT, CARDS_START, CLUES_START, FIRST_FAR_SLOT, OUTPUT_BYTES, SCRATCH, SHADOW_START,
-    STACK_TOP, label,
+    CARD_SHIFT, CARDS_START, FIRST_FAR_SLOT, OUTPUT_BYTES, SCRATCH, SHADOW_START, STACK_TOP, label,
 };
 use crate::module::MemoryMap;
 
@@ -13,7 +12,7 @@ const RESIDENT_BYTES: usize = 512 << 10;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
 /// The words of `cordon_state` that come before the output.
-const STATE_WORDS: usize = 14;
+const STATE_WORDS: usize = 12;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -27,13 +26,6 @@ pub struct Object {
     pub label: u32,
 }
 
-/// `struct clue` in `clues.h`.
-pub struct Clue {
-    pub value: u64,
-    pub length: u32,
-    pub site: u32,
-}
-
 /// `cordon_state` in `runtime.c`.
 pub struct State {
     pub at: u32,
@@ -42,8 +34,6 @@ pub struct State {
     pub liar: u32,
     pub promised: u32,
     pub unwatched: bool,
-    pub moved: u32,
-    pub given: u32,
     /// A runaway loop was ended early.
     pub cut_short: bool,
     pub has_shadow: bool,
@@ -56,7 +46,7 @@ pub struct State {
 pub enum Counter {
     Strays = 4,
     Detours = 5,
-    Restarts = 12,
+    Restarts = 10,
 }
 
 /// Where the poison of a range is recorded: see `poison.h`.
@@ -96,7 +86,7 @@ impl Memory<'_> {
     pub fn state(&self) -> State {
         let [at, caller, heap_top, has_shadow, _, _, liar, promised, rest @ ..] =
             self.words::<STATE_WORDS>(self.map.state as usize);
-        let [unwatched, moved, given, cut, restarts, fars_made] = rest;
+        let [unwatched, cut, restarts, fars_made] = rest;
         State {
             at: at & label::SITE_MASK,
             caller,
@@ -105,8 +95,6 @@ impl Memory<'_> {
             liar,
             promised,
             unwatched: unwatched != 0,
-            moved,
-            given,
             cut_short: cut != 0,
             restarted: restarts != 0,
             fars_made,
@@ -141,11 +129,6 @@ impl Memory<'_> {
     pub fn object(&self, slot: u64) -> Object {
         let [low, high, size, label] = self.words(self.map.objects(slot..slot + 1).start);
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
-    }
-
-    pub fn clue(&self, index: u64) -> Clue {
-        let [low, high, length, site] = self.words((CLUES_START + 16 * index) as usize);
-        Clue { value: u64::from(high) << 32 | u64::from(low), length, site }
     }
 
     /// The slot, if it is one of the heap's.

@@ -3,7 +3,6 @@
 mod access;
 mod annex;
 mod cache;
-mod clues;
 mod code;
 mod detour;
 mod ending;

@@ -31,22 +31,6 @@ pub struct Place {
     pub write: bool,
 }
 
-/// Who else could answer for a fault. A site of 0 is none.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Clues {
-    /// The innermost parameter that was this object, in a routine that could tell where it ends.
-    pub given: u32,
-    /// That routine does as it is told, so it is not the one that is blamed.
-    pub obedient: bool,
-    /// What moved a cursor past the end of the request, before this read through it.
-    pub mover: u32,
-    /// It reads one byte past a block that does not end as a string would.
-    pub unterminated: bool,
-    /// An object whose overrun looks just like this bad pointer: the variable that now has a stale
-    /// one's slot, or the struct in which one became null unasked.
-    pub lookalike: u32,
-}
-
 /// All the failed checks of a request that have one place, object and culprit.
 #[derive(Clone, Copy)]
 pub struct Trip {
@@ -56,12 +40,7 @@ pub struct Trip {
     pub blamed: u32,
     /// The same, had nobody promised too much of the request.
     pub reader: u32,
-    pub clues: Clues,
-    /// Nothing had overrun its object before.
-    pub first: bool,
     pub extent: u64,
-    /// An earlier trip that these checks only ever continued.
-    pub follows: Option<usize>,
     /// How many there were.
     pub checks: u64,
     /// How many of them went farther than any before.
@@ -95,14 +74,6 @@ impl Trip {
             false => 0,
         }
     }
-}
-
-/// A write from an array into the rest of its struct, as the overrun that it would be if it went on.
-pub struct Spill {
-    /// It has no checks.
-    pub trip: Trip,
-    /// How many trips came before it.
-    pub after: usize,
 }
 
 /// Why a run ended early.

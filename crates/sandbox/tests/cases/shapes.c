@@ -118,6 +118,15 @@ static void grow(char **bytes, size_t room) { if (room > 99) *bytes = realloc(*b
 static void anchor(const uint8_t *p, size_t n) { char *bytes = malloc(8); grow(&bytes, n); memcpy(bytes, p, n); }
 static void scalar(const uint8_t *p, size_t n) { char *bytes = malloc(8); grow(&bytes, n); memcpy(bytes, p, n); }
 
+/* F: an overflow inside a struct that spoils a length, or goes on and leaves the struct. */
+struct entry { char key[4]; uint8_t length, rest[7]; };
+static void insert(const uint8_t *p, size_t n) {
+    struct entry *entry = calloc(1, sizeof *entry);
+    char out[8];
+    memcpy(entry->key, p, n);
+    if (n < 8) memset(out, 0, entry->length);
+}
+
 /* z: a bug that may follow a stray read, where a zero ends the parse. */
 static void token(const uint8_t *p, size_t n, int first) {
     static const char allowed[4] = {1, 1, 1, 1};
@@ -161,6 +170,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'C': if (way) status(n); else banner(n); break;
     case 'D': convert(way); break;
     case 'E': route(data + size - 2, way); break;
+    case 'F': insert(p, way ? n : 5); break;
     case 'A': anchor(p, n); break;
     case 'B': scalar(p, n); break;
     }

@@ -59,10 +59,15 @@ pub fn blocks(program: &Program, catch: &[u8], request: &[u8]) -> bool {
     program.screen(request).unwrap().names(|_| false).any(|name| signatures.contains(&name))
 }
 
+/// Whether the guard blocks it, or else reports and holds it.
+pub fn stops(program: &Program, catch: &[u8], request: &[u8]) -> bool {
+    blocks(program, catch, request) || !outcome(program, request).reportable.is_empty()
+}
+
 /// The guard and a replay must agree.
 pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
     let outcome = program.run(request).unwrap();
-    let screened = Outcome { suspects: Vec::new(), ..program.screen(request).unwrap() };
+    let screened = Outcome { guesses: Vec::new(), ..program.screen(request).unwrap() };
     assert_eq!(screened, outcome, "{}", request.escape_ascii());
     outcome
 }

@@ -15,7 +15,7 @@ impl<'a> Rewriter<'a> {
             self.lines.push("%\":liar\" = call i32 @cordon_liar()".to_string());
         }
         for [Operand { value: start, .. }, Operand { ty, value: bound }] in promises {
-            let end = self.end_of(start, "i8", ty, bound);
+            let end = self.end_of(start, ty, bound);
             self.lines.push(format!("call void @cordon_promise(ptr {start}, ptr {end})"));
         }
     }
@@ -44,17 +44,17 @@ impl<'a> Rewriter<'a> {
             }
             _ => return,
         };
-        let end = self.end_of(&start, "i8", ty, loaded);
+        let end = self.end_of(&start, ty, loaded);
         self.lines.push(format!("call void @cordon_believe(ptr {start}, ptr {end}, i32 {site})"));
     }
 
-    pub(super) fn end_of(&mut self, start: &str, element: &str, ty: &str, bound: &str) -> String {
+    fn end_of(&mut self, start: &str, ty: &str, bound: &str) -> String {
         match ty {
             "ptr" => bound.to_string(),
-            "i64" => self.value(format!("getelementptr {element}, ptr {start}, i64 {bound}")),
+            "i64" => self.value(format!("getelementptr i8, ptr {start}, i64 {bound}")),
             _ => {
                 let length = self.value(format!("zext {ty} {bound} to i64"));
-                self.value(format!("getelementptr {element}, ptr {start}, i64 {length}"))
+                self.value(format!("getelementptr i8, ptr {start}, i64 {length}"))
             }
         }
     }

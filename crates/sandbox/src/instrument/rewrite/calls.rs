@@ -48,14 +48,12 @@ impl<'a> Rewriter<'a> {
             indirect || origin == Some(Origin::Library) || roles.allocators.contains(callee),
             indirect || promises || roles.obedient.contains(callee),
         );
-        let constructs = self.context.constructors.contains_key(callee);
+        let constructs = self.context.constructors.contains(callee);
         let mark = constructs.then(|| self.value("call i64 @cordon_origin()".to_string()));
-        let returns = self.lend_arguments(call);
         let text = self.as_on_x86_64(call).to_string();
         self.define(result, text);
-        self.lines.extend(returns);
         if let (Some(mark), Origin::Service) = (mark, self.function.origin) {
-            let site = self.sites.made(&self.function.name, self.line, callee);
+            let site = self.site();
             self.lines.push(format!("call void @cordon_own(i64 {mark}, i32 {site})"));
         }
         if roles.may_jump(call) {
@@ -140,9 +138,6 @@ impl<'a> Rewriter<'a> {
     }
 
     fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) {
-        if self.arrays.around(to).is_some() {
-            self.watch_store(to, size);
-        }
         let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
         let operands = format!("ptr {to}, ptr {from}, i64 {size}, i1 false");
         self.lines.push(format!("call void @llvm.memmove.p0.p0.i64({operands})"));

@@ -3,19 +3,16 @@
 mod arithmetic;
 mod blame;
 mod calls;
-mod clues;
 mod far;
-mod spills;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use super::addresses::Addresses;
-use super::arrays::Arrays;
 use super::frame::Frame;
 use super::jumps::{self, Jumps};
 use super::syntax::{Function, Instruction, Op, Operand, Origin};
 use super::text::{self, derived, size_of};
-use super::{Context, PROGRAM_MEMORY, exposed, promises};
+use super::{Context, PROGRAM_MEMORY, promises};
 use crate::layout::access;
 use crate::sites::SiteTable;
 
@@ -32,11 +29,8 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         sites,
         addresses: Addresses::new(function, &frame.whole(function, "i64")),
         frame,
-        arrays: Arrays::new(function, context.linked),
-        exposed: exposed::addresses(function, &context.linked.types),
         bounds: promises::bounds(function, &context.linked.types),
         keeps_blame: false,
-        has_buffers: false,
         jumps: Jumps::default(),
         bases: HashMap::new(),
         origins: HashMap::new(),
@@ -45,9 +39,8 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
     };
     rewriter.lines.push("entry:".to_string());
     rewriter.prologue();
-    for (instruction, moves) in function.body.iter().zip(context.moves(function)).skip(1) {
+    for instruction in function.body.iter().skip(1) {
         rewriter.line = if instruction.line == 0 { function.line } else { instruction.line };
-        moves.iter().for_each(|cursor| rewriter.note_move(cursor));
         rewriter.instruction(instruction);
     }
     let epilogue = rewriter.epilogue();
@@ -77,12 +70,9 @@ struct Rewriter<'a> {
     sites: &'a mut SiteTable,
     frame: Frame<'a>,
     addresses: Addresses<'a>,
-    arrays: Arrays<'a>,
-    exposed: HashSet<&'a str>,
     bounds: HashMap<&'a str, promises::Bound<'a>>,
     /// Blame that is laid while this function runs ends when it returns.
     keeps_blame: bool,
-    has_buffers: bool,
     jumps: Jumps,
     /// For each value that was loaded from a cursor, what was loaded from its twin.
     bases: HashMap<&'a str, String>,
@@ -152,7 +142,6 @@ impl<'a> Rewriter<'a> {
             self.lines.push("%\":mark\" = call i32 @cordon_mark()".to_string());
         }
         self.take_promises();
-        self.take_buffers();
         if self.is_allocator() {
             self.lines.push("%\":origin\" = call i64 @cordon_origin()".to_string());
         }
@@ -171,9 +160,8 @@ impl<'a> Rewriter<'a> {
         });
         let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
         let absolve = || "call void @cordon_absolve(i32 %\":liar\")".to_string();
-        let give_back = || "call void @cordon_give_back(i32 %\":buffers\")".to_string();
         let all = [self.has_objects().then(pop), leave, self.keeps_blame.then(absolve)];
-        all.into_iter().flatten().chain(self.has_buffers.then(give_back)).collect()
+        all.into_iter().flatten().collect()
     }
 
     fn instruction(&mut self, instruction: &'a Instruction) {
@@ -228,10 +216,6 @@ impl<'a> Rewriter<'a> {
         } else if self.addresses.holders.contains(address.as_str()) {
             self.follow_address(address, result, stored);
         }
-        if let Some(value) = stored {
-            self.lend(value, false);
-            self.watch_store(address, &size_of(ty));
-        }
         let flags = match (stored, ty.as_str(), after.trim_start_matches(", align ")) {
             (Some(_), ..) => access::WRITE,
             (_, "ptr", _) => access::LOADS_POINTER,
@@ -252,17 +236,6 @@ impl<'a> Rewriter<'a> {
         match (result, stored) {
             (Some(loaded), None) => self.believe(address, &checked, ty, loaded),
             _ => self.settle(),
-        }
-        if ty == "ptr" && self.exposed.contains(address.as_str()) {
-            let label = self.known(self.frame.root(address)).map_or(0, |(.., label)| label);
-            let call = match (stored, result) {
-                (Some(pointer), _) => format!("store_exposed(ptr {address}, ptr {pointer})"),
-                (_, Some(pointer)) => {
-                    format!("load_exposed(ptr {address}, ptr {pointer}, i32 {label})")
-                }
-                _ => return,
-            };
-            self.lines.push(format!("call void @cordon_{}", self.context.tagged(&call)));
         }
     }
 
