@@ -40,6 +40,10 @@ One run on a shared, busy machine, with a development build, so only a guide. Th
 
 Fifty such uploads at once were all served, the last after 1.5 s in one run and 2.0 s in the other. The proxy peaked at 15 MB and the agent at 148 MB.
 
+Through the API of a release build on that machine, a 10 MB mail took 0.03 s, and 11 MB of JSON objects 0.7 s. Two cases are worse. Ten MB of
+one-digit JSON numbers fills the sandbox's heap and is unchecked, so failing closed refuses a legitimate upload. And 16 MB
+written to use its whole budget took 35 s, which is why large requests have threads of their own, and only four.
+
 ## HAProxy
 
 | Option | Result |

@@ -82,7 +82,7 @@ async fn route(agent: &Arc<Agent>, request: Request<Incoming>) -> Response {
         }
         (&Method::POST, ["v1", "services", service, "detections"]) => {
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
-            let Ok((body, _)) = Body::read(body, bytes_max).await else { return cut_short() };
+            let Ok((body, _)) = Body::read(body, 0, bytes_max).await else { return cut_short() };
             detected(service, agent.detect(service, &body).await)
         }
         (&Method::GET, ["v1", "log"]) => log(agent, head.uri.query().unwrap_or("")),
@@ -135,7 +135,10 @@ async fn check(
     position: Option<Position>,
     body: Incoming,
 ) -> Response {
-    let Ok((body, large)) = Body::read(body, REQUEST_BYTES_MAX).await else { return cut_short() };
+    let before = position.map_or(0, |position| position.offset);
+    let Ok((body, large)) = Body::read(body, before, REQUEST_BYTES_MAX).await else {
+        return cut_short();
+    };
     let Ok(report) = parameter(query, "report").map_or(Ok(true), str::parse) else {
         let advice = "use ?report=false to look without reporting, or leave it out";
         return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);

@@ -37,7 +37,14 @@ pub(crate) enum Unusable {
 impl Body {
     /// A body over `bytes_max` is read to its end all the same, so that the client gets its answer
     /// and not a broken pipe.
-    pub async fn read(mut body: Incoming, bytes_max: usize) -> Result<(Self, Option<LargePermit>)> {
+    ///
+    /// `before` is what came earlier in the same session. It counts towards being large, because
+    /// the sandbox may have to replay it all.
+    pub async fn read(
+        mut body: Incoming,
+        before: usize,
+        bytes_max: usize,
+    ) -> Result<(Self, Option<LargePermit>)> {
         let (mut kept, mut bytes, mut permit) = (Vec::new(), 0, None);
         while let Some(frame) = match permit {
             Some(_) => tokio::time::timeout(LARGE_BODY_PATIENCE, body.frame()).await?,
@@ -49,7 +56,7 @@ impl Body {
                 (kept, permit) = (Vec::new(), None);
                 continue;
             }
-            if bytes > SMALL_BYTES_MAX && permit.is_none() {
+            if before.saturating_add(bytes) > SMALL_BYTES_MAX && permit.is_none() {
                 permit = Some(LARGE_BODIES.acquire().await?);
             }
             kept.extend_from_slice(&data);

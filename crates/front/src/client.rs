@@ -25,10 +25,10 @@ use crate::spool::Contents;
 /// and far fewer than it takes in all, so that its other clients still get in.
 const CONNECTIONS_MAX: usize = 320;
 /// Large requests wait their turn here, so that they cannot take every connection.
-const LARGE_CALLS_MAX: usize = 8;
+const LARGE_CHECKS_MAX: usize = 8;
 const SMALL_BYTES_MAX: u64 = 256 << 10;
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
-const LARGE_CALL_PATIENCE: Duration = Duration::from_secs(30);
+const LARGE_CHECK_PATIENCE: Duration = Duration::from_secs(30);
 const CALL_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A name that is safe to put in a URL, so that it cannot steer a call to another part of the API.
@@ -147,7 +147,7 @@ impl Default for Pool {
         Self {
             idle: Mutex::default(),
             places: Semaphore::new(CONNECTIONS_MAX),
-            large: Semaphore::new(LARGE_CALLS_MAX),
+            large: Semaphore::new(LARGE_CHECKS_MAX),
             failing: false.into(),
         }
     }
@@ -155,7 +155,7 @@ impl Default for Pool {
 
 impl Client {
     pub async fn check(&self, service: &ServiceName, request: Contents) -> Verdict {
-        self.verdict(&format!("/v1/services/{}/check", service.0), request).await
+        self.verdict(&format!("/v1/services/{}/check", service.0), 0, request).await
     }
 
     /// `offset` bytes came before `message` in the session `id`.
@@ -167,24 +167,32 @@ impl Client {
         message: Contents,
     ) -> Verdict {
         let path = format!("/v1/services/{}/sessions/{id:x}?offset={offset}", service.0);
-        self.verdict(&path, message).await
+        self.verdict(&path, offset, message).await
     }
 
     /// This only frees the agent's memory sooner, so a failure does not matter.
     pub async fn end_session(&self, service: &ServiceName, id: u128) {
         let path = format!("/v1/services/{}/sessions/{id:x}", service.0);
-        self.call::<Reply>(Method::DELETE, &path, Contents::default(), CHECK_PATIENCE).await.ok();
+        self.call::<Reply>(Method::DELETE, &path, Contents::default(), None, CHECK_PATIENCE)
+            .await
+            .ok();
     }
 
-    async fn verdict(&self, path: &str, input: Contents) -> Verdict {
-        let answer = self.call::<Reply>(Method::POST, path, input, CHECK_PATIENCE).await;
+    /// `before` is what came earlier in the same session, which the agent may have to replay.
+    async fn verdict(&self, path: &str, before: u64, input: Contents) -> Verdict {
+        let (queue, patience) = match before + input.bytes_left() > SMALL_BYTES_MAX {
+            true => (Some(&self.pool.large), LARGE_CHECK_PATIENCE),
+            false => (None, CHECK_PATIENCE),
+        };
+        let answer = self.call::<Reply>(Method::POST, path, input, queue, patience).await;
         self.note(answer).map_or(Verdict::Unchecked(Unchecked::NoAnswer), |(_, it)| it.verdict())
     }
 
     /// The agent's last word on this input. `None` if it should be sent again.
     pub async fn detect(&self, service: &ServiceName, input: Bytes) -> Option<String> {
         let path = format!("/v1/services/{}/detections", service.0);
-        let answer = self.call::<Reply>(Method::POST, &path, input.into(), CALL_PATIENCE).await;
+        let answer =
+            self.call::<Reply>(Method::POST, &path, input.into(), None, CALL_PATIENCE).await;
         self.note(answer.and_then(|(status, reply)| match status.as_u16() {
             200 | 202 | 413 | 422 => Ok(reply.status),
             _ => bail!("the agent says {status}: {}", reply.status),
@@ -205,14 +213,16 @@ impl Client {
         method: Method,
         path: &str,
         body: Contents,
+        queue: Option<&Semaphore>,
         patience: Duration,
     ) -> Result<(StatusCode, T)> {
-        let is_large = body.bytes_left() > SMALL_BYTES_MAX;
-        let patience = if is_large { LARGE_CALL_PATIENCE } else { patience };
         let call = async {
             let request = Request::builder().method(method).uri(path);
             let request = request.header(header::HOST, "cordon").body(body)?;
-            let _turn = if is_large { Some(self.pool.large.acquire().await?) } else { None };
+            let _turn = match queue {
+                Some(queue) => Some(queue.acquire().await?),
+                None => None,
+            };
             let _place = self.pool.places.acquire().await?;
             let mut connection = self.connection().await?;
             let (head, body) = connection.send_request(request).await?.into_parts();
@@ -243,7 +253,8 @@ impl Client {
 /// Has the agent read its local override again, and returns what is now in force.
 pub fn reload(api: &Path) -> Result<Value> {
     let client = Client { api: api.to_owned(), pool: Pool::default() };
-    let call = client.call::<Value>(Method::POST, "/v1/reload", Contents::default(), CALL_PATIENCE);
+    let call =
+        client.call::<Value>(Method::POST, "/v1/reload", Contents::default(), None, CALL_PATIENCE);
     let (status, reply) = crate::block_on(call)?;
     ensure!(status.is_success(), "the agent says {reply}");
     Ok(reply)
