@@ -38,7 +38,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [In front of a server](front.md), and [why the check is the last hop and runs the whole request](padding.md)
 
 **Finding out that we were wrong**
-- The lab: [measuring](lab-measuring.md), [many machines](lab-many-machines.md), [the first fleets](lab-first-runs.md)
+- The lab: [measuring](lab-measuring.md), [many machines](lab-many-machines.md), [the first fleets](lab-first-runs.md), [enforcing before the log](lab-confirm-first.md)
 - [A hundred outbreaks](hundred-outbreaks.md) at 40,000 hosts, and [the last few hosts](the-last-host.md)
 - [Liars](liars.md), [the simulator](simulator.md) and [fuzzing](fuzzing.md)
 - [The audit](independent-audit.md) and [the attacker's review](review.md)

@@ -262,3 +262,20 @@ Not yet read by a second reader.
 | `front.md` pipelines to a real HTTP server, and not to an echo | The proxy now waits for each response. The test also checks digests, and that no request comes early |
 | `rescue.md` no longer looks for the alerts' `cordon_proxy_` metrics at an agent | They are the proxy's, and `front.md` looks for them there |
 | The fuzz target `spoe` is replaced by `response` | The first decoder is gone, and the second is new |
+
+## The lab's judge, once hosts enforce before the log
+
+Written by the author of the change, and awaiting a second reader. No existing scenario's workload, limit or seed changed.
+
+| Change | Why it is meant to be as strict |
+|---|---|
+| The lab no longer sets `push_time_ms` | Hosts run what ships. Earlier figures from crowded machines are not comparable |
+| `deadline` ends at a certificate of confirmation and at enforcement, not at the block | That is the promise. The times to the log are reported as `ordered_ms` and `logged_ms`, and **no promise is judged on them**, where the deadline used to cover them |
+| `certified` also checks the signers and the bug of each confirmed signature that the lab sees | It adds. The lab sees them only by sampling, and cannot place signers if it missed an epoch |
+| `durable`: a confirmed signature must reach the log, and an outbreak's must not vanish from a ready host | It adds. The first is not asked if more than f members are faulty in the last 5 s |
+| The run waits up to 60 s for the log to hold what is confirmed, before the last readings and again after them | **More patient**: an accepted report had about 6 s to reach the log. The longer wait happens only while a confirmed signature is unordered and there is a quorum |
+| `catch_up` needs what was confirmed when the host came back, and still needs the log as it stood then | Stricter. Of signatures that the lab had not yet heard of, it now checks all and not only the newest |
+| `covered` and `block` replies may lack `entry` | The interface allows it |
+| The judge's unit tests give each host a time to enforce and a time to log | The old cases keep their times and verdicts; the new ones only add |
+| The tests on real processes also require `ordered_ms` | It keeps what `confirm_ms` used to imply |
+| `straddle` traitors turn honest for the last readings | As junk floods always have, or the log would never stand still |

@@ -61,7 +61,7 @@ pub fn outbreaks(outcome: &Outcome) -> Markup {
                 @for (position, outbreak) in outcome.outbreaks.iter().enumerate() {
                     tr.bad[outbreak.deadline_applies && !outbreak.in_time] {
                         td.text { (position + 1) }
-                        td.text { (outbreak.service) "/" (outbreak.bug) small { (circumstances(outbreak)) } }
+                        td.text { (outbreak.service) "/" (outbreak.bug) }
                         td { (format!("{:.1} s", outbreak.at_s)) }
                         td { (number(outbreak.reporters as f64)) }
                         td { (number(outbreak.installed as f64)) " of " (number(outbreak.healthy as f64)) }
@@ -72,6 +72,10 @@ pub fn outbreaks(outcome: &Outcome) -> Markup {
                         td { (outbreak.rounds.map_or("–".into(), |rounds| rounds.to_string())) }
                         td { (milliseconds(outbreak.ordered_ms)) }
                         td { (milliseconds(outbreak.logged_ms.max)) }
+                    }
+                    @let circumstances = circumstances(outbreak);
+                    @if !circumstances.is_empty() {
+                        tr.note { td {} td.text colspan=(headings.len() + 2) { small { (circumstances) } } }
                     }
                 }
             }
