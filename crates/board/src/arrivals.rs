@@ -1,7 +1,7 @@
 //! How each outbreak's signature arrived at each host of this machine.
 //!
 //! The lab lists the signatures that it wants to know about. Each host fills in its own row of a
-//! memory-mapped table, so the lab can find the slowest hosts without asking any of them.
+//! memory-mapped table, which outlasts the host's process and costs the lab no request.
 
 use std::fs::OpenOptions;
 use std::io;
@@ -13,16 +13,16 @@ use memmap2::MmapRaw;
 
 use crate::words;
 
-/// The first time that a host enforced a signature. Times are microseconds of the wall clock.
+/// The first time that a host enforced a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrival {
-    pub enforced_us: u64,
     /// The packet that brought it. A member may instead complete a certificate with its own seal.
     pub packet: Option<Packet>,
     /// How long the engine's thread had waited for a core by then, since its process began.
     pub core_wait_us: Option<u64>,
 }
 
+/// Times are microseconds of the wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Packet {
     /// When the kernel received it.
@@ -76,22 +76,22 @@ impl Arrivals {
 
     /// Only a host's first arrival is kept, even if the host is started again.
     pub fn set(&self, host: u32, column: usize, arrival: Arrival) {
-        let Some([enforced, received, read, core_wait]) = self.cell(host, column) else { return };
-        if enforced.load(SeqCst) == 0 {
+        let Some([is_set, received, read, core_wait]) = self.cell(host, column) else { return };
+        if is_set.load(SeqCst) == 0 {
             received.store(arrival.packet.map_or(UNKNOWN, |packet| packet.received_us), SeqCst);
             read.store(arrival.packet.map_or(UNKNOWN, |packet| packet.read_us), SeqCst);
             core_wait.store(arrival.core_wait_us.unwrap_or(UNKNOWN), SeqCst);
-            enforced.store(arrival.enforced_us, SeqCst);
+            is_set.store(1, SeqCst);
         }
     }
 
     pub fn get(&self, host: u32, column: usize) -> Option<Arrival> {
-        let [enforced, received, read, core_wait] = self.cell(host, column)?;
-        let enforced_us = Some(enforced.load(SeqCst)).filter(|&at| at != 0)?;
+        let [is_set, received, read, core_wait] = self.cell(host, column)?;
+        (is_set.load(SeqCst) != 0).then_some(())?;
         let known = |word: &AtomicU64| Some(word.load(SeqCst)).filter(|&value| value != UNKNOWN);
         let times = known(received).zip(known(read));
         let packet = times.map(|(received_us, read_us)| Packet { received_us, read_us });
-        Some(Arrival { enforced_us, packet, core_wait_us: known(core_wait) })
+        Some(Arrival { packet, core_wait_us: known(core_wait) })
     }
 
     fn keys(&self) -> Option<&[AtomicU64]> {
@@ -125,9 +125,9 @@ mod tests {
         let [mail, web] = ["mail", "web"].map(|service| host.column(service, &[1]).unwrap());
 
         let packet = Some(Packet { received_us: 5, read_us: 6 });
-        let first = Arrival { enforced_us: 7, packet, core_wait_us: None };
+        let first = Arrival { packet, core_wait_us: None };
         host.set(11, mail, first);
-        host.set(11, mail, Arrival { enforced_us: 8, packet: None, core_wait_us: Some(1) });
+        host.set(11, mail, Arrival { packet: None, core_wait_us: Some(1) });
         assert_eq!(lab.get(11, mail), Some(first));
         for (host, column) in [(11, web), (10, mail), (9, mail), (12, mail)] {
             assert_eq!(lab.get(host, column), None);

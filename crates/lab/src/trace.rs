@@ -91,7 +91,6 @@ impl Traced {
         let build = self.host().chain().services().build(signature.build)?;
         let column = notes.table.column(&build.module.name, &signature.bug)?;
         let arrival = Arrival {
-            enforced_us: wall_us() as u64,
             packet: notes.last_packet.filter(|_| from_packet),
             core_wait_us: notes.schedstat.as_ref().and_then(core_wait_us),
         };

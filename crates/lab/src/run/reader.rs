@@ -69,6 +69,7 @@ impl Stage {
             *read_to = end.max(*read_to);
             from = if whole { end + 1 } else { next_news(&self.world.lock(), end) };
         }
+        self.stragglers.lock().on_reading(&reading);
         self.record_at(t, Record::Reading(reading));
     }
 

@@ -1,98 +1,116 @@
 //! Puts on record how each outbreak's signature reached this machine's slowest hosts.
 //!
-//! This explains a late host and never excuses it: the judge takes its times from elsewhere.
+//! This explains a late host and never excuses it: the judge takes its times from the readings.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-
-use cordon_board::Arrival;
 
 use super::stage::Stage;
 use super::world::World;
-use crate::history::{Delivery, HostId, Micros, Record, SECOND};
+use crate::history::{Delivery, HostId, Micros, Reading, Record, SECOND, WantedId};
 use crate::judge::{IMMUNE_WITHIN, SLOWEST_LISTED};
 
 /// Outbreaks that begin this close together share one reading of the scheduler's statistics.
 const WAITS_REUSED_FOR: Micros = SECOND / 10;
 
-/// How long each healthy host had waited for a core, if that could be read.
-type Waits = Arc<BTreeMap<HostId, Option<u64>>>;
+/// How long each running host had waited for a core.
+type Waits = Arc<BTreeMap<HostId, u64>>;
 
-/// What this machine saw at the start and at the deadline of each outbreak.
 #[derive(Default)]
 pub struct Stragglers {
     newest_waits: Option<(Micros, Waits)>,
     outbreaks: BTreeMap<u32, Watched>,
+    /// When each host says that it first enforced each wanted signature.
+    enforced: HashMap<(HostId, WantedId), Micros>,
 }
 
+/// What this machine saw from the start of an outbreak to its deadline.
 struct Watched {
     start: Micros,
     waits: Waits,
-    /// In ascending order.
-    healthy_at_deadline: Vec<HostId>,
+    /// The hosts that were healthy at the start, and whether each stayed so.
+    hosts: Vec<(HostId, bool)>,
+}
+
+impl Stragglers {
+    pub fn on_reading(&mut self, reading: &Reading) {
+        for &(id, enforced, _) in &reading.times {
+            self.enforced.entry((reading.host, id)).or_insert(enforced);
+        }
+    }
 }
 
 impl Stage {
     /// Call it as the outbreak begins. It returns at the outbreak's deadline.
     pub async fn watch_stragglers(self: Arc<Self>, outbreak: u32) {
-        let start = self.now();
+        let (start, healthy) = (self.now(), self.local(World::healthy));
+        let times_harmed = || -> Vec<_> {
+            let world = self.world.lock();
+            healthy.iter().map(|&host| world.times_harmed[host as usize]).collect()
+        };
+        let before = times_harmed();
         let waits = tokio::task::block_in_place(|| self.core_waits(start));
         self.sleep_until(start + IMMUNE_WITHIN).await;
-        let watched = Watched { start, waits, healthy_at_deadline: self.local(World::healthy) };
-        self.stragglers.lock().outbreaks.insert(outbreak, watched);
+        let spared = before.into_iter().zip(times_harmed()).map(|(before, now)| before == now);
+        let hosts = healthy.iter().copied().zip(spared).collect();
+        self.stragglers.lock().outbreaks.insert(outbreak, Watched { start, waits, hosts });
     }
 
     fn core_waits(&self, now: Micros) -> Waits {
         let newest = &mut self.stragglers.lock().newest_waits;
         newest.take_if(|(read_at, _)| now - *read_at > WAITS_REUSED_FOR);
         let read = || {
-            let hosts = self.local(World::healthy).into_iter();
-            let waits = hosts.map(|host| (host, self.fleet.processes.core_wait_us(host)));
+            let hosts = self.fleet.layout.local();
+            let waits = hosts.filter_map(|it| Some((it, self.fleet.processes.core_wait_us(it)?)));
             (now, Arc::new(waits.collect()))
         };
         newest.get_or_insert_with(read).1.clone()
     }
 
     /// Records every host that was late, and enough others to include the slowest healthy ones.
+    /// Call it once every host has been read.
     pub fn record_stragglers(&self) {
-        let time = |wall_us: u64| self.link.recorder.clock.at(wall_us as i64);
-        for (&outbreak, watched) in &self.stragglers.lock().outbreaks {
-            let mut wanted = SLOWEST_LISTED;
-            for (host, arrival) in self.slowest_first(outbreak, watched.waits.keys().copied()) {
-                let enforced = time(arrival.enforced_us);
-                if wanted == 0 && enforced <= watched.start + IMMUNE_WITHIN - WAITS_REUSED_FOR {
+        let Stragglers { outbreaks, enforced, .. } = &*self.stragglers.lock();
+        for (&outbreak, watched) in outbreaks {
+            let signatures = self.plan.strains[outbreak as usize].signatures();
+            let ids: Vec<_> = signatures.filter_map(|it| self.plan.wanted_id(&it)).collect();
+            let last_enforced = |&(host, spared): &(HostId, bool)| {
+                let times = ids.iter().filter_map(|&id| Some((*enforced.get(&(host, id))?, id)));
+                times.max().map(|(at, id)| (at, id, host, spared))
+            };
+            let mut hosts: Vec<_> = watched.hosts.iter().filter_map(last_enforced).collect();
+            hosts.sort_by_key(|(at, ..)| Reverse(*at));
+            // The judge's clock starts at the first catch, which may be a little before `start`.
+            let (mut wanted, late) = (SLOWEST_LISTED, watched.start + IMMUNE_WITHIN - SECOND / 10);
+            for (at, id, host, spared) in hosts {
+                if wanted == 0 && at <= late {
                     break;
                 }
-                if watched.healthy_at_deadline.binary_search(&host).is_ok() {
-                    wanted = wanted.saturating_sub(1);
+                wanted = wanted.saturating_sub(spared.into());
+                if let Some(delivery) = self.delivery(outbreak, &watched.waits, host, id) {
+                    self.record_at(at, Record::Delivery(delivery));
                 }
-                let waits = arrival.core_wait_us.zip(watched.waits[&host]);
-                let delivery = Delivery {
-                    outbreak,
-                    host,
-                    received: arrival.packet.map(|packet| time(packet.received_us)),
-                    read: arrival.packet.map(|packet| time(packet.read_us)),
-                    core_wait_us: waits.and_then(|(then, before)| then.checked_sub(before)),
-                };
-                self.record_at(enforced, Record::Delivery(delivery));
             }
         }
     }
 
-    /// How the last of the outbreak's signatures arrived at each of `hosts`.
-    fn slowest_first(
+    fn delivery(
         &self,
         outbreak: u32,
-        hosts: impl Iterator<Item = HostId>,
-    ) -> Vec<(HostId, Arrival)> {
-        let strain = &self.plan.strains[outbreak as usize];
-        let columns: Vec<_> = strain.signatures().filter_map(|it| self.column(&it)).collect();
-        let last = |host| {
-            let arrivals = columns.iter().filter_map(|&column| self.arrivals.get(host, column));
-            Some((host, arrivals.max_by_key(|arrival| arrival.enforced_us)?))
-        };
-        let mut arrivals: Vec<_> = hosts.filter_map(last).collect();
-        arrivals.sort_by_key(|(_, arrival)| std::cmp::Reverse(arrival.enforced_us));
-        arrivals
+        waits: &Waits,
+        host: HostId,
+        id: WantedId,
+    ) -> Option<Delivery> {
+        let time = |wall_us: u64| self.link.recorder.clock.at(wall_us as i64);
+        let arrival = self.arrivals.get(host, self.column(&self.plan.wanted[id])?)?;
+        let waits = arrival.core_wait_us.zip(waits.get(&host));
+        Some(Delivery {
+            outbreak,
+            host,
+            received: arrival.packet.map(|packet| time(packet.received_us)),
+            read: arrival.packet.map(|packet| time(packet.read_us)),
+            core_wait_us: waits.and_then(|(then, before)| then.checked_sub(*before)),
+        })
     }
 }

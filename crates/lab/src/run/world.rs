@@ -107,6 +107,8 @@ pub struct World {
     pub backlog: Option<usize>,
     pub finished: bool,
     harms: Vec<Vec<(Cause, Harm)>>,
+    /// For each host, how many faults it has had so far.
+    pub times_harmed: Vec<u32>,
     /// For each host, the last step that made it lie.
     pub last_lied: Vec<Option<usize>>,
 }
@@ -127,6 +129,7 @@ impl World {
             backlog: None,
             finished: false,
             harms: vec![Vec::new(); hosts as usize],
+            times_harmed: vec![0; hosts as usize],
             last_lied: vec![None; hosts as usize],
         }
     }
@@ -160,7 +163,7 @@ impl World {
             Cue::Infected { step, hosts } => self.infect(*step, hosts),
             Cue::Lost { place, hosts } => {
                 let harm = (Cause::Machine(*place), Harm::Lost);
-                hosts.clone().for_each(|host| self.harms[host as usize].push(harm));
+                hosts.clone().for_each(|host| self.add(host, harm));
             }
             Cue::Found { place } => return self.heal(Cause::Machine(*place)),
             Cue::Finish => {
@@ -176,7 +179,7 @@ impl World {
     pub fn infect(&mut self, step: usize, hosts: &[HostId]) {
         for &host in hosts {
             if !self.has(host, Harm::Infected) {
-                self.harms[host as usize].push((Cause::Step(step), Harm::Infected));
+                self.add(host, (Cause::Step(step), Harm::Infected));
                 *self.infected.entry(step).or_default() += 1;
             }
         }
@@ -188,12 +191,17 @@ impl World {
             let harms = &mut self.harms[host as usize];
             let replaced = harms.extract_if(.., |(_, old)| harm.ends(*old));
             ended.extend(replaced.map(|(cause, _)| (cause, vec![host])));
-            harms.push((Cause::Step(step), harm));
+            self.add(host, (Cause::Step(step), harm));
             if harm == Harm::Lying {
                 self.last_lied[host as usize] = Some(step);
             }
         }
         ended
+    }
+
+    fn add(&mut self, host: HostId, harm: (Cause, Harm)) {
+        self.harms[host as usize].push(harm);
+        self.times_harmed[host as usize] += 1;
     }
 
     /// An infection outlasts its worm.
