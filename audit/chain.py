@@ -1,11 +1,12 @@
 """The roster and the log, verified by the rules of docs/protocol.md."""
 
 from collections import Counter, namedtuple
+from copy import copy
 
-from codec import H, Invalid, Reader, digest, number, sealed_by, vote
+from codec import H, Invalid, Reader, digest, listed, number, sealed_by, vote
 
 MAGIC = b"cordon roster 1\n"
-KINDS = ["signature", "accept", "replace", "draw"]
+KINDS = ["signature", "accept", "replace", "draw", "checkpoint"]
 ORDERS = {4: "revoke", 5: "allow", 6: "rotate"}
 
 Host = namedtuple("Host", "identity link first_term datacenter eligible")
@@ -31,7 +32,7 @@ class Roster:
     def read_charter(self, r):
         self.operators = r.listed(lambda: r.take(64)[:32])
         self.operators_needed, self.seats, self.seed = r.byte(), r.byte(), r.take(32)
-        for _ in range(6):
+        for _ in range(8):
             r.number()
         r.listed(r.sized)
         self.services = r.listed(lambda: (r.sized().decode(), r.take(32), r.number())[0])
@@ -51,13 +52,15 @@ def read_entry(r):
         return 2, r.number(), r.number(), r.number()
     if kind == 3:
         return 3, r.number(), r.number()
-    if kind != 4:
+    if kind == 4:
+        return 4, r.number(), r.take(32), r.number()
+    if kind != 5:
         raise Invalid(f"an entry of kind {kind}")
     serial, order = r.number(), r.number()
     if order not in ORDERS:
         raise Invalid(f"order {order}, which the audit never gives")
     argument, raw = r.spanned(lambda: r.take(32) if ORDERS[order] == "rotate" else r.number())
-    return 4, serial, order, argument, b"\4" + number(serial) + number(order) + raw, read_seals(r)
+    return 5, serial, order, argument, b"\4" + number(serial) + number(order) + raw, read_seals(r)
 
 
 def read_block(r):
@@ -89,21 +92,34 @@ class Chain:
             head = H("cordon entry", head, number(index), raw)
             yield head
 
+    def head(self, block):
+        """What members vote for: the log's last hash, and for a handover the next committee too."""
+        last = list(self.hashes(block))[-1]
+        if not self.nominees:
+            return last
+        after = copy(self)
+        vars(after).update((name, copy(value)) for name, value in vars(self).items() if name != "roster")
+        after.take(block)
+        if after.epoch == self.epoch:
+            return last
+        members = listed([number(host) + key for host, key in after.committees[-1].items()])
+        return H("cordon handover", last, H("cordon committee", number(after.epoch), members))
+
     def check(self, block):
         """Raises unless this could be the next block."""
         fields = [fields for fields, _ in block.batch]
-        if not 1 <= len(fields) <= 256 or any(a >= b or a[0] == 4 for a, b in zip(fields, fields[1:])):
+        if not 1 <= len(fields) <= 256 or any(a >= b or a[0] == 5 for a, b in zip(fields, fields[1:])):
             raise Invalid("its batch is empty, too long or out of order")
         keys = [key for seat, key in enumerate(self.committees[-1].values()) if block.signers >> seat & 1]
         if not len(keys) == len(block.seals) == block.signers.bit_count() == 2 * self.roster.f + 1:
             raise Invalid("it has not exactly 2f+1 signers")
-        statement = vote(self.epoch, self.height + 1, block.round, list(self.hashes(block))[-1])
+        statement = vote(self.epoch, self.height + 1, block.round, self.head(block))
         if not all(sealed_by(key, seal, self.roster.fleet, statement) for key, seal in zip(keys, block.seals)):
             raise Invalid("a seal is not its member's")
 
     def take(self, block):
         for (fields, raw), head in zip(block.batch, list(self.hashes(block))):
-            kind = ORDERS[fields[2]] if fields[0] == 4 else KINDS[fields[0]]
+            kind = ORDERS[fields[2]] if fields[0] == 5 else KINDS[fields[0]]
             self.apply(kind, fields[1:])
             self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch, self.height + 1))
         self.height += 1

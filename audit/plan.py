@@ -68,6 +68,8 @@ class Plan:
             + bytes([1, self.seats])
             + self.secret("draw").key
             + b"".join(number(ms // 1000) + number(ms % 1000 * 10**6) for ms in times_ms)
+            + number(128)  # Blocks between checkpoints, and more history than any run makes.
+            + number(1 << 30)
             + listed([sized(b"dc%d" % n) for n in range(DATACENTERS)])
             + listed([sized(name.encode()) + digest(module) + number(len(module)) for name, module in modules])
         )

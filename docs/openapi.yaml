@@ -110,6 +110,18 @@ paths:
                 properties:
                   entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
         "400": { $ref: "#/components/responses/Refused" }
+        "410":
+          description: This host has pruned that entry. It has all from `first` on, and the archivists have the whole log
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, first, archivists, error]
+                properties:
+                  status: { const: pruned }
+                  first: { type: integer }
+                  archivists: { $ref: "#/components/schemas/Hosts" }
+                  error: { type: string }
         "500": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }
   /v1/status:
@@ -178,7 +190,7 @@ components:
         index: { type: integer, minimum: 1 }
         hash: { type: string, description: Commits to the whole log up to here }
         kind:
-          enum: [signature, accept, replace, draw, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave]
+          enum: [signature, accept, replace, draw, checkpoint, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave]
         signers: { $ref: "#/components/schemas/Hosts" }
         certificate: { type: integer, description: The number of the certificate that covers it }
         epoch: { type: integer }
@@ -194,7 +206,7 @@ components:
           additionalProperties: { type: integer }
     Status:
       type: object
-      required: [host, ready, height, head, certificates, epoch, committee, nominees, rotation_stalled, services]
+      required: [host, ready, height, head, certificates, epoch, committee, nominees, rotation_stalled, archivists, whole_log, services]
       properties:
         host: { type: integer }
         ready: { type: boolean, description: It can be relied on to block what the fleet blocks }
@@ -209,6 +221,8 @@ components:
         committee: { $ref: "#/components/schemas/Hosts" }
         nominees: { $ref: "#/components/schemas/Hosts", description: "The next committee, during a handover" }
         rotation_stalled: { type: boolean, description: "The committee sits beyond its term, because a draw could not fill its seats" }
+        archivists: { $ref: "#/components/schemas/Hosts", description: The hosts that keep the whole log }
+        whole_log: { type: boolean, description: This host has every block from the first }
         services: { type: array, items: { type: string } }
         overrides: { $ref: "#/components/schemas/Overrides" }
         leader: { type: integer, description: "Given by members, as is all below: who leads the next round that goes by turn. Rounds 3 to 8 are drawn by lot, a round ahead" }

@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Two backlogs](backlogs.md): a host far behind, and a committee with a thousand bugs
 - [Lost disks](lost-disks.md): what "recovered" means
 - [Restarts](restarts.md): what one costs a handover, and why a host does not believe its own log
+- [Checkpoints](checkpoints.md): what a new host trusts, and who keeps the old blocks
 - [Evidence](evidence.md): which case on a disk counts, and what can lose the last copy
 
 **The sandbox**

@@ -279,3 +279,13 @@ Written by the author of the change, and awaiting a second reader. No existing s
 | The judge's unit tests give each host a time to enforce and a time to log | The old cases keep their times and verdicts; the new ones only add |
 | The tests on real processes also require `ordered_ms` | It keeps what `confirm_ms` used to imply |
 | `straddle` traitors turn honest for the last readings | As junk floods always have, or the log would never stand still |
+
+## Checkpoints
+
+Not yet read by a second reader.
+
+| Change | Why |
+|---|---|
+| `blocks_after_a_gap_are_not_served_until_the_gap_is_filled` counts the blocks in a served page, and no longer those that the store can read | A pruned store has gaps on purpose, and holds certificates beyond them. A page must still end at a gap, with the same counts |
+| The audit's Python verifies a handover's votes over the next committee too, and reads `Checkpoint` entries | The format changed. It computes that committee by its own rules |
+| The simulator's `mark_too` also loses the anchors, and its disk faults also harm the snapshot | New files. Seeds below 2,000,000,000 never reach a checkpoint, and draw the same faults as before |

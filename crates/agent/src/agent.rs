@@ -31,7 +31,7 @@ const DETECTION_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) enum Event {
     Input(Input),
     Caught(Catch, oneshot::Sender<Reply>),
-    Flushed(io::Result<Flushed>),
+    Flushed(io::Result<Box<Flushed<FileDisk>>>),
     Stop,
 }
 

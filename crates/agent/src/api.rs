@@ -233,8 +233,14 @@ fn log(agent: &Agent, query: &str) -> Response {
         return catching_up();
     }
     match views::log(agent, LogIndex(from)) {
-        Some(page) => reply(StatusCode::OK, &page),
-        None => {
+        Ok(page) => reply(StatusCode::OK, &page),
+        Err(views::Missing::Pruned { first, archivists }) => {
+            let advice =
+                "this host keeps only the newest entries; ask an archivist, or use `cordon log`";
+            let body = json!({"status": "pruned", "first": first, "archivists": archivists, "error": advice});
+            reply(StatusCode::GONE, &body)
+        }
+        Err(views::Missing::Damaged) => {
             let advice = "the store is damaged; restart the agent to repair it";
             refuse(StatusCode::INTERNAL_SERVER_ERROR, "damaged", advice)
         }

@@ -1,18 +1,24 @@
 //! The store's file, and when it is written.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
 use cordon_ledger::Time;
+use cordon_store::SideFile;
 
+use crate::agent::lock;
+use crate::keys::ANCHORS;
 use crate::predecessor::outwait;
 
 pub(crate) const STORE_FILE: &str = "store";
+const SNAPSHOT_FILE: &str = "snapshot";
+/// Marks a file that is being written, and will take the place of the one without it.
+const NEXT: &str = "next";
 /// An ordinary host's copy of the log can be fetched again, so it is written once the outbreak
 /// has passed, and synced when the kernel sees fit.
 const LAZY: Time = Time::from_secs(2);
@@ -28,27 +34,31 @@ const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 /// On a full or read-only disk it reads whatever is there, and its writes fail until that is mended.
 pub(crate) struct FileDisk {
     /// The file as it was found at the start, if it was. It holds the lock against other agents.
-    found: Option<File>,
-    writable: OnceLock<File>,
+    found: Option<Arc<File>>,
+    /// It changes when the store is pruned.
+    writable: Mutex<Option<Arc<File>>>,
     folder: PathBuf,
+    keys: PathBuf,
     name_is_durable: AtomicBool,
     synced: Option<Box<dyn Fn(u64) + Send + Sync>>,
 }
 
 impl FileDisk {
-    pub fn open(folder: &Path, synced: Option<Box<dyn Fn(u64) + Send + Sync>>) -> Result<Self> {
+    pub fn open(
+        folder: &Path,
+        keys: &Path,
+        synced: Option<Box<dyn Fn(u64) + Send + Sync>>,
+    ) -> Result<Self> {
         use io::ErrorKind::{NotFound, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
         let path = folder.join(STORE_FILE);
         let (found, writable) = match open_to_write(folder) {
-            Ok(file) => (None, OnceLock::from(file)),
+            Ok(file) => (None, Some(file.into())),
             Err(error) => {
                 let is_the_disks =
                     [ReadOnlyFilesystem, StorageFull, QuotaExceeded].contains(&error.kind());
                 match File::open(&path) {
-                    Ok(file) => (Some(file), OnceLock::new()),
-                    Err(absent) if absent.kind() == NotFound && is_the_disks => {
-                        (None, OnceLock::new())
-                    }
+                    Ok(file) => (Some(file.into()), None),
+                    Err(absent) if absent.kind() == NotFound && is_the_disks => (None, None),
                     Err(_) => {
                         bail!("cannot open {}; check `data` and its owner: {error}", path.display())
                     }
@@ -57,26 +67,29 @@ impl FileDisk {
         };
         let disk = Self {
             found,
-            writable,
+            writable: Mutex::new(writable),
+            keys: keys.to_owned(),
             folder: folder.to_owned(),
             name_is_durable: false.into(),
             synced,
         };
         let held = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
+        // An agent that prunes its store lets go of the old file, and holds the new one.
         if let Some(file) = disk.readable()
-            && outwait(|| file.try_lock(), held).is_err_and(|error| held(&error))
+            && (outwait(|| file.try_lock(), held).is_err_and(|error| held(&error))
+                || file.metadata().is_ok_and(|metadata| metadata.nlink() == 0))
         {
             bail!("another agent is using {}; stop it first", folder.display());
         }
         Ok(disk)
     }
 
-    fn readable(&self) -> Option<&File> {
-        self.writable.get().or(self.found.as_ref())
+    fn readable(&self) -> Option<Arc<File>> {
+        lock(&self.writable).clone().or_else(|| self.found.clone())
     }
 
-    fn writable(&self) -> io::Result<&File> {
-        if let Some(file) = self.writable.get() {
+    fn writable(&self) -> io::Result<Arc<File>> {
+        if let Some(file) = lock(&self.writable).clone() {
             return Ok(file);
         }
         let file = open_to_write(&self.folder)?;
@@ -90,15 +103,44 @@ impl FileDisk {
         if !is_as_found {
             return Err(io::Error::other("the store has been replaced; restart the agent"));
         }
-        Ok(self.writable.get_or_init(|| file))
+        Ok(lock(&self.writable).get_or_insert(file.into()).clone())
+    }
+
+    fn path(&self, file: SideFile) -> PathBuf {
+        match file {
+            SideFile::Snapshot => self.folder.join(SNAPSHOT_FILE),
+            SideFile::Anchors => self.keys.join(ANCHORS),
+        }
+    }
+
+    fn next_store(&self) -> PathBuf {
+        self.folder.join(STORE_FILE).with_extension(NEXT)
+    }
+}
+
+fn create(path: &Path, empty: bool) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(empty).mode(0o600).open(path)
+}
+
+/// With `sync`, a power cut leaves either the old contents or all of `parts`.
+pub(crate) fn replace(path: &Path, parts: &[&[u8]], sync: bool) -> io::Result<()> {
+    let next = path.with_extension(NEXT);
+    let written = create(&next, true).and_then(|mut file| {
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        if sync { file.sync_data() } else { Ok(()) }
+    });
+    // On a full disk, what was written would be in the store's way.
+    written.inspect_err(|_| drop(fs::remove_file(&next)))?;
+    fs::rename(next, path)?;
+    match path.parent().filter(|_| sync) {
+        Some(folder) => File::open(folder)?.sync_all(),
+        None => Ok(()),
     }
 }
 
 fn open_to_write(folder: &Path) -> io::Result<File> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let mut options = OpenOptions::new();
-    options.read(true).write(true).create(true).truncate(false).mode(0o600);
-    options.open(folder.join(STORE_FILE))
+    create(&folder.join(STORE_FILE), false)
 }
 
 impl cordon_store::Disk for FileDisk {
@@ -126,6 +168,38 @@ impl cordon_store::Disk for FileDisk {
             hook(self.size()?);
         }
         Ok(())
+    }
+
+    fn load(&self, file: SideFile, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
+        let file = File::open(self.path(file))?;
+        let mut read = vec![0; bytes.min(file.metadata()?.len().saturating_sub(offset) as usize)];
+        file.read_exact_at(&mut read, offset).map(|()| read)
+    }
+
+    fn replace(&self, file: SideFile, parts: &[&[u8]], sync: bool) -> io::Result<()> {
+        let path = self.path(file);
+        replace(&path, parts, sync).inspect_err(
+            |error| tracing::error!(%error, path = %path.display(), "cannot save a checkpoint"),
+        )
+    }
+
+    fn blank(&self) -> io::Result<Self> {
+        let file = create(&self.next_store(), true)?;
+        file.try_lock()?;
+        let (folder, keys) = (self.folder.clone(), self.keys.clone());
+        let (writable, name_is_durable) = (Mutex::new(Some(file.into())), true.into());
+        Ok(Self { found: None, writable, folder, keys, name_is_durable, synced: None })
+    }
+
+    fn adopt(&self, copy: Self) -> io::Result<()> {
+        fs::rename(self.next_store(), self.folder.join(STORE_FILE))?;
+        *lock(&self.writable) = copy.readable();
+        self.name_is_durable.store(false, Relaxed);
+        Ok(())
+    }
+
+    fn discard(&self, copy: Self) {
+        drop((copy, fs::remove_file(self.next_store())));
     }
 }
 

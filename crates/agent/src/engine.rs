@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::KeyFolder;
 use crate::agent::{Agent, Event, lock};
-use crate::disk::Flusher;
+use crate::disk::{FileDisk, Flusher};
 use crate::events::{self, Kind, Sample};
 use crate::members_keys::MembersKeys;
 use crate::net::Net;
@@ -178,9 +178,12 @@ impl Engine {
         while let Some(input) = inputs.pop_front() {
             protocol.step(self.now(), input, &mut actions);
             let cx = protocol.host().context();
-            let orders =
-                |a: &Action| matches!(a, Action::Install(new) if new.block.batch.order().is_some());
-            if actions.iter().any(orders) {
+            let changes_services = |action: &Action| match action {
+                Action::Install(new) => new.block.batch.order().is_some(),
+                Action::Keep(keep) => keep.skipped,
+                _ => false,
+            };
+            if actions.iter().any(changes_services) {
                 for module in self.agent.guard.rebuild(cx) {
                     self.agent.programs.unload(module);
                 }
@@ -211,6 +214,14 @@ impl Engine {
                 }
             }
             Action::Save(record) => self.save(&record),
+            Action::Keep(keep) => {
+                lock(&agent.store).keep(keep);
+                self.state.flusher.on_append(self.now(), 0);
+            }
+            Action::Prune(prune) => {
+                lock(&agent.store).prune(prune);
+                self.state.flusher.on_append(self.now(), 0);
+            }
             Action::Sync => {
                 self.state.flusher.on_sync(self.now());
                 self.flush();
@@ -218,7 +229,7 @@ impl Engine {
             Action::Serve { to, query } => {
                 let message = match query {
                     Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
-                    Query::Timeline(index) => crate::views::timeline(agent, chain, index),
+                    Query::Timeline(index) => crate::views::timeline(agent, index),
                     Query::Activity => Some(Message::Activity(agent.event_log.activity())),
                     Query::Times(first) => Some(crate::views::times(agent, chain, first)),
                     query => lock(&agent.store).serve(query),
@@ -227,7 +238,8 @@ impl Engine {
             }
             Action::FindSigners { signature, height } => {
                 let block = lock(&agent.store).block(height);
-                return block.map(|block| Input::Signers { signature, signers: block.signers });
+                let signers = block.map(|block| block.signers).unwrap_or_default();
+                return Some(Input::Signers { signature, signers });
             }
             Action::Reply(ticket, reply) => {
                 // The client may have hung up.
@@ -311,7 +323,7 @@ impl Engine {
             let (agent, flush) = (self.agent.clone(), lock(&self.agent.store).flush());
             let unlogged = self.state.unlogged.take();
             self.workers.spawn_blocking(move || {
-                let outcome = flush.run(sync);
+                let outcome = flush.run(sync).map(Box::new);
                 let has_room = outcome.is_ok();
                 agent.post(Event::Flushed(outcome));
                 if has_room {
@@ -323,13 +335,13 @@ impl Engine {
     }
 
     /// Returns how many syncs are done.
-    fn on_flushed(&mut self, outcome: io::Result<Flushed>) -> usize {
+    fn on_flushed(&mut self, outcome: io::Result<Box<Flushed<FileDisk>>>) -> usize {
         let (now, flusher, metrics) = (self.now(), &mut self.state.flusher, &self.agent.metrics);
         let (mut store, was_failing) = (lock(&self.agent.store), flusher.is_failing());
         let syncs = flusher.finish(now, outcome.is_ok(), store.unflushed_bytes());
         metrics.disk_failing.set(flusher.is_failing().into());
         match outcome {
-            Ok(flushed) => store.on_flushed(flushed),
+            Ok(flushed) => store.on_flushed(*flushed),
             Err(error) => {
                 metrics.disk_errors.inc();
                 if !was_failing {

@@ -1,4 +1,5 @@
-//! What a host keeps outside its data folder: its identity, its term keys, its high-water mark.
+//! What a host keeps outside its data folder: its identity, its term keys, its high-water mark
+//! and its anchors.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
-use cordon_ledger::{Epoch, Height, PublicKey, SecretKey};
+use cordon_ledger::{Anchor, Epoch, Height, PublicKey, SecretKey};
 
 use crate::setup::{Card, Secret};
 
@@ -16,6 +17,7 @@ const IDENTITY: &str = "identity.key";
 const DISK: &str = "disk.key";
 const STARTED: &str = "started";
 const HIGH_WATER: &str = "high-water";
+pub(crate) const ANCHORS: &str = "anchors";
 
 pub struct KeyFolder {
     path: PathBuf,
@@ -49,6 +51,16 @@ impl KeyFolder {
         self.write("identity.next", identity.0)?.sync_all()?;
         fs::rename(next, self.path.join(IDENTITY))?;
         Ok(Card::new(identity, rand::random()))
+    }
+
+    /// Lets a new host start from a checkpoint. `anchor` is [`cordon_ledger::Chain::anchor`] of a
+    /// log that an operator has checked, and must reach the host by a way that nobody can tamper with.
+    pub fn trust(&self, anchor: Anchor) -> io::Result<()> {
+        crate::disk::replace(
+            &self.path.join(ANCHORS),
+            &[&cordon_store::first_anchors(anchor)],
+            true,
+        )
     }
 
     pub fn sync(&self) -> io::Result<()> {

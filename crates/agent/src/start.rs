@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cordon_host::{Host, Protocol, Recovery, Setup};
+use cordon_host::{Host, Protocol, Setup};
 use cordon_ledger::{Chain, HostId, Time};
 use cordon_link::Link;
 use cordon_store::Store;
@@ -46,16 +46,17 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
 fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
     let secret = keys.identity()?;
+    let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
+    let listener = listen(config)?;
     let roster = setup::load_roster(&config.roster, &config.fleet)?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public())).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",
     )?;
-    let disk = Arc::new(FileDisk::open(&config.data, hooks.synced)?);
     // An earlier agent has let go of the store, so it can accept no datagram from now on.
     let link = Link::new(me, secret.link(), usize::MAX, wall_clock());
     let members_keys = Arc::new(MembersKeys::default());
-    let mut recovery = Recovery::new(Chain::new(Arc::new(roster), members_keys.clone()));
-    let store = Store::open(disk, keys.disk_key()?, |record| recovery.add(record))
+    let genesis = Chain::new(Arc::new(roster), members_keys.clone());
+    let (store, recovery) = Store::recover(disk, keys.disk_key()?, genesis)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
     let setup = Setup {
@@ -102,7 +103,7 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
-    let workers = start_api(config, &agent)?;
+    let workers = start_api(config, &agent, &listener)?;
     workers.spawn(events::keep_writing(agent.clone()));
     if let Some(address) = config.metrics {
         scrape::start(agent.clone(), address)?;
@@ -145,8 +146,8 @@ pub fn start_logging() {
         .ok();
 }
 
-/// Returns the pool from which the engine borrows threads.
-fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Handle> {
+/// Calls that come while the agent is still reading its data wait for it, and are not refused.
+fn listen(config: &Config) -> Result<UnixListener> {
     // The lock on the store says that no other agent owns this socket.
     std::fs::remove_file(&config.api).ok();
     // If this fails, so does the next line, which says what to do.
@@ -158,6 +159,15 @@ fn start_api(config: &Config, agent: &Arc<Agent>) -> Result<tokio::runtime::Hand
         )
     })?;
     listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// Returns the pool from which the engine borrows threads.
+fn start_api(
+    config: &Config,
+    agent: &Arc<Agent>,
+    listener: &UnixListener,
+) -> Result<tokio::runtime::Handle> {
     let mut workers = None;
     for _ in 0..config.api_threads.unwrap_or(1).max(1) {
         let runtime = Builder::new_current_thread()

@@ -31,6 +31,9 @@ pub(crate) struct Status {
     committee: Vec<HostId>,
     nominees: Vec<HostId>,
     rotation_stalled: bool,
+    /// The hosts that keep the whole log, and whether this host has it.
+    archivists: Vec<HostId>,
+    whole_log: bool,
     services: Vec<String>,
     #[serde(skip_serializing_if = "Overrides::is_empty")]
     overrides: Overrides,
@@ -83,6 +86,8 @@ pub(crate) fn status(agent: &Agent) -> Status {
         committee,
         nominees: chain.nominees().iter().map(|nominee| nominee.host).collect(),
         rotation_stalled: chain.is_rotation_stalled(),
+        archivists: chain.archivists().to_vec(),
+        whole_log: host.has_whole_log(),
         services: chain.services().iter().map(|(name, _)| name.to_owned()).collect(),
         overrides: agent.guard.overrides(),
         ready_at_us: Some(agent.ready_at_us.load(SeqCst)).filter(|&at| at != 0),
@@ -136,27 +141,35 @@ struct SignatureEntry {
     timeline: Option<Stages>,
 }
 
-/// `None` if the first block wanted has rotted on the disk.
-pub(crate) fn log(agent: &Agent, from: LogIndex) -> Option<Page> {
+/// Why a page of the log cannot be shown.
+pub(crate) enum Missing {
+    /// The host has every entry from `first` on, and the archivists have them all.
+    Pruned { first: LogIndex, archivists: Vec<HostId> },
+    /// The first block wanted has rotted on the disk.
+    Damaged,
+}
+
+pub(crate) fn log(agent: &Agent, from: LogIndex) -> Result<Page, Missing> {
     // The engine appends each block before it lets go of the protocol, so the store has them all.
-    let (services, first, last) = {
-        let protocol = lock(&agent.protocol);
-        let chain = protocol.host().chain();
-        let builds = (0..).map_while(|id| chain.services().build(BuildId(id)));
-        let services: Vec<_> = builds.map(|build| build.module.name.clone()).collect();
-        (services, chain.height_of(from).0.max(1), chain.height())
-    };
-    let mut entries = Vec::new();
-    for height in first..=last.0 {
-        let Some(logged) = lock(&agent.store).block(Height(height)) else {
-            return (!entries.is_empty()).then_some(Page { entries });
-        };
-        add_block(agent, &logged, from, &services, &mut entries);
-        if entries.len() >= PAGE_ENTRIES {
-            break;
-        }
+    let chain = lock(&agent.protocol).host().chain().clone();
+    let builds = (0..).map_while(|id| chain.services().build(BuildId(id)));
+    let services: Vec<_> = builds.map(|build| build.module.name.clone()).collect();
+    let (from, mut entries) = (from.max(LogIndex(1)), Vec::new());
+    if from > chain.last().0 {
+        return Ok(Page { entries });
     }
-    Some(Page { entries })
+    let mut next = lock(&agent.store).block_of(from);
+    while let Some(logged) = next.filter(|logged| logged.height <= chain.height()) {
+        add_block(agent, &logged, from, &services, &mut entries);
+        let has_room = entries.len() < PAGE_ENTRIES;
+        next = has_room.then(|| lock(&agent.store).block(logged.height.next())).flatten();
+    }
+    if !entries.is_empty() {
+        return Ok(Page { entries });
+    }
+    let first = lock(&agent.store).first_entry(chain.height()).filter(|&first| first > from);
+    let pruned = |first| Missing::Pruned { first, archivists: chain.archivists().to_vec() };
+    Err(first.map_or(Missing::Damaged, pruned))
 }
 
 fn add_block(
@@ -225,9 +238,9 @@ pub(crate) fn confirmed(agent: &Agent) -> Unordered {
 }
 
 /// For an operator's dashboard.
-pub(crate) fn timeline(agent: &Agent, chain: &Chain, index: LogIndex) -> Option<Message> {
+pub(crate) fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
     let store = lock(&agent.store);
-    let logged = store.block(chain.height_of(index))?;
+    let logged = store.block_of(index)?;
     let (_, _, entry) =
         logged.block.batch.hashed(logged.previous).find(|entry| entry.0 == index)?;
     let signature = entry.signature()?;
@@ -243,6 +256,6 @@ pub(crate) fn timeline(agent: &Agent, chain: &Chain, index: LogIndex) -> Option<
 /// For `cordon log`.
 pub(crate) fn times(agent: &Agent, chain: &Chain, first: Height) -> Message {
     let store = lock(&agent.store);
-    let time = |height| Some(store.block(Height(height))?.logged_at_us);
+    let time = |height| Some(store.block(Height(height))?.logged_at_us).filter(|&at| at > 0);
     Message::Times(first, (first.0..=chain.height().0).take(Message::TIMES_MAX).map(time).collect())
 }

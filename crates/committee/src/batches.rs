@@ -25,7 +25,7 @@ impl Batches {
     /// Nearly every ballot names a batch that is known, and comparing is cheaper than hashing.
     pub fn head(&self, cx: Context, batch: &Batch) -> Digest {
         let known = self.by_head.iter().find(|(_, (known, _))| known == batch);
-        known.map_or_else(|| batch.after(cx.chain.last()).1, |(&head, _)| head)
+        known.map_or_else(|| cx.chain.head(batch), |(&head, _)| head)
     }
 
     pub fn remember(&mut self, cx: Context, round: Round, batch: &Batch) -> Digest {

@@ -186,7 +186,7 @@ impl Member {
         self.confirmer.on_certificate(cx, &mut self.pool, out);
     }
 
-    /// An operator's order or a nominee's acceptance.
+    /// An operator's order, a nominee's acceptance, or a checkpoint that is due.
     pub fn submit(&mut self, cx: Context, from: HostId, entry: Entry, out: &mut Vec<Output>) {
         // A nominee could seal any number of keys. One is enough.
         let again =
@@ -241,6 +241,8 @@ impl Member {
                 cx.chain.verify_quorum(quorum, &Statement::Motion { epoch: *epoch, entry: &entry })
             }
             (Entry::Accept(accept), Proof::Inside) => accept.is_sealed(cx.chain),
+            // The chain has compared it with its own state.
+            (Entry::Checkpoint(_), Proof::Inside) => true,
             // The chain has checked an order's seals. A module must also be here to be voted for,
             // so that f+1 correct members can serve it.
             (Entry::Order(signed), Proof::Inside) => match &signed.order {
@@ -393,6 +395,11 @@ impl Member {
         self.pool.take_cases(|signature| all || !cx.chain.is_open(signature))
     }
 
+    /// The host has skipped to a checkpoint. Returns every case that this member held.
+    pub fn into_cases(mut self) -> Vec<Case> {
+        self.pool.take_cases(|_| true)
+    }
+
     fn read_ballots(&mut self, cx: Context) {
         for (seat, ballot) in cx.chain.committee().seats().zip(&self.ballots) {
             if let Some(ballot) =
@@ -469,7 +476,7 @@ fn nominates(entry: &Entry) -> bool {
     match entry {
         Entry::Draw { .. } | Entry::Replace { .. } => true,
         Entry::Order(signed) => matches!(signed.order, Order::Rotate { .. } | Order::Leave(_)),
-        Entry::Signature(_) | Entry::Accept(_) => false,
+        Entry::Signature(_) | Entry::Accept(_) | Entry::Checkpoint(_) => false,
     }
 }
 

@@ -37,6 +37,7 @@ pub fn roster(addresses: &[SocketAddr], committee: u8, service: Module) -> Roste
         round_trip: Time::from_millis(10),
         rotate_every: Time::from_secs(86_400),
         replace_after: Time::from_secs(3),
+        retention: Default::default(),
         datacenters: vec!["east".into(), "west".into()],
         services: vec![service],
     };

@@ -2,15 +2,14 @@
 //! damaged, and it starts again.
 
 use std::collections::VecDeque;
-use std::io;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock};
 
 use cordon_host::{
-    Action, Catch, Host, Input, LoggedBlock, Message, Presence, Protocol, Record, Recovery, Setup,
-    Ticket, committee, vouch,
+    Action, Catch, Host, Input, LoggedBlock, Message, Presence, Protocol, Record, Setup, Ticket,
+    committee, vouch,
 };
 use cordon_ledger::{BugId, BuildId, Epoch, Height, HostId, Round, SecretKey, Time, encode};
-use cordon_store::{Disk, Store};
+use cordon_store::{MemoryDisk, Store};
 
 use crate::fleet::{HOSTS, chain, first_term, secret};
 use crate::{MARK, pieces, samples};
@@ -35,55 +34,30 @@ static SETUPS: LazyLock<[Setup; 2]> = LazyLock::new(|| {
     })
 });
 
-#[derive(Default)]
-pub struct Memory(pub Mutex<Vec<u8>>);
-
-impl Disk for Memory {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.0.lock().expect("one thread").len() as u64)
-    }
-
-    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        into.copy_from_slice(&self.0.lock().expect("one thread")[offset as usize..][..into.len()]);
-        Ok(())
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut file = self.0.lock().expect("one thread");
-        file.truncate(offset as usize);
-        file.extend(bytes);
-        Ok(())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 pub struct Shell {
     now: Time,
     host: Host,
-    store: Store<Memory>,
+    store: Store<MemoryDisk>,
     pub saved: Vec<Record>,
 }
 
 impl Shell {
     pub fn start(ordinary: bool, file: Vec<u8>) -> Self {
-        let (mut recovery, disk) = (Recovery::new(chain()), Arc::new(Memory(file.into())));
-        let store = Store::open(disk, [0; 32], |record| recovery.add(record));
+        let disk = Arc::new(MemoryDisk::holding(file));
+        let (store, recovery) = Store::recover(disk, [0; 32], chain()).expect("damage is skipped");
         let host = Host::new(Time::ZERO, SETUPS[usize::from(ordinary)].clone(), recovery);
-        let (store, host) = (store.expect("damage is skipped"), host.expect("it wrote this log"));
+        let host = host.expect("it wrote this log");
         let mut shell = Self { now: Time::ZERO, host, store, saved: Vec::new() };
         shell.step(Input::Tick);
         shell
     }
 
     pub fn file(&self) -> Vec<u8> {
-        let disk = Arc::new(Memory::default());
-        let mut store = Store::open(disk.clone(), [0; 32], |_| false).expect("it is empty");
+        let disk = Arc::new(MemoryDisk::default());
+        let (mut store, _) = Store::open(disk.clone(), [0; 32]).expect("it is empty");
         self.saved.iter().for_each(|record| store.append(record));
         store.flush().run(true).expect("memory takes any write");
-        std::mem::take(&mut disk.0.lock().expect("one thread"))
+        std::mem::take(&mut disk.store())
     }
 
     fn step(&mut self, input: Input) {
@@ -107,6 +81,7 @@ impl Shell {
             }
             Action::Install(installed) => self.save(Record::Block(LoggedBlock::new(&installed, 0))),
             Action::Save(record) => self.save(record),
+            Action::Keep(keep) => self.store.keep(keep),
             Action::Sync => answers.push_back(Input::Synced),
             Action::Replay { job, input, .. } => {
                 answers.push_back(Input::Replayed { job, bugs: Some(bugs(&input)) });

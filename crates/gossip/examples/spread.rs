@@ -225,6 +225,7 @@ fn found(hosts: u32, seed: u64) -> Chain {
         round_trip: FARTHEST,
         rotate_every: Time::from_secs(3600),
         replace_after: Time::from_secs(30),
+        retention: Default::default(),
         datacenters: (0..DATACENTERS).map(|number| number.to_string()).collect(),
         services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
     };

@@ -56,8 +56,13 @@ impl Archive {
             due: cx.now + START_AFTER,
             asked_at: cx.now,
         };
-        archive.keep(cx, cx.chain.services().ever_certified().filter(|&s| is_keeper(cx, cx.me, s)));
+        archive.keep_own(cx);
         archive
+    }
+
+    /// Looks through the whole log for the cases that this host keeps without a seat.
+    pub fn keep_own(&mut self, cx: Context) {
+        self.keep(cx, cx.chain.services().ever_certified().filter(|&s| is_keeper(cx, cx.me, s)));
     }
 
     /// Every record that may hold a case goes to the disk this way.

@@ -14,11 +14,14 @@ use rand::rngs::StdRng;
 
 use crate::allowance::Allowances;
 use crate::archive::Archive;
+use crate::backfill::Backfill;
 use crate::catches::Catches;
 use crate::modules::Modules;
+use crate::pruning::Pruning;
 use crate::roll::{Past, RollCall};
 use crate::term::TermKeys;
 use crate::term_clock::TermClock;
+use crate::transfer::Transfer;
 use crate::upgrades::Upgrades;
 use crate::vouch::Collector;
 use crate::{Action, Catch, Input, Job, Message, Protocol, Record, Recovery, Reply, Stage, Ticket};
@@ -46,6 +49,7 @@ pub(crate) enum AfterSync {
     Vote(Epoch),
     Reply(Vec<Ticket>),
     HighWater(Height),
+    Archived(Height),
     Erase(Vec<PublicKey>),
 }
 
@@ -74,6 +78,9 @@ pub struct Host {
     pub(crate) upgrades: Upgrades,
     pub(crate) modules: Modules,
     pub(crate) archive: Archive,
+    pub(crate) transfer: Transfer,
+    pub(crate) backfill: Backfill,
+    pub(crate) pruning: Option<Pruning>,
     pub(crate) allowances: Allowances,
     pub(crate) syncs: VecDeque<AfterSync>,
     pub(crate) out: Outbox,
@@ -127,7 +134,7 @@ impl Host {
         let cx = Context { now, me: setup.me, chain: &chain, confirmed: &confirmed };
         setup
             .term_keys
-            .retain(|(epoch, _)| *epoch > Epoch(0) || disk.first_committee.contains(&cx.me));
+            .retain(|(epoch, _)| *epoch > Epoch(0) || disk.genesis.committee().has(cx.me));
         let mut modules = Modules::default();
         modules.follow_log(cx, &mut out.actions);
         let past = Past {
@@ -136,7 +143,7 @@ impl Host {
             locked_through: disk.locked_through,
             lost: disk.lost,
         };
-        Ok(Self {
+        let mut host = Self {
             me: setup.me,
             now,
             gossip: Gossip::new(cx, StdRng::from_rng(&mut rng), &mut out.gossip),
@@ -149,6 +156,9 @@ impl Host {
             upgrades: Upgrades::default(),
             modules,
             archive: Archive::new(cx, disk.cases),
+            transfer: Transfer::new(disk.anchor),
+            backfill: Backfill::new(disk.genesis, disk.missing_through),
+            pruning: None,
             allowances: Allowances::default(),
             syncs: VecDeque::new(),
             out,
@@ -172,7 +182,11 @@ impl Host {
             forged_blocks: 0,
             confirmed,
             chain,
-        })
+        };
+        if let Some((state, excerpt)) = disk.unkept {
+            host.on_checkpoint(state, excerpt);
+        }
+        Ok(host)
     }
 
     pub fn id(&self) -> HostId {
@@ -201,6 +215,11 @@ impl Host {
         self.ready
     }
 
+    /// Whether its disk has every block from the first, as an archivist's should.
+    pub fn has_whole_log(&self) -> bool {
+        self.backfill.missing_through() == Height(0)
+    }
+
     /// Whether `message` brings a newer certificate or the next block, from a peer that has not been caught forging one.
     pub fn is_news(&self, from: HostId, message: &Message) -> bool {
         matches!(message, Message::Gossip(push) if self.gossip.is_news(cx!(self), from, push))
@@ -224,6 +243,10 @@ impl Host {
                     &mut self.out.actions,
                 );
                 self.archive.on_tick(cx, &mut self.modules, &mut self.out.actions);
+                let neighbours = &self.gossip.overlay().neighbours;
+                self.backfill.on_tick(cx, neighbours, &mut self.rng, &mut self.out.actions);
+                self.pruning =
+                    self.pruning.take().and_then(|it| it.on_tick(cx, &mut self.out.actions));
                 if let Some(tickets) = self.catches.take_overdue(self.now) {
                     self.sync(AfterSync::Reply(tickets));
                 }
@@ -315,6 +338,7 @@ impl Host {
                 );
             }
             (Some(AfterSync::HighWater(height)), _) => actions.push(Action::HighWater(height)),
+            (Some(AfterSync::Archived(height)), _) => self.backfill.synced_through = height,
             (Some(AfterSync::Erase(keys)), _) => {
                 actions.extend(keys.into_iter().map(Action::EraseTermKey))
             }
@@ -342,6 +366,9 @@ impl Protocol for Host {
             self.upgrades.next_tick(),
             self.modules.next_tick(),
             self.archive.next_tick(),
+            self.transfer.next_tick(cx!(self)),
+            self.backfill.next_tick(cx!(self)),
+            self.pruning.as_ref().map(|pruning| pruning.due),
         ];
         others.into_iter().flatten().fold(self.gossip.next_tick(), Time::min)
     }

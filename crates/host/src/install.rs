@@ -10,7 +10,7 @@ impl Host {
     pub(crate) fn extend(&mut self, from: Option<HostId>, blocks: &[Block]) {
         let before = self.chain.committee().clone();
         let (mut done, mut reporters_changed) = (0, false);
-        while done < blocks.len() {
+        while done < blocks.len() && self.transfer.allows_next_block(&self.chain) {
             // The first goes alone, so that a forged page costs one certificate and not hundreds.
             let end = if done == 0 { 1 } else { blocks.len() };
             let Ok(run) = self.chain.certify(&blocks[done..end]) else {
@@ -20,7 +20,10 @@ impl Host {
                 break;
             };
             for certified in run {
-                let installed = self.chain.install(certified);
+                if !self.transfer.allows_next_block(&self.chain) {
+                    break;
+                }
+                let installed = self.install(certified);
                 self.term_clock.follow_log(cx!(self));
                 reporters_changed |= self.on_installed(installed);
                 done += 1;

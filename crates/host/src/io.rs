@@ -8,7 +8,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Catch, Host, Message, Record};
+use crate::{Catch, Host, Keep, Message, Prune, Record};
 
 /// What a shell runs. [`Host`] is the honest one; the lab's liars wrap a host to make others.
 pub trait Protocol: Send {
@@ -56,7 +56,7 @@ pub enum Input {
         to: HostId,
         message: Message,
     },
-    /// Answers [`Action::FindSigners`].
+    /// Answers [`Action::FindSigners`], with none if the block has been pruned.
     Signers {
         signature: Signature,
         signers: Vec<HostId>,
@@ -94,6 +94,9 @@ pub enum Action {
     },
     /// Append to the store. It need not be durable until the next sync.
     Save(Record),
+    /// Give this checkpoint to the store.
+    Keep(Box<Keep>),
+    Prune(Box<Prune>),
     /// Make all that was saved so far durable. A failed sync is never answered as done.
     Sync,
     /// Read this for a peer. If it is not there, say nothing.
@@ -122,7 +125,7 @@ pub enum Action {
     Reached(Signature, Stage),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
     /// A page of blocks from `first`, up to `last` at most.
     Blocks {
@@ -138,6 +141,19 @@ pub enum Query {
     Timeline(LogIndex),
     Activity,
     Times(Height),
+    /// The manifest of the snapshot.
+    Offer,
+    /// A chunk of the snapshot, if its state is of this height.
+    Chunk(Height, u32),
+    /// The handovers from this epoch's on.
+    Handovers(Epoch),
+    /// These blocks, each with the committee that certified it.
+    Certificates(Vec<Height>),
+    /// As `Blocks`, for an archivist.
+    History {
+        first: Height,
+        last: Height,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

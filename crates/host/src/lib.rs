@@ -12,14 +12,18 @@
 //! | `calls`, `answers`, `search`, `vouch` | the roll call's parts: whom it asks, and what counts |
 //! | `catches`, `archive`, `cases`, `modules`, `term` | what it keeps: exploits, evidence, builds and keys |
 //! | `term_clock` | when the next draw is due |
+//! | `checkpoints`, `transfer` | snapshots, and starting from a peer's |
+//! | `pruning`, `backfill` | dropping old blocks, and the archivists' copy of them |
 //! | `allowance` | how much it sends to those who ask |
 
 mod allowance;
 mod answers;
 mod archive;
+mod backfill;
 mod calls;
 mod cases;
 mod catches;
+mod checkpoints;
 mod confirmed;
 mod health;
 mod host;
@@ -27,6 +31,7 @@ mod install;
 mod io;
 mod message;
 mod modules;
+mod pruning;
 mod record;
 mod recovery;
 mod roll;
@@ -36,6 +41,7 @@ mod standing;
 mod status;
 mod term;
 mod term_clock;
+pub mod transfer;
 mod unordered;
 mod upgrades;
 pub mod vouch;
@@ -45,11 +51,13 @@ pub use cordon_gossip as gossip;
 pub use cordon_intake as intake;
 
 pub use cases::Cases;
+pub use checkpoints::Keep;
 pub use health::NotReady;
 pub use host::{Host, Setup};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
 pub use message::{Activity, Message, Presence, Tally, Timeline};
 pub use modules::CHUNK_BYTES;
+pub use pruning::Prune;
 pub use record::{Catch, LoggedBlock, Record};
 pub use recovery::Recovery;
 pub use status::{Status, Waiting};

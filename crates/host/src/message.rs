@@ -52,6 +52,7 @@ pub enum Message {
     WantTimes(Height),
     /// When the sender installed each block from this height on, in microseconds since 1970.
     Times(Height, Vec<Option<u64>>),
+    Transfer(crate::transfer::Message),
 }
 
 /// In microseconds since 1970, by the sender's own clock.

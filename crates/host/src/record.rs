@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use cordon_committee::Note;
 use cordon_ledger::{
-    Block, BugId, BuildId, Case, Certificate, Digest, Epoch, Height, HostId, Installed, LogIndex,
-    Signature,
+    Block, BugId, BuildId, Case, Certificate, Chain, Digest, Entry, Epoch, Excerpt, Height, HostId,
+    Installed, LogIndex, Seats, Signature, Standing, decode_start,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,28 @@ pub enum Record {
     Certificate(Certificate),
 }
 
+impl Record {
+    /// If `encoded` is a block: its height, its epoch, and the index of the entry before it.
+    pub fn block_heading(encoded: &[u8]) -> Option<(Height, Epoch, LogIndex)> {
+        decode_start(encoded.strip_prefix(&[0])?)
+    }
+
+    /// Whether a record other than a block can go, once the host has a snapshot of `state` and
+    /// prunes its log up to the height `through`. Evidence is kept for good.
+    pub fn is_obsolete(&self, state: &Chain, through: Height) -> bool {
+        match self {
+            Self::Note(height, _) => *height <= through && self.case().is_none(),
+            Self::Certificate(Certificate { confirmation, .. }) => {
+                confirmation.height <= through
+                    && confirmation.signatures.iter().all(|&signature| !state.is_open(signature))
+            }
+            Self::TermAge(age) => age.draw < state.draws(),
+            Self::Catch(catch) => catch.is_enforced(state),
+            _ => false,
+        }
+    }
+}
+
 /// A block, with what it takes to show it without reading the log before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedBlock {
@@ -34,22 +56,37 @@ pub struct LoggedBlock {
     pub previous: (LogIndex, Digest),
     pub block: Block,
     pub signers: Vec<HostId>,
-    /// By this host's wall clock, since 1970.
+    /// By this host's wall clock, since 1970. Zero for a block from before its state transfer.
     pub logged_at_us: u64,
     /// For each signature in turn, how long before that this host had begun to enforce it.
     pub enforced_before_us: Vec<u64>,
+    /// Only for the blocks that a state transfer may ask for by themselves.
+    pub seats: Option<Seats>,
 }
 
 impl LoggedBlock {
     pub fn new(installed: &Installed, logged_at_us: u64) -> Self {
+        Self::from_excerpt(installed.excerpt(), logged_at_us)
+    }
+
+    /// The excerpt's certificate must have been checked.
+    pub(crate) fn from_excerpt(excerpt: Excerpt, logged_at_us: u64) -> Self {
+        let Excerpt { height, previous, block, seats } = excerpt;
+        let is_wanted = |entry: &Entry| matches!(entry, Entry::Signature(_) | Entry::Checkpoint(_));
+        let wanted = seats.successor.is_some() || block.batch.entries().iter().any(is_wanted);
         Self {
-            height: installed.height,
-            epoch: installed.committee.epoch(),
-            previous: installed.previous,
-            block: installed.block.clone(),
-            signers: installed.signers().collect(),
+            height,
+            epoch: seats.committee.epoch(),
+            previous,
+            signers: block
+                .certificate
+                .iter()
+                .map(|(seat, _)| seats.committee.host_of(seat))
+                .collect(),
+            block,
             logged_at_us,
             enforced_before_us: Vec::new(),
+            seats: wanted.then_some(seats),
         }
     }
 
@@ -57,6 +94,11 @@ impl LoggedBlock {
     pub fn enforced_at_us(&self, index: LogIndex) -> u64 {
         let nth = index.0.saturating_sub(self.previous.0.next().0) as usize;
         self.logged_at_us.saturating_sub(self.enforced_before_us.get(nth).copied().unwrap_or(0))
+    }
+
+    pub fn into_excerpt(self) -> Option<Excerpt> {
+        let Self { height, previous, block, seats, .. } = self;
+        Some(Excerpt { height, previous, block, seats: seats? })
     }
 }
 
@@ -69,6 +111,11 @@ pub struct Catch {
 }
 
 impl Catch {
+    pub(crate) fn is_enforced(&self, chain: &Chain) -> bool {
+        self.signatures()
+            .all(|signature| matches!(chain.standing(signature), Standing::Enforced(_)))
+    }
+
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {
         self.bugs.iter().map(|&bug| Signature { build: self.build, bug })
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cordon_committee::{Intent, Note};
-use cordon_ledger::{Chain, Entry, Height, HostId, Recall};
+use cordon_ledger::{Anchor, Chain, Entry, Excerpt, Height, Recall, Snapshot};
 
 use crate::unordered::Unordered;
 use crate::{Cases, LoggedBlock, Record, TermAge};
@@ -13,7 +13,14 @@ const NOTED_HEIGHTS_MAX: usize = 16;
 
 pub struct Recovery {
     pub(crate) log: Recall,
-    pub(crate) first_committee: Vec<HostId>,
+    pub(crate) genesis: Chain,
+    pub(crate) anchor: Anchor,
+    /// The disk has every block of the log above this height.
+    pub(crate) missing_through: Height,
+    /// The height of the snapshot that it started from.
+    resumed_at: Height,
+    /// A checkpoint in the log that is later than the snapshot, with its state.
+    pub(crate) unkept: Option<(Chain, Excerpt)>,
     /// For heights that the log has not reached. A power cut can keep a note for one height and
     /// tear the block before it, and then the earlier height's votes are needed again.
     pub(crate) notes: BTreeMap<Height, Vec<Note>>,
@@ -28,7 +35,11 @@ pub struct Recovery {
 impl Recovery {
     pub fn new(chain: Chain) -> Self {
         Self {
-            first_committee: chain.committee().hosts().collect(),
+            genesis: chain.clone(),
+            anchor: chain.anchor(),
+            missing_through: Height(0),
+            resumed_at: Height(0),
+            unkept: None,
             log: Recall::new(chain),
             notes: BTreeMap::new(),
             voted_through: Height(0),
@@ -40,9 +51,25 @@ impl Recovery {
         }
     }
 
-    /// Returns whether the record extended the log.
-    pub fn add(&mut self, record: Record) -> bool {
-        let height = self.chain().height();
+    /// Takes an anchor from beside the host's keys.
+    pub fn trust(&mut self, anchor: Anchor) {
+        self.anchor = anchor;
+    }
+
+    /// Starts from the host's own snapshot, before any record is added, and returns whether it
+    /// could. `anchor` must be one of the host's. The disk has the blocks above `missing_through`.
+    pub fn resume(&mut self, snapshot: &Snapshot, anchor: Anchor, missing_through: Height) -> bool {
+        // Until blocks are pruned every host has them all, and one that has lost some fetches them.
+        if anchor.pruned_through == Height(0) && missing_through > Height(0) {
+            return false;
+        }
+        let Ok(chain) = self.genesis.restore(snapshot, anchor.committee) else { return false };
+        (self.log, self.missing_through) = (Recall::new(chain), missing_through);
+        (self.anchor, self.resumed_at) = (anchor, anchor.height);
+        true
+    }
+
+    pub fn add(&mut self, record: Record) {
         self.cases.add(&record, ());
         self.unordered.add(self.log.unproved(), &record);
         match record {
@@ -75,7 +102,6 @@ impl Recovery {
             | Record::Catch(_)
             | Record::Certificate(_) => {}
         }
-        self.chain().height() > height
     }
 
     /// The log so far. Nothing in it may be enforced until [`crate::Host::new`] has taken it.
@@ -84,11 +110,15 @@ impl Recovery {
     }
 
     fn install(&mut self, logged: LoggedBlock) {
+        let checkpoint = logged.block.batch.checkpoint().filter(|it| it.height > self.resumed_at);
+        let unkept =
+            checkpoint.and_then(|_| Some((self.chain().clone(), logged.clone().into_excerpt()?)));
         // A block that does not follow is of another fleet's log.
         if !self.log.add(logged.block, logged.previous) {
             self.lost = true;
             return;
         }
+        self.unkept = unkept.or(self.unkept.take());
         self.notes.retain(|&height, _| height > logged.height);
         self.unordered.on_installed(self.log.unproved());
     }

@@ -48,6 +48,7 @@ impl Host {
                 }
             }
             Message::TermAge(age) => self.term_clock.on_claim(cx, from, age, &mut self.out.actions),
+            Message::Transfer(message) => self.on_transfer(from, message),
             Message::Roll { nonce } => self.answer_roll(from, nonce),
             Message::Vouch(message) if !operator => self.on_vouch(from, message),
             Message::Present { nonce, presence }
@@ -139,7 +140,7 @@ impl Host {
         }
     }
 
-    fn serve(&mut self, to: HostId, query: Query) {
+    pub(crate) fn serve(&mut self, to: HostId, query: Query) {
         // The newest block is small and urgent, and a flood of catch-ups must not hold it back.
         let urgent = matches!(query, Query::Blocks { first, last } if first == last);
         if urgent || self.allowances.allows(cx!(self), to) {
@@ -168,6 +169,7 @@ impl Host {
             }
             Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
             Message::Module { bytes, .. } => bytes.len(),
+            Message::Transfer(message) => message.bytes(),
             _ => 0,
         };
         self.allowances.charge(cx!(self), to, bytes);
@@ -183,6 +185,7 @@ impl Host {
             self.route_intake();
             self.route_committee();
             self.take_stock();
+            self.advance_checkpoints();
             self.intake.dispatch(cx!(self), &Sitting(self.member.as_ref()), &mut self.out.intake);
             self.term_clock.advance(cx!(self), self.member.is_some(), &mut self.out.actions);
             if let Some(member) = &mut self.member {
@@ -213,9 +216,7 @@ impl Host {
         for output in std::mem::take(&mut self.out.gossip) {
             match output {
                 gossip::Output::Send(to, message) => self.out.send(to, Message::Gossip(message)),
-                gossip::Output::Serve { to, first } => {
-                    self.serve(to, Query::Blocks { first, last: self.chain.height() })
-                }
+                gossip::Output::Serve { to, first } => self.serve_blocks(to, first),
                 gossip::Output::ServeCertificate(to) => self.serve_certificate(to),
                 gossip::Output::Check(from, certificate) => {
                     self.check_certificate(from, certificate)

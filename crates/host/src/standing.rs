@@ -14,6 +14,10 @@ impl Host {
         if self.saved_lost.replace(self.roll.is_lost()) != Some(self.roll.is_lost()) {
             self.out.actions.push(Action::Save(Record::Lost(self.roll.is_lost())));
         }
+        // A committee from before its anchor could vouch for a short log, if its keys have leaked.
+        if self.chain.height() < self.transfer.anchor.height {
+            return;
+        }
         self.may_sit = self.may_sit || (self.roll.has_been_sure() && self.modules.has_all(cx));
         if !self.ready && self.roll.is_ready() && self.modules.has_all(cx) {
             self.ready = true;

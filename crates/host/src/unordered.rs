@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cordon_committee::{Note, Proof};
-use cordon_ledger::{Case, Certificate, Chain, Confirmed, Height, Sequence, Signature, Standing};
+use cordon_ledger::{Case, Certificate, Chain, Confirmed, Height, Sequence, Signature};
 
 use crate::{Catch, Record};
 
@@ -23,6 +23,8 @@ impl Unordered {
     /// Takes each record in turn. `chain` is the log as far as it has been read.
     pub fn add(&mut self, chain: &Chain, record: &Record) {
         match record {
+            // The blocks before a snapshot are not read, so what they settled is left out here.
+            Record::Catch(catch) if catch.is_enforced(chain) => {}
             Record::Catch(catch) => {
                 // A later build's detection of the same input is what an upgrade made of the older.
                 let is_replaced = |signature: Signature, input: &[u8]| {
@@ -41,7 +43,9 @@ impl Unordered {
             }
             Record::Certificate(certificate) => {
                 let certificate = Arc::new(certificate.clone());
+                let height = Some(certificate.confirmation.height);
                 let signatures = certificate.confirmation.signatures.iter();
+                let signatures = signatures.filter(|&&it| chain.certified_in(it) <= height);
                 self.certificates.extend(signatures.map(|&it| (it, certificate.clone())));
                 if self.newest.as_ref().is_none_or(|it| it.sequence() < certificate.sequence()) {
                     self.newest = Some(certificate);
@@ -64,8 +68,7 @@ impl Unordered {
     }
 
     pub fn on_installed(&mut self, chain: &Chain) {
-        let settled = |signature| matches!(chain.standing(signature), Standing::Enforced(_));
-        self.catches.retain(|catch| !catch.signatures().all(settled));
+        self.catches.retain(|catch| !catch.is_enforced(chain));
     }
 
     /// Checks the certificates that still matter. The disk is not trusted to say what is enforced.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Entry, LogIndex, Order, Quorum, Round, Signature};
+use crate::{Checkpoint, Digest, Entry, LogIndex, Order, Quorum, Round, Signature};
 
 /// Entries in ascending order. A batch holds no reports and no inputs, so members who hold
 /// different variants of one worm still propose the same thing.
@@ -48,6 +48,13 @@ impl Batch {
     /// A well-formed batch has one at most, at its end.
     pub fn order(&self) -> Option<&Order> {
         if let Some(Entry::Order(signed)) = self.0.last() { Some(&signed.order) } else { None }
+    }
+
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.0.iter().rev().find_map(|entry| match entry {
+            Entry::Checkpoint(checkpoint) => Some(*checkpoint),
+            _ => None,
+        })
     }
 
     /// The log's last index and hash once this batch follows `last`.

@@ -1,13 +1,23 @@
 //! The state that the log builds, and the one way to extend it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+mod snapshot;
+mod unproved;
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+pub use snapshot::{Manifest, STATE_CHUNK_BYTES, Snapshot};
+pub use unproved::Unproved;
+
+use crate::archivists::Archivists;
+use crate::certifiers::Certifiers;
+use crate::checkpoint::Checkpoints;
 use crate::rotation::Rotation;
+use crate::shared::Shared;
 use crate::{
-    Block, Claim, Committee, Digest, Entry, Epoch, Fleet, Height, HostId, LogIndex, Nominee, Order,
-    Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Services, Signature, SignedOrder,
-    Statement, Verifier,
+    Anchor, Batch, Block, Claim, Committee, Digest, Entry, Excerpt, Fleet, Height, HostId,
+    LogIndex, Nominee, Order, Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Seats,
+    Services, Signature, SignedOrder, Statement, Verifier, encode,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +37,12 @@ pub struct Certified {
     pub(crate) previous: Digest,
 }
 
+impl Certified {
+    pub fn has_checkpoint(&self) -> bool {
+        self.block.batch.checkpoint().is_some()
+    }
+}
+
 /// A block in its place in the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Installed {
@@ -35,6 +51,8 @@ pub struct Installed {
     /// The index and hash of the entry before this block's first.
     pub previous: (LogIndex, Digest),
     pub committee: Arc<Committee>,
+    /// If the block is a handover: the digest of the next committee.
+    pub successor: Option<Digest>,
 }
 
 impl Installed {
@@ -46,18 +64,28 @@ impl Installed {
     pub fn signers(&self) -> impl Iterator<Item = HostId> {
         self.block.certificate.iter().map(|(seat, _)| self.committee.host_of(seat))
     }
+
+    pub fn seats(&self) -> Seats {
+        Seats { committee: self.committee.clone(), successor: self.successor }
+    }
+
+    pub fn excerpt(&self) -> Excerpt {
+        let Self { height, previous, .. } = *self;
+        Excerpt { height, previous, block: self.block.clone(), seats: self.seats() }
+    }
 }
 
 #[derive(Clone)]
 pub struct Chain {
     verifier: Arc<dyn Verifier>,
-    fleet: Fleet,
-    services: Services,
+    /// The hash of all the other fields, once it has been needed at this height.
+    digest: OnceLock<Digest>,
+    fleet: Shared<Fleet>,
+    services: Shared<Services>,
     rotation: Rotation,
-    /// The committees that have certified a signature, each by the index of its first.
-    certifiers: BTreeMap<LogIndex, (Epoch, Arc<[HostId]>)>,
-    /// For each block, the index of the entry before it.
-    starts: Vec<LogIndex>,
+    certifiers: Shared<Certifiers>,
+    checkpoints: Shared<Checkpoints>,
+    archivists: Archivists,
     height: Height,
     last: (LogIndex, Digest),
     /// The log's hash when the committee took its seats.
@@ -75,11 +103,13 @@ impl Chain {
         let last = (LogIndex(0), fleet.id());
         Self {
             verifier,
-            fleet,
-            services,
+            digest: OnceLock::new(),
+            fleet: fleet.into(),
+            services: services.into(),
+            checkpoints: Checkpoints::new(&rotation.committee).into(),
+            archivists: Archivists::new(&rotation.committee),
             rotation,
-            certifiers: BTreeMap::new(),
-            starts: Vec::new(),
+            certifiers: Shared::default(),
             height: Height(0),
             last,
             seated: last.1,
@@ -106,17 +136,29 @@ impl Chain {
 
     /// Who sat when the signature at `index` was certified.
     pub fn certifiers(&self, index: LogIndex) -> &[HostId] {
-        self.certifiers.range(..=index).next_back().map_or(&[], |(_, (_, hosts))| hosts)
+        self.certifiers.term(index).map_or(&[], |term| &term.hosts)
     }
 
     /// The last block that certified `signature`, whatever has become of it since.
     pub fn certified_in(&self, signature: Signature) -> Option<Height> {
-        self.services.certified_at(signature).map(|index| self.height_of(index))
+        self.certifiers.height(self.services.certified_at(signature)?)
     }
 
-    /// The block that holds an entry, or the last block if the log is shorter.
-    pub fn height_of(&self, index: LogIndex) -> Height {
-        Height(self.starts.partition_point(|&before| before < index) as u64)
+    /// The latest checkpoint and the committee that signed it, or the first committee if there is
+    /// none. A new host that trusts this can start from that checkpoint or any later one.
+    pub fn anchor(&self) -> Anchor {
+        self.checkpoints.anchor
+    }
+
+    /// The hosts that keep the whole log.
+    pub fn archivists(&self) -> &[HostId] {
+        &self.archivists.0
+    }
+
+    /// The blocks that hold a signature which is in force.
+    pub fn blocks_in_force(&self) -> BTreeSet<Height> {
+        let indices = self.services.live().flat_map(|(_, build)| build.enforced.values());
+        indices.filter_map(|&index| self.certifiers.height(index)).collect()
     }
 
     /// The next committee, while a handover is under way.
@@ -180,7 +222,29 @@ impl Chain {
         claims.is_ok_and(|claims| self.verify(&claims))
     }
 
-    /// What a member seals to vote on the next block.
+    /// What stands for `batch` in a vote on the next block.
+    pub fn head(&self, batch: &Batch) -> Digest {
+        self.seats(batch).head(batch.after(self.last).1)
+    }
+
+    /// Who must certify `batch`, and whom it seats. Signatures before it change neither.
+    fn seats(&self, batch: &Batch) -> Seats {
+        let committee = self.committee().clone();
+        let fills_seats = |entry: &Entry| matches!(entry, Entry::Accept(_) | Entry::Replace { .. });
+        let mut successor = None;
+        if !self.nominees().is_empty() && batch.entries().iter().any(fills_seats) {
+            let mut after = self.clone();
+            for entry in batch.entries() {
+                if !matches!(entry, Entry::Signature(_) | Entry::Checkpoint(_)) {
+                    after.take(entry);
+                }
+            }
+            successor = after.hand_over();
+        }
+        Seats { committee, successor }
+    }
+
+    /// What a member seals to vote on the next block. `head` is from [`Chain::head`].
     pub fn vote(&self, round: Round, phase: Phase, head: Option<Digest>) -> Statement<'static> {
         let (epoch, height) = (self.committee().epoch(), self.height.next());
         Statement::Vote { epoch, height, round, phase, head }
@@ -210,44 +274,58 @@ impl Chain {
         if self.verify(&claims) { Ok(certified) } else { Err(Rejection::BadSeal) }
     }
 
-    /// What must be true for `block` to be certified at `height`, with `head` as its last hash.
+    /// What must be true for `block` to be certified at `height`, with `hash` as its last hash.
     pub(crate) fn claims(
         &self,
         block: &Block,
         height: Height,
-        head: Digest,
+        hash: Digest,
     ) -> Result<Vec<Claim>, Rejection> {
         if !block.batch.is_well_formed() {
             return Err(Rejection::MalformedBatch);
         }
-        let (epoch, round, head) = (self.committee().epoch(), block.round, Some(head));
-        let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
-        self.committee().claims(&block.certificate, vote.digest(self.fleet.id()))
+        let seats = self.seats(&block.batch);
+        seats.claims(self.fleet.id(), height, block.round, hash, &block.certificate)
     }
 
     pub fn install(&mut self, certified: Certified) -> Installed {
         assert_eq!(certified.previous, self.last.1, "blocks are installed in log order");
-        self.height = self.height.next();
-        self.starts.push(self.last.0);
-        let installed = Installed {
+        (self.height, self.digest) = (self.height.next(), OnceLock::new());
+        let mut installed = Installed {
             block: certified.block,
             height: self.height,
             previous: self.last,
             committee: self.committee().clone(),
+            successor: None,
         };
         for (index, hash, entry) in installed.entries() {
             self.last = (index, hash);
-            // An entry that an earlier one of its batch has overtaken stays, and does nothing.
-            if self.admits(entry).is_ok() {
-                self.apply(index, entry);
-            }
+            self.take(entry);
         }
-        self.rotation.hand_over_if_complete();
-        if self.committee().epoch() != installed.committee.epoch() {
-            self.seated = self.last.1;
-        }
-
+        // Hosts may hold different certificates for one block, so only the seals' number counts.
+        let bytes = encode(&installed.block.batch).len() + 64 * self.committee().quorum();
+        self.checkpoints.log_bytes += bytes as u64;
+        installed.successor = self.hand_over();
+        self.archivists.fill(&self.fleet, &self.rotation.committee);
         installed
+    }
+
+    fn take(&mut self, entry: &Entry) {
+        // An entry that an earlier one of its batch has overtaken stays, and does nothing.
+        // A checkpoint is of the state before its block, which the signers have checked.
+        if matches!(entry, Entry::Checkpoint(_)) || self.admits(entry).is_ok() {
+            self.apply(self.last.0, entry);
+        }
+    }
+
+    /// Seats the nominees if they all have keys, and then returns the new committee's digest.
+    fn hand_over(&mut self) -> Option<Digest> {
+        let epoch = self.committee().epoch();
+        self.rotation.hand_over_if_complete();
+        (self.committee().epoch() != epoch).then(|| {
+            self.seated = self.last.1;
+            self.committee().digest()
+        })
     }
 
     /// Whether `entry` makes sense now. That it is *true* is for the committee to check.
@@ -256,6 +334,7 @@ impl Chain {
         let sensible = match entry {
             Entry::Order(signed) => return self.admits_order(signed),
             Entry::Signature(signature) => self.is_open(*signature),
+            Entry::Checkpoint(checkpoint) => self.due_checkpoint() == Some(*checkpoint),
             Entry::Accept(accept) => {
                 accept.epoch == self.committee().epoch().next() && self.awaits(accept.host)
             }
@@ -309,15 +388,10 @@ impl Chain {
         match entry {
             Entry::Signature(signature) => {
                 self.services.enforce(*signature, index);
-                let Rotation { committee, .. } = &self.rotation;
-                if self
-                    .certifiers
-                    .values()
-                    .next_back()
-                    .is_none_or(|last| last.0 != committee.epoch())
-                {
-                    self.certifiers.insert(index, (committee.epoch(), committee.hosts().collect()));
-                }
+                self.certifiers.add(index, self.height, &self.rotation.committee);
+            }
+            Entry::Checkpoint(checkpoint) => {
+                self.checkpoints.add(*checkpoint, &self.rotation.committee)
             }
             Entry::Accept(accept) => self.rotation.accept(accept),
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),

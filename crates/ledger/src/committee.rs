@@ -4,14 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Claim, Digest, Epoch, HostId, PublicKey, Rejection, Seal, Seat};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub host: HostId,
     /// Made for this term and erased after it, so that a later break-in cannot rewrite history.
     pub key: PublicKey,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committee {
     epoch: Epoch,
     members: Vec<Member>,
@@ -26,6 +26,11 @@ impl Committee {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Commits to the epoch, and to each seat's host and key.
+    pub fn digest(&self) -> Digest {
+        Digest::of("cordon committee", self)
     }
 
     pub fn members(&self) -> &[Member] {
@@ -77,7 +82,7 @@ impl Committee {
     /// What must be true for `quorum` to be 2f+1 members' seals over `digest`.
     pub fn claims(&self, quorum: &Quorum, digest: Digest) -> Result<Vec<Claim>, Rejection> {
         let signers = quorum.signers.count_ones() as usize;
-        let strangers = quorum.signers >> self.size() != 0;
+        let strangers = quorum.signers >> self.size().min(Self::SEATS_MAX) != 0;
         if strangers || signers != self.quorum() || quorum.seals.len() != signers {
             return Err(Rejection::NoQuorum);
         }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BugId, BuildId, Chain, Digest, Epoch, HostId, LogIndex, PublicKey, Seal, SignedOrder, Statement,
+    BugId, BuildId, Chain, Checkpoint, Digest, Epoch, HostId, LogIndex, PublicKey, Seal,
+    SignedOrder, Statement,
 };
 
 /// Names one bug of one build. It holds no pattern, so a liar has nothing to widen.
@@ -55,6 +56,7 @@ pub enum Entry {
         epoch: Epoch,
         draw: u64,
     },
+    Checkpoint(Checkpoint),
     Order(Box<SignedOrder>),
 }
 
@@ -78,6 +80,7 @@ impl Entry {
             Self::Accept(_) => "accept",
             Self::Replace { .. } => "replace",
             Self::Draw { .. } => "draw",
+            Self::Checkpoint(_) => "checkpoint",
             Self::Order(signed) => signed.order.kind(),
         }
     }

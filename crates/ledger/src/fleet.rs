@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Charter, Digest, HostId, HostRecord, LinkKey, LogIndex, PublicKey, Roster, Signature};
 
-#[derive(Clone, Debug)]
-pub struct Fleet {
-    roster: Arc<Roster>,
+/// A checkpoint leaves the roster out, so what is read from one is a `Fleet<()>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fleet<R = Arc<Roster>> {
+    #[serde(skip)]
+    roster: R,
     /// `None` is a host that left. Its id is never used again for a position.
     changed: BTreeMap<HostId, Option<HostRecord>>,
     joined: BTreeMap<u8, Vec<HostId>>,
@@ -26,6 +30,11 @@ impl Fleet {
             former: BTreeMap::new(),
             ids,
         }
+    }
+
+    pub(crate) fn with_roster_of(read: Fleet<()>, other: &Self) -> Self {
+        let Fleet { roster: (), changed, joined, former, ids } = read;
+        Self { roster: other.roster.clone(), changed, joined, former, ids }
     }
 
     pub fn id(&self) -> Digest {

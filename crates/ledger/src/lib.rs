@@ -3,15 +3,20 @@
 //! Nothing here does I/O or reads a clock. [`Chain`] is the state that the log builds, and the
 //! same on every correct host at the same height.
 
+mod archivists;
 mod block;
 mod budget;
 mod case;
+mod certifiers;
 mod chain;
+mod checkpoint;
 mod committee;
 mod confirmation;
 mod draw;
 mod entry;
+mod excerpt;
 mod fleet;
+mod handover;
 mod ids;
 mod keys;
 mod order;
@@ -19,18 +24,24 @@ mod recall;
 mod roster;
 mod rotation;
 mod services;
+mod shared;
 mod shuffle;
 mod statement;
 
 pub use block::{Batch, Block};
 pub use budget::Budget;
 pub use case::{Backed, Case, Replayed, Report};
-pub use chain::{Certified, Chain, Installed, Standing};
+pub use chain::{
+    Certified, Chain, Installed, Manifest, STATE_CHUNK_BYTES, Snapshot, Standing, Unproved,
+};
+pub use checkpoint::{Anchor, Checkpoint, Retention};
 pub use committee::{Committee, Member, Quorum};
 pub use confirmation::{Certificate, Confirmation, Confirmed, Sequence, Verified};
 pub use draw::{DRAWS_PER_TERM_MAX, candidates_per_draw, chance_of_capture};
 pub use entry::{Accept, Entry, Signature};
+pub use excerpt::{Excerpt, Seats};
 pub use fleet::Fleet;
+pub use handover::{Handover, Lineage};
 pub use ids::{BugId, BuildId, Digest, Epoch, Height, HostId, LogIndex, Round, Seat, Time};
 pub use keys::{Claim, Ed25519, PublicKey, Seal, SecretKey, Verifier};
 pub use order::{Order, SignedOrder};
@@ -75,6 +86,8 @@ pub enum Rejection {
     TooFewReports,
     #[error("too few operators signed the order")]
     TooFewOperators,
+    #[error("that is not the state which a trusted committee signed")]
+    FalseCheckpoint,
     #[error("{0}")]
     Inadmissible(&'static str),
 }
@@ -84,6 +97,11 @@ pub fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
     // Room for a statement or an entry, which are most of what is encoded.
     let bytes = postcard::to_extend(value, Vec::with_capacity(256));
     bytes.expect("our types hold nothing that postcard cannot encode")
+}
+
+/// Decodes the first value in `bytes`, whatever follows it.
+pub fn decode_start<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    Some(postcard::take_from_bytes(bytes).ok()?.0)
 }
 
 /// The inverse of [`encode`]. Bytes left over are an error.

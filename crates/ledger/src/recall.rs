@@ -3,7 +3,7 @@
 //! A certificate seals the hash of all the entries up to its own, so the last one proves the whole
 //! log, provided that its committee is the true one. For that, f+1 seals on each handover are enough:
 //! one is a correct member's, who had the log before it and had checked each new member's key.
-//! So a restart costs half a certificate for each term, however many blocks the terms had.
+//! So a restart costs half a certificate for each term since the host's snapshot.
 
 use crate::{Block, Certified, Chain, Claim, Digest, LogIndex, Rejection};
 

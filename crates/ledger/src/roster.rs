@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::{
-    Claim, Committee, Digest, Ed25519, HostId, Module, PublicKey, Seal, Statement, Verifier, encode,
+    Claim, Committee, Digest, Ed25519, HostId, Module, PublicKey, Retention, Seal, Statement,
+    Verifier, encode,
 };
 
 const MAGIC: &[u8] = b"cordon roster 1\n";
@@ -117,6 +118,7 @@ pub struct Charter {
     pub rotate_every: Duration,
     /// How long a member may be silent before it loses its seat.
     pub replace_after: Duration,
+    pub retention: Retention,
     pub datacenters: Vec<String>,
     pub services: Vec<Module>,
 }
@@ -270,6 +272,9 @@ impl Charter {
         let period = Duration::from_secs(1)..=Duration::from_secs(100 * 365 * 86_400);
         if !period.contains(&self.rotate_every) || !period.contains(&self.replace_after) {
             return Err(invalid("rotate_every and replace_after must be from 1 s to 100 years"));
+        }
+        if self.retention.checkpoint_every < 2 {
+            return Err(invalid("checkpoint_every must be 2 blocks or more"));
         }
         let names: std::collections::BTreeSet<_> = self.services.iter().map(|s| &s.name).collect();
         if names.len() != self.services.len() {

@@ -10,16 +10,18 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Accept, Committee, Digest, Epoch, Fleet, HostId, Member, PublicKey, draw};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nominee {
     pub host: HostId,
     /// Known once the host has accepted, or if it keeps its seat.
     pub key: Option<PublicKey>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Rotation {
     pub committee: Arc<Committee>,
     /// The committee before this one, or this one if it is the first.

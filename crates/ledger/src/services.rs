@@ -18,7 +18,7 @@ impl Module {
     pub const BYTES_MAX: u32 = 64 << 20;
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Build {
     pub module: Module,
     /// The entry that certified each bug, while it is in force.
@@ -37,14 +37,14 @@ impl Build {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
     pub active: BuildId,
     pub staged: Option<BuildId>,
     pub observe_only: bool,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Services {
     builds: Vec<Build>,
     by_name: BTreeMap<String, Service>,

@@ -16,7 +16,7 @@ pub enum Phase {
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Statement<'a> {
-    /// A member's vote for the block that would make `head` the log's last hash, or for none.
+    /// A member's vote for the batch with this [`crate::Chain::head`], or for none.
     Vote { epoch: Epoch, height: Height, round: Round, phase: Phase, head: Option<Digest> },
     /// A host's word that it replayed this input and saw the signature's bug.
     Report { signature: Signature, input: Digest },

@@ -12,7 +12,7 @@ use cordon_agent::KeyFolder;
 use cordon_agent::setup::{Card, Secret, add_seal, module_path, read_toml, sign_roster};
 use cordon_ledger::{
     Charter, DRAWS_PER_TERM_MAX, Digest, Fleet, HostId, HostRecord, LinkKey, Operator, PublicKey,
-    Roster, candidates_per_draw, chance_of_capture,
+    Retention, Roster, candidates_per_draw, chance_of_capture,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ struct Inventory {
     rotate_every: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
     replace_after: Option<Duration>,
+    checkpoint_every: Option<u32>,
+    history_bytes: Option<u64>,
     #[serde(default)]
     services: Vec<PathBuf>,
     hosts: Vec<Listed>,
@@ -197,6 +199,7 @@ impl Inventory {
             operators.push(Operator { key, link });
         }
         let names: BTreeSet<&String> = self.hosts.iter().map(|host| &host.datacenter).collect();
+        let usual = Retention::default();
         Ok(Charter {
             operators,
             operators_needed,
@@ -205,6 +208,10 @@ impl Inventory {
             round_trip: self.round_trip,
             rotate_every: self.rotate_every.unwrap_or(Duration::from_secs(3600)),
             replace_after: self.replace_after.unwrap_or(Duration::from_secs(30)),
+            retention: Retention {
+                checkpoint_every: self.checkpoint_every.unwrap_or(usual.checkpoint_every),
+                history_bytes: self.history_bytes.unwrap_or(usual.history_bytes),
+            },
             datacenters: names.into_iter().cloned().collect(),
             services: Vec::new(),
         })

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Result;
 use cordon_agent::Parallel;
 use cordon_ledger::{
-    Block, Chain, Claim, Digest, Entry, Installed, LogIndex, Rejection, Roster, Verifier,
+    Block, Chain, Claim, Digest, Entry, Height, Installed, LogIndex, Rejection, Roster, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -97,9 +97,13 @@ impl History {
         Ok(())
     }
 
+    /// The block that holds an entry, or the last block if the log is shorter.
+    pub fn height_of(&self, index: LogIndex) -> Height {
+        Height(self.blocks.partition_point(|block| block.previous.0 < index) as u64)
+    }
+
     pub fn entry(&self, index: LogIndex) -> Option<(&Installed, &Entry)> {
-        let after = self.blocks.partition_point(|block| block.previous.0 < index);
-        let block = &self.blocks[after.checked_sub(1)?];
+        let block = &self.blocks[(self.height_of(index).0 as usize).checked_sub(1)?];
         Some((block, block.block.batch.entries().get((index.0 - block.previous.0.0 - 1) as usize)?))
     }
 }

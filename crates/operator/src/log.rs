@@ -31,9 +31,9 @@ pub(crate) struct Log {
 impl Session {
     pub(crate) fn log(&mut self, from: LogIndex) -> Log {
         let from = from.max(LogIndex(1));
-        let times = self.block_times(self.chain().height_of(from));
+        let times = self.block_times(self.history.height_of(from));
         let timed = |index| {
-            let time = times.get(&self.chain().height_of(index)).and_then(|&us| times::format(us));
+            let time = times.get(&self.history.height_of(index)).and_then(|&us| times::format(us));
             Some(Line { time, ..self.line(index)? })
         };
         Log {
@@ -53,6 +53,7 @@ impl Session {
             Entry::Accept(accept) => format!("host {} sits in epoch {}", accept.host, accept.epoch),
             Entry::Replace { host, .. } => format!("host {host} loses its seat"),
             Entry::Draw { .. } => "the term is over".to_owned(),
+            Entry::Checkpoint(checkpoint) => format!("the state after block {}", checkpoint.height),
             Entry::Order(signed) => self.describe(&signed.order),
         };
         let (hash, kind, signers) = (hash.to_string(), entry.kind(), block.signers().collect());

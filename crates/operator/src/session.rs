@@ -141,7 +141,10 @@ impl Session {
         while calls < CALLS_MAX && reach != Reach::Quorum {
             // The members that this history knows of may all be gone.
             let others = self.chain().fleet().hosts().sample(&mut rand::rng(), ORDINARY_PER_CALL);
-            self.send(self.members().into_iter().chain(others), Message::Roll { nonce });
+            let archivists = self.chain().archivists().iter().copied();
+            let to: BTreeSet<_> =
+                self.members().into_iter().chain(archivists).chain(others).collect();
+            self.send(to, Message::Roll { nonce });
             let (height, until) = (self.chain().height(), Instant::now() + self.patience());
             let committee = self.chain().committee().clone();
             // Listen until a quorum bears out our log, or a correct member is ahead of it.
@@ -196,6 +199,8 @@ impl Session {
     /// failure it asks more at once. Returns those that did not deliver.
     fn download(&mut self, mut sources: Vec<(HostId, Height)>) -> Vec<HostId> {
         let (mut width, mut failed) = (2, Vec::new());
+        // Other hosts may have pruned the first blocks, and each would cost a wait.
+        sources.sort_by_key(|(host, _)| !self.chain().archivists().contains(host));
         while !sources.is_empty() {
             let (height, asked) = (self.chain().height(), width.min(sources.len()));
             self.pull(sources[..asked].iter().map(|&(host, _)| host));

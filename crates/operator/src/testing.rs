@@ -19,6 +19,7 @@ pub fn roster(module: Module) -> Roster {
         round_trip: second,
         rotate_every: second,
         replace_after: second,
+        retention: Default::default(),
         datacenters: vec!["here".into()],
         services: vec![module],
     };
@@ -27,7 +28,7 @@ pub fn roster(module: Module) -> Roster {
 
 pub fn certified(chain: &Chain, entry: Entry) -> Block {
     let batch = Batch([entry].into());
-    let vote = chain.vote(Round(0), Phase::Precommit, Some(batch.after(chain.last()).1));
+    let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
     let seal =
         |host: HostId| SecretKey::from_seed([host.0 as u8; 32]).seal(chain.fleet().id(), &vote);
     let committee = chain.committee();

@@ -1,9 +1,6 @@
 //! Keeps `docs/protocol-vector.txt` true. If this fails a format has changed, and
 //! `docs/protocol.md` must change with it.
 
-use std::cell::RefCell;
-use std::io;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use cordon_agent::setup::{Card, Secret, sign_roster};
@@ -14,7 +11,7 @@ use cordon_ledger::{
     Time, encode,
 };
 use cordon_link::{Frame, Link};
-use cordon_store::{Disk, Store};
+use cordon_store::{MemoryDisk, Store};
 
 const VECTOR: &str = include_str!("../../../docs/protocol-vector.txt");
 const OPERATOR: Secret = Secret([0xff; 32]);
@@ -36,6 +33,7 @@ fn roster() -> Roster {
         round_trip: Time::from_millis(80),
         rotate_every: Time::from_secs(3600),
         replace_after: Time::from_secs(30),
+        retention: Default::default(),
         datacenters: vec!["east".into(), "west".into()],
         services: vec![Module { name: "mail".into(), digest: Digest([9; 32]), bytes: 1000 }],
     };
@@ -60,7 +58,7 @@ impl Log {
     fn certify(&mut self, entries: &[Entry]) {
         let (chain, batch) = (&self.chain, Batch::select(entries).unwrap());
         let (committee, fleet) = (chain.committee().clone(), chain.fleet().id());
-        let (height, head) = (chain.height().next(), batch.after(chain.last()).1);
+        let (height, head) = (chain.height().next(), chain.head(&batch));
         let vote = chain.vote(Round(1), Phase::Precommit, Some(head));
         let seal = |member: &cordon_ledger::Member| {
             let mut keys = (0..3).map(|epoch| SecretKey::from_seed(term_seed(member.host, epoch)));
@@ -105,27 +103,6 @@ impl Log {
     }
 }
 
-struct Tape(Rc<RefCell<Vec<u8>>>);
-
-impl Disk for Tape {
-    fn size(&self) -> io::Result<u64> {
-        Ok(0)
-    }
-
-    fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
-        Err(io::ErrorKind::UnexpectedEof.into())
-    }
-
-    fn write_at(&self, _: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.borrow_mut().extend(bytes);
-        Ok(())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 #[test]
 fn the_code_makes_the_vector() {
     let roster = Arc::new(roster());
@@ -145,11 +122,11 @@ fn the_code_makes_the_vector() {
         ..Presence::default()
     };
     log.note("present", encode(&Message::Present { nonce: 1, presence }));
-    let file = Rc::default();
-    let mut store = Store::open(Tape(Rc::clone(&file)).into(), [1; 32], |_| false).unwrap();
+    let disk = Arc::new(MemoryDisk::default());
+    let (mut store, _) = Store::open(disk.clone(), [1; 32]).unwrap();
     store.append(&Record::Lost(true));
     store.flush().run(true).unwrap();
-    log.note("store-frame", file.take());
+    log.note("store-frame", &*disk.store());
 
     let made = |line: &&str| !line.starts_with('#') && !line.starts_with("datagram");
     let published: Vec<_> = VECTOR.lines().filter(made).collect();

@@ -18,6 +18,9 @@ use crate::{Ailment, Dice, Loss, Plan, Promise, Tactics, Verdict, Weather, World
 pub const HEIGHTS: Height = Height(5);
 /// Seeds from here on have limits so small that every queue fills, and bursts that fill a block.
 pub const FIRST_CROWDED_SEED: u64 = 1_000_000_000;
+/// Seeds from here on take a checkpoint every few blocks and prune all but the last few, so that a
+/// host which is away for a moment needs a state transfer. A quarter of them are crowded.
+pub const FIRST_CHECKPOINT_SEED: u64 = 2_000_000_000;
 /// Rounds that failed for a long time have long timeouts, and a wiped fleet is surveyed.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -87,7 +90,12 @@ impl Chaos {
         if dice.random_ratio(1, 3) {
             plan.replace_after = ms(dice.random_range(1000..3000));
         }
-        let is_crowded = seed >= FIRST_CROWDED_SEED;
+        let mut is_crowded = seed >= FIRST_CROWDED_SEED;
+        if seed >= FIRST_CHECKPOINT_SEED {
+            plan.retention.checkpoint_every = dice.random_range(2..=4);
+            plan.retention.history_bytes = dice.random_range(0..=200 * u64::from(seats));
+            is_crowded = dice.random_ratio(1, 4);
+        }
         if is_crowded {
             plan.limits = small_limits(&mut dice);
         }
@@ -117,7 +125,8 @@ impl Chaos {
         self.recruit();
         self.world.start_all()?;
         self.world.expect("the first start", RECOVERY, |world| world.all_have(Height(0)))?;
-        let outbreaks = self.dice.random_range(3..=5);
+        let most = if self.world.plan.seed >= FIRST_CHECKPOINT_SEED { 10 } else { 5 };
+        let outbreaks = self.dice.random_range(3..=most);
         let rotation = self.dice.random_range(0..outbreaks);
         for outbreak in 0..outbreaks {
             if outbreak == rotation && self.world.plan.rotate_every > RECOVERY {
@@ -129,6 +138,10 @@ impl Chaos {
         self.calm()?;
         self.settle()?;
         self.timed_outbreak()?;
+        if self.world.chain().anchor().height > Height(0) {
+            self.rejoin()?;
+            self.world.expect_history(RECOVERY)?;
+        }
         self.world.expect_evidence(RECOVERY)
     }
 
@@ -404,6 +417,15 @@ impl Chaos {
         world.catch(*world.ordinary().choose(&mut self.dice).expect("f+1 are honest"), bug);
         world.expect("a new catch is certified", RECOVERY, |world| world.is_certified(bug))?;
         Ok((began, world.chain().height()))
+    }
+
+    /// A host that is no member starts again with an empty disk, among the liars.
+    fn rejoin(&mut self) -> Verdict {
+        let host = *self.world.ordinary().choose(&mut self.dice).expect("f+1 are honest");
+        self.world.lose_disk(host, Loss::Empty, false);
+        self.world.start(host)?;
+        self.world
+            .expect("a wiped host is current", Time::from_secs(5), |world| world.is_ready(host))
     }
 
     fn timed_outbreak(&mut self) -> Verdict {

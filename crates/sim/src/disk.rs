@@ -1,9 +1,11 @@
 //! A file with a page cache in front of it, and the ways in which both go wrong.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
+use cordon_store::SideFile;
 use rand::{Rng, RngExt};
 
 /// Far smaller than a real sector, so that records of a few hundred bytes tear in many places.
@@ -43,6 +45,17 @@ struct State {
     /// The file's length after each sync.
     synced: Vec<usize>,
     ailment: Ailment,
+    side_files: BTreeMap<SideFile, Side>,
+    /// The file that a copy has replaced, until that is durable: its platter and its synced lengths.
+    replaced: Option<(Vec<u8>, Vec<usize>)>,
+    /// The snapshot before this one.
+    old_snapshot: Option<Side>,
+}
+
+#[derive(Clone)]
+struct Side {
+    bytes: Vec<u8>,
+    synced: bool,
 }
 
 impl State {
@@ -57,6 +70,17 @@ impl FakeDisk {
         self.0.lock().expect("a run has one thread")
     }
 
+    /// How large the store is, and the snapshot.
+    pub fn bytes(&self) -> usize {
+        let state = self.state();
+        state.cache.len() + state.side_files.get(&SideFile::Snapshot).map_or(0, |it| it.bytes.len())
+    }
+
+    /// Leaves the host with nothing to trust but the roster.
+    pub fn lose_anchors(&self) {
+        self.state().side_files.remove(&SideFile::Anchors);
+    }
+
     pub fn set_ailment(&self, ailment: Ailment) {
         self.state().ailment = ailment;
     }
@@ -69,6 +93,16 @@ impl FakeDisk {
     /// What was not synced is lost, kept, torn off, or kept in part and out of order.
     pub fn cut_power(&self, dice: &mut impl Rng) {
         let mut state = self.state();
+        if let Some(old) = state.replaced.take().filter(|_| dice.random()) {
+            (state.platter, state.synced) = old;
+            state.dirty.clear();
+        }
+        for side in state.side_files.values_mut().filter(|side| !side.synced) {
+            if dice.random() {
+                side.bytes.truncate(dice.random_range(0..=side.bytes.len()));
+            }
+            side.synced = true;
+        }
         for range in std::mem::take(&mut state.dirty) {
             match dice.random_range(0..4) {
                 0 => {}
@@ -98,6 +132,18 @@ impl FakeDisk {
         self.cut_power(dice);
         let state = &mut *self.state();
         let length = state.platter.len();
+        let snapshot =
+            state.side_files.remove(&SideFile::Snapshot).and_then(|mut now| match loss {
+                Loss::Empty => None,
+                _ if dice.random() => Some(now),
+                Loss::Old => state.old_snapshot.take(),
+                Loss::Corrupt => {
+                    let at = dice.random_range(0..=now.bytes.len());
+                    now.bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1);
+                    Some(now)
+                }
+            });
+        state.side_files.extend(snapshot.map(|snapshot| (SideFile::Snapshot, snapshot)));
         match loss {
             Loss::Corrupt => {
                 for _ in 0..dice.random_range(1..=3).min(length) {
@@ -146,6 +192,39 @@ impl cordon_store::Disk for FakeDisk {
         }
         dirty.into_iter().for_each(|range| state.persist(range));
         state.synced.push(state.platter.len());
+        state.replaced = None;
+        Ok(())
+    }
+
+    fn load(&self, file: SideFile, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
+        let state = self.state();
+        let side = state.side_files.get(&file).ok_or(io::ErrorKind::NotFound)?;
+        Ok(side.bytes.iter().copied().skip(offset as usize).take(bytes).collect())
+    }
+
+    /// The keys are on a sound disk, so a sick one fails between the anchors and the snapshot.
+    fn replace(&self, file: SideFile, parts: &[&[u8]], synced: bool) -> io::Result<()> {
+        let state = &mut *self.state();
+        if file == SideFile::Snapshot && state.ailment != Ailment::None {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let old = state.side_files.insert(file, Side { bytes: parts.concat(), synced });
+        if file == SideFile::Snapshot {
+            state.old_snapshot = old;
+        }
+        Ok(())
+    }
+
+    fn blank(&self) -> io::Result<Self> {
+        Ok(Self(State { ailment: self.state().ailment, ..State::default() }.into()))
+    }
+
+    fn adopt(&self, copy: Self) -> io::Result<()> {
+        let (state, copy) = (&mut *self.state(), std::mem::take(&mut *copy.state()));
+        let platter = std::mem::replace(&mut state.platter, copy.platter);
+        let synced = std::mem::replace(&mut state.synced, copy.synced);
+        state.replaced.get_or_insert((platter, synced));
+        (state.cache, state.dirty) = (copy.cache, copy.dirty);
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Who must have each signature's case, once the faults are over.
+//! Who must have each signature's case and the whole log, once the faults are over.
 
 use cordon_ledger::{HostId, Installed, Signature, Time};
 
@@ -20,6 +20,23 @@ impl World {
             });
             if verdict.is_ok() || self.now >= limit {
                 return verdict;
+            }
+            self.run_for(LOOK_EVERY)?;
+        }
+    }
+
+    /// If an honest archivist has the whole log, every one must have it `within` this long.
+    pub fn expect_history(&mut self, within: Time) -> Verdict {
+        let limit = self.now + within;
+        loop {
+            let honest = self.chain().archivists().iter().filter(|&&host| self.is_honest(host));
+            let (whole, lacking): (Vec<HostId>, Vec<_>) =
+                honest.partition(|&&h| self.has_whole_log(h));
+            let is_excused = |host: &HostId| self.judge.has_lost_a_disk(*host);
+            let kept = lacking.is_empty() || (whole.is_empty() && lacking.iter().all(is_excused));
+            if kept || self.now >= limit {
+                return Promise::Checkpoints
+                    .holds(kept, || format!("archivists {lacking:?} lack blocks"));
             }
             self.run_for(LOOK_EVERY)?;
         }

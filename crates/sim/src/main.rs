@@ -23,7 +23,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run many seeds, and list those that break a promise. RAYON_NUM_THREADS limits the cores.
     ///
-    /// Seeds from 1000000000 on have limits so small that every queue fills.
+    /// Seeds from 1000000000 on have limits so small that every queue fills. Those from 2000000000
+    /// on take a checkpoint every few blocks.
     Sweep {
         #[command(flatten)]
         committee: Committee,

@@ -3,7 +3,9 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use cordon_host::{committee, intake};
-use cordon_ledger::{BuildId, Charter, Digest, Epoch, HostId, HostRecord, Operator, Roster, Time};
+use cordon_ledger::{
+    BuildId, Charter, Digest, Epoch, HostId, HostRecord, Operator, Retention, Roster, Time,
+};
 
 use crate::seals::{KeyName, key};
 use crate::{ms, sandbox};
@@ -21,6 +23,7 @@ pub struct Plan {
     pub rotate_every: Time,
     pub replace_after: Time,
     pub limits: (intake::Limits, committee::Limits),
+    pub retention: Retention,
 }
 
 impl Plan {
@@ -37,6 +40,7 @@ impl Plan {
             rotate_every: Time::from_secs(86_400),
             replace_after: Time::from_secs(30),
             limits: Default::default(),
+            retention: Retention::default(),
         }
     }
 
@@ -53,6 +57,7 @@ impl Plan {
             round_trip: self.round_trip,
             rotate_every: self.rotate_every,
             replace_after: self.replace_after,
+            retention: self.retention,
             datacenters: (0..self.datacenters).map(|number| format!("dc{number}")).collect(),
             services: vec![sandbox::module(BuildId(0))],
         };

@@ -5,8 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use cordon_host::{
-    Action, Host, Input, Job, LoggedBlock, Message, Protocol, Record, Recovery, Reply, Setup,
-    committee,
+    Action, Host, Input, Job, LoggedBlock, Message, Protocol, Record, Reply, Setup, committee,
 };
 use cordon_ledger::{
     BugId, BuildId, Epoch, Height, HostId, PublicKey, SecretKey, Sequence, Time, decode, encode,
@@ -128,9 +127,9 @@ impl World {
             return Ok(());
         }
         let me = machine.host;
-        let mut recovery = Recovery::new(self.genesis.clone());
-        let store = Store::open(machine.disk.clone(), [7; 32], |record| recovery.add(record));
-        let store = store.map_err(|error| Promise::Progress.broken(error.to_string()))?;
+        let read = Store::recover(machine.disk.clone(), [7; 32], self.genesis.clone());
+        let (store, recovery) =
+            read.map_err(|error| Promise::Progress.broken(error.to_string()))?;
         let setup = Setup {
             me,
             identity: key(KeyName::Identity(me, machine.key_changes)),
@@ -312,7 +311,22 @@ impl World {
             Action::Save(record) => {
                 note!(self, "h{host} writes {}", trace::record(&record));
                 self.judge.on_save(host, &record);
+                if let Record::Block(logged) = &record {
+                    self.judge.on_copied(host, logged)?;
+                }
                 self.save(at, &record);
+            }
+            Action::Keep(keep) => {
+                note!(self, "h{host} {keep:?}");
+                self.judge.on_keep(host, &keep)?;
+                self.machines[at].process().store.keep(keep);
+                self.flush_lazily(at);
+            }
+            Action::Prune(prune) => {
+                note!(self, "h{host} {prune:?}");
+                self.check_archived(at, prune.through)?;
+                self.machines[at].process().store.prune(prune);
+                self.flush_lazily(at);
             }
             Action::Sync => {
                 self.machines[at].process().syncs += 1;
@@ -324,7 +338,8 @@ impl World {
             }
             Action::FindSigners { signature, height } => {
                 let block = self.machines[at].process().store.block(height);
-                return Ok(block.map(|block| Input::Signers { signature, signers: block.signers }));
+                let signers = block.map(|block| block.signers).unwrap_or_default();
+                return Ok(Some(Input::Signers { signature, signers }));
             }
             Action::Replay { job, module, input } => {
                 let (takes, bugs) = (up_to(REPLAY_TAKES, &mut self.dice), sandbox::replay(&input));
@@ -346,6 +361,27 @@ impl World {
             Action::Warm(_) | Action::Reached(..) => {}
         }
         Ok(None)
+    }
+
+    /// 2f+1 of the archivists that this host knows must have had the blocks that it prunes.
+    fn check_archived(&mut self, at: usize, through: Height) -> Verdict {
+        let archivists = self.machines[at].process().protocol.host().chain().archivists().to_vec();
+        let has_them = |&&host: &&HostId| {
+            let process = self.machines[self.home(host)].process.as_ref();
+            self.judge.lies(host)
+                || self.judge.has_lost_a_disk(host)
+                || process
+                    .is_none_or(|it| (1..=through.0).all(|h| it.store.block(Height(h)).is_some()))
+        };
+        Promise::Checkpoints.holds(
+            archivists.iter().filter(has_them).count() > 2 * self.plan.f(),
+            || {
+                format!(
+                    "h{} prunes #{through}, which too few archivists have",
+                    self.machines[at].host
+                )
+            },
+        )
     }
 
     fn send(&mut self, at: usize, to: &[HostId], message: Message) -> Verdict {
@@ -390,6 +426,10 @@ impl World {
 
     fn save(&mut self, at: usize, record: &Record) {
         self.machines[at].process().store.append(record);
+        self.flush_lazily(at);
+    }
+
+    fn flush_lazily(&mut self, at: usize) {
         let lazy = ms(self.dice.random_range(LAZY_WRITE_MS));
         self.flush_by(at, self.now + lazy);
     }

@@ -20,6 +20,8 @@ pub struct Totals {
     pub contested: u64,
     pub highest_round: u32,
     pub handovers: u64,
+    /// Hosts that started from a peer's checkpoint.
+    pub transfers: u64,
     pub virtual_s: f64,
     /// The slowest timed confirmation, and its seed.
     pub slowest: (Time, u64),
@@ -49,6 +51,7 @@ pub fn sweep(seats: u8, seeds: Range<u64>) -> Totals {
             contested: rounds().filter(|&round| round > 0).count() as u64,
             highest_round: rounds().max().unwrap_or(0),
             handovers: chaos.world.chain().committee().epoch().0,
+            transfers: chaos.world.transfers().into(),
             virtual_s: chaos.world.now().as_secs_f64(),
             slowest: (chaos.confirmed, seed),
             failures: verdict.err().map(|broken| (seats, seed, broken)).into_iter().collect(),
@@ -66,6 +69,7 @@ impl Totals {
         self.contested += other.contested;
         self.highest_round = self.highest_round.max(other.highest_round);
         self.handovers += other.handovers;
+        self.transfers += other.transfers;
         self.virtual_s += other.virtual_s;
         self.slowest = self.slowest.max(other.slowest);
         self.failures.extend(other.failures);
@@ -82,10 +86,11 @@ impl fmt::Display for Totals {
         write!(
             f,
             "{seeds} seeds, {} failed: {steps} steps in {:.0} virtual seconds, {faults} faults, \
-             {handovers} handovers, {blocks} blocks, {contested} of them after round 0 \
+             {handovers} handovers, {} state transfers, {blocks} blocks, {contested} of them after round 0 \
              (the latest in round {highest_round}); the slowest confirmation {} ms (seed {})",
             self.failures.len(),
             self.virtual_s,
+            self.transfers,
             self.slowest.0.as_millis(),
             self.slowest.1,
         )

@@ -21,7 +21,7 @@ pub(crate) fn entry(entry: &Entry) -> String {
         Entry::Signature(signature) => format!("bug {}", sandbox::number(*signature)),
         Entry::Accept(accept) => format!("accept h{} for epoch {}", accept.host, accept.epoch),
         Entry::Replace { host, .. } => format!("replace h{host}"),
-        Entry::Draw { .. } | Entry::Order(_) => entry.kind().to_owned(),
+        Entry::Draw { .. } | Entry::Checkpoint(_) | Entry::Order(_) => entry.kind().to_owned(),
     }
 }
 
@@ -81,6 +81,7 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Vouch(cordon_host::vouch::Message::Voucher(voucher)) => {
             format!("Voucher for epoch {} at {:?}", voucher.epoch, voucher.progress)
         }
+        Message::Transfer(other) => format!("{other:?}").chars().take(60).collect(),
         Message::Roll { .. } => "Roll".to_owned(),
         Message::Present { presence, .. } => format!("{presence:?}"),
         Message::Submit(submitted) => format!("Submit {}", entry(submitted)),
@@ -105,6 +106,7 @@ pub(crate) fn record(record: &Record) -> String {
             format!("#{height} case of bug {}", sandbox::number(case.signature))
         }
         Record::Certificate(it) => format!("certificate {}", confirmation(&it.confirmation)),
+        Record::Block(logged) => format!("block #{}", logged.height),
         Record::Catch(_) => "its catch".to_owned(),
         other => format!("{other:?}"),
     }

@@ -283,6 +283,26 @@ impl World {
         self.machine(host).process.as_ref()?.store.evidence(height, sandbox::signature(bug))
     }
 
+    pub fn disk_bytes(&self, host: HostId) -> usize {
+        self.machine(host).disk.bytes()
+    }
+
+    /// Whether the host is running, and would give an auditor every block that it has installed.
+    pub fn has_whole_log(&self, host: HostId) -> bool {
+        self.machine(host).process.as_ref().is_some_and(|process| {
+            let installed = &self.log()[..process.protocol.host().chain().height().0 as usize];
+            installed.iter().all(|Logged { installed, .. }| {
+                let kept = process.store.block(installed.height);
+                kept.is_some_and(|kept| kept.block.batch == installed.block.batch)
+            })
+        })
+    }
+
+    /// How often a correct host has skipped blocks by starting from a peer's checkpoint.
+    pub fn transfers(&self) -> u32 {
+        self.judge.transfers
+    }
+
     /// The epochs of the term keys that a break-in would find.
     pub fn term_keys(&self, host: HostId) -> Vec<cordon_ledger::Epoch> {
         self.machine(host).term_keys.iter().map(|(epoch, _)| *epoch).collect()
@@ -333,7 +353,7 @@ impl World {
         self.machines[home].disk.cut_power(&mut self.dice);
     }
 
-    /// With `mark_too`, the high-water mark beside the keys is lost as well.
+    /// With `mark_too`, the high-water mark and the anchors beside the keys are lost as well.
     pub fn lose_disk(&mut self, host: HostId, loss: Loss, mark_too: bool) {
         note!(self, "h{host} LOSES ITS DISK: {loss:?}, mark too: {mark_too}");
         let home = self.home(host);
@@ -341,6 +361,7 @@ impl World {
         self.machines[home].disk.lose(loss, &mut self.dice);
         if mark_too {
             self.machines[home].high_water = Height(0);
+            self.machines[home].disk.lose_anchors();
         }
         self.judge.on_disk_lost(host);
     }

@@ -1,8 +1,5 @@
 //! One record on the disk: a mark, a version, a length, a keyed hash, the record and an end mark.
 
-use cordon_host::Record;
-use cordon_ledger::{decode, encode};
-
 const MARK: [u8; 3] = [0xC0, 0xD0, 0x4E];
 /// Unlike any byte that a frame begins with, so that the next frame cannot complete a torn one.
 const END: u8 = 0xED;
@@ -12,9 +9,9 @@ const HEADER_BYTES: usize = MARK.len() + 1 + 4 + CHECK_BYTES;
 /// A damaged length must not make recovery allocate without bound.
 const RECORD_BYTES_MAX: usize = 16 << 20;
 
-pub(crate) enum Frame {
-    /// With the frame's length.
-    Sound(Box<Record>, usize),
+pub(crate) enum Frame<'a> {
+    /// The encoded record, and the frame's length.
+    Sound(&'a [u8], usize),
     /// It takes this many bytes to tell.
     Short(usize),
     Damaged,
@@ -22,6 +19,7 @@ pub(crate) enum Frame {
     Newer,
 }
 
+#[derive(Clone)]
 pub(crate) struct Key(pub [u8; 32]);
 
 impl Key {
@@ -36,15 +34,14 @@ impl Key {
     }
 
     /// Returns the frame's length.
-    pub fn write(&self, record: &Record, into: &mut Vec<u8>) -> usize {
-        let body = encode(record);
+    pub fn write(&self, body: &[u8], into: &mut Vec<u8>) -> usize {
         let length = (body.len() as u32).to_le_bytes();
-        let check = self.check(VERSION, &body);
-        into.extend([&MARK[..], &[VERSION], &length, &check, &body, &[END]].concat());
+        let check = self.check(VERSION, body);
+        into.extend([&MARK[..], &[VERSION], &length, &check, body, &[END]].concat());
         HEADER_BYTES + body.len() + 1
     }
 
-    pub fn read(&self, bytes: &[u8]) -> Frame {
+    pub fn read<'a>(&self, bytes: &'a [u8]) -> Frame<'a> {
         let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref check @ ..]) =
             bytes.first_chunk::<HEADER_BYTES>()
         else {
@@ -61,9 +58,6 @@ impl Key {
         if *end != END || self.check(version, body) != *check {
             return Frame::Damaged;
         }
-        match decode(body).filter(|_| version == VERSION) {
-            Some(record) => Frame::Sound(Box::new(record), whole),
-            None => Frame::Newer,
-        }
+        if version == VERSION { Frame::Sound(body, whole) } else { Frame::Newer }
     }
 }

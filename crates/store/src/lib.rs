@@ -1,34 +1,57 @@
-//! A host's one append-only file: its log, its votes, its evidence and its catches.
+//! A host's append-only file of its log, its votes, its evidence and its catches, and its snapshot.
 //!
 //! One file means one sync for a vote and all that it vouches for, and no order to get wrong
-//! between files. Nothing is ever overwritten or cut off, not even damage: reading skips over it.
+//! between files. Nothing in it is ever overwritten, not even damage: reading skips over it. Once a
+//! checkpoint has made enough of it obsolete, a copy of the rest takes its place.
 //! The daemon and the simulator use this same code, each with its own [`Disk`].
 
 mod frame;
+mod index;
+mod memory;
+mod prune;
+mod serve;
+mod snapshot;
 
 use std::io;
 use std::sync::Arc;
 
-use cordon_host::{Cases, LoggedBlock, Message, Query, Record, gossip};
-use cordon_ledger::{Case, Height, Signature};
+use cordon_host::{Keep, LoggedBlock, Prune, Record, Recovery};
+use cordon_ledger::{Anchor, Case, Chain, Height, LogIndex, Signature, encode};
 
 use frame::{Frame, Key};
+use index::{Index, Place};
+pub use memory::MemoryDisk;
+use prune::{Pruned, Pruning};
+use snapshot::Held;
+pub use snapshot::first_anchors;
 
-/// A page of blocks for a peer: 46 certificates of 21 seals.
-const PAGE_BYTES: usize = 64_000;
-const READ_AHEAD: usize = 256 << 10;
+/// The files that are replaced whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SideFile {
+    Snapshot,
+    /// It lies beside the host's keys, and so outlasts the loss of its data.
+    Anchors,
+}
 
-pub trait Disk {
+pub trait Disk: Sized {
     fn size(&self) -> io::Result<u64>;
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-}
 
-#[derive(Clone, Copy)]
-struct Place {
-    offset: u64,
-    bytes: u32,
+    /// Up to `bytes` of a side file, from `offset`.
+    fn load(&self, file: SideFile, offset: u64, bytes: usize) -> io::Result<Vec<u8>>;
+    /// With `sync`, a power cut leaves either the old contents or all of `parts`.
+    fn replace(&self, file: SideFile, parts: &[&[u8]], sync: bool) -> io::Result<()>;
+
+    /// An empty file that can take this one's place.
+    fn blank(&self) -> io::Result<Self>;
+    /// Puts `copy` in this file's place. The change is durable by the end of the next sync.
+    fn adopt(&self, copy: Self) -> io::Result<()>;
+    /// Frees the space of a copy that could not be finished.
+    fn discard(&self, copy: Self) {
+        drop(copy);
+    }
 }
 
 pub struct Store<D> {
@@ -38,94 +61,153 @@ pub struct Store<D> {
     /// Kept until a flush succeeds. After a failed sync the kernel may have dropped the pages and
     /// marked them clean, so the only safe retry is to write them again.
     unflushed: Vec<u8>,
-    /// By height from 1.
-    blocks: Vec<Place>,
-    cases: Cases<Place>,
+    index: Index,
+    held: Option<Held>,
+    /// The snapshot's anchor or, if there is no snapshot, the one that the host trusts.
+    anchor: Option<Anchor>,
+    /// The latest checkpoint, until it has been written. It replaces any that was waiting.
+    unkept: Option<Arc<Keep>>,
+    /// Whether the log rests on a transferred checkpoint that is not on the disk yet.
+    owes_snapshot: bool,
+    /// The next flush tries it once, and only if the snapshot on the disk is as late as its state.
+    unpruned: Option<Box<Prune>>,
 }
 
 /// A write that needs no access to the store, so that nobody waits while the disk does.
 pub struct Flush<D> {
     disk: Arc<D>,
+    key: Key,
     offset: u64,
     bytes: Vec<u8>,
+    keep: Option<Arc<Keep>>,
+    owes_snapshot: bool,
+    old_anchor: Option<Anchor>,
+    /// The height of the snapshot that is on the disk.
+    covered: Height,
+    pruning: Option<Pruning>,
 }
 
 /// Proof that a flush reached the disk.
-pub struct Flushed(u64);
+pub struct Flushed<D> {
+    end: u64,
+    keep: Option<Arc<Keep>>,
+    held: Option<Held>,
+    pruned: Option<Pruned<D>>,
+}
 
 impl<D: Disk> Flush<D> {
-    pub fn run(self, sync: bool) -> io::Result<Flushed> {
+    pub fn run(self, sync: bool) -> io::Result<Flushed<D>> {
         self.disk.write_at(self.offset, &self.bytes)?;
         if sync {
             self.disk.sync()?;
         }
-        Ok(Flushed(self.offset + self.bytes.len() as u64))
+        let end = self.offset + self.bytes.len() as u64;
+        let written = self.keep.as_deref().map(|keep| {
+            snapshot::write(
+                &*self.disk,
+                &keep.state.snapshot(keep.excerpt.clone()),
+                self.old_anchor,
+            )
+        });
+        // Otherwise a snapshot only saves time and space, and the next checkpoint brings another.
+        let held =
+            if self.owes_snapshot { written.transpose()? } else { written.and_then(Result::ok) };
+        let covered = held.as_ref().map_or(self.covered, |held| held.manifest.height());
+        let pruning = self.pruning.filter(|pruning| pruning.state.height() <= covered);
+        let pruned = pruning.and_then(|pruning| pruning.run(&*self.disk, &self.key, end).ok());
+        Ok(Flushed { end, keep: self.keep, held, pruned })
     }
 }
 
 impl<D: Disk> Store<D> {
-    /// Reads every sound record, oldest first.
+    /// Opens the store, and reads from it the host that it describes. `genesis` has no blocks.
+    ///
+    /// `key` must be secret, or a captured input could pass itself off as a record.
+    pub fn recover(disk: Arc<D>, key: [u8; 32], genesis: Chain) -> io::Result<(Self, Recovery)> {
+        let (mut store, records) = Self::open(disk, key)?;
+        let mut recovery = Recovery::new(genesis);
+        let anchors = snapshot::read_anchors(&*store.disk);
+        // Without its snapshot, the newer one may be of a checkpoint that no peer can give it yet.
+        store.anchor = anchors.last().copied();
+        store.anchor.into_iter().for_each(|anchor| recovery.trust(anchor));
+        if let Some((held, snapshot)) = snapshot::read(&*store.disk)
+            && let Some(anchor) = snapshot.manifest.anchor().filter(|it| anchors.contains(it))
+            && recovery.resume(&snapshot, anchor, store.index.last_missing(anchor.height))
+        {
+            (store.held, store.anchor) = (Some(held), Some(anchor));
+        }
+        store.replay(records, recovery.chain().height(), |record| recovery.add(record))?;
+        Ok((store, recovery))
+    }
+
+    /// Finds every sound record. [`Store::replay`] reads them.
+    pub fn open(disk: Arc<D>, key: [u8; 32]) -> io::Result<(Self, Records)> {
+        let (size, key) = (disk.size()?, Key(key));
+        let (mut index, mut records) = (Index::default(), Vec::new());
+        index::scan(&*disk, &key, size, |body, place, damaged| {
+            let block = Record::block_heading(body).map(|(height, ..)| height);
+            records.push(Found { place, block, damaged });
+            index.add(body, place)
+        })?;
+        let (unflushed, held, anchor, unkept, owes_snapshot, unpruned) = Default::default();
+        let store = Self {
+            disk,
+            key,
+            written: size,
+            unflushed,
+            index,
+            held,
+            anchor,
+            unkept,
+            owes_snapshot,
+            unpruned,
+        };
+        Ok((store, Records(records)))
+    }
+
+    /// Gives `each` the records, oldest first, leaving out the blocks up to the height `known`.
     ///
     /// Damage with sound records after it is reported as [`Record::Lost`]. Damage at the end is
     /// not: that is what a power cut leaves of a write that nobody was told had succeeded.
-    /// `key` must be secret, or a captured input could pass itself off as a record.
-    ///
-    /// `each` returns whether the record extended the host's log. The store serves exactly those
-    /// blocks, so it agrees with the host in whatever order the records lie on the disk.
-    pub fn open(
-        disk: Arc<D>,
-        key: [u8; 32],
-        mut each: impl FnMut(Record) -> bool,
-    ) -> io::Result<Self> {
-        let size = disk.size()?;
-        let mut store = Self {
-            disk,
-            key: Key(key),
-            written: size,
-            unflushed: Vec::new(),
-            blocks: Vec::new(),
-            cases: Cases::default(),
-        };
-        let (mut window, mut start, mut at) = (Vec::new(), 0, 0);
-        let mut damaged = false;
-        while start + (at as u64) < size {
-            let offset = start + at as u64;
-            match store.key.read(&window[at..]) {
-                Frame::Short(need) if offset + need as u64 <= size => {
-                    window.resize(need.max(READ_AHEAD).min((size - offset) as usize), 0);
-                    store.disk.read_at(offset, &mut window)?;
-                    (start, at) = (offset, 0);
-                }
-                Frame::Short(_) if at == window.len() => break,
-                Frame::Short(_) | Frame::Damaged => (at, damaged) = (at + 1, true),
-                Frame::Newer => {
-                    let advice = "a newer version of cordon wrote this data; upgrade this host";
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, advice));
-                }
-                Frame::Sound(record, bytes) => {
-                    if std::mem::take(&mut damaged) {
-                        each(Record::Lost(true));
-                    }
-                    let place = Place { offset, bytes: bytes as u32 };
-                    store.cases.add(&record, place);
-                    if each(*record) {
-                        store.blocks.push(place);
-                    }
-                    at += bytes;
-                }
+    pub fn replay(
+        &self,
+        Records(records): Records,
+        known: Height,
+        mut each: impl FnMut(Record),
+    ) -> io::Result<()> {
+        for Found { place, block, damaged } in records {
+            if damaged {
+                each(Record::Lost(true));
+            }
+            if block.is_none_or(|height| height > known) {
+                each(self.read(place)?);
             }
         }
-        Ok(store)
+        Ok(())
     }
 
-    /// A block must be the next one of the log.
     pub fn append(&mut self, record: &Record) {
-        let offset = self.written + self.unflushed.len() as u64;
-        let place = Place { offset, bytes: self.key.write(record, &mut self.unflushed) as u32 };
-        self.cases.add(record, place);
-        if matches!(record, Record::Block(_)) {
-            self.blocks.push(place);
+        // An archivist that fills a gap copies the blocks before it too.
+        if let (Record::Block(logged), Some(held)) = (record, &self.held)
+            && logged.height <= held.manifest.height()
+            && self.index.blocks.contains_key(&logged.height)
+        {
+            return;
         }
+        let (offset, body) = (self.written + self.unflushed.len() as u64, encode(record));
+        let place = Place { offset, bytes: self.key.write(&body, &mut self.unflushed) as u32 };
+        self.index.add(&body, place).expect("a record decodes as it was encoded");
+    }
+
+    /// The next flush writes it.
+    pub fn keep(&mut self, keep: Box<Keep>) {
+        self.owes_snapshot |= keep.skipped;
+        self.unkept = Some(keep.into());
+    }
+
+    /// The next flush does it, if enough of the store would go.
+    pub fn prune(&mut self, prune: Box<Prune>) {
+        self.unpruned = Some(prune);
     }
 
     pub fn unflushed_bytes(&self) -> usize {
@@ -133,56 +215,88 @@ impl<D: Disk> Store<D> {
     }
 
     /// Run one at a time, and hand each result to [`Store::on_flushed`].
-    pub fn flush(&self) -> Flush<D> {
-        Flush { disk: self.disk.clone(), offset: self.written, bytes: self.unflushed.clone() }
+    pub fn flush(&mut self) -> Flush<D> {
+        let size = self.written + self.unflushed.len() as u64;
+        let pruning =
+            self.unpruned.take().and_then(|prune| Pruning::plan(*prune, &self.index, size));
+        Flush {
+            disk: self.disk.clone(),
+            key: self.key.clone(),
+            offset: self.written,
+            bytes: self.unflushed.clone(),
+            keep: self.unkept.clone(),
+            owes_snapshot: self.owes_snapshot,
+            old_anchor: self.anchor,
+            covered: self.held.as_ref().map_or(Height(0), |held| held.manifest.height()),
+            pruning,
+        }
     }
 
-    pub fn on_flushed(&mut self, Flushed(end): Flushed) {
+    pub fn on_flushed(&mut self, Flushed { end, keep, held, pruned }: Flushed<D>) {
         self.unflushed = self.unflushed.split_off((end - self.written) as usize);
         self.written = end;
+        if keep.zip(self.unkept.as_ref()).is_some_and(|(done, due)| Arc::ptr_eq(&done, due)) {
+            (self.unkept, self.owes_snapshot) = (None, false);
+        }
+        if let Some(held) = held {
+            (self.anchor, self.held) = (held.manifest.anchor(), Some(held));
+        }
+        if let Some(Pruned { disk, index, size }) = pruned
+            && self.disk.adopt(disk).is_ok()
+        {
+            (self.index, self.written) = (index, size);
+            let mut at = 0;
+            while let Frame::Sound(body, bytes) = self.key.read(&self.unflushed[at..]) {
+                let place = Place { offset: size + at as u64, bytes: bytes as u32 };
+                self.index.add(body, place).expect("a record decodes as it was encoded");
+                at += bytes;
+            }
+        }
     }
 
-    /// `None` also if the record has rotted since it was written. Peers have other copies.
-    fn read(&self, Place { offset, bytes }: Place) -> Option<Record> {
+    /// Fails also if the record has rotted since it was written. Peers have other copies.
+    fn read(&self, Place { offset, bytes }: Place) -> io::Result<Record> {
         let mut frame = vec![0; bytes as usize];
         match offset.checked_sub(self.written) {
             Some(at) => frame.copy_from_slice(&self.unflushed[at as usize..][..bytes as usize]),
-            None => self.disk.read_at(offset, &mut frame).ok()?,
+            None => self.disk.read_at(offset, &mut frame)?,
         }
-        if let Frame::Sound(record, _) = self.key.read(&frame) { Some(*record) } else { None }
+        match self.key.read(&frame) {
+            Frame::Sound(body, _) => index::decode(body),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
     }
 
     pub fn block(&self, height: Height) -> Option<LoggedBlock> {
-        let place = self.blocks.get((height.0 as usize).checked_sub(1)?)?;
-        if let Record::Block(logged) = self.read(*place)? { Some(logged) } else { None }
+        let record = self.read(self.index.blocks.get(&height)?.place).ok()?;
+        if let Record::Block(logged) = record { Some(logged) } else { None }
+    }
+
+    /// The block that holds this entry.
+    pub fn block_of(&self, index: LogIndex) -> Option<LoggedBlock> {
+        let logged = self.block(self.index.last_where(|slot| slot.previous < index)?)?;
+        let entries = logged.block.batch.entries().len() as u64;
+        (index.0 <= logged.previous.0.0 + entries).then_some(logged)
+    }
+
+    /// The first entry from which the store has every block up to `height`.
+    pub fn first_entry(&self, height: Height) -> Option<LogIndex> {
+        let first = self.index.last_missing(height).next();
+        Some(self.index.blocks.get(&first)?.previous.next())
     }
 
     /// The case with which the block at `height` certified `signature`.
     pub fn evidence(&self, height: Height, signature: Signature) -> Option<Case> {
-        Some(self.read(*self.cases.get(height, signature)?)?.case()?.1.clone())
+        Some(self.read(*self.index.cases.get(height, signature)?).ok()?.case()?.1.clone())
     }
+}
 
-    /// The answer to a peer's query. The agent answers those about modules and monitoring.
-    pub fn serve(&self, query: Query) -> Option<Message> {
-        match query {
-            Query::Blocks { first, last } => {
-                let (mut blocks, mut bytes) = (Vec::new(), 0);
-                for height in first.0.max(1)..=last.0 {
-                    let Some(logged) = self.block(Height(height)).filter(|_| bytes < PAGE_BYTES)
-                    else {
-                        break;
-                    };
-                    bytes += self.blocks[height as usize - 1].bytes as usize;
-                    blocks.push(logged.block);
-                }
-                let more = first.0.max(1) + (blocks.len() as u64) <= last.0;
-                let page = gossip::Message::Blocks { first: first.max(Height(1)), blocks, more };
-                (bytes > 0).then_some(Message::Gossip(page))
-            }
-            Query::Evidence(height, signature) => {
-                self.evidence(height, signature).map(Message::Evidence)
-            }
-            Query::Module { .. } | Query::Timeline(_) | Query::Activity | Query::Times(_) => None,
-        }
-    }
+/// The records that a store held when it was opened.
+pub struct Records(Vec<Found>);
+
+struct Found {
+    place: Place,
+    block: Option<Height>,
+    /// Whether damage lies just before it.
+    damaged: bool,
 }

@@ -1,47 +1,15 @@
 //! A store that is torn, changed or refused at every byte.
 
-use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use cordon_host::committee::{Note, Proof};
-use cordon_host::{Catch, LoggedBlock, Message, Query, Record};
+use cordon_host::{Catch, LoggedBlock, Message, Query, Record, gossip};
 use cordon_ledger::{
     Batch, Block, BuildId, Case, Digest, Entry, Epoch, Height, LogIndex, Quorum, Round, Signature,
 };
-use cordon_store::{Disk, Store};
+use cordon_store::{MemoryDisk, Store};
 
 const KEY: [u8; 32] = [1; 32];
-
-#[derive(Default)]
-struct Memory {
-    bytes: Mutex<Vec<u8>>,
-    /// The next sync fails, and drops all from this offset on.
-    fail_from: Mutex<Option<usize>>,
-}
-
-impl Disk for Memory {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.bytes.lock().unwrap().len() as u64)
-    }
-
-    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        into.copy_from_slice(&self.bytes.lock().unwrap()[offset as usize..][..into.len()]);
-        Ok(())
-    }
-
-    fn write_at(&self, offset: u64, new: &[u8]) -> io::Result<()> {
-        let mut bytes = self.bytes.lock().unwrap();
-        bytes.resize(offset as usize, 0);
-        bytes.extend(new);
-        Ok(())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        let Some(from) = self.fail_from.lock().unwrap().take() else { return Ok(()) };
-        self.bytes.lock().unwrap()[from..].fill(0);
-        Err(io::Error::other("the sync failed"))
-    }
-}
 
 fn block(height: u64) -> Record {
     let entry = Entry::Signature(Signature { build: BuildId(0), bug: [height as u8; 16] });
@@ -57,6 +25,7 @@ fn block(height: u64) -> Record {
         signers: Vec::new(),
         logged_at_us: 0,
         enforced_before_us: Vec::new(),
+        seats: None,
     })
 }
 
@@ -68,24 +37,20 @@ fn records() -> Vec<Record> {
     vec![block(1), catch(vec![0xC0; 40]), block(2), Record::Lost(false), block(3)]
 }
 
-fn open(bytes: &[u8], key: [u8; 32]) -> (Store<Memory>, Arc<Memory>, Vec<Record>) {
-    let disk = Arc::new(Memory { bytes: Mutex::new(bytes.to_vec()), ..Memory::default() });
-    let (mut read, mut next) = (Vec::new(), Height(1));
-    let each = |record| {
-        let extends = matches!(&record, Record::Block(logged) if logged.height == next);
-        next.0 += u64::from(extends);
-        read.push(record);
-        extends
-    };
-    (Store::open(disk.clone(), key, each).unwrap(), disk, read)
+fn open(bytes: &[u8], key: [u8; 32]) -> (Store<MemoryDisk>, Arc<MemoryDisk>, Vec<Record>) {
+    let (disk, mut read) = (Arc::new(MemoryDisk::holding(bytes.to_vec())), Vec::new());
+    let (store, records) = Store::open(disk.clone(), key).unwrap();
+    store.replay(records, Height(0), |record| read.push(record)).unwrap();
+    (store, disk, read)
 }
 
 /// `bytes`, after a store has been opened on them and `records` saved in it.
 fn extended(bytes: &[u8], key: [u8; 32], records: &[Record]) -> Vec<u8> {
     let (mut store, disk, _) = open(bytes, key);
     records.iter().for_each(|record| store.append(record));
-    store.on_flushed(store.flush().run(true).unwrap());
-    disk.bytes.lock().unwrap().clone()
+    let flushed = store.flush().run(true).unwrap();
+    store.on_flushed(flushed);
+    disk.store().clone()
 }
 
 /// How many of the records end at or before `offset`.
@@ -126,10 +91,11 @@ fn what_a_failed_sync_dropped_is_written_again() {
     for from in 0..extended(&[], KEY, &records()).len() {
         let (mut store, disk, _) = open(&[], KEY);
         records().iter().for_each(|record| store.append(record));
-        *disk.fail_from.lock().unwrap() = Some(from);
+        disk.fail_next_sync(from);
         assert!(store.flush().run(true).is_err());
-        store.on_flushed(store.flush().run(true).unwrap());
-        assert_eq!(open(&disk.bytes.lock().unwrap(), KEY).2, records());
+        let flushed = store.flush().run(true).unwrap();
+        store.on_flushed(flushed);
+        assert_eq!(open(&disk.store(), KEY).2, records());
     }
 }
 
@@ -184,7 +150,11 @@ fn only_the_case_for_the_certifying_block_is_served_whatever_becomes_of_the_log(
 #[test]
 fn blocks_after_a_gap_are_not_served_until_the_gap_is_filled() {
     let file = extended(&[], KEY, &[block(1), block(3)]);
-    let served = |file| (0..5).filter(|&n| open(file, KEY).0.block(Height(n)).is_some()).count();
+    let all = Query::Blocks { first: Height(1), last: Height(3) };
+    let served = |file| match open(file, KEY).0.serve(all.clone()) {
+        Some(Message::Gossip(gossip::Message::Blocks { blocks, .. })) => blocks.len(),
+        _ => 0,
+    };
     let filled = extended(&file, KEY, &[block(2), block(3)]);
     assert_eq!((served(&file), served(&filled)), (1, 3));
 }

@@ -201,8 +201,7 @@ impl Agreement {
         {
             return;
         }
-        let (round, phase, head) =
-            (polka.round, Phase::Prevote, polka.batch.after(cx.chain.last()).1);
+        let (round, phase, head) = (polka.round, Phase::Prevote, cx.chain.head(&polka.batch));
         if !cx.chain.verify_quorum(&polka.prevotes, &cx.chain.vote(round, phase, Some(head))) {
             return self.forgers.push(seat);
         }

@@ -22,6 +22,7 @@ fn chain(datacenters: u8, each: u32) -> Chain {
         round_trip: Time::ZERO,
         rotate_every: Time::from_secs(60),
         replace_after: Time::from_secs(60),
+        retention: Default::default(),
         datacenters: (0..datacenters).map(|dc| dc.to_string()).collect(),
         services: Vec::new(),
     };

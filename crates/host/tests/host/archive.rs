@@ -7,7 +7,7 @@ use super::*;
 /// A custodian that restarts with these records after a log of these batches.
 fn custodian(batches: &[Vec<Entry>], records: Vec<Record>) -> Host {
     let (mut chain, mut later, mut disk) = (genesis(), genesis(), Recovery::new(genesis()));
-    records.into_iter().for_each(|record| _ = disk.add(record));
+    records.into_iter().for_each(|record| disk.add(record));
     for batch in batches {
         let block = certify(&mut later, batch);
         let installed = chain.install(chain.certify(&[block]).unwrap().remove(0));

@@ -62,7 +62,7 @@ fn a_traitor_gets_one_try_at_proving_a_motion() {
     let (mut host, now) = seated(genesis_with(meter.clone()), me);
     let (chain, entry) = (genesis(), Entry::Draw { epoch: Epoch(0), draw: 0 });
     let (batch, round, phase) = (Batch::select([&entry]).unwrap(), Round(0), Phase::Prevote);
-    let vote = chain.vote(round, phase, Some(batch.after(chain.last()).1));
+    let vote = chain.vote(round, phase, Some(chain.head(&batch)));
     let seal = term_key(Epoch(0), traitor).seal(chain.fleet().id(), &vote);
     let votes = vec![committee::Vote { round, phase, batch: Some(0), seal }];
     let ballot = committee::Ballot { height: Height(1), batches: vec![batch], votes };

@@ -8,6 +8,7 @@ mod paging;
 mod rank;
 mod recall;
 mod roll;
+mod transfer;
 mod vouchers;
 
 use std::sync::Arc;
@@ -41,6 +42,7 @@ fn genesis_of(hosts: u32, datacenters: u32, verifier: Arc<dyn Verifier>) -> Chai
         round_trip: if datacenters > 1 { Time::from_millis(80) } else { Time::ZERO },
         rotate_every: Time::from_secs(3600),
         replace_after: Time::from_secs(3600),
+        retention: Default::default(),
         datacenters: (0..datacenters).map(|number| format!("dc{number}")).collect(),
         services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
     };
@@ -55,7 +57,7 @@ fn genesis_of(hosts: u32, datacenters: u32, verifier: Arc<dyn Verifier>) -> Chai
 
 fn certify(chain: &mut Chain, entries: &[Entry]) -> Block {
     let (batch, committee) = (Batch::select(entries).unwrap(), chain.committee().clone());
-    let vote = chain.vote(Round(0), Phase::Precommit, Some(batch.after(chain.last()).1));
+    let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
     let seal = |host| term_key(committee.epoch(), host).seal(chain.fleet().id(), &vote);
     let certificate = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
     let block = Block { batch, round: Round(0), certificate };

@@ -8,7 +8,7 @@ use super::*;
 /// The steps of the votes that it seals again, in order.
 fn sealed_after_restart(notes: Vec<Note>) -> Vec<(Round, Phase)> {
     let mut disk = Recovery::new(genesis());
-    notes.into_iter().for_each(|note| _ = disk.add(Record::Note(Height(1), note)));
+    notes.into_iter().for_each(|note| disk.add(Record::Note(Height(1), note)));
     let mut now = Time::ZERO;
     let mut host = Host::new(now, setup(members::<1>()[0], Epoch(0)), disk).unwrap();
     step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });

@@ -50,7 +50,7 @@ fn no_seal_stands_for_another_seat() {
 #[test]
 fn seals_for_another_epoch_height_round_phase_or_batch_are_refused() {
     let chain = chain(4, 1, 20, 0);
-    let head = |bugs| Some(batch(bugs).after(chain.last()).1);
+    let head = |bugs| Some(chain.head(&batch(bugs)));
     for (epoch, height, round, phase, head) in [
         (1, 1, 0, Phase::Precommit, head(&[1])),
         (0, 2, 0, Phase::Precommit, head(&[1])),
@@ -96,7 +96,7 @@ fn the_old_committee_certifies_the_handover_and_nothing_after_it() {
     blocks.push(append(&mut chain, &accepted));
     let next = batch(&[1]);
     for epoch in [Epoch(0), Epoch(1)] {
-        let (round, head) = (Round(0), Some(next.after(chain.last()).1));
+        let (round, head) = (Round(0), Some(chain.head(&next)));
         let vote =
             Statement::Vote { epoch, height: Height(3), round, phase: Phase::Precommit, head };
         let usurped = Block { batch: next.clone(), round, certificate: quorum(&old, &vote) };

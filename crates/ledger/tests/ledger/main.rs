@@ -25,6 +25,7 @@ fn chain(seats: u8, datacenters: u32, hosts: u32, seed: u64) -> Chain {
         round_trip: Duration::from_millis(80),
         rotate_every: Duration::from_secs(60),
         replace_after: Duration::from_secs(30),
+        retention: Default::default(),
         datacenters: (0..datacenters).map(|number| number.to_string()).collect(),
         services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
     };
@@ -48,7 +49,7 @@ fn quorum(chain: &Chain, statement: &Statement) -> Quorum {
 }
 
 fn certified(chain: &Chain, batch: Batch) -> Block {
-    let vote = chain.vote(Round(0), Phase::Precommit, Some(batch.after(chain.last()).1));
+    let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
     Block { batch, round: Round(0), certificate: quorum(chain, &vote) }
 }
 

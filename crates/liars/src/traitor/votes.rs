@@ -154,7 +154,7 @@ fn equivocate(tally: &Tally, round: Round, correct: &[HostId], own: Option<Batch
 /// A ballot of one vote, if this host has a seat and its key.
 pub(super) fn seal(scene: &Scene, (round, phase): Step, batch: Option<Batch>) -> Option<Ballot> {
     let chain = scene.chain();
-    let head = batch.as_ref().map(|batch| batch.after(chain.last()).1);
+    let head = batch.as_ref().map(|batch| chain.head(batch));
     let seal = scene.voting_key()?.seal(chain.fleet().id(), &chain.vote(round, phase, head));
     let votes = vec![Vote { round, phase, batch: head.map(|_| 0), seal }];
     Some(Ballot { height: chain.height().next(), batches: batch.into_iter().collect(), votes })

@@ -194,8 +194,15 @@ impl World {
         (entry, Proof::Motion(quorum))
     }
 
-    /// A liar speaks for a nominee, or for the operator.
+    /// A liar speaks for a nominee or for the operator, or gives a false checkpoint.
     fn forge_submission(&mut self, liar: HostId) -> Entry {
+        if let Some(mut checkpoint) = self.chain().due_checkpoint() {
+            match self.dice.random() {
+                true => checkpoint.state = Digest::default(),
+                false => checkpoint.pruned_through = checkpoint.height,
+            }
+            return Entry::Checkpoint(checkpoint);
+        }
         if let Some(nominee) = self.judge.chain.nominees().choose(&mut self.dice).copied() {
             return Entry::Accept(Box::new(self.accept(liar, nominee.host)));
         }

@@ -31,9 +31,12 @@ impl World {
 
     fn seal_vote(&mut self, host: HostId, height: Height, (round, phase, batch): &Step) -> Seal {
         let logged = self.judge.log.get(height.0 as usize - 1);
-        let last = logged.map_or(self.chain().last(), |logged| logged.installed.previous);
-        let (epoch, head) =
-            (self.judge.committee(height).epoch(), batch.as_ref().map(|batch| batch.after(last).1));
+        let head = batch.as_ref().map(|batch| match logged.map(|logged| &logged.installed) {
+            None => self.chain().head(batch),
+            Some(it) if it.block.batch == *batch => it.seats().head(batch.after(it.previous).1),
+            Some(it) => batch.after(it.previous).1,
+        });
+        let epoch = self.judge.committee(height).epoch();
         let vote = Statement::Vote { epoch, height, round: *round, phase: *phase, head };
         let fleet = self.chain().fleet().id();
         let name = (host, vote.digest(fleet));
@@ -172,7 +175,7 @@ impl World {
         let (chain, round) = (self.chain(), Round(0));
         let (epoch, height) = (last.committee.epoch(), chain.height().next());
         let batch = fake_batch();
-        let head = Some(batch.after(chain.last()).1);
+        let head = Some(chain.head(&batch));
         let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
         let seal = |host| self.term_key(host, last.height).seal(chain.fleet().id(), &vote);
         let seals = last.committee.seats().zip(last.committee.hosts().map(seal));

@@ -23,6 +23,7 @@ impl Judge {
     pub fn on_install(&mut self, now: Time, host: HostId, new: &Installed) -> Verdict {
         let (height, batch) = (new.height, &new.block.batch);
         let watched = self.watched(host);
+        watched.checked.insert(height);
         let before = std::mem::replace(&mut watched.height, height);
         Promise::OneLog.holds(watched.lies || height == before.next(), || {
             format!("h{host} installed #{height} after #{before}")
@@ -54,7 +55,7 @@ impl Judge {
         if known.is_none() { self.extend(now, new) } else { Ok(()) }
     }
 
-    fn check_certificate(&self, host: HostId, new: &Installed) -> Verdict {
+    pub(super) fn check_certificate(&self, host: HostId, new: &Installed) -> Verdict {
         let (height, block) = (new.height, &new.block);
         let step = (block.round, Phase::Precommit, Some(block.batch.clone()));
         let sealed = self.tallies[height.0 as usize - 1].seals.get(&step);
@@ -79,6 +80,7 @@ impl Judge {
                     let own = key(KeyName::Term(accept.host, accept.epoch)).public();
                     self.lies(accept.host) || accept.key == own
                 }
+                Entry::Checkpoint(checkpoint) => self.chain.due_checkpoint() == Some(*checkpoint),
                 Entry::Replace { .. } | Entry::Draw { .. } => self.was_moved(entry),
             };
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;

@@ -3,6 +3,7 @@
 //! The judge counts its own quorums and keeps its own record of who sealed what. It asks the code
 //! under test only what an entry does to the roster and the committee, and checks that too.
 
+mod checkpoints;
 mod confirmations;
 mod log;
 mod votes;
@@ -37,6 +38,9 @@ pub enum Promise {
     Consistent,
     /// A host that is ready has all that was saved before it started.
     CaughtUp,
+    /// A checkpoint is of the state that the log builds. A host that starts from one has checked
+    /// the certificate of each signature that it enforces, and archivists keep the whole log.
+    Checkpoints,
     /// Seats go to distinct, eligible hosts, and a replacement changes only the failed ones.
     /// At most 4f+2 hosts sit under one draw, and failed seats lead to one draw in a term at most.
     Seats,
@@ -99,6 +103,8 @@ struct Watched {
     forgot_through: Height,
     has_lost_a_disk: bool,
     replayed: BTreeSet<Signature>,
+    /// The blocks whose certificates it has checked and saved, since it last lost its disk or before.
+    checked: BTreeSet<Height>,
     voter: Voter,
 }
 
@@ -112,6 +118,7 @@ pub(crate) struct Judge {
     /// The bugs whose detectors were told that their catch was safe.
     pub owed: BTreeSet<(HostId, u32)>,
     pub orders: Vec<SignedOrder>,
+    pub transfers: u32,
     /// By height, from 1.
     pub tallies: Vec<Tally>,
     hosts: Vec<Watched>,
@@ -140,6 +147,7 @@ impl Judge {
             saved_certificate: Sequence::default(),
             owed: BTreeSet::new(),
             orders: Vec::new(),
+            transfers: 0,
             tallies: vec![Tally::default()],
             hosts: Vec::new(),
             saved: Height(0),

@@ -1,6 +1,7 @@
 //! The hard cases, by hand, and then at random. The judge checks every step of each.
 
 mod capture;
+mod checkpoints;
 mod confirmations;
 mod deadlines;
 mod disks;

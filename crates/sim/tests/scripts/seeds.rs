@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cordon_sim::chaos::{Chaos, FIRST_CROWDED_SEED};
+use cordon_sim::chaos::{Chaos, FIRST_CHECKPOINT_SEED, FIRST_CROWDED_SEED};
 use cordon_sim::sweep::sweep;
 
 /// The first seeds, as many as suit the machine: 6,400 + 1,280 + 64 on 32 cores.
@@ -19,6 +19,15 @@ fn no_seed_breaks_a_promise_where_every_queue_fills() {
     for (seats, seeds) in [(4, 800), (7, 160), (31, 8)] {
         let totals = sweep(seats, FIRST_CROWDED_SEED..FIRST_CROWDED_SEED + seeds);
         assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
+    }
+}
+
+#[test]
+fn no_seed_breaks_a_promise_where_checkpoints_are_frequent() {
+    for (seats, seeds) in [(4, 500), (7, 100), (31, 4)] {
+        let totals = sweep(seats, FIRST_CHECKPOINT_SEED..FIRST_CHECKPOINT_SEED + seeds);
+        assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
+        assert!(totals.transfers >= seeds / 2, "{totals}");
     }
 }
 

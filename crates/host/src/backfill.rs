@@ -1,0 +1,122 @@
+//! An archivist copies the blocks that its disk lacks.
+//!
+//! It checks every certificate, on a second chain that starts from the roster. Nothing waits for
+//! this, so it asks for one page at a time and rests in between.
+
+use cordon_ledger::{Block, Chain, Context, Height, HostId, Time};
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::{Action, LoggedBlock, Message, Record, transfer};
+
+/// Checking a page takes about 15 ms, and this keeps it under half of a core.
+const REST: Time = Time::from_millis(20);
+/// Added to a round trip before another peer is asked.
+const PATIENCE: Time = Time::from_millis(250);
+/// A peer that sends less than this in a page is not asked for the next.
+const FULL_PAGE_BYTES: usize = 32_000;
+
+pub(crate) struct Backfill {
+    genesis: Chain,
+    /// The disk has every block above this height.
+    missing_through: Height,
+    /// How far the copy has come, while one is under way.
+    copy: Option<Chain>,
+    asked: Option<HostId>,
+    /// Who sent the last page, if that was a full one.
+    source: Option<HostId>,
+    /// The disk has synced every block up to this height.
+    pub synced_through: Height,
+    /// The same, once the syncs under way are done.
+    syncing_through: Height,
+    due: Time,
+}
+
+impl Backfill {
+    pub fn new(genesis: Chain, missing_through: Height) -> Self {
+        let (synced_through, syncing_through) = (Height(0), Height(0));
+        let (copy, asked, source, due) = (None, None, None, Time::ZERO);
+        Self { genesis, missing_through, copy, asked, source, synced_through, syncing_through, due }
+    }
+
+    pub fn missing_through(&self) -> Height {
+        self.missing_through
+    }
+
+    /// The host has skipped the blocks up to `height`, or may prune them.
+    pub fn on_missing(&mut self, height: Height) {
+        self.missing_through = self.missing_through.max(height);
+    }
+
+    /// If this archivist has blocks that others wait to prune: the height that a sync will cover.
+    pub fn take_unsynced(&mut self, cx: Context) -> Option<Height> {
+        let through = cx.chain.anchor().pruned_through;
+        let is_due = through > self.syncing_through
+            && self.missing_through == Height(0)
+            && cx.chain.archivists().contains(&cx.me);
+        is_due.then(|| self.syncing_through = through).map(|()| through)
+    }
+
+    pub fn next_tick(&self, cx: Context) -> Option<Time> {
+        (self.missing_through > Height(0) && cx.chain.archivists().contains(&cx.me))
+            .then_some(self.due)
+    }
+
+    pub fn on_tick(
+        &mut self,
+        cx: Context,
+        neighbours: &[HostId],
+        rng: &mut StdRng,
+        out: &mut Vec<Action>,
+    ) {
+        if self.next_tick(cx).is_none_or(|due| cx.now < due) {
+            return;
+        }
+        self.due = cx.now + cx.chain.fleet().charter().round_trip + PATIENCE;
+        let copy = self.copy.get_or_insert_with(|| self.genesis.clone());
+        // If too few archivists have a block, nobody has pruned it. Its signers have it, at least.
+        let signers: Vec<HostId> = copy.committee().hosts().collect();
+        let peers = match rng.random_range(0..4) {
+            0 if self.asked.is_some() => &signers,
+            1 if self.asked.is_some() => neighbours,
+            _ => cx.chain.archivists(),
+        };
+        self.asked =
+            self.source.take().or_else(|| peers.sample(rng, 2).copied().find(|&it| it != cx.me));
+        let next = copy.height().next();
+        let message = Message::Transfer(transfer::Message::WantHistory(next));
+        out.push(Action::Send { to: self.asked.into_iter().collect(), message });
+    }
+
+    pub fn on_page(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        first: Height,
+        mut blocks: &[Block],
+        out: &mut Vec<Action>,
+    ) {
+        let Some(copy) = self.copy.as_mut().filter(|copy| copy.height().next() == first) else {
+            return;
+        };
+        if self.asked.take_if(|asked| *asked == from).is_none() {
+            return;
+        }
+        self.due = cx.now + REST;
+        blocks = &blocks[..blocks.len().min((self.missing_through.0 - copy.height().0) as usize)];
+        let is_full = blocks.iter().map(Block::bytes).sum::<usize>() >= FULL_PAGE_BYTES;
+        while !blocks.is_empty()
+            && let Ok(run) = copy.certify(blocks)
+        {
+            blocks = &blocks[run.len()..];
+            let logged = run.into_iter().map(|it| LoggedBlock::new(&copy.install(it), 0));
+            out.extend(logged.map(|logged| Action::Save(Record::Block(logged))));
+        }
+        self.source = (is_full && blocks.is_empty()).then_some(from);
+        if copy.height() == self.missing_through {
+            (self.copy, self.missing_through) = (None, Height(0));
+        }
+    }
+}

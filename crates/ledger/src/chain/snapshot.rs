@@ -1,0 +1,136 @@
+//! The chain's state as bytes, and the checks that lead from those bytes back to a chain.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Chain;
+use crate::fleet::Fleet;
+use crate::{Anchor, Checkpoint, Digest, Excerpt, Height, Rejection, decode, encode};
+
+/// A state is hashed and sent in pieces of this size, so that each can come from a different peer.
+pub const STATE_CHUNK_BYTES: usize = 44_000;
+
+/// Describes a checkpoint's state, and shows that 2f+1 members signed it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The block that holds the checkpoint.
+    pub excerpt: Excerpt,
+    /// The hash of each chunk of the state.
+    pub chunks: Vec<Digest>,
+}
+
+/// A checkpoint and its state. Nothing in it is believed until [`Chain::restore`] has checked it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    pub manifest: Manifest,
+    pub state: Bytes,
+}
+
+fn hash_chunks(state: &[u8]) -> Vec<Digest> {
+    state.chunks(STATE_CHUNK_BYTES).map(Digest::of_bytes).collect()
+}
+
+fn state_digest(chunks: &[Digest]) -> Digest {
+    Digest::of("cordon state", &chunks)
+}
+
+impl Manifest {
+    /// The height of the state that it claims to describe.
+    pub fn height(&self) -> Height {
+        Height(self.excerpt.height.0.saturating_sub(1))
+    }
+
+    /// What it claims. `None` if its block holds no checkpoint.
+    pub fn anchor(&self) -> Option<Anchor> {
+        Some(Anchor::new(self.excerpt.block.batch.checkpoint()?, &self.excerpt.seats.committee))
+    }
+
+    /// Whether the committee with this digest has signed these chunks.
+    pub fn verify(&self, chain: &Chain, committee: Digest) -> Result<(), Rejection> {
+        let checkpoint = self.excerpt.block.batch.checkpoint().filter(|checkpoint| {
+            checkpoint.state == state_digest(&self.chunks)
+                && checkpoint.height.next() == self.excerpt.height
+                && self.excerpt.seats.committee.digest() == committee
+        });
+        checkpoint.ok_or(Rejection::FalseCheckpoint)?;
+        let claims = self.excerpt.claims(chain.fleet().id())?;
+        if chain.verify(&claims) { Ok(()) } else { Err(Rejection::BadSeal) }
+    }
+}
+
+impl Chain {
+    /// The checkpoint that members should propose now, if one is due.
+    pub fn due_checkpoint(&self) -> Option<Checkpoint> {
+        let retention = self.fleet.charter().retention;
+        let due = self.anchor().height.0 + u64::from(retention.checkpoint_every);
+        (self.height.0 >= due).then(|| Checkpoint {
+            pruned_through: self.checkpoints.prunable(retention),
+            height: self.height,
+            state: *self.digest.get_or_init(|| state_digest(&hash_chunks(&self.state()))),
+        })
+    }
+
+    /// This state, which the checkpoint in `excerpt` names.
+    pub fn snapshot(&self, excerpt: Excerpt) -> Snapshot {
+        let state = self.state();
+        Snapshot {
+            manifest: Manifest { excerpt, chunks: hash_chunks(&state) },
+            state: state.into(),
+        }
+    }
+
+    /// The chain of this fleet that `snapshot` holds, if the committee with this digest signed it.
+    /// This is for a host's own snapshot. One from peers goes through [`Chain::receive`].
+    pub fn restore(&self, snapshot: &Snapshot, committee: Digest) -> Result<Self, Rejection> {
+        snapshot.manifest.verify(self, committee)?;
+        let sound = hash_chunks(&snapshot.state) == snapshot.manifest.chunks;
+        sound.then(|| self.with_state(&snapshot.state)).flatten().ok_or(Rejection::FalseCheckpoint)
+    }
+
+    /// Every field is named here and in `with_state`, so that a new one cannot be forgotten.
+    fn state(&self) -> Vec<u8> {
+        let Self {
+            verifier: _,
+            digest: _,
+            fleet,
+            services,
+            rotation,
+            certifiers,
+            checkpoints,
+            archivists,
+            height,
+            last,
+            seated,
+            serial,
+        } = self;
+        encode(&(
+            (height, last, seated, serial, rotation),
+            (checkpoints, archivists),
+            (services, certifiers, fleet),
+        ))
+    }
+
+    fn with_state(&self, state: &[u8]) -> Option<Self> {
+        let (
+            (height, last, seated, serial, rotation),
+            (checkpoints, archivists),
+            (services, certifiers, fleet),
+        ) = decode(state)?;
+        Some(Self {
+            verifier: self.verifier.clone(),
+            digest: OnceLock::new(),
+            fleet: Fleet::with_roster_of(fleet, &self.fleet).into(),
+            services,
+            rotation,
+            certifiers,
+            checkpoints,
+            archivists,
+            height,
+            last,
+            seated,
+            serial,
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! A fleet that outlives the history which its ordinary hosts keep.
+
+use cordon_ledger::{Order, Retention};
+use cordon_sim::Loss;
+
+use super::*;
+
+fn pruning_fleet(seed: u64) -> Result<World, Broken> {
+    let retention = Retention { checkpoint_every: 4, history_bytes: 2000 };
+    fleet(Plan { retention, eligible: 10, others: 4, ..Plan::new(4, seed) })
+}
+
+fn age(world: &mut World, terms: u32) -> Verdict {
+    (0..terms).try_for_each(|_| rotate(world))?;
+    catch_up(world, PATIENCE)?;
+    world.run_for(ms(3000))
+}
+
+fn never_seated(world: &World) -> HostId {
+    world.hosts().into_iter().find(|&host| !world.is_eligible(host)).expect("four are not eligible")
+}
+
+#[test]
+fn an_ordinary_hosts_disk_stops_growing_and_an_archivists_does_not() -> Verdict {
+    let world = &mut pruning_fleet(1)?;
+    let (host, archivist) = (never_seated(world), world.chain().archivists()[0]);
+    outbreak(world, 1)?;
+    age(world, 10)?;
+    let young = world.disk_bytes(host);
+    age(world, 60)?;
+    assert!(world.disk_bytes(host) < 2 * young, "{young}, then {}", world.disk_bytes(host));
+    assert!(world.has_whole_log(archivist) && !world.has_whole_log(host));
+    world.crash(host);
+    world.start(host)?;
+    assert_eq!(world.host(host).unwrap().chain().last(), world.chain().last());
+    assert_eq!(world.transfers(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_host_is_current_within_five_seconds_however_little_it_kept() -> Verdict {
+    for (loss, anchors_too) in
+        [(None, false), (Some(Loss::Empty), false), (Some(Loss::Empty), true)]
+    {
+        let world = &mut pruning_fleet(2)?;
+        let host = never_seated(world);
+        for bug in 1..=3 {
+            outbreak(world, bug)?;
+            age(world, 3)?;
+        }
+        world.crash(host);
+        loss.into_iter().for_each(|loss| world.lose_disk(host, loss, anchors_too));
+        outbreak(world, 4)?;
+        age(world, 60)?;
+        world.start(host)?;
+        catch_up(world, ms(5000))?;
+        assert_eq!(world.transfers(), 1);
+        outbreak(world, 5)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_whole_log_outlives_every_one_of_its_first_archivists() -> Verdict {
+    let world = &mut pruning_fleet(3)?;
+    outbreak(world, 1)?;
+    age(world, 12)?;
+    let first = world.chain().archivists().to_vec();
+    for &host in &first {
+        world.order(Order::Leave(host));
+        world.expect("it has left", PATIENCE, |world| world.chain().fleet().get(host).is_none())?;
+        world.crash(host);
+        age(world, 2)?;
+        world.expect_history(PATIENCE)?;
+    }
+    let archivists = world.chain().archivists();
+    assert_eq!(archivists.len(), first.len());
+    assert!(archivists.iter().all(|&host| world.has_whole_log(host)));
+    Ok(())
+}
+
+#[test]
+fn a_wiped_member_votes_again_and_a_wiped_archivist_copies_the_log() -> Verdict {
+    let world = &mut pruning_fleet(4)?;
+    age(world, 12)?;
+    for (bug, host) in [(1, world.members()[0]), (2, world.chain().archivists()[0])] {
+        world.lose_disk(host, Loss::Empty, false);
+        world.start(host)?;
+        catch_up(world, ms(5000))?;
+        let other = world.members().into_iter().find(|&member| member != host).expect("four sit");
+        world.crash(other);
+        outbreak(world, bug)?;
+        world.start(other)?;
+        catch_up(world, PATIENCE)?;
+        world.expect_history(PATIENCE)?;
+    }
+    assert_eq!(world.transfers(), 2);
+    Ok(())
+}
