@@ -32,7 +32,7 @@ SUCCEEDS(sigprocmask) SUCCEEDS(pthread_sigmask) SUCCEEDS(setitimer) SUCCEEDS(tim
 SUCCEEDS(mprotect) SUCCEEDS(mlock) SUCCEEDS(munlock) SUCCEEDS(mlockall) SUCCEEDS(msync)
 SUCCEEDS(posix_fadvise) SUCCEEDS(posix_fadvise64) SUCCEEDS(flock) SUCCEEDS(fdatasync)
 SUCCEEDS(mkdir) SUCCEEDS(chmod) SUCCEEDS(chown) SUCCEEDS(setenv) SUCCEEDS(unsetenv) SUCCEEDS(putenv)
-SUCCEEDS(setsockopt) SUCCEEDS(shutdown) SUCCEEDS(epoll_ctl) SUCCEEDS(getauxval)
+SUCCEEDS(setsockopt) SUCCEEDS(shutdown) SUCCEEDS(epoll_ctl) SUCCEEDS(clearenv) SUCCEEDS(getauxval)
 GIVES(1, getppid) GIVES(1, gettid) GIVES(1, getpgrp) GIVES(1, setsid) GIVES(1, getgid) GIVES(1, getegid)
 GIVES(022, umask) GIVES(1, get_nprocs) GIVES(65536, getdtablesize)
 
@@ -49,7 +49,10 @@ DEFINE(pthread_attr_getstacksize, void *attributes, size_t *size) { return *size
 /* ---- Who and where the server is ---- */
 
 static char *no_words[1];
-char **environ = no_words;
+char **environ = no_words, *program_invocation_name = "service", *program_invocation_short_name = "service";
+/* Only a function can get a stand-in, so the variables that go with such functions are here. */
+char *optarg, *tzname[2] = {"UTC", "UTC"};
+int optind = 1, opterr = 1, optopt, daylight;
 const struct in6_addr in6addr_any = IN6ADDR_ANY_INIT, in6addr_loopback = IN6ADDR_LOOPBACK_INIT;
 
 int gethostname(char *to, size_t room) { return strncpy(to, "localhost", room), 0; }

@@ -1,0 +1,44 @@
+"""The server's side of OpenSSL 3's handshake, in portable C, with `openssl s_server` as the native server."""
+import subprocess
+
+PACKAGES = ["openssl"]
+BUILD = """
+./Configure linux-generic64 no-asm no-shared no-module no-dso no-engine no-async no-tests $FLAGS
+make -j$JOBS build_generated
+bear -- make -j$JOBS libcrypto.a libssl.a
+make -j$JOBS apps/openssl
+"""
+SANITIZER_FLAGS = ""
+SETTINGS = {"max_request_bytes": 65536, "session": True, "include": ["openssl/include"]}
+REQUEST = "session"
+PORT = 4433
+# A ClientHello that is too short, which the server answers with an alert.
+PROBE = bytes.fromhex("16 0301 0004 01 000000")
+
+
+def is_needed(source):
+    return True
+
+
+def configure(example, root, port):
+    """Every host gets the service's files, so this key is for the example only."""
+    identity = example.work / "identity.pem"
+    if not identity.exists():
+        subprocess.run([example.service / "openssl/apps/openssl", "req", "-config", "/dev/null", "-x509", "-nodes",
+                        "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-subj", "/CN=site.example",
+                        "-keyout", identity, "-out", identity], check=True, capture_output=True)
+    (root / "identity.pem").write_bytes(identity.read_bytes())
+
+
+def command(tree, root, port):
+    return ["env", "OPENSSL_CONF=/dev/null", tree / "openssl/apps/openssl", "s_server", "-www", "-quiet", "-no_dhe",
+            "-accept", f"127.0.0.1:{port}", "-cert", root / "identity.pem", "-alpn", "h2,http/1.1"]
+
+
+def summary(reply):
+    """The type of each record."""
+    types, at = [], 0
+    while at + 5 <= len(reply):
+        types.append(reply[at])
+        at += 5 + int.from_bytes(reply[at + 3:at + 5])
+    return types

@@ -1,0 +1,45 @@
+"""Redis with its Lua interpreter, on the C library's malloc, saving nothing."""
+
+PACKAGES = ["redis"]
+BUILD = """
+bear -- make -j$JOBS -C src redis-server MALLOC=libc OPTIMIZATION= USE_SYSTEMD=no CFLAGS="$FLAGS" LDFLAGS="$FLAGS"
+"""
+SANITIZER_FLAGS = "-DREDIS_ADDRESS_SANITIZER"
+SETTINGS = {
+    "max_request_bytes": 262144,
+    "session": True,
+    "include": [f"redis/{folder}" for folder in "src deps/hiredis deps/lua/src deps/hdr_histogram".split()],
+}
+REQUEST = "session"
+PORT = 6379
+# A replay starts with an empty database, and so does each session on the native server.
+PROBE = b"FLUSHALL\r\nSCRIPT FLUSH\r\nFUNCTION FLUSH\r\n"
+
+
+def is_needed(source):
+    """The harness includes server.c. The others belong to the tools that come with Redis."""
+    tools = ("/server.c", "/lua.c", "/luac.c", "/print.c", "/linenoise.c", "/redis-cli.c", "/redis-benchmark.c",
+             "/cli_common.c", "/redisassert.c")
+    return not source.endswith(tools)
+
+
+def configure(example, root, port):
+    (root / "redis.conf").write_text((example.folder / "redis.conf").read_text().replace("PORT", str(port)))
+
+
+def command(tree, root, port):
+    return [tree / "redis/src/redis-server", root / "redis.conf"]
+
+
+def summary(reply):
+    """How many whole replies there are. Their contents may be random, or tell the time."""
+    replies, owed, at = 0, 0, 0
+    while (end := reply.find(b"\r\n", at)) >= 0:
+        kind, rest, at = reply[at:at + 1], reply[at + 1:end], end + 2
+        replies += owed == 0
+        owed = max(owed - 1, 0)
+        if kind in b"$=!" and rest.isdigit():
+            at += int(rest) + 2
+        elif kind in b"*~>%|" and rest.isdigit():
+            owed += int(rest) * (2 if kind in b"%|" else 1)
+    return replies
