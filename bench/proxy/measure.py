@@ -5,6 +5,7 @@
     bench/proxy/measure.py session SERVICE_DIR ATTACK_FILE MESSAGE     a message's cost as a connection ages
 
 There are two fleets, of which one has a signature for the attack. They are measured in turn.
+For real nginx, SERVICE_DIR is what `examples/run build nginx` makes.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -74,16 +76,29 @@ def guarded(label, upstream):
     return label, port, [proxy, host["pid"]]
 
 
+def nginx(port):
+    """The command that runs the server: the example's own native build, or else Debian's."""
+    root, native = folder / "root", options.service / "nginx/objs/nginx"
+    if native.exists():
+        sites = shutil.copytree(options.service / "root", root) / "sites.conf"
+        sites.write_text(sites.read_text().replace(":8080;", f":{port};"))
+    else:
+        root.mkdir()
+        (root / "nginx.conf").write_text(f"""daemon off; pid nginx.pid; events {{}}
+            http {{ access_log off; server {{ listen 127.0.0.1:{port}; return 200 "hello"; }} }}""")
+    return [native if native.exists() else "nginx", "-p", root, "-c", "nginx.conf", "-e", "/dev/null"]
+
+
 def http():
     port = free_port()
-    (folder / "nginx.conf").write_text(f"""daemon off; pid nginx.pid; worker_processes 2; events {{}}
-        http {{ access_log off; server {{ listen 127.0.0.1:{port}; return 200 "hello"; }} }}""")
-    start(port, "nginx", "-p", folder, "-c", "nginx.conf")
+    server = start(port, *nginx(port))
     paths = [guarded("none", port), guarded("signature", port)]
-    print("signature   requests/s   CPU µs a request: proxy, agent")
+    print("signature   requests/s   CPU µs a request: proxy, agent, nginx")
     for label, port, pids in paths * options.rounds:
+        pids = [*pids, server]
         before = [cpu_seconds(pid) for pid in pids]
-        report = run("wrk", "-t1", "-c64", f"-d{options.seconds}", f"http://127.0.0.1:{port}/")
+        report = run("wrk", "-t1", "-c64", f"-d{options.seconds}", "-H", "Host: site0.example",
+                     f"http://127.0.0.1:{port}/static/site.css")
         assert "Non-2xx" not in report and "errors" not in report, report
         requests = int(re.search(r"(\d+) requests in", report)[1])
         costs = [f"{(cpu_seconds(pid) - was) / requests * 1e6:.1f}" for pid, was in zip(pids, before)]
