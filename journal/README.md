@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **Operating it**
 - [The operator is a peer](operator-as-peer.md), and believes no host
 - [A blind guard must say so](blind-guards.md): ports, readiness, bad disks and moves
+- [The guard takes more threads under load](proxy-throughput.md)
 - [Sessions in the proxy](session-proxy.md): the proxy keeps the history, and the agent only a cache
 - [Monitoring](monitoring.md): where events, faults and times come from
 - [In front of a server](front.md), and [why the check is the last hop and runs the whole request](padding.md)

@@ -15,9 +15,11 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::agent::{Agent, Checked};
+use crate::api_threads::ApiThreads;
 use crate::body::Body;
 use crate::detection::Detection;
 use crate::guard::Verdict;
@@ -35,13 +37,17 @@ type Response = hyper::Response<Full<Bytes>>;
 pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     let lasting = Arc::new(Semaphore::new(KEPT_ALIVE_MAX));
+    let mut threads = ApiThreads::new(agent.config.api_threads);
     while let Ok(place) = places.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, _)) => {
+        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
+            Ok(stream) => {
                 let (agent, lasting) = (agent.clone(), lasting.clone().try_acquire_owned().ok());
-                tokio::spawn(async move {
-                    converse(agent, stream, lasting.is_some()).await;
-                    drop((place, lasting));
+                let thread = threads.least_busy();
+                Handle::clone(&thread).spawn(async move {
+                    if let Ok(stream) = UnixStream::from_std(stream) {
+                        converse(agent, stream, lasting.is_some()).await;
+                    }
+                    drop((place, lasting, thread));
                 });
             }
             Err(error) => {

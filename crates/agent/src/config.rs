@@ -32,7 +32,7 @@ pub struct Config {
     /// Where modules are compiled to, if not under `keys`. Hosts on one machine may share it. The
     /// host runs what it finds there as native code, so it must not be under `data`.
     pub code_cache: Option<PathBuf>,
-    /// How many requests the guard can run at once. One, if not given.
+    /// How many requests the guard may run at once. Half of the cores and at most four, if not given.
     pub api_threads: Option<usize>,
     /// The guard counts what it would block, and allows it.
     #[serde(default)]

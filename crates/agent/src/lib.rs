@@ -9,7 +9,7 @@
 //! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
 //! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
-//! | `api`, `body`, `views`, `timeline` | HTTP, and what it shows |
+//! | `api`, `api_threads`, `body`, `views`, `timeline` | HTTP, and what it shows |
 //! | `guard`, `holding`, `sessions`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
 //! | `metrics`, `scrape`, `events` | monitoring |
 //! | `agent` | what the threads share |
@@ -17,6 +17,7 @@
 
 mod agent;
 mod api;
+mod api_threads;
 mod body;
 mod config;
 mod detection;

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_host::{Host, Protocol, Setup};
@@ -11,7 +11,7 @@ use cordon_ledger::{Chain, HostId, Time};
 use cordon_link::Link;
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::prelude::*;
 
@@ -29,10 +29,7 @@ use crate::programs::Programs;
 use crate::sessions::Sessions;
 use crate::sockets::Sockets;
 use crate::timeline::Timeline;
-use crate::{Config, Hooks, KeyFolder, api, scrape, setup, wall_clock};
-
-const WORKERS_MAX: usize = 16;
-const WORKER_LINGER: Duration = Duration::from_millis(150);
+use crate::{Config, Hooks, KeyFolder, api, api_threads, scrape, setup, wall_clock};
 
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     start_logging();
@@ -103,7 +100,7 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
-    let workers = start_api(config, &agent, &listener)?;
+    let workers = start_api(&agent, &listener)?;
     workers.spawn(events::keep_writing(agent.clone()));
     if let Some(address) = config.metrics {
         scrape::start(agent.clone(), address)?;
@@ -163,31 +160,14 @@ fn listen(config: &Config) -> Result<UnixListener> {
 }
 
 /// Returns the pool from which the engine borrows threads.
-fn start_api(
-    config: &Config,
-    agent: &Arc<Agent>,
-    listener: &UnixListener,
-) -> Result<tokio::runtime::Handle> {
-    let mut workers = None;
-    for _ in 0..config.api_threads.unwrap_or(1).max(1) {
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .max_io_events_per_tick(64)
-            .max_blocking_threads(WORKERS_MAX)
-            .thread_keep_alive(WORKER_LINGER)
-            .build()?;
-        if workers.is_none() {
-            workers = Some(runtime.handle().clone());
-            stop_on_signal(&runtime, agent)?;
-        }
-        let listener = runtime
-            .block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
-        let agent = agent.clone();
-        std::thread::Builder::new()
-            .name("api".into())
-            .spawn(move || runtime.block_on(api::serve(agent, listener)))?;
-    }
-    Ok(workers.expect("there is at least one"))
+fn start_api(agent: &Arc<Agent>, listener: &UnixListener) -> Result<tokio::runtime::Handle> {
+    let runtime = api_threads::runtime()?;
+    let workers = runtime.handle().clone();
+    stop_on_signal(&runtime, agent)?;
+    let listener =
+        runtime.block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
+    api_threads::run_on_a_thread(runtime, api::serve(agent.clone(), listener))?;
+    Ok(workers)
 }
 
 fn stop_on_signal(runtime: &Runtime, agent: &Arc<Agent>) -> io::Result<()> {

@@ -1,0 +1,85 @@
+//! Spreads the API's connections over threads, so that the guard of a busy server uses several cores.
+//!
+//! A further thread is started only once each has several connections, so a host that guards little
+//! has only one. Threads do not end, since one may still be trying a sampled request as a detection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// The proxy opens a connection for each request in flight, so this many means that requests queue.
+const CONNECTIONS_PER_THREAD: usize = 8;
+/// Without `api_threads`, the guard takes half of the cores, up to this many.
+const THREADS_MAX_DEFAULT: usize = 4;
+const WORKERS_MAX: usize = 16;
+const WORKER_LINGER: Duration = Duration::from_millis(150);
+
+pub(crate) struct ApiThreads {
+    /// Each connection holds a clone of its thread's handle, so the reference count is the load.
+    threads: Vec<Arc<Handle>>,
+    threads_max: Option<usize>,
+}
+
+/// The runtime for one thread, with workers that it can borrow for blocking jobs.
+pub(crate) fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .max_io_events_per_tick(64)
+        .max_blocking_threads(WORKERS_MAX)
+        .thread_keep_alive(WORKER_LINGER)
+        .build()
+}
+
+pub(crate) fn run_on_a_thread(
+    runtime: Runtime,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<()> {
+    std::thread::Builder::new().name("api".into()).spawn(move || runtime.block_on(work)).map(drop)
+}
+
+impl ApiThreads {
+    /// The calling thread is the first.
+    pub fn new(threads_max: Option<usize>) -> Self {
+        Self { threads: vec![Arc::new(Handle::current())], threads_max }
+    }
+
+    /// The thread for a new connection, which must keep the handle for as long as it is open.
+    pub fn least_busy(&mut self) -> Arc<Handle> {
+        let connections = |thread: &Arc<Handle>| Arc::strong_count(thread) - 1;
+        if self.threads.iter().all(|thread| connections(thread) >= CONNECTIONS_PER_THREAD)
+            && let Err(error) = self.grow()
+        {
+            tracing::warn!(%error, "cannot start another thread for the guard");
+        }
+        let least = self.threads.iter().min_by_key(|thread| connections(thread));
+        least.expect("there is always the first").clone()
+    }
+
+    fn grow(&mut self) -> io::Result<()> {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        let default = || THREADS_MAX_DEFAULT.min(cores() / 2);
+        if self.threads.len() < *self.threads_max.get_or_insert_with(default) {
+            let runtime = runtime()?;
+            let handle = Arc::new(runtime.handle().clone());
+            run_on_a_thread(runtime, std::future::pending())?;
+            self.threads.push(handle);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn threads_are_added_only_under_load_and_share_it_evenly() {
+        let mut threads = ApiThreads::new(Some(3));
+        (0..100).for_each(|_| drop(threads.least_busy()));
+        assert_eq!(threads.threads.len(), 1);
+        let _open: Vec<_> = (0..60).map(|_| threads.least_busy()).collect();
+        assert_eq!(threads.threads.iter().map(Arc::strong_count).collect::<Vec<_>>(), [21; 3]);
+    }
+}
