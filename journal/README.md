@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The engine](engine.md): wasmi against wasmtime
 - [Start up once](start-up.md): a snapshot and a card table
 - [Runaway recursion](recursion.md): steps are earned by going deeper
+- [Sessions in the sandbox](sessions-in-the-sandbox.md): a checkpoint where the run first depends on the size
 - [Upgrades](upgrades.md): each known bug is proved again
 
 **Operating it**

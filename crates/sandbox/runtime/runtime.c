@@ -100,7 +100,7 @@ void cordon_start(void) {
 
     /* Requests get new memory, which is quicker to wipe than the snapshot is to restore. */
     __builtin_memset(free_lists, 0, sizeof free_lists);
-    heap_floor = cordon_state.heap_top + REQUEST_ROOM;
+    heap_floor = cordon_state.heap_top + REQUEST_ROOM + 16; /* A block has its link before it. */
     zeroed_again = spare_slots = 0, next_descent = DESCENT_BYTES;
     cordon_state = (typeof(cordon_state)){.heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow};
 }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use memmap2::Mmap;
 
 use crate::Error;
 use crate::bug::{BugId, Fault, Judge};
 use crate::module::{Manifest, Module};
-use crate::replay::{self, Attempt, Run, Runner, Trip};
+use crate::replay::{self, Attempt, Image, Run, Runner, Trip};
 
 /// The largest request that the sandbox can run, for any service.
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
@@ -61,6 +62,8 @@ pub struct Program {
     digest: [u8; 32],
     manifest: Manifest,
     runner: Runner,
+    /// Made for the first long session.
+    image: OnceLock<Option<Image>>,
 }
 
 impl Program {
@@ -79,7 +82,8 @@ impl Program {
         let Module { sites, manifest, quick, thorough, .. } =
             Module::decode(&bytes).map_err(bad)?;
         let runner = Runner::new(quick, thorough, &sites, code_cache)?;
-        Ok(Program { path: module.to_path_buf(), bytes, digest: digest.into(), manifest, runner })
+        let (path, image) = (module.to_path_buf(), OnceLock::new());
+        Ok(Program { path, bytes, digest: digest.into(), manifest, runner, image })
     }
 
     pub fn digest(&self) -> [u8; 32] {
@@ -130,7 +134,7 @@ impl Program {
 
     /// Runs a request from the state that start-up left. Every host gets the same outcome, or a local error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
-        fits(input, self.manifest.max_request_bytes)?;
+        fits(input.len(), self.manifest.max_request_bytes)?;
         let run = self.replay(input)?;
         match run.trips.is_empty() {
             true => Ok(Outcome::faultless(&run)),
@@ -144,13 +148,26 @@ impl Program {
     /// It takes up to [`REQUEST_BYTES_MAX`], whatever the service's `max_request_bytes`, because an
     /// attacker could otherwise pad a request until it was too large to check.
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
-        let steps = self.budget(request)?;
+        Ok(self.screen_and_count(request)?.0)
+    }
+
+    /// Also returns the steps that the request took, unless it tripped a fault: the thorough copy takes more.
+    pub(crate) fn screen_and_count(&self, request: &[u8]) -> Result<(Outcome, Option<u64>), Error> {
+        let steps = self.budget(request.len())?;
         let run = self.runner.screen(request, steps)?;
+        Ok((self.judge_screened(&run, request, steps)?, run.trips.is_empty().then_some(run.steps)))
+    }
+
+    pub(crate) fn image(&self) -> Option<&Image> {
+        self.image.get_or_init(|| self.runner.image(self.module().ok()?.quick.wasm)).as_ref()
+    }
+
+    fn judge_screened(&self, run: &Run, request: &[u8], steps: i64) -> Result<Outcome, Error> {
         if run.trips.is_empty() {
-            return Ok(Outcome::faultless(&run));
+            return Ok(Outcome::faultless(run));
         }
         let judge = self.judge()?;
-        let mut outcome = Outcome::judged(&run, &judge);
+        let mut outcome = Outcome::judged(run, &judge);
         // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
         if run.guessed && run.finished && !outcome.bugs.is_empty() {
@@ -178,12 +195,12 @@ impl Program {
     }
 
     fn replay(&self, input: &[u8]) -> Result<Run, Error> {
-        self.runner.run(input, self.budget(input)?)
+        self.runner.run(input, self.budget(input.len())?)
     }
 
-    fn budget(&self, input: &[u8]) -> Result<i64, Error> {
-        fits(input, REQUEST_BYTES_MAX)?;
-        Ok(self.manifest.budget.for_request(input.len()))
+    pub(crate) fn budget(&self, size: usize) -> Result<i64, Error> {
+        fits(size, REQUEST_BYTES_MAX)?;
+        Ok(self.manifest.budget.for_request(size))
     }
 
     fn module(&self) -> Result<Module<'_>, Error> {
@@ -203,9 +220,6 @@ fn distinct(bugs: impl Iterator<Item = BugId>) -> Vec<BugId> {
     bugs.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-fn fits(input: &[u8], limit: usize) -> Result<(), Error> {
-    match input.len() {
-        size if size > limit => Err(Error::TooLarge { size, limit }),
-        _ => Ok(()),
-    }
+fn fits(size: usize, limit: usize) -> Result<(), Error> {
+    if size > limit { Err(Error::TooLarge { size, limit }) } else { Ok(()) }
 }

@@ -5,7 +5,10 @@
 struct far { u64 home, shift; };
 #define fars ((struct far *)FARS_START)
 
-static INLINE int apart(u64 a, u64 b) { return (a ^ b) >> GENERATION_SHIFT != 0; }
+/* Both forms are the same test. A session can follow the second as the input grows: see growth.rs. */
+static INLINE int apart(u64 a, u64 b) {
+    return (cordon_thorough ? a ^ b : b - (a >> GENERATION_SHIFT << GENERATION_SHIFT)) >> GENERATION_SHIFT != 0;
+}
 static INLINE u64 far_index(u64 pointer) { return (pointer >> SLOT_SHIFT) - FIRST_FAR_SLOT; }
 static INLINE int is_far(u64 pointer) { return cordon_thorough && !LIKELY(far_index(pointer) >= cordon_state.fars_made); }
 /* A pointer to the object that it came from, and the plain sum. */

@@ -148,8 +148,7 @@ fn print_double(
 
 fn parse_double(mut guest: Guest, text: u64, size: u64) -> Result<f64> {
     let (recorder, memory) = enter(&mut guest)?;
-    let text = String::from_utf8(recorder.detour.text(&memory, text, size));
-    Ok(text.ok().and_then(|text| text.parse().ok()).unwrap_or(0.0))
+    Ok(numbers::parse(&recorder.detour.text(&memory, text, size)))
 }
 
 fn math(store: &mut Store<Host>, ty: FuncType, function: numbers::Math) -> Func {

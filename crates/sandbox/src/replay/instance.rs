@@ -142,6 +142,10 @@ impl Instance {
         run
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        self.memory.data(&self.store)
+    }
+
     fn memory(&mut self) -> Memory<'_> {
         let (bytes, host) = self.memory.data_and_store_mut(&mut self.store);
         Memory { bytes, map: host.map }

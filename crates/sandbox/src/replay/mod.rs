@@ -7,6 +7,7 @@ mod code;
 mod detour;
 mod ending;
 mod imports;
+mod incremental;
 mod instance;
 mod memory;
 mod metering;
@@ -19,6 +20,7 @@ mod trip;
 
 pub use cache::map;
 pub use detour::Attempt;
+pub use incremental::{Checkpoint, Image};
 pub use instance::Run;
 pub use numbers::is_math;
 pub use recorder::TRIPS_MAX;

@@ -50,6 +50,11 @@ pub fn wide(name: &str) -> Option<fn(u128, u128) -> Option<u128>> {
     })
 }
 
+/// The C library has found where the number ends.
+pub fn parse(text: &[u8]) -> f64 {
+    str::from_utf8(text).ok().and_then(|text| text.parse().ok()).unwrap_or(0.0)
+}
+
 /// What printf's `%f`, `%e` or `%g` makes of a number that is not negative. `%a` is taken as `%e`.
 pub fn print(value: f64, letter: u8, precision: i32, alternate: bool) -> String {
     let precision = usize::try_from(precision).map_or(6, |digits| digits.min(1100));

@@ -6,6 +6,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use super::cache;
 use super::code::{Code, Stack};
 use super::detour::Attempt;
+use super::incremental::Image;
 use super::instance::{Instance, Run, StartUp, Undecided};
 use super::snapshot::Snapshot;
 use super::trip::Trip;
@@ -34,6 +35,13 @@ impl Runner {
     /// Starts the program up again, to see which faults that trips.
     pub fn start_up_trips(&self) -> Result<Vec<Trip>, Error> {
         Ok(self.thorough.start_up()?.map(|start_up| start_up.run.trips).unwrap_or_default())
+    }
+
+    /// What sessions need to interpret the quick copy, whose code is `wasm`, if that has a snapshot.
+    pub fn image(&self, wasm: &[u8]) -> Option<Image> {
+        let snapshot = self.quick.snapshot.as_ref()?;
+        let instance = self.quick.instantiate(Stack::Callers).ok()?.started(snapshot).ok()?;
+        Image::new(wasm, instance, snapshot.request_address()).ok()
     }
 
     pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {

@@ -1,0 +1,342 @@
+//! Turns a function's WebAssembly into instructions that name their operands, with plain jumps.
+//!
+//! A frame's registers are the function's locals, followed by one for each level of its operand stack.
+
+use wasmparser::{BlockType, FuncType, FunctionBody, MemArg, Operator};
+
+use super::growth::Integer;
+use super::image::Image;
+use super::numeric::Numeric;
+
+pub type Register = u32;
+
+#[derive(Clone, Copy)]
+pub enum Instruction {
+    Constant {
+        to: Register,
+        bits: u64,
+    },
+    Move {
+        to: Register,
+        from: Register,
+    },
+    Unary {
+        to: Register,
+        a: Register,
+        numeric: Numeric,
+    },
+    Binary {
+        to: Register,
+        a: Register,
+        b: Register,
+        numeric: Numeric,
+    },
+    Select {
+        to: Register,
+        a: Register,
+        b: Register,
+        condition: Register,
+    },
+    GetGlobal {
+        to: Register,
+        global: u32,
+    },
+    SetGlobal {
+        from: Register,
+        global: u32,
+    },
+    Load {
+        to: Register,
+        address: Register,
+        offset: u32,
+        ty: Integer,
+    },
+    Store {
+        from: Register,
+        address: Register,
+        offset: u32,
+        size: u8,
+    },
+    Copy {
+        to: Register,
+        from: Register,
+        size: Register,
+    },
+    Fill {
+        to: Register,
+        byte: Register,
+        size: Register,
+    },
+    /// To `Function::labels[label]`.
+    Jump {
+        label: u32,
+    },
+    JumpIf {
+        label: u32,
+        condition: Register,
+        when: bool,
+    },
+    /// Skips up to `last` of the instructions that follow, which are jumps.
+    Switch {
+        index: Register,
+        last: u32,
+    },
+    /// The callee's frame begins at `arguments`, and it leaves its result there.
+    Call {
+        function: u32,
+        arguments: Register,
+    },
+    CallIndirect {
+        ty: u32,
+        index: Register,
+        arguments: Register,
+    },
+    Return {
+        from: Register,
+    },
+    /// A trap, or something that is not implemented.
+    Stop,
+}
+
+pub struct Function {
+    pub code: Vec<Instruction>,
+    pub labels: Vec<u32>,
+    pub parameters: usize,
+    pub locals: usize,
+    pub registers: usize,
+}
+
+struct Block {
+    label: u32,
+    is_loop: bool,
+    height: usize,
+    has_result: bool,
+}
+
+struct Decoder<'a> {
+    image: &'a Image,
+    function: Function,
+    blocks: Vec<Block>,
+    /// The register of each operand. One that was read from a local stays there until that is set.
+    stack: Vec<Register>,
+}
+
+/// Returns `None` for a function that uses something which is not implemented.
+pub fn decode(image: &Image, ty: &FuncType, body: FunctionBody) -> Option<Function> {
+    let (parameters, declared) = (ty.params().len(), body.get_locals_reader().ok()?.into_iter());
+    let declared: Option<usize> = declared.map(|group| Some(group.ok()?.0 as usize)).sum();
+    let locals = parameters + declared?;
+    let function =
+        Function { code: vec![], labels: vec![], parameters, locals, registers: locals + 1 };
+    let mut decoder = Decoder { image, function, blocks: Vec::new(), stack: Vec::new() };
+    decoder.open(false, !ty.results().is_empty());
+    // How many blocks have been opened since the code became unreachable, if it has.
+    let mut dead = None;
+    for operator in body.get_operators_reader().ok()? {
+        let operator = operator.ok()?;
+        dead = match (dead, &operator) {
+            (Some(depth), Operator::Block { .. } | Operator::Loop { .. } | Operator::If { .. }) => {
+                Some(depth + 1)
+            }
+            (Some(depth @ 1..), Operator::End) => Some(depth - 1),
+            (None | Some(0), Operator::End) => decoder.close().map(|()| None)?,
+            (_, Operator::Else) => return None,
+            (Some(depth), _) => Some(depth),
+            (None, _) => {
+                decoder.operator(&operator)?;
+                use Operator::{Br, BrTable, Return, Unreachable};
+                matches!(operator, Br { .. } | BrTable { .. } | Return | Unreachable).then_some(0)
+            }
+        };
+    }
+    decoder.operator(&Operator::Return)?;
+    Some(decoder.function)
+}
+
+impl Decoder<'_> {
+    fn emit(&mut self, instruction: Instruction) {
+        self.function.code.push(instruction);
+    }
+
+    /// The register for this level of the operand stack.
+    fn level(&self, height: usize) -> Register {
+        (self.function.locals + height) as Register
+    }
+
+    fn push(&mut self) -> Register {
+        let register = self.level(self.stack.len());
+        self.function.registers = self.function.registers.max(register as usize + 1);
+        self.stack.push(register);
+        register
+    }
+
+    fn pop<const N: usize>(&mut self) -> Option<[Register; N]> {
+        let operands = *self.stack.last_chunk()?;
+        self.stack.truncate(self.stack.len() - N);
+        Some(operands)
+    }
+
+    /// Moves the chosen operands out of the locals that they were read from.
+    fn settle(&mut self, chosen: impl Fn(Register) -> bool) {
+        for height in 0..self.stack.len() {
+            let (to, from) = (self.level(height), self.stack[height]);
+            if to != from && chosen(from) {
+                self.emit(Instruction::Move { to, from });
+                self.stack[height] = to;
+            }
+        }
+    }
+
+    fn open(&mut self, is_loop: bool, has_result: bool) -> u32 {
+        self.settle(|_| true);
+        let label = self.function.labels.len() as u32;
+        self.function.labels.push(self.function.code.len() as u32);
+        self.blocks.push(Block { label, is_loop, height: self.stack.len(), has_result });
+        label
+    }
+
+    fn close(&mut self) -> Option<()> {
+        let block = self.blocks.pop()?;
+        self.settle(|_| true);
+        if !block.is_loop {
+            self.function.labels[block.label as usize] = self.function.code.len() as u32;
+        }
+        self.stack.truncate(block.height);
+        if block.has_result {
+            self.push();
+        }
+        Some(())
+    }
+
+    /// LLVM makes no branch that carries a value.
+    fn label(&self, depth: u32) -> Option<u32> {
+        let block = self.blocks.iter().nth_back(depth as usize)?;
+        (block.is_loop || !block.has_result).then_some(block.label)
+    }
+
+    fn call(&mut self, ty: &FuncType) -> Option<Register> {
+        self.settle(|_| true);
+        self.stack.truncate(self.stack.len().checked_sub(ty.params().len())?);
+        let arguments = self.level(self.stack.len());
+        match ty.results() {
+            [] => Some(arguments),
+            [_] => Some(self.push()),
+            _ => None,
+        }
+    }
+
+    fn operator(&mut self, operator: &Operator) -> Option<()> {
+        use Operator::*;
+        let instruction = match *operator {
+            Block { blockty: BlockType::FuncType(_) }
+            | Loop { blockty: BlockType::FuncType(_) } => return None,
+            Block { blockty } | Loop { blockty } => {
+                self.open(matches!(operator, Loop { .. }), blockty != BlockType::Empty);
+                return Some(());
+            }
+            If { blockty: BlockType::Empty } => {
+                let [condition] = self.pop()?;
+                Instruction::JumpIf { label: self.open(false, false), condition, when: false }
+            }
+            Br { relative_depth } => Instruction::Jump { label: self.label(relative_depth)? },
+            BrIf { relative_depth } => {
+                let [condition] = self.pop()?;
+                Instruction::JumpIf { label: self.label(relative_depth)?, condition, when: true }
+            }
+            BrTable { ref targets } => {
+                let [index] = self.pop()?;
+                self.emit(Instruction::Switch { index, last: targets.len() });
+                for depth in targets.targets() {
+                    self.emit(Instruction::Jump { label: self.label(depth.ok()?)? });
+                }
+                Instruction::Jump { label: self.label(targets.default())? }
+            }
+            Return => Instruction::Return { from: self.stack.last().copied().unwrap_or(0) },
+            Unreachable => Instruction::Stop,
+            Call { function_index: function } => {
+                Instruction::Call { function, arguments: self.call(self.image.type_of(function)?)? }
+            }
+            CallIndirect { type_index: ty, .. } => {
+                let [index] = self.pop()?;
+                let arguments = self.call(self.image.types.get(ty as usize)?)?;
+                Instruction::CallIndirect { ty, index, arguments }
+            }
+            Nop => return Some(()),
+            Drop => return self.pop::<1>().map(drop),
+            LocalGet { local_index } => {
+                self.push();
+                *self.stack.last_mut()? = local_index;
+                return Some(());
+            }
+            LocalSet { local_index: to } | LocalTee { local_index: to } => {
+                let [from] = self.pop()?;
+                self.settle(|register| register == to);
+                self.stack.extend(matches!(operator, LocalTee { .. }).then_some(from));
+                Instruction::Move { to, from }
+            }
+            _ => self.computation(operator)?,
+        };
+        self.emit(instruction);
+        Some(())
+    }
+
+    fn computation(&mut self, operator: &Operator) -> Option<Instruction> {
+        use Operator::*;
+        let mut constant = |bits| Some(Instruction::Constant { to: self.push(), bits });
+        match *operator {
+            I32Const { value } => constant(value as u64),
+            I64Const { value } => constant(value as u64),
+            F32Const { value } => constant(value.bits().into()),
+            F64Const { value } => constant(value.bits()),
+            GlobalGet { global_index: global } => {
+                Some(Instruction::GetGlobal { to: self.push(), global })
+            }
+            GlobalSet { global_index: global } => {
+                self.pop().map(|[from]| Instruction::SetGlobal { from, global })
+            }
+            Select => self.pop().map(|[a, b, condition]| Instruction::Select {
+                to: self.push(),
+                a,
+                b,
+                condition,
+            }),
+            MemoryCopy { .. } => {
+                self.pop().map(|[to, from, size]| Instruction::Copy { to, from, size })
+            }
+            MemoryFill { .. } => {
+                self.pop().map(|[to, byte, size]| Instruction::Fill { to, byte, size })
+            }
+            I32Load8U { memarg } | I64Load8U { memarg } => self.load(memarg, 8, false),
+            I32Load8S { memarg } | I64Load8S { memarg } => self.load(memarg, 8, true),
+            I32Load16U { memarg } | I64Load16U { memarg } => self.load(memarg, 16, false),
+            I32Load16S { memarg } | I64Load16S { memarg } => self.load(memarg, 16, true),
+            F32Load { memarg } | I64Load32U { memarg } => self.load(memarg, 32, false),
+            I32Load { memarg } | I64Load32S { memarg } => self.load(memarg, 32, true),
+            I64Load { memarg } | F64Load { memarg } => self.load(memarg, 64, false),
+            I32Store8 { memarg } | I64Store8 { memarg } => self.store(memarg, 1),
+            I32Store16 { memarg } | I64Store16 { memarg } => self.store(memarg, 2),
+            I32Store { memarg } | F32Store { memarg } | I64Store32 { memarg } => {
+                self.store(memarg, 4)
+            }
+            I64Store { memarg } | F64Store { memarg } => self.store(memarg, 8),
+            _ => match Numeric::of(operator)? {
+                numeric if numeric.operands == 1 => {
+                    self.pop().map(|[a]| Instruction::Unary { to: self.push(), a, numeric })
+                }
+                numeric => {
+                    self.pop().map(|[a, b]| Instruction::Binary { to: self.push(), a, b, numeric })
+                }
+            },
+        }
+    }
+
+    fn load(&mut self, memarg: MemArg, bits: u8, signed: bool) -> Option<Instruction> {
+        let ([address], offset) = (self.pop()?, memarg.offset.try_into().ok()?);
+        Some(Instruction::Load { to: self.push(), address, offset, ty: Integer { bits, signed } })
+    }
+
+    fn store(&mut self, memarg: MemArg, size: u8) -> Option<Instruction> {
+        let ([address, from], offset) = (self.pop()?, memarg.offset.try_into().ok()?);
+        Some(Instruction::Store { from, address, offset, size })
+    }
+}

@@ -1,0 +1,242 @@
+//! Values that depend on the size of the input, and the sizes for which a run stays the same.
+//!
+//! Every value is an affine function of the size: `end = data + size` has slope 1, `pos - size` has
+//! slope -1, and most have slope 0. An instruction may be executed only if, for every size up to the
+//! horizon, it takes the same branch, uses the same address, and gives an affine result.
+
+use super::Halt;
+use crate::REQUEST_BYTES_MAX;
+
+/// The upper half of a 32-bit value is ignored.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Value {
+    /// At the present size.
+    pub bits: u64,
+    /// What each further byte of input adds to it.
+    pub slope: i32,
+}
+
+impl Value {
+    pub const fn fixed(bits: u64) -> Value {
+        Value { bits, slope: 0 }
+    }
+
+    pub fn after(self, bytes: i64) -> Value {
+        Value { bits: self.bits.wrapping_add_signed(i64::from(self.slope) * bytes), ..self }
+    }
+}
+
+/// How an integer is read: how many of its bits count, and whether the highest is a sign.
+#[derive(Clone, Copy)]
+pub struct Integer {
+    pub bits: u8,
+    pub signed: bool,
+}
+
+impl Integer {
+    pub const fn unsigned(bits: u8) -> Integer {
+        Integer { bits, signed: false }
+    }
+
+    fn max(self) -> u64 {
+        u64::MAX >> (64 - self.bits)
+    }
+
+    /// Counts from the least number of this type.
+    fn rank(self, value: Value) -> u64 {
+        (value.bits ^ u64::from(self.signed) << (self.bits - 1)) & self.max()
+    }
+
+    pub fn extend(self, bits: u64) -> u64 {
+        let spare = 64 - self.bits;
+        if self.signed { ((bits << spare) as i64 >> spare) as u64 } else { bits & self.max() }
+    }
+}
+
+/// How an instruction's result grows when its operands do.
+#[derive(Clone, Copy)]
+pub enum Rule {
+    Add,
+    Subtract,
+    Multiply,
+    ShiftLeft(u8),
+    ShiftRight(u8),
+    And(u8),
+    Or(u8),
+    Xor(u8),
+    Compare(Integer),
+    /// Takes the low bits of a value, and extends them.
+    Extend(Integer),
+    Wrap,
+    /// Not in any way that is followed.
+    Other,
+}
+
+/// The run so far is the same for every size of input from `size` to `limit`.
+#[derive(Clone, Copy)]
+pub struct Horizon {
+    size: u64,
+    limit: u64,
+}
+
+impl Horizon {
+    pub const WIDEST: Horizon = Horizon { size: 0, limit: REQUEST_BYTES_MAX as u64 };
+
+    /// For an input that will not grow, so that nothing diverges.
+    pub fn here(size: u64) -> Horizon {
+        Horizon { size, limit: size }
+    }
+
+    pub fn size(self) -> u64 {
+        self.size
+    }
+
+    pub fn covers(self, size: usize) -> bool {
+        size as u64 <= self.limit
+    }
+
+    pub fn at(self, size: usize) -> Horizon {
+        Horizon { size: size as u64, ..self }
+    }
+
+    /// The instruction does the same while the input grows by up to this much.
+    ///
+    /// A test such as `size > 65536` must not stop the checkpoint for good, so a distant change only
+    /// brings the horizon closer. The checkpoint is made anew when the input passes it. By then the
+    /// input has doubled, so all such restarts together cost no more than two passes over it.
+    pub fn holds_for(&mut self, bytes: u64) -> Result<(), Halt> {
+        if bytes < (self.limit - self.size).min(self.size.max(1)) {
+            return Err(Halt::Diverged);
+        }
+        self.limit = self.limit.min(self.size.saturating_add(bytes));
+        Ok(())
+    }
+
+    /// For an operand that must not change at all, such as an address.
+    #[inline]
+    pub fn pin(&mut self, value: Value) -> Result<u64, Halt> {
+        if value.slope != 0 {
+            self.holds_for(0)?;
+        }
+        Ok(value.bits)
+    }
+
+    #[inline]
+    pub fn is_true(&mut self, condition: Value) -> Result<bool, Halt> {
+        if condition.slope != 0 {
+            self.keep_order(condition, Value::fixed(0), Integer::unsigned(32))?;
+        }
+        Ok(condition.bits as u32 != 0)
+    }
+
+    /// The value must not wrap around in this type.
+    pub fn keep_in_range(&mut self, value: Value, ty: Integer) -> Result<(), Halt> {
+        let room = if value.slope > 0 { ty.max() - ty.rank(value) } else { ty.rank(value) };
+        self.holds_for(room.checked_div(value.slope.unsigned_abs().into()).unwrap_or(u64::MAX))
+    }
+
+    fn keep_order(&mut self, a: Value, b: Value, ty: Integer) -> Result<(), Halt> {
+        self.keep_in_range(a, ty)?;
+        self.keep_in_range(b, ty)?;
+        let (gap, speed) = (ty.rank(a).abs_diff(ty.rank(b)), a.slope.abs_diff(b.slope));
+        let draws_apart = gap != 0 && (ty.rank(a) > ty.rank(b)) == (a.slope > b.slope);
+        match speed == 0 || draws_apart {
+            true => Ok(()),
+            false => self.holds_for(gap.saturating_sub(1) / u64::from(speed)),
+        }
+    }
+
+    /// No carry may leave the low bits of the value, so that the bits above them stay as they are.
+    pub fn keep_high_bits(&mut self, value: Value, low_bits: u32, width: u8) -> Result<(), Halt> {
+        match low_bits {
+            0 => self.holds_for(0),
+            _ if low_bits >= width.into() => Ok(()),
+            _ => self.keep_in_range(value, Integer::unsigned(low_bits as u8)),
+        }
+    }
+
+    /// The slope of an instruction's result, when `a` or `b` has one.
+    pub fn slope(&mut self, rule: Rule, a: Value, b: Value) -> Result<i32, Halt> {
+        let (growing, other) = if a.slope != 0 { (a, b) } else { (b, a) };
+        let slope = match rule {
+            Rule::Add => a.slope.checked_add(b.slope),
+            Rule::Subtract => a.slope.checked_sub(b.slope),
+            Rule::Wrap => Some(a.slope),
+            Rule::Extend(ty) => self.keep_in_range(a, ty).map(|()| Some(a.slope))?,
+            Rule::Compare(ty) => self.keep_order(a, b, ty).map(|()| Some(0))?,
+            _ if other.slope != 0 => None,
+            Rule::Multiply => {
+                i32::try_from(other.bits as i64).ok().and_then(|by| growing.slope.checked_mul(by))
+            }
+            Rule::ShiftLeft(width) if b.slope == 0 => {
+                let factor = 2i32.checked_pow((b.bits % u64::from(width)) as u32);
+                factor.and_then(|factor| a.slope.checked_mul(factor))
+            }
+            Rule::ShiftRight(width) if b.slope == 0 => {
+                self.keep_high_bits(a, (b.bits % u64::from(width)) as u32, width)?;
+                Some(0)
+            }
+            // The constant ends in a run of equal bits, which passes, fixes or inverts those of the value.
+            Rule::And(width) | Rule::Or(width) | Rule::Xor(width) => {
+                let run = other.bits.trailing_zeros().max(other.bits.trailing_ones());
+                self.keep_high_bits(growing, run, width)?;
+                match (rule, other.bits & 1) {
+                    (Rule::And(_), 0) | (Rule::Or(_), 1) => Some(0),
+                    (Rule::Xor(_), 1) => growing.slope.checked_neg(),
+                    _ => Some(growing.slope),
+                }
+            }
+            Rule::ShiftLeft(_) | Rule::ShiftRight(_) | Rule::Other => None,
+        };
+        slope.map_or_else(|| self.holds_for(0).map(|()| 0), Ok)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wasmparser::Operator::*;
+
+    use super::super::numeric::Numeric;
+    use super::*;
+
+    /// Whenever a rule lets an instruction pass, it must predict the result at every size that it covers.
+    #[test]
+    fn a_predicted_result_is_the_true_one_up_to_the_horizon() {
+        #[rustfmt::skip]
+        let narrow = [
+            I32Add, I32Sub, I32Mul, I32Shl, I32ShrU, I32ShrS, I32And, I32Or, I32Xor, I32Rotl, I32Eqz, I32Eq,
+            I32Ne, I32LtS, I32LtU, I32GeS, I32GtU, I32Extend8S, I32Extend16S, I32WrapI64, I32RemU,
+            I64Eqz, I64Eq, I64LtS, I64LtU, I64LeU, I64GtS,
+        ];
+        #[rustfmt::skip]
+        let wide = [
+            I64Add, I64Sub, I64Mul, I64Shl, I64ShrU, I64ShrS, I64And, I64Or, I64Xor, I64ExtendI32S,
+            I64ExtendI32U, I64Extend8S, I64Extend32S, I64Clz,
+        ];
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (narrow, wide) =
+            (narrow.map(|it| (it, u32::MAX.into())), wide.map(|it| (it, u64::MAX)));
+        for (operator, mask) in narrow.into_iter().chain(wide) {
+            let numeric = Numeric::of(&operator).unwrap();
+            for _ in 0..20_000 {
+                let [a, b] = [0, 1].map(|operand| {
+                    let power = 1u64.unbounded_shl([3, 8, 15, 31, 32, 34, 63, 64][rng.usize(..8)]);
+                    let near = power.wrapping_add_signed(rng.i64(-300..300) >> rng.u8(..10));
+                    let value = Value {
+                        bits: if rng.bool() { near } else { near.wrapping_neg() },
+                        slope: [0, 0, 1, -1, 3][rng.usize(..5)],
+                    };
+                    if operand < numeric.operands { value } else { Value::default() }
+                });
+                let mut horizon = Horizon { size: 20, limit: 220 };
+                let Ok(result) = numeric.execute(&mut horizon, a, b) else { continue };
+                let reach = (horizon.limit - horizon.size) as i64;
+                for bytes in [1, rng.i64(1..=reach), reach] {
+                    let [a, b] = [a, b].map(|operand| Value::fixed(operand.after(bytes).bits));
+                    let later = numeric.execute(&mut horizon, a, b).unwrap();
+                    assert_eq!(result.after(bytes).bits & mask, later.bits & mask, "{operator:?}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The interpreter's memory: the pages that a session has written to, over the snapshot that all share.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::Halt;
+use super::growth::{Horizon, Integer, Value};
+use crate::layout::REQUEST_ROOM;
+
+const PAGE_BYTES: usize = 512;
+
+/// One byte of a stored value that grows with the input. Bytes are followed singly, because a
+/// program may overwrite or copy any part of a value.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Cell {
+    /// The whole value, for an input of no bytes. With a slope of 0, the byte is an ordinary one.
+    origin: u64,
+    slope: i32,
+    /// Which byte of it this is.
+    index: u8,
+}
+
+impl Cell {
+    fn value(self, horizon: &Horizon) -> Value {
+        Value { bits: self.origin, slope: self.slope }.after(horizon.size() as i64)
+    }
+}
+
+#[derive(Clone)]
+struct Page {
+    bytes: [u8; PAGE_BYTES],
+    cells: Option<Box<[Cell; PAGE_BYTES]>>,
+    /// The undo log has this page as it was.
+    is_logged: bool,
+}
+
+#[derive(Default)]
+pub struct Pages {
+    pages: FxHashMap<usize, Box<Page>>,
+    /// While the tail runs: each page that it has changed, or `None` if the page is new.
+    undo_log: Option<Vec<(usize, Option<Box<Page>>)>>,
+    /// Where the rest of the input will go.
+    unarrived: Range<usize>,
+    held_bytes: usize,
+    held_before_tail: usize,
+}
+
+/// The parts of a range that lie in one page each: the page, where in it, and where in the range.
+fn pieces(address: usize, size: usize) -> impl Iterator<Item = (usize, Range<usize>, usize)> {
+    (address / PAGE_BYTES..(address + size).div_ceil(PAGE_BYTES)).map(move |number| {
+        let (first, start) = (number * PAGE_BYTES, address.max(number * PAGE_BYTES));
+        (number, start - first..(address + size - first).min(PAGE_BYTES), start - address)
+    })
+}
+
+impl Pages {
+    pub fn memory_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// The input, which starts at `address`, has grown from `before` bytes.
+    pub fn receive(&mut self, base: &[u8], address: usize, input: &[u8], before: usize) {
+        self.put(base, address + before, &input[before..], &[]);
+        self.unarrived = address + input.len()..address + REQUEST_ROOM as usize;
+    }
+
+    pub fn begin_undo(&mut self) {
+        (self.undo_log, self.held_before_tail) = (Some(Vec::new()), self.held_bytes);
+    }
+
+    pub fn undo(&mut self) {
+        for (number, page) in self.undo_log.take().into_iter().flatten() {
+            match page {
+                Some(page) => self.pages.insert(number, page),
+                None => self.pages.remove(&number),
+            };
+        }
+        self.held_bytes = self.held_before_tail;
+    }
+
+    /// A search reads whole words, so it can look at bytes that have yet to arrive.
+    #[inline]
+    pub fn admit(
+        &self,
+        base: &[u8],
+        horizon: &mut Horizon,
+        address: usize,
+        size: usize,
+    ) -> Result<(), Halt> {
+        if address + size > base.len() {
+            return Err(Halt::Undecided);
+        }
+        let is_early = address < self.unarrived.end && self.unarrived.start < address + size;
+        if is_early { horizon.holds_for(0) } else { Ok(()) }
+    }
+
+    #[inline]
+    pub fn load(
+        &self,
+        base: &[u8],
+        horizon: &mut Horizon,
+        address: usize,
+        ty: Integer,
+    ) -> Result<Value, Halt> {
+        let (size, at) = (usize::from(ty.bits / 8), address % PAGE_BYTES);
+        self.admit(base, horizon, address, size)?;
+        let word = match self.pages.get(&(address / PAGE_BYTES)) {
+            None if at + 8 <= PAGE_BYTES => base[address..].first_chunk(),
+            Some(page) if page.is_plain(at, size) => page.bytes[at..].first_chunk(),
+            _ => None,
+        };
+        match word {
+            Some(word) => Ok(Value::fixed(ty.extend(u64::from_le_bytes(*word)))),
+            None => self.load_bytewise(base, horizon, address, ty),
+        }
+    }
+
+    fn load_bytewise(
+        &self,
+        base: &[u8],
+        horizon: &mut Horizon,
+        address: usize,
+        ty: Integer,
+    ) -> Result<Value, Halt> {
+        let (size, mut word, mut cells) = (usize::from(ty.bits / 8), [0; 8], [Cell::default(); 8]);
+        self.get(base, horizon, address, &mut word[..size], &mut cells);
+        let (bits, cells) = (ty.extend(u64::from_le_bytes(word)), &cells[..size]);
+        if cells.iter().zip(0..).all(|(cell, index)| *cell == Cell { index, ..cells[0] }) {
+            let value = Value { bits, slope: cells[0].slope };
+            return if ty.bits == 64 {
+                Ok(value)
+            } else {
+                horizon.keep_in_range(value, ty).map(|()| value)
+            };
+        }
+        for cell in cells.iter().filter(|cell| cell.slope != 0) {
+            horizon.keep_high_bits(cell.value(horizon), 8 * u32::from(cell.index), 64)?;
+        }
+        Ok(Value::fixed(bits))
+    }
+
+    #[inline]
+    pub fn store(
+        &mut self,
+        base: &[u8],
+        horizon: &mut Horizon,
+        address: usize,
+        size: usize,
+        value: Value,
+    ) -> Result<(), Halt> {
+        self.admit(base, horizon, address, size)?;
+        let bytes = &value.bits.to_le_bytes()[..size];
+        if value.slope == 0 {
+            self.put(base, address, bytes, &[]);
+        } else {
+            let Value { bits: origin, slope } = value.after(-(horizon.size() as i64));
+            let cells: [_; 8] =
+                std::array::from_fn(|index| Cell { origin, slope, index: index as u8 });
+            self.put(base, address, bytes, &cells);
+        }
+        Ok(())
+    }
+
+    /// The ranges may overlap. Both must have been admitted.
+    pub fn copy(&mut self, base: &[u8], horizon: &Horizon, to: usize, from: usize, size: usize) {
+        let has_cells = pieces(from, size).any(|(number, part, _)| {
+            self.pages.get(&number).is_some_and(|page| !page.is_plain(part.start, part.len()))
+        });
+        let (mut bytes, mut cells) =
+            (vec![0; size], vec![Cell::default(); if has_cells { size } else { 0 }]);
+        self.get(base, horizon, from, &mut bytes, &mut cells);
+        self.put(base, to, &bytes, &cells);
+    }
+
+    /// The range must have been admitted.
+    pub fn write(&mut self, base: &[u8], address: usize, bytes: &[u8]) {
+        self.put(base, address, bytes, &[]);
+    }
+
+    /// `cells` may be empty if the range is known to have none.
+    fn get(
+        &self,
+        base: &[u8],
+        horizon: &Horizon,
+        address: usize,
+        bytes: &mut [u8],
+        cells: &mut [Cell],
+    ) {
+        for (number, part, done) in pieces(address, bytes.len()) {
+            let (page, bytes) = (self.pages.get(&number), &mut bytes[done..][..part.len()]);
+            let all = page.map_or(&base[number * PAGE_BYTES..], |page| &page.bytes);
+            bytes.copy_from_slice(&all[part.clone()]);
+            let found = page.and_then(|page| page.cells.as_ref()).map_or(&[][..], |all| &all[part]);
+            for (at, cell) in found.iter().enumerate().filter(|(_, cell)| cell.slope != 0) {
+                bytes[at] = (cell.value(horizon).bits >> (8 * cell.index)) as u8;
+                cells[done + at] = *cell;
+            }
+        }
+    }
+
+    /// With no `cells`, the bytes are ordinary ones.
+    #[inline]
+    fn put(&mut self, base: &[u8], address: usize, bytes: &[u8], cells: &[Cell]) {
+        for (number, part, done) in pieces(address, bytes.len()) {
+            let page = self.pages.entry(number).or_insert_with(|| {
+                self.held_bytes += size_of::<Page>();
+                self.undo_log.iter_mut().for_each(|log| log.push((number, None)));
+                let bytes = *base[number * PAGE_BYTES..].first_chunk().expect("it was admitted");
+                Box::new(Page { bytes, cells: None, is_logged: self.undo_log.is_some() })
+            });
+            if let (Some(log), false) = (&mut self.undo_log, page.is_logged) {
+                log.push((number, Some(page.clone())));
+                page.is_logged = true;
+            }
+            page.bytes[part.clone()].copy_from_slice(&bytes[done..][..part.len()]);
+            if !cells.is_empty() {
+                let all = page.cells.get_or_insert_with(|| {
+                    self.held_bytes += size_of::<[Cell; PAGE_BYTES]>();
+                    Box::new([Cell::default(); PAGE_BYTES])
+                });
+                all[part.clone()].copy_from_slice(&cells[done..][..part.len()]);
+            } else if let Some(all) = &mut page.cells {
+                all[part].fill(Cell::default());
+            }
+        }
+    }
+}
+
+impl Page {
+    /// Whether none of these bytes grows with the input, as far as they are in this page.
+    #[inline]
+    fn is_plain(&self, at: usize, size: usize) -> bool {
+        self.cells
+            .as_ref()
+            .is_none_or(|cells| cells[at..].iter().take(size).all(|cell| cell.slope == 0))
+    }
+}

@@ -1,0 +1,30 @@
+# A message costs the same, however long its session
+
+A session's harness is an ordinary one that gets the whole input, so the guard keeps a checkpoint of its run at the first instruction that
+depends on where the input ends. An interpreter finds that instruction by following how every value grows with `size`. Each verdict is that of a
+whole replay, and a harness that the checkpoint cannot follow is simply replayed whole.
+
+**The problem.** Replaying all that a client has sent for each message is quadratic. We could not ask for a harness that pauses, since the interface
+is libFuzzer's, and services that we have never seen are written for it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Replay the whole input | Built first, and still what short sessions use. Its cost grows with every message |
+| Run the harness once with a huge `size`, and suspend it when it reads a byte that has not arrived | The simplest and fastest, but it gives other verdicts. A harness that splits its input into lines before it handles any would never fault, and a bug in its clean-up would never be reached. A guard that is blind is worse than one that is slow |
+| Compile a third copy that carries a slope beside every value, and can unwind and rewind its stack | Exact, and perhaps ten times faster than an interpreter. But it makes each large module several times slower to compile on every host. Not built |
+| **Interpret the quick copy, with a slope beside every value** | Exact. No change to the module, and a checkpoint is plain data, so its memory can be counted |
+
+The interpreter may only ever say "clean". A failed check, a trap or an instruction that it lacks sends the message to a whole replay, so no
+bug is ever named or proved by it. It runs the same metered code as the engine, and a test requires the two to count exactly the same steps on prefixes of
+every stock service's requests. Another tests each rule for slopes against the instruction's true results.
+
+## What we guessed wrong
+
+- **We first required each branch to hold for every size up to 16 MiB.** But many harnesses begin with `if (size > 65536) return 0;`, which would have stopped
+  the checkpoint there for good. Now a branch that holds until the input has doubled only brings a horizon closer, and the checkpoint is made again when the input passes it.
+- **The request was the heap's first block**, so every later address depended on its size. It now has a fixed room of its own.
+- **The first block's link lay inside that room.** The interpreter stopped at the first `free`, which showed that the same word was not wiped between requests.
+- **The check for a far pointer used `a ^ b`**, which is not affine. The quick copy now makes the same test with a subtraction.
+- **After a fault we took the thorough copy's step count for the session's**, and the next message's tail looked too dear to try.
