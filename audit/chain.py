@@ -7,6 +7,7 @@ from codec import H, Invalid, Reader, digest, listed, number, sealed_by, vote
 
 MAGIC = b"cordon roster 1\n"
 KINDS = ["signature", "accept", "replace", "draw", "checkpoint"]
+ORDER = 7
 ORDERS = {4: "revoke", 5: "allow", 6: "rotate"}
 
 Host = namedtuple("Host", "identity link first_term datacenter eligible")
@@ -30,12 +31,13 @@ class Roster:
         return {int.from_bytes(words[at : at + 4], "little") % len(self.hosts) for at in range(0, 24, 4)}
 
     def read_charter(self, r):
-        self.operators = r.listed(lambda: r.take(64)[:32])
+        self.operators = r.listed(lambda: (r.take(32) if r.byte() else None, r.take(32))[0])
         self.operators_needed, self.seats, self.seed = r.byte(), r.byte(), r.take(32)
         for _ in range(8):
             r.number()
         r.listed(r.sized)
         self.services = r.listed(lambda: (r.sized().decode(), r.take(32), r.number())[0])
+        r.listed(r.sized), r.listed(r.sized)
 
 
 def read_seals(r):
@@ -54,13 +56,13 @@ def read_entry(r):
         return 3, r.number(), r.number()
     if kind == 4:
         return 4, r.number(), r.take(32), r.number()
-    if kind != 5:
+    if kind != ORDER:
         raise Invalid(f"an entry of kind {kind}")
     serial, order = r.number(), r.number()
     if order not in ORDERS:
         raise Invalid(f"order {order}, which the audit never gives")
     argument, raw = r.spanned(lambda: r.take(32) if ORDERS[order] == "rotate" else r.number())
-    return 5, serial, order, argument, b"\4" + number(serial) + number(order) + raw, read_seals(r)
+    return ORDER, serial, order, argument, b"\4" + number(serial) + number(order) + raw, read_seals(r)
 
 
 def read_block(r):
@@ -108,7 +110,7 @@ class Chain:
     def check(self, block):
         """Raises unless this could be the next block."""
         fields = [fields for fields, _ in block.batch]
-        if not 1 <= len(fields) <= 256 or any(a >= b or a[0] == 5 for a, b in zip(fields, fields[1:])):
+        if not 1 <= len(fields) <= 256 or any(a >= b or a[0] == ORDER for a, b in zip(fields, fields[1:])):
             raise Invalid("its batch is empty, too long or out of order")
         keys = [key for seat, key in enumerate(self.committees[-1].values()) if block.signers >> seat & 1]
         if not len(keys) == len(block.seals) == block.signers.bit_count() == 2 * self.roster.f + 1:
@@ -119,7 +121,7 @@ class Chain:
 
     def take(self, block):
         for (fields, raw), head in zip(block.batch, list(self.hashes(block))):
-            kind = ORDERS[fields[2]] if fields[0] == 5 else KINDS[fields[0]]
+            kind = ORDERS[fields[2]] if fields[0] == ORDER else KINDS[fields[0]]
             self.apply(kind, fields[1:])
             self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch, self.height + 1))
         self.height += 1

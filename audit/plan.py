@@ -64,7 +64,7 @@ class Plan:
         modules = [(name, next((SERVICES / name / "build").glob("*.module")).read_bytes()) for name in GUARDED]
         times_ms = self.round_trip_ms, 45_000, 5_000  # A round trip, a term, and silence that costs a seat.
         charter = (
-            listed([operator.key + operator.link for operator in operators])
+            listed([b"\1" + operator.key + operator.link for operator in operators])
             + bytes([1, self.seats])
             + self.secret("draw").key
             + b"".join(number(ms // 1000) + number(ms % 1000 * 10**6) for ms in times_ms)
@@ -72,6 +72,7 @@ class Plan:
             + number(1 << 30)
             + listed([sized(b"dc%d" % n) for n in range(DATACENTERS)])
             + listed([sized(name.encode()) + digest(module) + number(len(module)) for name, module in modules])
+            + listed([]) * 2  # No operator or host has a name of its own.
         )
         records = b"".join(map(self.record, range(self.liars.stop)))
         seal = operators[0].seal(H("cordon roster", charter, digest(records)), b"\5")

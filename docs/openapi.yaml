@@ -190,8 +190,9 @@ components:
         index: { type: integer, minimum: 1 }
         hash: { type: string, description: Commits to the whole log up to here }
         kind:
-          enum: [signature, accept, replace, draw, checkpoint, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave]
+          enum: [signature, accept, replace, draw, checkpoint, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave, token, withdraw, checkpoint, expire, operator, threshold]
         signers: { $ref: "#/components/schemas/Hosts" }
+        operators: { type: array, items: { type: string }, description: "For an order: the operators who gave it" }
         certificate: { type: integer, description: The number of the certificate that covers it }
         epoch: { type: integer }
         round: { type: integer }
@@ -209,6 +210,7 @@ components:
       required: [host, ready, height, head, certificates, epoch, committee, nominees, rotation_stalled, archivists, whole_log, services]
       properties:
         host: { type: integer }
+        name: { type: string, description: "Absent until the host's log has its enrolment" }
         ready: { type: boolean, description: It can be relied on to block what the fleet blocks }
         not_ready_because:
           enum: [catching_up, removed, no_module, isolated]

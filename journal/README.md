@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Certificates](certificates.md): 21 Ed25519 seals, or one BLS seal
 - [Rotation](rotation.md): a draw that nobody can grind
 - [Bounding what cuts can do to a draw](capture.md)
+- [Joining with a token](joining.md), and finding a fleet whose founders are gone
 - [Two backlogs](backlogs.md): a host far behind, and a committee with a thousand bugs
 - [Lost disks](lost-disks.md): what "recovered" means
 - [Restarts](restarts.md): what one costs a handover, and why a host does not believe its own log

@@ -289,3 +289,14 @@ Not yet read by a second reader.
 | `blocks_after_a_gap_are_not_served_until_the_gap_is_filled` counts the blocks in a served page, and no longer those that the store can read | A pruned store has gaps on purpose, and holds certificates beyond them. A page must still end at a gap, with the same counts |
 | The audit's Python verifies a handover's votes over the next committee too, and reads `Checkpoint` entries | The format changed. It computes that committee by its own rules |
 | The simulator's `mark_too` also loses the anchors, and its disk faults also harm the snapshot | New files. Seeds below 2,000,000,000 never reach a checkpoint, and draw the same faults as before |
+
+## Joins and operators
+
+Not yet read by a second person. No limit or seed changed.
+
+| Change | Why |
+|---|---|
+| One random run in three also has joins, changes of operator or cut-off nominees, from dice of their own, and must see every join decided | They only add. The judge has a new promise, `Membership` |
+| Forging traitors also forge and repeat joins, and use an operator's replaced key | They only add |
+| The simulator gives a joining host its machine when the log enrols it, and no longer when the order is given | A token's holder has no id until then |
+| The guide founds its fleet with `cordon init`, and transcripts expect names where they expected ids | The other transcripts still use `cordon roster create` |

@@ -26,6 +26,9 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// A TCP address at which to serve `/metrics` too, for Prometheus.
     pub metrics: Option<SocketAddr>,
+    /// Where else to look for the fleet, as `NAME:PORT` or `IP:PORT`, when no known host answers.
+    #[serde(default)]
+    pub seeds: Vec<String>,
     /// Folders that may hold modules already. Others are fetched from peers into `data`.
     #[serde(default)]
     pub modules: Vec<PathBuf>,

@@ -1,9 +1,10 @@
 //! The loop that feeds the protocol and carries out what it asks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -19,12 +20,17 @@ use crate::disk::{FileDisk, Flusher};
 use crate::events::{self, Kind, Sample};
 use crate::members_keys::MembersKeys;
 use crate::net::Net;
+use crate::peers::PeersFile;
+use crate::programs::chunk_of;
 use crate::timeline::wall_clock_us;
 
 /// From each socket in each turn. A stranger's packet can cost 100 µs, and votes wait for a turn.
 const DATAGRAMS_PER_TURN: usize = 16;
 /// With no votes to wait for, a host reads more, and so learns who needs no copy of a new block.
 const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
+
+/// Smaller corrections of the wall clock are not passed on.
+const CLOCK_STEP: Time = Time::from_millis(250);
 
 const URGENT_PRIORITY: i32 = 15;
 
@@ -33,6 +39,7 @@ pub(crate) struct Engine {
     pub poll: Poll,
     pub net: Net,
     pub keys: Arc<KeyFolder>,
+    pub peers: Arc<Mutex<PeersFile>>,
     pub members_keys: Arc<MembersKeys>,
     /// Lends threads for whatever may block.
     pub workers: tokio::runtime::Handle,
@@ -46,18 +53,23 @@ pub(crate) struct State {
     flusher: Flusher,
     tickets: BTreeMap<Ticket, oneshot::Sender<Reply>>,
     last_ticket: u64,
-    /// The epoch and the order that the sockets were last set up for.
+    /// The epoch and the change to the fleet that the sockets were last set up for.
     followed: Option<(Epoch, u64)>,
     /// Blocks to be logged once the hurry is over.
     unlogged: Option<(u64, u64)>,
     not_ready: Option<NotReady>,
     usual_niceness: Option<i32>,
+    /// The wall clock's time at this start, as the protocol was last told.
+    date_at_start: Time,
+    /// The change to the fleet against which `peers` was last checked.
+    peers_checked: u64,
     urgent: bool,
     stopping: bool,
 }
 
 impl Engine {
-    pub fn run(mut self) -> Result<()> {
+    /// Runs until it is told to stop, or `is_done`, which is asked at least once a second.
+    pub fn run(mut self, mut is_done: impl FnMut(&Host) -> bool) -> Result<()> {
         let agent = self.agent.clone();
         let mut events = Events::with_capacity(64);
         let mut due = Time::ZERO;
@@ -70,6 +82,7 @@ impl Engine {
             }
             let mut protocol = lock(&agent.protocol);
             self.turn(&mut **protocol);
+            self.state.stopping |= is_done(protocol.host());
             let others = [self.net.next_tick(self.now()), self.state.flusher.next_tick()];
             due = others.into_iter().flatten().fold(protocol.next_tick(), Time::min);
         }
@@ -88,6 +101,7 @@ impl Engine {
         for event in events {
             self.on_event(protocol, event);
         }
+        self.follow_wall_clock(protocol);
         // Members' own sockets come after the first, and are read before it.
         let inlets = self.net.inlets();
         for inlet in (0..inlets).rev() {
@@ -95,11 +109,12 @@ impl Engine {
                 let Some(received) = self.net.receive(self.now(), inlet, protocol.host()) else {
                     break;
                 };
-                if let Some((from, message)) = received {
-                    if protocol.host().is_news(from, &message) {
+                if let Some(input) = received {
+                    if matches!(&input, Input::Message { from, message } if protocol.host().is_news(*from, message))
+                    {
                         self.set_urgent(true);
                     }
-                    self.step(protocol, Input::Message { from, message });
+                    self.step(protocol, input);
                 }
             }
         }
@@ -107,15 +122,41 @@ impl Engine {
             self.step(protocol, Input::Tick);
         }
         let host = protocol.host();
-        self.net.turn(self.now(), host.chain().fleet());
+        self.net.turn(self.now(), host);
         self.flush();
-        let version = Some((host.chain().committee().epoch(), host.chain().serial()));
+        let version = Some((host.chain().committee().epoch(), host.chain().fleet().changes()));
         if std::mem::replace(&mut self.state.followed, version) != version {
             self.net.follow_committee(host.chain(), host.id());
             self.members_keys.follow(host.chain().committee());
         }
         self.set_urgent(host.chain().committee().has(host.id()) || host.is_pursuing());
         self.follow_health(host);
+        self.save_peers(host);
+    }
+
+    /// Tells the protocol the date at a start, and whenever the wall clock has been set.
+    fn follow_wall_clock(&mut self, protocol: &mut dyn Protocol) {
+        let date = crate::wall_clock();
+        let at_start = date.saturating_sub(self.now());
+        if self.state.date_at_start.abs_diff(at_start) > CLOCK_STEP {
+            self.state.date_at_start = at_start;
+            self.step(protocol, Input::Date(date));
+        }
+    }
+
+    fn save_peers(&mut self, host: &Host) {
+        let changes = host.chain().fleet().changes();
+        if host.is_ready()
+            && std::mem::replace(&mut self.state.peers_checked, changes) != changes
+            && lock(&self.peers).refresh(host.chain())
+        {
+            let peers = self.peers.clone();
+            self.workers.spawn_blocking(move || {
+                // The latest list, which may be newer than the one that this job was made for.
+                let latest = lock(&peers).clone();
+                complain("save the list of peers", latest.save())
+            });
+        }
     }
 
     /// Only a host that is catching up, or has been removed, withholds its verdicts. One that is
@@ -210,7 +251,7 @@ impl Engine {
                     self.agent.event_log.on_installed(chain, &installed, is_member);
                 }
                 if is_member {
-                    self.net.tell_changed_host(self.now(), chain.fleet(), &installed);
+                    self.net.tell_the_changed(self.now(), chain.fleet(), &installed);
                 }
             }
             Action::Save(record) => self.save(&record),
@@ -228,6 +269,12 @@ impl Engine {
             }
             Action::Serve { to, query } => {
                 let message = match query {
+                    // A new host asks for the roster as if it were a module.
+                    Query::Module { digest, offset } if digest == chain.fleet().id() => {
+                        File::open(&agent.config.roster)
+                            .ok()
+                            .and_then(|file| chunk_of(&file, digest, offset))
+                    }
                     Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
                     Query::Timeline(index) => crate::views::timeline(agent, index),
                     Query::Activity => Some(Message::Activity(agent.event_log.activity())),

@@ -10,6 +10,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result};
 use cordon_ledger::{Anchor, Epoch, Height, PublicKey, SecretKey};
 
+use crate::peers::{self, PeersFile};
 use crate::setup::{Card, Secret};
 
 const IDENTITY: &str = "identity.key";
@@ -82,6 +83,16 @@ impl KeyFolder {
 
     pub fn identity(&self) -> Result<Secret> {
         Secret::load(&self.path.join(IDENTITY))
+    }
+
+    /// What the roster would need of these keys. A host that has sat has erased its first term's key.
+    pub fn card(&self) -> Result<Card> {
+        let first_term = Secret::load(&self.path.join(term_name(Epoch(0))));
+        Ok(Card::new(&self.identity()?, first_term.unwrap_or_else(|_| Secret::random()).0))
+    }
+
+    pub fn peers(&self) -> PeersFile {
+        PeersFile::open(&self.path.join(peers::FILE_NAME))
     }
 
     pub fn disk_key(&self) -> Result<[u8; 32]> {

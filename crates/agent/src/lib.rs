@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
 //! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
+//! | `discovery`, `peers` | answering new hosts, and finding a fleet whose founders are gone |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
 //! | `api`, `api_threads`, `body`, `views`, `timeline` | HTTP, and what it shows |
 //! | `guard`, `holding`, `sessions`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
@@ -21,6 +22,7 @@ mod api_threads;
 mod body;
 mod config;
 mod detection;
+mod discovery;
 mod disk;
 mod engine;
 mod events;
@@ -32,6 +34,7 @@ mod members_keys;
 mod metrics;
 mod net;
 mod overrides;
+pub mod peers;
 mod predecessor;
 mod programs;
 mod scrape;
@@ -49,6 +52,7 @@ pub use config::Config;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use keys::KeyFolder;
 pub use overrides::Overrides;
-pub use start::{run, start_logging};
+pub use programs::chunk_of;
+pub use start::{catch_up, run, start_logging};
 pub use timeline::wall_clock;
 pub use verifier::Parallel;

@@ -7,17 +7,21 @@ use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cordon_host::{Host, Message, gossip};
+use cordon_host::{Host, Input, Message, gossip};
 use cordon_ledger::{Budget, Chain, Fleet, HostId, Installed, Order, Time, encode};
+use cordon_link::discovery::is_discovery;
 use cordon_link::{DATAGRAM_BYTES_MAX, Dropped, Frame, Link};
 use mio::Token;
 
+use crate::discovery::{Discovery, Reaction, is_catch_up};
 use crate::metrics::Traffic;
 use crate::sockets::Sockets;
 use crate::visitors::Visitors;
 use crate::warming::Warming;
 use crate::{Datagram, Wire, wall_clock};
 
+/// Stands for the other end of a discovery datagram, which has no id.
+const NOT_A_HOST: HostId = HostId::alias(u8::MAX);
 const PEERS_CACHED: usize = 384;
 /// Any host may report to a member.
 const PEERS_CACHED_BY_MEMBER: usize = 1 << 16;
@@ -46,6 +50,7 @@ pub(crate) struct Net {
     blocked: VecDeque<Datagram>,
     warming: Warming,
     operators: Visitors,
+    discovery: Discovery,
     /// Hosts that last spoke from an address which the log has since changed. They are answered
     /// there, or a host that was down for its own move could never learn of it.
     yet_to_move: BTreeMap<HostId, SocketAddr>,
@@ -57,6 +62,7 @@ impl Net {
     pub fn new(
         sockets: Sockets,
         link: Link,
+        discovery: Discovery,
         wire: Option<Box<dyn Wire>>,
         traffic: Arc<Traffic>,
     ) -> Self {
@@ -70,6 +76,7 @@ impl Net {
             blocked: VecDeque::new(),
             warming: Warming::default(),
             operators: Visitors::new(),
+            discovery,
             yet_to_move: BTreeMap::new(),
             strangers: Budget::new(STRANGERS_BURST),
             traffic,
@@ -79,7 +86,7 @@ impl Net {
     pub fn follow_committee(&mut self, chain: &Chain, me: HostId) {
         let seated = chain.committee().has(me);
         self.link.set_peers_max(if seated { PEERS_CACHED_BY_MEMBER } else { PEERS_CACHED });
-        let cached = chain.fleet().ids().min(PEERS_CACHED_BY_MEMBER as u32);
+        let cached = chain.fleet().count().min(PEERS_CACHED_BY_MEMBER) as u32;
         self.warming.set_roster(if seated { cached } else { 0 });
         let others = chain.committee().hosts().filter(|&host| seated && host != me);
         let fellows = others.filter_map(|host| Some(chain.fleet().get(host)?.address()));
@@ -87,20 +94,23 @@ impl Net {
         self.sockets.follow(chain.fleet(), me, fellows.collect());
     }
 
-    /// Once a block has changed or removed a host, nobody sends to that host as it was. So the
-    /// members send it this one block, at its old address and under its old key.
-    pub fn tell_changed_host(&mut self, now: Time, fleet: &Fleet, installed: &Installed) {
-        let (Some(&Order::Leave(to)) | Some(&Order::Update { host: to, .. })) =
-            installed.block.batch.order()
-        else {
-            return;
-        };
-        let Some(former) = fleet.former(to).last() else { return };
-        let (first, blocks) = (installed.height, vec![installed.block.clone()]);
-        let message = Message::Gossip(gossip::Message::Blocks { first, blocks, more: false });
-        for frame in Frame::split(&encode(&message)) {
-            let bytes = self.link.seal(wall_clock(), to, former.link(), &frame);
-            self.post(now, Datagram { to, address: former.address(), bytes });
+    /// Once a block has changed or removed a host or an operator, nobody sends to it as it was. So
+    /// the members send it this one block, at its old address and under its old key.
+    pub fn tell_the_changed(&mut self, now: Time, fleet: &Fleet, installed: &Installed) {
+        let hosts = fleet.changed_by(installed);
+        let mut changed: Vec<_> =
+            hosts.map(|(host, was)| (host, (was.address(), was.link()))).collect();
+        if let Some(Order::Operator { name, .. }) = installed.block.batch.order() {
+            let operator = fleet.operators().named(name).map(HostId::of_operator);
+            changed.extend(operator.and_then(|id| Some((id, self.operators.last_visit(id)?))));
+        }
+        for (to, (address, link)) in changed {
+            let (first, blocks) = (installed.height, vec![installed.block.clone()]);
+            let message = Message::Gossip(gossip::Message::Blocks { first, blocks, more: false });
+            for frame in Frame::split(&encode(&message)) {
+                let bytes = self.link.seal(wall_clock(), to, link, &frame);
+                self.post(now, Datagram { to, address, bytes });
+            }
         }
     }
 
@@ -117,13 +127,8 @@ impl Net {
         self.sockets.inlets.len()
     }
 
-    /// Reads one datagram. `None` if there is none; `Some(None)` if it completed no message.
-    pub fn receive(
-        &mut self,
-        now: Time,
-        inlet: usize,
-        host: &Host,
-    ) -> Option<Option<(HostId, Message)>> {
+    /// Reads one datagram. `None` if there is none; `Some(None)` if it leads to no input.
+    pub fn receive(&mut self, now: Time, inlet: usize, host: &Host) -> Option<Option<Input>> {
         let inlet = self.sockets.inlets.get_mut(inlet).filter(|inlet| inlet.readable)?;
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
         let received = match &mut self.wire {
@@ -139,12 +144,19 @@ impl Net {
             }
         };
         let datagram = &mut buffer[..length];
-        if let (Some(wire), Some(from)) = (&mut self.wire, Link::claimed_sender(datagram))
-            && !wire.admits(from)
-        {
+        let plain = is_discovery(datagram);
+        let claimed = if plain { Some(NOT_A_HOST) } else { Link::claimed_sender(datagram) };
+        if self.wire.as_mut().zip(claimed).is_some_and(|(wire, from)| !wire.admits(from)) {
             return Some(None);
         }
         self.traffic.on_received(length);
+        if plain {
+            let reactions = self.discovery.on_datagram(now, host, source, datagram);
+            if reactions.is_none() {
+                self.traffic.on_dropped("discovery");
+            }
+            return Some(self.react(now, host, reactions.unwrap_or_default()));
+        }
         let (fleet, committee) = (host.chain().fleet(), host.chain().committee());
         // A member must hear everyone, and has room for all their keys.
         let is_stranger = |&from: &HostId| {
@@ -154,29 +166,13 @@ impl Net {
                 && host.overlay().peers().all(|peer| peer != from)
                 && fleet.get(from).is_some()
         };
-        if Link::claimed_sender(datagram).filter(is_stranger).is_some()
-            && !self.strangers.admit(now, STRANGER_COST)
-        {
+        if claimed.filter(is_stranger).is_some() && !self.strangers.admit(now, STRANGER_COST) {
             self.traffic.on_dropped("overload");
             return Some(None);
         }
-        let opened =
-            self.link.open(datagram, |peer| fleet.link_key(peer)).and_then(|(from, message)| {
-                if from.as_operator().is_some() {
-                    self.operators.on_datagram(from, source, length);
-                } else if has_left_behind(fleet, from, source) {
-                    self.yet_to_move.insert(from, source);
-                } else {
-                    self.yet_to_move.remove(&from);
-                }
-                message
-                    .map(|bytes| Ok((from, Message::decode(&bytes).ok_or(Dropped::Malformed)?)))
-                    .transpose()
-            });
-        if let Some((to, bytes)) = self.link.take_notice() {
-            let at_source = to.as_operator().is_some() || has_left_behind(fleet, to, source);
-            let address = self.address(fleet, to).filter(|_| !at_source).unwrap_or(source);
-            self.post(now, Datagram { to, address, bytes });
+        let opened = self.open(now, fleet, source, datagram);
+        if matches!(opened, Err(Dropped::Stranger | Dropped::Forged)) {
+            self.discovery.on_stranger(source);
         }
         if let Ok(Some((from, Message::Echo(cookie)))) = opened {
             for frame in self.operators.on_echo(from, cookie) {
@@ -184,7 +180,63 @@ impl Net {
                 self.bulk.push_back((from, Rc::new([frame]), 0));
             }
         }
-        Some(opened.inspect_err(|&why| self.traffic.on_dropped(why)).ok().flatten())
+        let received = opened.inspect_err(|&why| self.traffic.on_dropped(why)).ok().flatten();
+        Some(received.map(|(from, message)| Input::Message { from, message }))
+    }
+
+    /// Decrypts a datagram. Returns the message that it completes, and whose word that is.
+    fn open(
+        &mut self,
+        now: Time,
+        fleet: &Fleet,
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) -> Result<Option<(HostId, Message)>, Dropped> {
+        let (length, peer) = (datagram.len(), self.discovery.bootstrap.sender_of(source, datagram));
+        let opened = match peer {
+            Some(peer) => self.link.open_from(peer, datagram),
+            None => self.link.open(datagram, |id| fleet.link_key(id)),
+        };
+        if let Some((to, bytes)) = self.link.take_notice() {
+            let at_source =
+                peer.is_some() || to.as_operator().is_some() || has_left_behind(fleet, to, source);
+            let address = self.address(fleet, to).filter(|_| !at_source).unwrap_or(source);
+            self.post(now, Datagram { to, address, bytes });
+        }
+        let (from, bytes) = opened?;
+        match (peer, from.as_operator().and_then(|_| fleet.link_key(from))) {
+            (Some(_), _) => {}
+            (None, Some(key)) => self.operators.on_datagram(from, key, source, length),
+            _ if has_left_behind(fleet, from, source) => {
+                self.yet_to_move.insert(from, source);
+            }
+            _ => drop(self.yet_to_move.remove(&from)),
+        }
+        let Some(bytes) = bytes else { return Ok(None) };
+        let message = Message::decode(&bytes).ok_or(Dropped::Malformed)?;
+        match peer {
+            Some(peer) if !is_catch_up(&message) => {
+                peer.is_enrolled(fleet).then_some(Some((peer.id, message))).ok_or(Dropped::Stranger)
+            }
+            _ => Ok(Some((from, message))),
+        }
+    }
+
+    /// Returns the input that discovery has for the protocol, if it has one.
+    fn react(&mut self, now: Time, host: &Host, reactions: Vec<Reaction>) -> Option<Input> {
+        let mut input = None;
+        for reaction in reactions {
+            match reaction {
+                Reaction::Datagram(address, bytes) => {
+                    self.post(now, Datagram { to: NOT_A_HOST, address, bytes })
+                }
+                Reaction::Send(to, message) => {
+                    self.send(now, host.chain().fleet(), &[to], &message)
+                }
+                Reaction::Input(next) => input = Some(next),
+            }
+        }
+        input
     }
 
     pub fn send(&mut self, now: Time, fleet: &Fleet, to: &[HostId], message: &Message) {
@@ -215,6 +267,10 @@ impl Net {
     }
 
     fn send_frame(&mut self, now: Time, fleet: &Fleet, to: HostId, frame: &Frame) {
+        if let Some(peer) = self.discovery.bootstrap.by_alias(to) {
+            let bytes = self.link.seal(wall_clock(), peer.id, peer.link, frame);
+            return self.post(now, Datagram { to: peer.id, address: peer.address, bytes });
+        }
         let (Some(address), Some(key)) = (self.address(fleet, to), fleet.link_key(to)) else {
             return;
         };
@@ -249,7 +305,9 @@ impl Net {
     }
 
     /// Does a bounded share of the work that can wait.
-    pub fn turn(&mut self, now: Time, fleet: &Fleet) {
+    pub fn turn(&mut self, now: Time, host: &Host) {
+        let (fleet, queries) = (host.chain().fleet(), self.discovery.advance(now, host));
+        self.react(now, host, queries);
         std::mem::take(&mut self.blocked).into_iter().for_each(|datagram| self.transmit(datagram));
         while let Some(datagram) = self.wire.as_mut().and_then(|wire| wire.release(now)) {
             self.transmit(datagram);
@@ -267,7 +325,7 @@ impl Net {
             self.link.sweep();
             self.sockets.retry();
         }
-        for peer in self.warming.take(now) {
+        for peer in self.warming.take(now, fleet) {
             fleet.link_key(peer).into_iter().for_each(|key| self.link.warm(peer, key));
         }
     }
@@ -279,6 +337,7 @@ impl Net {
             busy.then_some(now),
             (!self.blocked.is_empty()).then(|| now + Time::from_millis(1)),
             self.warming.next_tick(),
+            self.discovery.next_tick(),
             self.wire.as_ref().and_then(|wire| wire.next_release()),
         ];
         times.into_iter().flatten().min()

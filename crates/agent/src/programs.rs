@@ -128,9 +128,14 @@ impl Programs {
         let file = loaded.get(&digest).and_then(|(_, file)| file.try_clone().ok());
         // An audit asks for retired builds too.
         let file = file.or_else(|| self.places(digest).find_map(|path| File::open(path).ok()))?;
-        let mut bytes = vec![0; CHUNK_BYTES];
-        let length = file.read_at(&mut bytes, offset.into()).ok()?;
-        bytes.truncate(length);
-        Some(Message::Module { digest, offset, bytes: bytes.into() })
+        chunk_of(&file, digest, offset)
     }
+}
+
+/// The answer to [`Message::WantModule`], from the file that `digest` names.
+pub fn chunk_of(file: &File, digest: Digest, offset: u32) -> Option<Message> {
+    let mut bytes = vec![0; CHUNK_BYTES];
+    let length = file.read_at(&mut bytes, offset.into()).ok()?;
+    bytes.truncate(length);
+    Some(Message::Module { digest, offset, bytes: bytes.into() })
 }

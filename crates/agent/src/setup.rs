@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cordon_ledger::{
-    Charter, Digest, HostRecord, LinkKey, Module, Operator, PublicKey, Roster, SecretKey, Statement,
+    Charter, Digest, HostRecord, LinkKey, Module, Operator, Operators, PublicKey, Roster,
+    SecretKey, Statement,
 };
 use cordon_link::LinkSecret;
 use cordon_sandbox::Built;
@@ -54,7 +55,7 @@ impl Secret {
     }
 
     pub fn operator(&self) -> Operator {
-        Operator { key: self.signing().public(), link: self.link().public() }
+        Operator { key: Some(self.signing().public()), link: self.link().public() }
     }
 }
 
@@ -101,13 +102,9 @@ pub fn add_seal(roster: &mut Roster, operator: &Secret) -> Result<()> {
     Ok(())
 }
 
-pub fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
-    let number = roster
-        .charter()
-        .operators
-        .iter()
-        .position(|listed| listed.link == operator.link().public());
-    Ok(number.context("this key is not one of the roster's operators; use one that is")? as u8)
+fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
+    let number = Operators::of(roster.charter()).find(operator.link().public());
+    number.context("this key is not one of the roster's operators; use one that is")
 }
 
 /// Maps the roster and checks it against `fleet`, its hash in hex.

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cordon_host::{Host, Protocol, Setup};
@@ -11,12 +11,13 @@ use cordon_ledger::{Chain, HostId, Time};
 use cordon_link::Link;
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::prelude::*;
 
 use crate::agent::{Agent, Event};
 use crate::detection::Detections;
+use crate::discovery::Discovery;
 use crate::disk::FileDisk;
 use crate::engine::{Engine, State};
 use crate::events::{self, EventLog};
@@ -33,18 +34,44 @@ use crate::{Config, Hooks, KeyFolder, api, api_threads, scrape, setup, wall_cloc
 
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     start_logging();
-    let outcome = assemble(config, hooks)?.run();
+    let outcome = assemble(config, hooks, None)?.run(|_| false);
     std::fs::remove_file(&config.api).ok();
     tracing::info!("stopped");
     outcome
 }
 
+fn start_serving(agent: &Arc<Agent>, listener: &UnixListener) -> Result<Handle> {
+    let workers = start_api(agent, listener)?;
+    workers.spawn(events::keep_writing(agent.clone()));
+    if let Some(address) = agent.config.metrics {
+        scrape::start(agent.clone(), address)?;
+    }
+    Ok(workers)
+}
+
+/// Runs a new host, without its API, until its own log shows that it is enrolled. Returns whether
+/// that happened within `patience`. What it has fetched stays in its data folder.
+pub fn catch_up(config: &Config, patience: Duration) -> Result<bool> {
+    let identity = KeyFolder::at(&config.keys).identity()?.signing().public();
+    let (runtime, deadline) = (api_threads::runtime()?, Instant::now() + patience);
+    let mut is_enrolled = false;
+    let engine = assemble(config, Hooks::default(), Some(runtime.handle().clone()))?;
+    engine.run(|host| {
+        is_enrolled =
+            host.chain().fleet().get(host.id()).is_some_and(|it| it.identity() == identity);
+        is_enrolled || deadline < Instant::now()
+    })?;
+    runtime.shutdown_background();
+    Ok(is_enrolled)
+}
+
 /// The term keys that are read here end with it, and live on only in the host, which erases them.
-fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
+/// Given `workers` to borrow threads from, it serves no API.
+fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
     let secret = keys.identity()?;
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
-    let listener = listen(config)?;
+    let listener = workers.is_none().then(|| listen(config)).transpose()?;
     let roster = setup::load_roster(&config.roster, &config.fleet)?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public())).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",
@@ -82,7 +109,10 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
     let sockets =
         Sockets::bind(config.listen, protocol.host().chain().fleet(), me, poll.registry())?;
     let address = sockets.bound;
-    let net = Net::new(sockets, link, hooks.wire, metrics.traffic.clone());
+    let peers = keys.peers();
+    let discovery =
+        Discovery::new(protocol.host().chain(), secret.link().public(), &peers, &config.seeds);
+    let net = Net::new(sockets, link, discovery, hooks.wire, metrics.traffic.clone());
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),
         store: Mutex::new(store),
@@ -100,17 +130,17 @@ fn assemble(config: &Config, hooks: Hooks) -> Result<Engine> {
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
-    let workers = start_api(&agent, &listener)?;
-    workers.spawn(events::keep_writing(agent.clone()));
-    if let Some(address) = config.metrics {
-        scrape::start(agent.clone(), address)?;
-    }
+    let workers = match listener {
+        Some(listener) => start_serving(&agent, &listener)?,
+        None => workers.expect("it has no listener only if it was given workers"),
+    };
     tracing::info!(host = me.0, %address, "started");
     Ok(Engine {
         agent,
         poll,
         net,
         keys: Arc::new(keys),
+        peers: Arc::new(Mutex::new(peers)),
         members_keys,
         workers,
         enforced: hooks.enforced,
@@ -160,7 +190,7 @@ fn listen(config: &Config) -> Result<UnixListener> {
 }
 
 /// Returns the pool from which the engine borrows threads.
-fn start_api(agent: &Arc<Agent>, listener: &UnixListener) -> Result<tokio::runtime::Handle> {
+fn start_api(agent: &Arc<Agent>, listener: &UnixListener) -> Result<Handle> {
     let runtime = api_threads::runtime()?;
     let workers = runtime.handle().clone();
     stop_on_signal(&runtime, agent)?;

@@ -16,6 +16,9 @@ const PAGE_ENTRIES: usize = 500;
 #[derive(Serialize)]
 pub(crate) struct Status {
     host: HostId,
+    /// Absent until its log has its enrolment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     ready: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     not_ready_because: Option<NotReady>,
@@ -75,6 +78,7 @@ pub(crate) fn status(agent: &Agent) -> Status {
     });
     Status {
         host: host.id(),
+        name: chain.fleet().name(host.id()).map(Into::into),
         ready: host.not_ready().is_none(),
         not_ready_because: host.not_ready(),
         height: chain.last().0,
@@ -126,6 +130,9 @@ struct Entry {
     /// A signature is usually enforced before it is logged, on its certificate of confirmation.
     enforced_at_us: u64,
     logged_at_us: u64,
+    /// For an order: the operators who gave it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operators: Option<Vec<String>>,
     #[serde(flatten)]
     signature: Option<SignatureEntry>,
 }
@@ -202,6 +209,9 @@ fn add_block(
             round: logged.block.round,
             enforced_at_us: logged.enforced_at_us(index),
             logged_at_us: logged.logged_at_us,
+            operators: entry.order().map(|signed| {
+                lock(&agent.protocol).host().chain().fleet().operators().signers(signed)
+            }),
             signature,
         });
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use cordon_host::Message;
-use cordon_ledger::{Digest, HostId, encode};
+use cordon_ledger::{Digest, HostId, LinkKey, encode};
 use cordon_link::{Frame, OVERHEAD_BYTES};
 
 const AMPLIFICATION_MAX: usize = 3;
@@ -18,6 +18,7 @@ const PROVEN_MAX: usize = 16;
 
 struct Visit {
     address: SocketAddr,
+    link: LinkKey,
     credit_bytes: usize,
     /// Answers that wait for the echo.
     held: Vec<Frame>,
@@ -43,9 +44,21 @@ impl Visitors {
         self.visits.get(&operator).map(|visit| visit.address)
     }
 
-    pub fn on_datagram(&mut self, operator: HostId, address: SocketAddr, bytes: usize) {
-        if self.address(operator) != Some(address) {
-            self.visits.insert(operator, Visit { address, credit_bytes: 0, held: Vec::new() });
+    /// Where the operator last spoke from, and with which key.
+    pub fn last_visit(&self, operator: HostId) -> Option<(SocketAddr, LinkKey)> {
+        self.visits.get(&operator).map(|visit| (visit.address, visit.link))
+    }
+
+    pub fn on_datagram(
+        &mut self,
+        operator: HostId,
+        link: LinkKey,
+        address: SocketAddr,
+        bytes: usize,
+    ) {
+        if self.last_visit(operator) != Some((address, link)) {
+            self.visits
+                .insert(operator, Visit { address, link, credit_bytes: 0, held: Vec::new() });
         }
         self.visits.entry(operator).and_modify(|visit| {
             visit.credit_bytes = visit.credit_bytes.saturating_add(AMPLIFICATION_MAX * bytes);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use cordon_ledger::{HostId, Time};
+use cordon_ledger::{Fleet, HostId, Time};
 
 const NAMED_MAX: usize = 512;
 const PER_TURN: usize = 8;
@@ -29,18 +29,18 @@ impl Warming {
         self.due = now + Time::from_millis(rand::random_range(NAMED_AFTER_MS));
     }
 
-    /// `ids` is the size of the roster for a member, and zero for any other host.
-    pub fn set_roster(&mut self, ids: u32) {
-        self.roster = self.roster.start.min(ids)..ids;
+    /// `hosts` is the size of the fleet for a member, and zero for any other host.
+    pub fn set_roster(&mut self, hosts: u32) {
+        self.roster = self.roster.start.min(hosts)..hosts;
     }
 
-    pub fn take(&mut self, now: Time) -> Vec<HostId> {
+    pub fn take(&mut self, now: Time, fleet: &Fleet) -> Vec<HostId> {
         if now < self.due {
             return Vec::new();
         }
         if self.named.is_empty() {
             self.due = now + ROSTER_EVERY;
-            return self.roster.by_ref().take(PER_TURN).map(HostId).collect();
+            return self.roster.by_ref().take(PER_TURN).map(|at| fleet.nth(at)).collect();
         }
         self.due = now + NAMED_EVERY;
         self.named.drain(..self.named.len().min(PER_TURN)).collect()

@@ -186,12 +186,12 @@ impl Member {
         self.confirmer.on_certificate(cx, &mut self.pool, out);
     }
 
-    /// An operator's order, a nominee's acceptance, or a checkpoint that is due.
+    /// An operator's order, a nominee's acceptance, a request to join, or a checkpoint that is due.
     pub fn submit(&mut self, cx: Context, from: HostId, entry: Entry, out: &mut Vec<Output>) {
         // A nominee could seal any number of keys. One is enough.
         let again =
             matches!(&entry, Entry::Accept(accept) if has_accepted(&self.pool, accept.host));
-        if !again && self.pool.has_room_for_another_entry() {
+        if !again && self.pool.has_room_for(&entry) {
             self.check(cx, from, entry, Proof::Inside, out);
         }
     }
@@ -211,9 +211,10 @@ impl Member {
         seats.map(|seat| committee.host_of(seat)).collect()
     }
 
-    /// The host says how long ago the last whole draw was. Call it before [`Member::advance`].
-    pub fn set_term_age(&mut self, age: Time) {
-        self.motions.term_age = age;
+    /// The host says how long ago the last whole draw was, and the time since 1970. Call it before
+    /// [`Member::advance`].
+    pub fn set_clocks(&mut self, term_age: Time, date: Time) {
+        (self.motions.term_age, self.motions.date) = (term_age, date);
     }
 
     pub fn convict(&mut self, cx: Context, host: HostId) {
@@ -237,8 +238,11 @@ impl Member {
             (Entry::Signature(signature), Proof::Case(case)) if case.signature == *signature => {
                 return out.push(Output::Replay { from, case: case.clone() });
             }
-            (Entry::Draw { epoch, .. } | Entry::Replace { epoch, .. }, Proof::Motion(quorum)) => {
-                cx.chain.verify_quorum(quorum, &Statement::Motion { epoch: *epoch, entry: &entry })
+            (_, Proof::Motion(quorum)) => entry.motion_epoch().is_some_and(|epoch| {
+                cx.chain.verify_quorum(quorum, &Statement::Motion { epoch, entry: &entry })
+            }),
+            (Entry::Join(join), Proof::Inside) => {
+                cx.chain.verify(&join.claims(cx.chain.fleet().id()))
             }
             (Entry::Accept(accept), Proof::Inside) => accept.is_sealed(cx.chain),
             // The chain has compared it with its own state.
@@ -321,8 +325,7 @@ impl Member {
     }
 
     fn on_beat(&mut self, cx: Context, seat: Seat, motions: Vec<(Entry, cordon_ledger::Seal)>) {
-        let is_motion =
-            |entry: &&Entry| matches!(entry, Entry::Draw { .. } | Entry::Replace { .. });
+        let is_motion = |entry: &&Entry| entry.motion_epoch().is_some();
         let entries: Vec<Entry> =
             motions.iter().map(|motion| &motion.0).filter(is_motion).cloned().collect();
         self.peers.on_beat(cx.now, seat, motions);
@@ -476,7 +479,7 @@ fn nominates(entry: &Entry) -> bool {
     match entry {
         Entry::Draw { .. } | Entry::Replace { .. } => true,
         Entry::Order(signed) => matches!(signed.order, Order::Rotate { .. } | Order::Leave(_)),
-        Entry::Signature(_) | Entry::Accept(_) | Entry::Checkpoint(_) => false,
+        _ => false,
     }
 }
 

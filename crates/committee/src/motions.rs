@@ -1,4 +1,4 @@
-//! Who is dead or lying, and when the term is over.
+//! Who is dead or lying, when the term is over, and when a token has expired.
 //!
 //! These are opinions, from one member's clock and one member's links. They become facts that
 //! anyone can check when 2f+1 members seal the same motion, so f traitors can evict nobody and
@@ -87,6 +87,8 @@ pub(crate) struct Motions {
     seated: Time,
     /// How long ago the last whole draw was.
     pub term_age: Time,
+    /// The time since 1970, by this host's wall clock.
+    pub date: Time,
     /// When the list of nominees last changed.
     nominated: Time,
     /// When this member was last cut off or paused. Others' silence counts only from then: a
@@ -97,7 +99,14 @@ pub(crate) struct Motions {
 
 impl Motions {
     pub fn new(now: Time) -> Self {
-        Self { seated: now, term_age: Time::ZERO, nominated: now, cut_off: now, sealed: Vec::new() }
+        Self {
+            seated: now,
+            term_age: Time::ZERO,
+            date: Time::ZERO,
+            nominated: now,
+            cut_off: now,
+            sealed: Vec::new(),
+        }
     }
 
     pub fn on_nominated(&mut self, now: Time) {
@@ -141,6 +150,12 @@ impl Motions {
             entries = vec![Entry::Draw { epoch, draw }];
         }
         entries.retain(|entry| cx.chain.admits(entry).is_ok());
+        // Those that expired first, so that members whose clocks differ still name the same ones.
+        let tokens = cx.chain.fleet().tokens().iter().map(|(token, _)| (token.expires, token.key));
+        let mut expired: Vec<_> = tokens.filter(|&(expires, _)| expires <= self.date).collect();
+        expired.sort();
+        expired.truncate((committee.size() + 1).saturating_sub(entries.len()));
+        entries.extend(expired.into_iter().map(|(_, token)| Entry::Expire { epoch, token }));
         let seal = |entry: Entry| {
             let known = self.sealed.iter().find(|motion| motion.0 == entry).map(|motion| motion.1);
             let statement = Statement::Motion { epoch, entry: &entry };

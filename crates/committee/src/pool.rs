@@ -10,7 +10,8 @@ use cordon_ledger::{Batch, Case, Context, Entry, Height, Replayed, Seat, Signatu
 use crate::timing::ORDER_AFTER;
 use crate::{Message, Note, Output, Proof};
 
-/// Acceptances wait for each other, so that a handover costs the fleet one certificate.
+/// Acceptances and joins wait for each other, so that a handover or a crowd of new hosts costs the
+/// fleet few certificates.
 const ACCEPTS_WAIT: Time = Time::from_millis(600);
 /// A case usually comes from its detector at about the time that a fellow member names it.
 const ASK_AFTER: Time = Time::from_millis(8);
@@ -29,7 +30,7 @@ const BACKOFF_TRIPS_MAX: u32 = 8;
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Checked cases, and the size of their inputs. Past either, new cases get `Busy`. It takes as
-    /// many commands and acceptances, whose senders repeat any that are dropped.
+    /// many commands, acceptances and joins, whose senders repeat any that are dropped.
     pub entries: usize,
     pub bytes: usize,
     /// How many unproved entries one seat may have been the first to name. Any more are ignored
@@ -103,9 +104,12 @@ impl Pool {
         cases < self.limits.entries && self.bytes < self.limits.bytes
     }
 
-    /// Cases and other entries are counted apart, so that neither can crowd the other out.
-    pub fn has_room_for_another_entry(&self) -> bool {
+    /// Cases and other entries are counted apart, so that neither can crowd the other out. Joins,
+    /// of which one token's holder can make any number, get an eighth of the latter's room.
+    pub fn has_room_for(&self, entry: &Entry) -> bool {
+        let joins = || self.entries().filter(|entry| entry.is_join()).count();
         self.others().count() < self.limits.entries
+            && (!entry.is_join() || joins() < self.limits.entries.div_ceil(8))
     }
 
     pub fn proof(&self, entry: &Entry) -> Option<&Proof> {
@@ -126,11 +130,18 @@ impl Pool {
     /// The way in for all else, whose seals the caller has checked.
     pub fn admit_sealed(&mut self, cx: Context, entry: Entry, proof: Proof) {
         assert!(entry.signature().is_none(), "a signature needs a replay");
+        let is_join = entry.is_join();
         self.insert(cx, entry, proof);
         let is_in = |host| {
             self.entries().any(|e| matches!(e, Entry::Accept(accept) if accept.host == host))
         };
-        if cx.chain.nominees().iter().all(|nominee| nominee.key.is_some() || is_in(nominee.host)) {
+        if !is_join
+            && cx
+                .chain
+                .nominees()
+                .iter()
+                .all(|nominee| nominee.key.is_some() || is_in(nominee.host))
+        {
             let others = self.checked.iter_mut().filter(|(entry, _)| entry.signature().is_none());
             others.for_each(|(_, candidate)| candidate.due = candidate.due.min(cx.now));
         }
@@ -146,7 +157,7 @@ impl Pool {
         }
         let due = match entry {
             Entry::Signature(_) => cx.now + ORDER_AFTER,
-            Entry::Accept(_) if named_by.is_none() => cx.now + ACCEPTS_WAIT,
+            _ if can_wait(&entry) && named_by.is_none() => cx.now + ACCEPTS_WAIT,
             _ => cx.now,
         };
         if entry.signature().is_some() {
@@ -156,11 +167,10 @@ impl Pool {
         self.checked.insert(entry, Candidate { proof, due, saved: false });
     }
 
-    /// What to propose in a first round. When one acceptance is due, all go with it.
+    /// What to propose in a first round. When one acceptance or join is due, all go with it.
     pub fn due(&self, cx: Context) -> impl Iterator<Item = &Entry> {
-        let is_accept = |entry: &Entry| matches!(entry, Entry::Accept(_));
-        let accepts = self.checked.iter().any(|(entry, c)| is_accept(entry) && c.due <= cx.now);
-        self.entries().filter(move |entry| accepts || !is_accept(entry))
+        let all = self.checked.iter().any(|(entry, c)| can_wait(entry) && c.due <= cx.now);
+        self.entries().filter(move |entry| all || !can_wait(entry))
     }
 
     /// Until when a first round waits, if only signatures are due and they do not fill a block.
@@ -349,6 +359,10 @@ impl Pool {
         let due = self.others().map(|candidate| candidate.due);
         due.filter(|&due| now < due).chain(self.ask_at).min()
     }
+}
+
+fn can_wait(entry: &Entry) -> bool {
+    matches!(entry, Entry::Accept(_) | Entry::Join(_))
 }
 
 fn size(proof: &Proof) -> usize {

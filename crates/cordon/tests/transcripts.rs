@@ -57,6 +57,11 @@ fn orders_need_two_of_three_keys() {
 }
 
 #[test]
+fn hosts_join_and_find_a_fleet_whose_founders_are_gone() {
+    run("crates/cordon/tests/transcripts/joining.md");
+}
+
+#[test]
 fn the_proxy_and_haproxy_guard_a_native_server() {
     run("crates/cordon/tests/transcripts/front.md");
 }

@@ -32,6 +32,7 @@ pub fn roster(addresses: &[SocketAddr], committee: u8, service: Module) -> Roste
     let charter = Charter {
         operators: vec![operator.operator()],
         operators_needed: 1,
+        names: Default::default(),
         committee,
         seed: Digest::default(),
         round_trip: Time::from_millis(10),

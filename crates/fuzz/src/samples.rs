@@ -4,9 +4,9 @@ use bytes::Bytes;
 use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
 use cordon_host::{Message, Presence, gossip, intake, vouch};
 use cordon_ledger::{
-    Accept, Batch, Block, BuildId, Case, Certificate, Confirmation, Digest, Entry, Epoch, Height,
-    HostId, LogIndex, Module, Order, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Sequence,
-    Signature, SignedOrder,
+    Accept, Applicant, Batch, Block, BuildId, Case, Certificate, Confirmation, Digest, Entry,
+    Epoch, Height, HostId, Join, LogIndex, Module, Operator, Order, Phase, PublicKey, Quorum,
+    Report, Round, Seal, Seat, Sequence, Signature, SignedOrder, Time, Token,
 };
 
 use crate::fleet::{ROSTER, chain};
@@ -30,17 +30,38 @@ fn quorum() -> Quorum {
     Quorum { signers: 0b1110, seals: vec![SEAL; 3] }
 }
 
+pub fn join() -> Join {
+    let (identity, address) = (PublicKey([4; 32]), ([127, 0, 0, 9], 9).into());
+    let applicant = Applicant {
+        token: PublicKey([3; 32]),
+        host: None,
+        name: "web9".into(),
+        identity,
+        link: [4; 32],
+        first_term: identity,
+        address,
+        nonce: 0,
+    };
+    Join { applicant, seals: [SEAL; 2] }
+}
+
 fn entries() -> Vec<Entry> {
     let (record, member) = (ROSTER.hosts()[9], chain().committee().members()[1].host);
+    let (key, datacenter) = (PublicKey([3; 32]), "north".into());
+    let token = Token { key, datacenter, uses: 2, expires: Time::ZERO, eligible: true };
     let orders = [
         Order::Enrol(Module { name: "toy".into(), digest: Digest([2; 32]), bytes: 4 }),
         Order::Activate { build: BuildId(1), carried_through: LogIndex(9) },
         Order::Observe { service: "toy".into(), only: true },
         Order::Revoke(LogIndex(1)),
         Order::Allow(LogIndex(1)),
-        Order::Join { first: HostId(10), hosts: vec![record] },
+        Order::Join { first: HostId(10), hosts: vec![("new".into(), record)] },
         Order::Update { host: HostId(8), record },
         Order::Leave(HostId(7)),
+        Order::Token(token),
+        Order::Operator { name: "bob".into(), keys: Some(Operator { key: None, link: [1; 32] }) },
+        Order::Threshold(1),
+        Order::Withdraw(PublicKey([3; 32])),
         Order::Rotate { entropy: Digest::default() },
         Order::Retire { service: "toy".into() },
     ];
@@ -54,6 +75,8 @@ fn entries() -> Vec<Entry> {
     entries.push(Entry::Replace { epoch: Epoch(0), draw: 0, host: member });
     entries.push(Entry::Draw { epoch: Epoch(0), draw: 0 });
     entries.extend((0..6).map(accept).chain((1..).zip(orders).map(order)));
+    entries.push(Entry::Join(Box::new(join())));
+    entries.push(Entry::Expire { epoch: Epoch(0), token: PublicKey([3; 32]) });
     entries
 }
 

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use cordon_host::Message;
 use cordon_ledger::{HostId, LinkKey, Time, encode};
+use cordon_link::discovery::{Answer, Question, Standing};
 use cordon_link::{Frame, Link};
 
 use crate::fleet::{HOSTS, ROSTER, secret};
@@ -43,6 +44,19 @@ pub fn datagrams() -> Vec<Vec<u8>> {
 
 pub fn datagram(input: &[u8]) {
     LINKS.with_borrow_mut(|links| drop(links[0].open(&mut input.to_vec(), key)));
+}
+
+pub fn discoveries() -> Vec<Vec<u8>> {
+    let questions =
+        [Question::Hello([1; 32]), Question::Join { join: samples::join().into(), submit: true }];
+    let (addresses, standing) =
+        (vec![ROSTER.hosts()[1].address()], Some(Standing::Refused("no".into())));
+    let answer = Answer { id: HostId(1), link: [1; 32], addresses, standing }.to_datagram(7);
+    questions.iter().map(|question| question.to_datagram(ROSTER.id(), 7)).chain(answer).collect()
+}
+
+pub fn discovery(input: &[u8]) {
+    drop((Question::from_datagram(ROSTER.id(), input), Answer::from_datagram(input)));
 }
 
 pub fn parcels() -> Vec<Vec<u8>> {

@@ -218,8 +218,9 @@ fn datacenter(host: HostId, hosts: u32) -> u32 {
 fn found(hosts: u32, seed: u64) -> Chain {
     let key = PublicKey([0; 32]);
     let charter = Charter {
-        operators: vec![Operator { key, link: [0; 32] }],
+        operators: vec![Operator { key: Some(key), link: [0; 32] }],
         operators_needed: 1,
+        names: Default::default(),
         committee: 31,
         seed: Digest::of("spread", &seed),
         round_trip: FARTHEST,

@@ -62,7 +62,7 @@ impl Message {
         Self::Have(cx.chain.height(), cx.sequence())
     }
 
-    fn poll(cx: Context) -> Self {
+    pub fn poll(cx: Context) -> Self {
         Self::Poll(cx.chain.height(), cx.sequence())
     }
 
@@ -100,7 +100,7 @@ pub enum Output {
 pub struct Gossip {
     overlay: Overlay,
     /// What the overlay was derived from.
-    derived_at: (Epoch, u32),
+    derived_at: (Epoch, u64),
     flood: Flood,
     certificates: Certificates,
     announcer: Announcer,
@@ -115,7 +115,7 @@ impl Gossip {
         out.push(Output::Warm(overlay.peers().collect()));
         Self {
             overlay,
-            derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().ids()),
+            derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().changes()),
             flood: Flood::default(),
             certificates: Certificates::default(),
             announcer: Announcer::default(),
@@ -303,7 +303,7 @@ impl Gossip {
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
         self.announcer.on_installed(cx.now, &blocks, &mut self.rng);
         self.flood.on_installed(cx.now + if busy { pull::PAGE_TIME } else { Time::ZERO }, blocks);
-        let key = (cx.chain.committee().epoch(), cx.chain.fleet().ids());
+        let key = (cx.chain.committee().epoch(), cx.chain.fleet().changes());
         if key != self.derived_at {
             // A handover travels by the overlay that its receivers still have.
             self.flood.send(cx, &self.overlay, out);

@@ -74,13 +74,14 @@ impl Overlay {
             overlay.parent = (rank / FAN_OUT).checked_sub(1).map(|rank| at(tree.position(rank)));
             overlay.children = tree.siblings((rank + 1).saturating_mul(FAN_OUT)).map(at).collect();
         }
+        let everywhere = (fleet.count() as u32, fleet.position(me).unwrap_or_default());
         for ring in 0..RINGS {
             let local = ring + 1 < RINGS;
-            let (len, position) = if local { (len, position) } else { (fleet.ids(), me.0) };
+            let (len, position) = if local { (len, position) } else { everywhere };
             let seed = seed(chain, ring, if local { datacenter } else { 0 });
             let offset = ring_offset(seed, ring, len);
             for side in [position + offset, position + len - offset % len] {
-                let host = if local { at(side % len) } else { HostId(side % len) };
+                let host = if local { at(side % len) } else { fleet.nth(side) };
                 if host != me && !overlay.neighbours.contains(&host) {
                     overlay.neighbours.push(host);
                     overlay.near += usize::from(ring < NEAR_RINGS);

@@ -94,7 +94,7 @@ impl Poller {
         };
         self.polls += 1;
         let peer = &mut self.peers[self.polls % PEERS];
-        if self.polls.is_multiple_of(REDRAW_EVERY) {
+        if self.polls.is_multiple_of(REDRAW_EVERY) || cx.chain.fleet().get(*peer).is_none() {
             *peer = draw(cx, rng);
         }
         out.push(Output::Send(vec![*peer], Message::poll(cx)));
@@ -108,6 +108,6 @@ impl Poller {
 }
 
 fn draw(cx: Context, rng: &mut StdRng) -> HostId {
-    let ids = cx.chain.fleet().ids();
-    HostId((cx.me.0 % ids + rng.random_range(1..ids)) % ids)
+    let fleet = cx.chain.fleet();
+    fleet.nth(fleet.position(cx.me).unwrap_or_default() + rng.random_range(1..fleet.count() as u32))
 }

@@ -60,7 +60,10 @@ impl Calls {
             Reach::Survey => SURVEY_PER_CALL,
         };
         self.hurried = 0;
-        self.next_in_order(cx.chain.fleet().ids(), count).map(HostId).collect()
+        let fleet = cx.chain.fleet();
+        self.next_in_order(fleet.count() as u32, count)
+            .map(|position| fleet.nth(position))
+            .collect()
     }
 
     /// The members to ask for a voucher.

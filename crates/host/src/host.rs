@@ -6,8 +6,8 @@ use cordon_committee::{self as committee, Member, Note};
 use cordon_gossip::Gossip;
 use cordon_intake::{self as intake, Intake};
 use cordon_ledger::{
-    Case, Chain, Confirmed, Context, Epoch, Height, HostId, PublicKey, Rejection, SecretKey,
-    Signature, Time,
+    Budget, Case, Chain, Confirmed, Context, Entry, Epoch, Height, HostId, PublicKey, Rejection,
+    SecretKey, Signature, Time,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -28,6 +28,11 @@ use crate::{Action, Catch, Input, Job, Message, Protocol, Record, Recovery, Repl
 
 /// Past this many unanswered syncs the disk is stuck, and detectors are told that the host is busy.
 pub(crate) const SYNCS_MAX: usize = 1024;
+
+/// A request to join takes about 200 µs to check. A member gives them a fifth of a core, after a
+/// burst of a thousand, and drops the rest: those that are genuine will be sent again.
+pub(crate) const JOIN_COST: Time = Time::from_millis(1);
+const JOINS_BURST: Time = Time::from_secs(1);
 
 /// What a host keeps outside its data folder.
 #[derive(Clone)]
@@ -99,6 +104,10 @@ pub struct Host {
     /// Members who lied in this host's last term, until it takes its seat in the next.
     pub(crate) convicts: Vec<HostId>,
     pub(crate) term_clock: TermClock,
+    /// The time since 1970 when `now` was zero.
+    pub(crate) date_at_start: Time,
+    /// Limits the time that a member spends on requests to join, which any host may send it.
+    pub(crate) joins: Budget,
     /// It has been sure of its log, with every module that the log names.
     pub(crate) may_sit: bool,
     pub(crate) ready: bool,
@@ -173,6 +182,8 @@ impl Host {
             seated_for: None,
             convicts: Vec::new(),
             term_clock: TermClock::new(cx, disk.term_age),
+            date_at_start: Time::ZERO,
+            joins: Budget::new(JOINS_BURST),
             may_sit: false,
             ready: false,
             last_heard: now,
@@ -272,6 +283,11 @@ impl Host {
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.overridden = overridden,
+            Input::Date(date) => self.date_at_start = date.saturating_sub(self.now),
+            Input::Join(join) => {
+                let members = self.chain.committee().hosts().collect();
+                self.out.send(members, Message::Submit(Entry::Join(join)));
+            }
             Input::Synced => self.on_synced(),
             Input::Served { to, message } => self.answer(to, message),
             Input::Signers { signature, signers } => {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cordon_intake::JobId;
 use cordon_ledger::{
-    BugId, Digest, Epoch, Height, HostId, Installed, LogIndex, Module, PublicKey, SecretKey,
+    BugId, Digest, Epoch, Height, HostId, Installed, Join, LogIndex, Module, PublicKey, SecretKey,
     Signature, Time,
 };
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,11 @@ pub enum Input {
     },
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
+    /// The time since 1970, by the wall clock. Tokens expire by it, and nothing else depends on it.
+    /// The host counts on from here, so this is needed only at a start and when that clock is set.
+    Date(Time),
+    /// A host that is not enrolled yet has sent this request, for the members.
+    Join(Box<Join>),
 }
 
 #[derive(Debug)]

@@ -23,7 +23,7 @@ pub enum Message {
         nonce: u64,
         presence: Presence,
     },
-    /// An order or an acceptance, for a member to propose.
+    /// An order, an acceptance or a request to join, for a member to propose.
     Submit(Entry),
     /// Answered for members, operators and those who keep that signature's case only.
     WantEvidence(Signature),

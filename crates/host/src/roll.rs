@@ -7,7 +7,7 @@
 //! A nominee that will need a roll call for its seat makes it before the handover.
 //! `docs/safety.md` has the argument.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Context, Digest, Height, HostId, Sequence, Time};
 use rand::RngExt;
@@ -62,8 +62,9 @@ pub(crate) struct RollCall {
     search: Search,
     /// The members who owe this host a voucher. Each is checked once.
     asked: BTreeSet<HostId>,
-    /// A log and a certificate that a voucher has shown to be enough. The least, if several have.
-    vouched: Option<(Height, Sequence)>,
+    /// The least that each member's vouchers have shown to be enough. Reaching any one will do. A
+    /// traitor's may name a shorter log than the others, with a certificate that it never gives out.
+    vouched: BTreeMap<HostId, (Height, Sequence)>,
 
     knowledge: Knowledge,
     progress: Progress,
@@ -82,7 +83,7 @@ impl RollCall {
             early: false,
             search: Search::new(cx.now),
             asked: BTreeSet::new(),
-            vouched: None,
+            vouched: BTreeMap::new(),
             knowledge: Knowledge::Unsure,
             progress: Progress::Started,
             forgetful_through: Height(0),
@@ -169,7 +170,7 @@ impl RollCall {
             && voucher.nonces.iter().any(|&nonce| self.answers.has_called(nonce))
             && self.asked.remove(&from);
         let needed = expected.then(|| voucher.verify(cx.chain))??;
-        self.vouched = Some(self.vouched.map_or(needed, |known| known.min(needed)));
+        self.vouched.entry(from).and_modify(|known| *known = needed.min(*known)).or_insert(needed);
         Some(needed)
     }
 
@@ -227,7 +228,7 @@ impl RollCall {
     /// Makes what it can of the answers so far.
     fn conclude(&mut self, cx: Context) {
         let (height, seated) = (cx.chain.height(), is_seated(cx));
-        let vouched = self.vouched.is_some_and(|(enough, sequence)| {
+        let vouched = self.vouched.values().any(|&(enough, sequence)| {
             height >= enough.max(self.past.high_water) && cx.sequence() >= sequence
         });
         let becomes_sure =

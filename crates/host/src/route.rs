@@ -6,7 +6,7 @@ use cordon_intake::{self as intake, Seated};
 use cordon_ledger::{Certificate, HostId, Phase, Signature};
 
 use crate::archive::is_keeper;
-use crate::host::{AfterSync, Host, cx};
+use crate::host::{AfterSync, Host, JOIN_COST, cx};
 use crate::{Action, Job, Message, Query, Record, Stage, vouch};
 
 struct Sitting<'a>(Option<&'a Member>);
@@ -61,7 +61,8 @@ impl Host {
                     &mut self.out.gossip,
                 );
             }
-            Message::Submit(entry) if operator || self.chain.awaits(from) => {
+            Message::Submit(entry) if entry.is_join() && !self.joins.admit(cx.now, JOIN_COST) => {}
+            Message::Submit(entry) if operator || self.chain.awaits(from) || entry.is_join() => {
                 if let Some(member) = &mut self.member {
                     member.submit(cx, from, entry, &mut self.out.committee);
                 }
@@ -189,7 +190,7 @@ impl Host {
             self.intake.dispatch(cx!(self), &Sitting(self.member.as_ref()), &mut self.out.intake);
             self.term_clock.advance(cx!(self), self.member.is_some(), &mut self.out.actions);
             if let Some(member) = &mut self.member {
-                member.set_term_age(self.term_clock.age(self.now));
+                member.set_clocks(self.term_clock.age(self.now), self.date_at_start + self.now);
                 member.advance(cx!(self), &mut self.out.committee);
             }
             again = height != self.chain.height();

@@ -15,7 +15,7 @@ pub fn witnesses(chain: &Chain, detector: HostId) -> impl Iterator<Item = HostId
     let fleet = chain.fleet();
     let seed = Digest::of("cordon witnesses", &(fleet.id(), detector));
     let near = in_datacenter(chain, detector, seed).take(NEAR_WITNESSES).collect::<Vec<_>>();
-    let far = Shuffle::new(seed, fleet.ids()).iter().map(HostId);
+    let far = Shuffle::new(seed, fleet.count() as u32).iter().map(|position| fleet.nth(position));
     let asked = near.clone();
     let far =
         far.filter(move |host| !asked.contains(host) && is_other_ordinary(chain, detector, *host));

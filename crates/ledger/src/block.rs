@@ -13,12 +13,19 @@ pub struct Batch(pub Arc<[Entry]>);
 
 impl Batch {
     pub const ENTRIES_MAX: usize = 256;
+    /// A join is large, and a ballot must have room for four batches.
+    pub const JOINS_MAX: usize = 64;
 
     /// The batch that every member makes from the same set of entries.
     pub fn select<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Self> {
         let mut sorted: Vec<&Entry> = entries.into_iter().collect();
         sorted.sort();
         sorted.dedup();
+        let mut joins = 0;
+        sorted.retain(|entry| {
+            joins += usize::from(entry.is_join());
+            !entry.is_join() || joins <= Self::JOINS_MAX
+        });
         // Orders sort last. One at a time, so that each is judged against the state it meets.
         let through_first_order = sorted.partition_point(|e| !matches!(e, Entry::Order(_))) + 1;
         sorted.truncate(through_first_order.min(Self::ENTRIES_MAX));
@@ -28,6 +35,7 @@ impl Batch {
     pub fn is_well_formed(&self) -> bool {
         let Some((_, before_last)) = self.0.split_last() else { return false };
         self.0.len() <= Self::ENTRIES_MAX
+            && self.0.iter().filter(|entry| entry.is_join()).count() <= Self::JOINS_MAX
             && self.0.is_sorted_by(|a, b| a < b)
             && !before_last.iter().any(|entry| matches!(entry, Entry::Order(_)))
     }
@@ -38,7 +46,12 @@ impl Batch {
 
     /// About what it takes on the wire.
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|entry| if entry.signature().is_some() { 20 } else { 100 }).sum()
+        let bytes = |entry: &Entry| match entry {
+            Entry::Signature(_) => 20,
+            Entry::Join(_) => 300,
+            _ => 100,
+        };
+        self.0.iter().map(bytes).sum()
     }
 
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {

@@ -1,5 +1,6 @@
 //! The state that the log builds, and the one way to extend it.
 
+mod orders;
 mod snapshot;
 mod unproved;
 
@@ -16,8 +17,8 @@ use crate::rotation::Rotation;
 use crate::shared::Shared;
 use crate::{
     Anchor, Batch, Block, Claim, Committee, Digest, Entry, Excerpt, Fleet, Height, HostId,
-    LogIndex, Nominee, Order, Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Seats,
-    Services, Signature, SignedOrder, Statement, Verifier, encode,
+    LogIndex, Nominee, Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Seats, Services,
+    Signature, Statement, Verifier, encode,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -333,6 +334,10 @@ impl Chain {
         let current = |epoch, draw| epoch == self.committee().epoch() && draw == self.draws();
         let sensible = match entry {
             Entry::Order(signed) => return self.admits_order(signed),
+            Entry::Join(join) => return self.fleet.check_join(join),
+            Entry::Expire { epoch, token } => {
+                *epoch == self.committee().epoch() && self.fleet.tokens().get(*token).is_some()
+            }
             Entry::Signature(signature) => self.is_open(*signature),
             Entry::Checkpoint(checkpoint) => self.due_checkpoint() == Some(*checkpoint),
             Entry::Accept(accept) => {
@@ -346,44 +351,6 @@ impl Chain {
         if sensible { Ok(()) } else { Err(Rejection::Inadmissible("the log has moved past it")) }
     }
 
-    fn admits_order(&self, signed: &SignedOrder) -> Result<(), Rejection> {
-        let refuse = |why| Err(Rejection::Inadmissible(why));
-        if signed.serial <= self.serial {
-            return refuse("a later order is already in the log; make this one again");
-        }
-        let committee = self.committee();
-        match &signed.order {
-            Order::Join { first, .. } if first.0 != self.fleet.ids() => {
-                return refuse("other hosts have joined since; make this order again");
-            }
-            Order::Join { hosts, .. }
-                if hosts.len() > Order::JOINS_MAX
-                    || hosts.iter().any(|host| host.datacenter() >= self.fleet.datacenters()) =>
-            {
-                return refuse("at most 256 hosts may join at once, in the roster's datacenters");
-            }
-            Order::Update { host, record }
-                if self.fleet.datacenter_of(*host) != Some(record.datacenter()) =>
-            {
-                return refuse("that host is not enrolled in that datacenter");
-            }
-            Order::Leave(host) if self.fleet.get(*host).is_none() => {
-                return refuse("that host is not enrolled");
-            }
-            Order::Leave(_) if self.fleet.count() <= committee.size() + committee.plurality() => {
-                return refuse("too few hosts would be left to report; have another join first");
-            }
-            order => self.services.check(order)?,
-        }
-        // Every host checks this, so not even a captured committee can speak for the operators.
-        let roster = self.fleet.roster();
-        if roster.sealed_by_operators(&signed.statement(), &signed.seals, &*self.verifier) {
-            Ok(())
-        } else {
-            Err(Rejection::TooFewOperators)
-        }
-    }
-
     fn apply(&mut self, index: LogIndex, entry: &Entry) {
         match entry {
             Entry::Signature(signature) => {
@@ -394,25 +361,14 @@ impl Chain {
                 self.checkpoints.add(*checkpoint, &self.rotation.committee)
             }
             Entry::Accept(accept) => self.rotation.accept(accept),
+            Entry::Expire { token, .. } => self.fleet.state.tokens.remove(*token),
+            Entry::Join(join) => self.fleet.join(index, join),
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
             Entry::Draw { .. } => self.rotation.draw(&self.fleet, Digest::default()),
             Entry::Order(signed) => {
                 self.serial = signed.serial;
                 self.obey(&signed.order);
             }
-        }
-    }
-
-    fn obey(&mut self, order: &Order) {
-        match order {
-            Order::Rotate { entropy } => self.rotation.draw(&self.fleet, *entropy),
-            Order::Join { hosts, .. } => hosts.iter().for_each(|host| self.fleet.join(*host)),
-            Order::Update { host, record } => self.fleet.change(self.last.0, *host, Some(*record)),
-            Order::Leave(host) => {
-                self.fleet.change(self.last.0, *host, None);
-                self.rotation.on_left(&self.fleet, *host);
-            }
-            order => self.services.obey(order, self.last.0),
         }
     }
 }

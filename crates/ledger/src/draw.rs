@@ -5,6 +5,7 @@
 //! list of candidates, and whoever sits under that draw comes from that list. An attacker who can
 //! have hosts passed over therefore gains at most the bad hosts that the list already holds.
 
+use crate::fleet::Enrolled;
 use crate::{Digest, Fleet, HostId};
 
 /// How many draws there can be in one `rotate_every`: the scheduled one, and one more if the first
@@ -27,9 +28,9 @@ pub fn candidates_per_draw(seats: u8) -> usize {
 pub(crate) fn candidates(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
     let wanted = candidates_per_draw(fleet.charter().committee);
     let mut ranked = vec![Vec::new(); usize::from(fleet.datacenters())];
-    for host in fleet.hosts() {
-        if let Some(record) = fleet.get(host).filter(|record| record.eligible()) {
-            ranked[usize::from(record.datacenter())].push((rank(seed, host.0.into()), host));
+    for Enrolled { host, record, draw_number } in fleet.enrolled() {
+        if record.eligible() {
+            ranked[usize::from(record.datacenter())].push((rank(seed, draw_number), host));
         }
     }
     let mut turns = Vec::new();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BugId, BuildId, Chain, Checkpoint, Digest, Epoch, HostId, LogIndex, PublicKey, Seal,
+    BugId, BuildId, Chain, Checkpoint, Digest, Epoch, HostId, Join, LogIndex, PublicKey, Seal,
     SignedOrder, Statement,
 };
 
@@ -57,6 +57,13 @@ pub enum Entry {
         draw: u64,
     },
     Checkpoint(Checkpoint),
+    /// The token with this key has expired, by the clocks of 2f+1 members.
+    Expire {
+        epoch: Epoch,
+        token: PublicKey,
+    },
+    /// A host enrols itself with a token, or takes a new address.
+    Join(Box<Join>),
     Order(Box<SignedOrder>),
 }
 
@@ -73,6 +80,24 @@ impl Entry {
         }
     }
 
+    /// If it is proved by the motions of 2f+1 members: their epoch.
+    pub fn motion_epoch(&self) -> Option<Epoch> {
+        match *self {
+            Self::Replace { epoch, .. } | Self::Draw { epoch, .. } | Self::Expire { epoch, .. } => {
+                Some(epoch)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn order(&self) -> Option<&SignedOrder> {
+        if let Self::Order(signed) = self { Some(signed) } else { None }
+    }
+
+    pub fn is_join(&self) -> bool {
+        matches!(self, Self::Join(_))
+    }
+
     /// The `kind` that the API shows.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -81,6 +106,8 @@ impl Entry {
             Self::Replace { .. } => "replace",
             Self::Draw { .. } => "draw",
             Self::Checkpoint(_) => "checkpoint",
+            Self::Expire { .. } => "expire",
+            Self::Join(_) => "join",
             Self::Order(signed) => signed.order.kind(),
         }
     }

@@ -1,40 +1,99 @@
 //! Who is enrolled now: the roster, with the joins and departures that the log has added.
+//!
+//! Founders are read from the roster in place, so a fleet that has not changed costs no memory.
 
+mod admission;
+mod positions;
+
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, HostId, HostRecord, LinkKey, LogIndex, PublicKey, Roster, Signature};
+use crate::{
+    Charter, Digest, HostId, HostRecord, Installed, LinkKey, LogIndex, Operators, PublicKey,
+    Roster, Signature, Tokens,
+};
 
-/// A checkpoint leaves the roster out, so what is read from one is a `Fleet<()>`.
+/// A host that was down while it moved is still answered at this many of its earlier addresses.
+const FORMER_RECORDS_MAX: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    roster: Arc<Roster>,
+    pub(crate) state: FleetState,
+}
+
+/// All that the log has added to the roster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fleet<R = Arc<Roster>> {
-    #[serde(skip)]
-    roster: R,
-    /// `None` is a host that left. Its id is never used again for a position.
-    changed: BTreeMap<HostId, Option<HostRecord>>,
-    joined: BTreeMap<u8, Vec<HostId>>,
-    /// Records that were given up, each by the entry at that index. Old reports bear their keys.
-    former: BTreeMap<(HostId, LogIndex), HostRecord>,
+pub(crate) struct FleetState {
     ids: u32,
+    changes: u64,
+    pub operators: Operators,
+    pub tokens: Tokens,
+    datacenters: Vec<Datacenter>,
+    /// Ascending.
+    departed_founders: Vec<HostId>,
+    updated_founders: BTreeMap<HostId, HostRecord>,
+    /// The hosts that joined later and have not left, by ascending id.
+    joined: Vec<Joined>,
+    /// The latest records that were given up, each by the entry at that index: those of enrolled
+    /// hosts, and those of the last host to leave.
+    former: BTreeMap<(HostId, LogIndex), HostRecord>,
+    last_to_leave: Option<HostId>,
+    /// Every identity that was given up, oldest first. This is the one table that only grows:
+    /// evidence is kept for good, and its reports are checked against these keys.
+    retired: Vec<(LogIndex, HostId, PublicKey)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Datacenter {
+    name: String,
+    /// Its hosts that are not founders, ascending.
+    joined: Vec<HostId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Joined {
+    host: HostId,
+    name: Box<str>,
+    draw_number: u64,
+    record: HostRecord,
+}
+
+/// One enrolled host.
+#[derive(Clone, Copy)]
+pub(crate) struct Enrolled<'a> {
+    pub host: HostId,
+    pub record: &'a HostRecord,
+    /// What it is ranked by in a draw. It is the host's id, unless the host could have chosen that
+    /// by when it joined.
+    pub draw_number: u64,
 }
 
 impl Fleet {
     pub(crate) fn new(roster: Arc<Roster>) -> Self {
-        let ids = roster.hosts().len() as u32;
-        Self {
-            roster,
-            changed: BTreeMap::new(),
-            joined: BTreeMap::new(),
+        let datacenter = |name: &String| Datacenter { name: name.clone(), joined: Vec::new() };
+        let state = FleetState {
+            ids: roster.hosts().len() as u32,
+            changes: 0,
+            operators: Operators::of(roster.charter()),
+            tokens: Tokens::default(),
+            datacenters: roster.charter().datacenters.iter().map(datacenter).collect(),
+            departed_founders: Vec::new(),
+            updated_founders: BTreeMap::new(),
+            joined: Vec::new(),
             former: BTreeMap::new(),
-            ids,
-        }
+            last_to_leave: None,
+            retired: Vec::new(),
+        };
+        Self { roster, state }
     }
 
-    pub(crate) fn with_roster_of(read: Fleet<()>, other: &Self) -> Self {
-        let Fleet { roster: (), changed, joined, former, ids } = read;
-        Self { roster: other.roster.clone(), changed, joined, former, ids }
+    /// The same roster, with the state that a checkpoint holds.
+    pub(crate) fn with_state(&self, state: FleetState) -> Self {
+        Self { roster: self.roster.clone(), state }
     }
 
     pub fn id(&self) -> Digest {
@@ -49,42 +108,100 @@ impl Fleet {
         self.roster.charter()
     }
 
+    pub fn operators(&self) -> &Operators {
+        &self.state.operators
+    }
+
+    pub fn tokens(&self) -> &Tokens {
+        &self.state.tokens
+    }
+
     /// How many ids have been given out, those of hosts that left included.
     pub fn ids(&self) -> u32 {
-        self.ids
+        self.state.ids
+    }
+
+    /// How often a host has joined, changed or left.
+    pub fn changes(&self) -> u64 {
+        self.state.changes
+    }
+
+    pub fn count(&self) -> usize {
+        self.roster.hosts().len() - self.state.departed_founders.len() + self.state.joined.len()
     }
 
     pub fn get(&self, host: HostId) -> Option<&HostRecord> {
-        match self.changed.get(&host) {
-            Some(change) => change.as_ref(),
-            None => self.roster.hosts().get(host.0 as usize),
+        match self.roster.hosts().get(host.0 as usize) {
+            Some(_) if self.state.departed_founders.binary_search(&host).is_ok() => None,
+            Some(founded) => self.state.updated_founders.get(&host).or(Some(founded)),
+            None => Some(&self.state.joined[self.joined_at(host)?].record),
         }
+    }
+
+    fn joined_at(&self, host: HostId) -> Option<usize> {
+        self.state.joined.binary_search_by_key(&host, |joined| joined.host).ok()
+    }
+
+    /// By ascending id.
+    pub(crate) fn enrolled(&self) -> impl Iterator<Item = Enrolled<'_>> {
+        let founder = |id: u32| {
+            Some(Enrolled {
+                host: HostId(id),
+                record: self.get(HostId(id))?,
+                draw_number: id.into(),
+            })
+        };
+        let joined =
+            self.state.joined.iter().map(|Joined { host, draw_number, record, .. }| Enrolled {
+                host: *host,
+                record,
+                draw_number: *draw_number,
+            });
+        (0..self.roster.hosts().len() as u32).filter_map(founder).chain(joined)
+    }
+
+    /// By ascending id.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.enrolled().map(|enrolled| enrolled.host)
+    }
+
+    /// The name of a founder, or of any other host that has not left.
+    pub fn name(&self, host: HostId) -> Option<Cow<'_, str>> {
+        let joined = || Some(Cow::from(&*self.state.joined[self.joined_at(host)?].name));
+        self.roster.name(host).or_else(joined)
+    }
+
+    /// The enrolled host that has this name.
+    pub fn named(&self, name: &str) -> Option<HostId> {
+        let founder = self.roster.named(name).filter(|&host| self.get(host).is_some());
+        founder.or_else(|| Some(self.state.joined.iter().find(|it| *it.name == *name)?.host))
     }
 
     /// The identity that `host` had when the entry at `index` was certified.
     pub fn identity_at(&self, host: HostId, index: LogIndex) -> Option<PublicKey> {
-        let given_up = self.former.range((host, index)..=(host, LogIndex(u64::MAX))).next();
-        given_up.map(|(_, record)| record).or_else(|| self.get(host)).map(HostRecord::identity)
+        let retired = &self.state.retired;
+        let since = &retired[retired.partition_point(|retired| retired.0 < index)..];
+        let given_up = since.iter().find(|retired| retired.1 == host).map(|retired| retired.2);
+        given_up.or_else(|| self.get(host).map(HostRecord::identity))
     }
 
-    /// The records that `host` had before it was updated or removed, oldest first.
+    /// The last few records that `host` had before it was updated or removed, oldest first.
     pub fn former(&self, host: HostId) -> impl Iterator<Item = &HostRecord> {
-        let all = self.former.range((host, LogIndex(0))..=(host, LogIndex(u64::MAX)));
-        all.map(|(_, record)| record)
+        self.state.former.range(all_of(host)).map(|(_, record)| record)
     }
 
-    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        (0..self.ids).map(HostId).filter(|&host| self.get(host).is_some())
-    }
-
-    pub fn count(&self) -> usize {
-        self.ids as usize - self.changed.values().filter(|change| change.is_none()).count()
+    /// The hosts that a block has updated or removed, each as it was before.
+    pub fn changed_by(&self, block: &Installed) -> impl Iterator<Item = (HostId, &HostRecord)> {
+        let first = block.previous.0.next();
+        let indices = first..LogIndex(first.0 + block.block.batch.entries().len() as u64);
+        let changed = self.state.former.iter().filter(move |((_, at), _)| indices.contains(at));
+        changed.map(|(&(host, _), record)| (host, record))
     }
 
     /// The key that a host's or an operator's packets are checked against.
     pub fn link_key(&self, peer: HostId) -> Option<LinkKey> {
         match peer.as_operator() {
-            Some(operator) => Some(self.charter().operators.get(usize::from(operator))?.link),
+            Some(operator) => Some(self.operators().get(operator)?.link),
             None => self.get(peer).map(HostRecord::link),
         }
     }
@@ -99,52 +216,73 @@ impl Fleet {
     }
 
     pub fn datacenters(&self) -> u8 {
-        self.charter().datacenters.len() as u8
+        self.state.datacenters.len() as u8
+    }
+
+    /// By number.
+    pub fn datacenter_names(&self) -> impl Iterator<Item = &str> {
+        self.state.datacenters.iter().map(|datacenter| datacenter.name.as_str())
+    }
+
+    pub fn datacenter_named(&self, name: &str) -> Option<u8> {
+        self.datacenter_names().position(|other| other == name).map(|number| number as u8)
     }
 
     pub fn datacenter_of(&self, host: HostId) -> Option<u8> {
         self.get(host).map(HostRecord::datacenter)
     }
 
-    /// How many positions a datacenter has. A host that left keeps its position, like a dead one.
-    pub fn positions(&self, datacenter: u8) -> u32 {
-        (self.roster.range(datacenter).len() + self.joined_in(datacenter).len()) as u32
+    pub fn datacenter_name_of(&self, host: HostId) -> Option<&str> {
+        self.datacenter_names().nth(self.datacenter_of(host)?.into())
     }
 
-    /// The host at a position below [`Fleet::positions`].
-    pub fn at(&self, datacenter: u8, position: u32) -> HostId {
-        let founders = self.roster.range(datacenter);
-        match (position as usize).checked_sub(founders.len()) {
-            Some(joiner) => self.joined_in(datacenter)[joiner],
-            None => HostId(founders.start + position),
+    /// Gives the host the next id. `draw_number` is that id if not given.
+    pub(crate) fn add(&mut self, name: &str, record: HostRecord, draw_number: Option<u64>) {
+        let state = &mut self.state;
+        let (host, draw_number) = (HostId(state.ids), draw_number.unwrap_or(state.ids.into()));
+        (state.ids, state.changes) = (state.ids + 1, state.changes + 1);
+        state.datacenters[usize::from(record.datacenter())].joined.push(host);
+        state.joined.push(Joined { host, name: name.into(), draw_number, record });
+    }
+
+    pub(crate) fn update(&mut self, at: LogIndex, host: HostId, record: HostRecord) {
+        self.retire_record(at, host, Some(record.identity()));
+        match self.joined_at(host) {
+            Some(place) => self.state.joined[place].record = record,
+            None => drop(self.state.updated_founders.insert(host, record)),
         }
     }
 
-    /// A host's datacenter and its position there.
-    pub fn place(&self, host: HostId) -> Option<(u8, u32)> {
-        let datacenter = self.datacenter_of(host)?;
-        let founders = self.roster.range(datacenter);
-        if founders.contains(&host.0) {
-            return Some((datacenter, host.0 - founders.start));
+    pub(crate) fn remove(&mut self, at: LogIndex, host: HostId) {
+        self.retire_record(at, host, None);
+        let (place, state) = (self.joined_at(host), &mut self.state);
+        if let Some(earlier) = state.last_to_leave.replace(host) {
+            state.former.extract_if(all_of(earlier), |_, _| true).for_each(drop);
         }
-        let joiner = self.joined_in(datacenter).binary_search(&host).ok()?;
-        Some((datacenter, (founders.len() + joiner) as u32))
+        if let Some(place) = place {
+            let datacenter = state.joined.remove(place).record.datacenter();
+            state.datacenters[usize::from(datacenter)].joined.retain(|&other| other != host);
+        } else if let Err(place) = state.departed_founders.binary_search(&host) {
+            state.departed_founders.insert(place, host);
+            state.updated_founders.remove(&host);
+        }
     }
 
-    fn joined_in(&self, datacenter: u8) -> &[HostId] {
-        self.joined.get(&datacenter).map_or(&[], Vec::as_slice)
+    /// `identity` is the one that the host will have from now on.
+    fn retire_record(&mut self, at: LogIndex, host: HostId, identity: Option<PublicKey>) {
+        let Some(&record) = self.get(host) else { return };
+        let state = &mut self.state;
+        state.changes += 1;
+        if identity != Some(record.identity()) {
+            state.retired.push((at, host, record.identity()));
+        }
+        state.former.insert((host, at), record);
+        if let Some((&oldest, _)) = state.former.range(all_of(host)).nth_back(FORMER_RECORDS_MAX) {
+            state.former.remove(&oldest);
+        }
     }
+}
 
-    pub(crate) fn join(&mut self, record: HostRecord) {
-        let host = HostId(self.ids);
-        self.ids += 1;
-        self.joined.entry(record.datacenter()).or_default().push(host);
-        self.changed.insert(host, Some(record));
-    }
-
-    pub(crate) fn change(&mut self, at: LogIndex, host: HostId, record: Option<HostRecord>) {
-        let former = self.get(host).copied();
-        self.former.extend(former.map(|former| ((host, at), former)));
-        self.changed.insert(host, record);
-    }
+fn all_of(host: HostId) -> std::ops::RangeInclusive<(HostId, LogIndex)> {
+    (host, LogIndex(0))..=(host, LogIndex(u64::MAX))
 }

@@ -54,6 +54,16 @@ impl HostId {
         Self(u32::MAX - u32::from(operator))
     }
 
+    /// Stands for a peer whose id nobody has vouched for. It is neither a host's nor an operator's.
+    pub const fn alias(number: u8) -> Self {
+        Self(u32::MAX - 256 - number as u32)
+    }
+
+    /// The name of a host that was given none.
+    pub fn default_name(self) -> String {
+        format!("host-{self}")
+    }
+
     pub fn as_operator(self) -> Option<u8> {
         u8::try_from(u32::MAX - self.0).ok()
     }

@@ -19,6 +19,8 @@ mod fleet;
 mod handover;
 mod ids;
 mod keys;
+mod naming;
+mod operators;
 mod order;
 mod recall;
 mod roster;
@@ -27,6 +29,7 @@ mod services;
 mod shared;
 mod shuffle;
 mod statement;
+mod tokens;
 
 pub use block::{Batch, Block};
 pub use budget::Budget;
@@ -44,13 +47,16 @@ pub use fleet::Fleet;
 pub use handover::{Handover, Lineage};
 pub use ids::{BugId, BuildId, Digest, Epoch, Height, HostId, LogIndex, Round, Seat, Time};
 pub use keys::{Claim, Ed25519, PublicKey, Seal, SecretKey, Verifier};
+pub use naming::{check_address, check_host_name, check_name};
+pub use operators::{Operator, Operators};
 pub use order::{Order, SignedOrder};
 pub use recall::Recall;
-pub use roster::{Charter, HostRecord, LinkKey, Operator, Roster, RosterError};
+pub use roster::{Charter, HostRecord, LinkKey, Names, Roster, RosterError};
 pub use rotation::Nominee;
 pub use services::{Build, Module, Service, Services};
 pub use shuffle::Shuffle;
 pub use statement::{Phase, Statement};
+pub use tokens::{Applicant, Join, Token, Tokens};
 
 /// What every part of the protocol is told at each step.
 #[derive(Clone, Copy)]
@@ -88,6 +94,8 @@ pub enum Rejection {
     TooFewOperators,
     #[error("that is not the state which a trusted committee signed")]
     FalseCheckpoint,
+    #[error("the token has expired, is used up or was withdrawn; get another from an operator")]
+    NoSuchToken,
     #[error("{0}")]
     Inadmissible(&'static str),
 }

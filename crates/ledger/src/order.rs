@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BuildId, Digest, HostId, HostRecord, LogIndex, Module, Seal, Statement};
+use crate::{
+    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Operator, PublicKey, Seal, Statement,
+    Token,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Order {
@@ -30,10 +33,10 @@ pub enum Order {
     Rotate {
         entropy: Digest,
     },
-    /// The hosts get consecutive ids from `first`, which must be the next unused id.
+    /// The hosts, each with its name, get consecutive ids from `first`, which must be the next unused id.
     Join {
         first: HostId,
-        hosts: Vec<HostRecord>,
+        hosts: Vec<(String, HostRecord)>,
     },
     /// New keys, address or eligibility. The datacenter stays.
     Update {
@@ -41,6 +44,16 @@ pub enum Order {
         record: HostRecord,
     },
     Leave(HostId),
+    Token(Token),
+    /// Ends the token with this key.
+    Withdraw(PublicKey),
+    /// Adds an operator, replaces its keys, or with `None` removes it.
+    Operator {
+        name: String,
+        keys: Option<Operator>,
+    },
+    /// How many operators must seal each later order.
+    Threshold(u8),
 }
 
 impl Order {
@@ -58,6 +71,10 @@ impl Order {
             Self::Join { .. } => "join",
             Self::Update { .. } => "update",
             Self::Leave(_) => "leave",
+            Self::Token(_) => "token",
+            Self::Withdraw(_) => "withdraw",
+            Self::Operator { .. } => "operator",
+            Self::Threshold(_) => "threshold",
         }
     }
 }

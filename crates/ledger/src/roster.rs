@@ -3,6 +3,8 @@
 //! Host records have a fixed size and are read in place, so the processes of one machine share
 //! one mapped copy and none parses 40,000 records.
 
+use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
@@ -12,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::{
-    Claim, Committee, Digest, Ed25519, HostId, Module, PublicKey, Retention, Seal, Statement,
-    Verifier, encode,
+    Committee, Digest, Ed25519, HostId, Module, Operator, Operators, PublicKey, Retention, Seal,
+    Statement, check_address, check_host_name, check_name, encode,
 };
 
 const MAGIC: &[u8] = b"cordon roster 1\n";
@@ -72,6 +74,11 @@ impl HostRecord {
         }
     }
 
+    pub(crate) fn moved_to(&self, address: SocketAddr) -> Self {
+        let (identity, first_term) = (self.identity(), self.first_term());
+        Self::new(identity, self.link, first_term, address, self.datacenter, self.eligible())
+    }
+
     pub fn identity(&self) -> PublicKey {
         PublicKey(self.identity)
     }
@@ -97,10 +104,11 @@ impl HostRecord {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Operator {
-    pub key: PublicKey,
-    pub link: LinkKey,
+/// The founders' names, each list in order. With an empty one they are `operator-N` or `host-N`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    pub operators: Vec<String>,
+    pub hosts: Vec<String>,
 }
 
 /// The rules that a fleet is founded with.
@@ -121,6 +129,7 @@ pub struct Charter {
     pub retention: Retention,
     pub datacenters: Vec<String>,
     pub services: Vec<Module>,
+    pub names: Names,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -154,6 +163,19 @@ impl Roster {
         }
         if hosts.iter().filter(|host| host.eligible()).count() < usize::from(charter.committee) {
             return Err(invalid("fewer hosts are eligible than there are seats; make more so"));
+        }
+        for address in hosts.iter().map(HostRecord::address) {
+            check_address(address, Some(hosts[0].address()))
+                .map_err(|why| invalid(&format!("{address}: {why}")))?;
+        }
+        let of_hosts = charter.names.hosts.iter().map(|name| (name, check_host_name(name)));
+        for (name, verdict) in
+            of_hosts.chain(charter.datacenters.iter().map(|it| (it, check_name(it))))
+        {
+            verdict.map_err(|why| invalid(&format!("{name:?}: {why}")))?;
+        }
+        if BTreeSet::from_iter(&charter.names.hosts).len() < charter.names.hosts.len() {
+            return Err(invalid("two hosts have the same name; rename one"));
         }
         Self::assemble(charter, Bytes::copy_from_slice(hosts.as_bytes()), Vec::new())
     }
@@ -191,7 +213,8 @@ impl Roster {
     }
 
     pub fn check_seals(&self) -> Result<(), RosterError> {
-        if self.sealed_by_operators(&Statement::Roster, &self.seals, &Ed25519) {
+        let digest = Statement::Roster.digest(self.id);
+        if Operators::of(&self.charter).have_sealed(digest, &self.seals, &Ed25519) {
             return Ok(());
         }
         let need = usize::from(self.charter.operators_needed);
@@ -199,29 +222,6 @@ impl Roster {
             have if have < need => Err(RosterError::Unsigned { have, need }),
             _ => Err(invalid("the roster was changed after it was signed; get it again")),
         }
-    }
-
-    pub(crate) fn sealed_by_operators(
-        &self,
-        statement: &Statement,
-        seals: &[(u8, Seal)],
-        verifier: &dyn Verifier,
-    ) -> bool {
-        let digest = statement.digest(self.id);
-        let claim = |&(operator, seal): &(u8, Seal)| {
-            Some(Claim {
-                key: self.charter.operators.get(usize::from(operator))?.key,
-                digest,
-                seal,
-            })
-        };
-        seals.len() >= usize::from(self.charter.operators_needed)
-            && seals.is_sorted_by(|a, b| a.0 < b.0)
-            && seals
-                .iter()
-                .map(claim)
-                .collect::<Option<Vec<_>>>()
-                .is_some_and(|c| verifier.verify(&c))
     }
 
     /// The fleet's identity, and the hash that the log starts from.
@@ -241,13 +241,27 @@ impl Roster {
         self.ranges.get(usize::from(datacenter)).cloned().unwrap_or_default()
     }
 
+    /// A founder's name.
+    pub fn name(&self, host: HostId) -> Option<Cow<'_, str>> {
+        let given = self.charter.names.hosts.get(host.0 as usize).map(|name| name.as_str().into());
+        self.hosts().get(host.0 as usize)?;
+        Some(given.unwrap_or_else(|| host.default_name().into()))
+    }
+
+    pub(crate) fn named(&self, name: &str) -> Option<HostId> {
+        let given = self.charter.names.hosts.iter().position(|given| given == name);
+        let id = given.map(|id| id as u32).or_else(|| name.strip_prefix("host-")?.parse().ok())?;
+        self.name(HostId(id)).is_some_and(|own| own == name).then_some(HostId(id))
+    }
+
     pub fn find(&self, identity: PublicKey) -> Option<HostId> {
         self.hosts().iter().position(|host| host.identity == identity.0).map(|i| HostId(i as u32))
     }
 }
 
 impl Charter {
-    fn check(&self, hosts: usize) -> Result<(), RosterError> {
+    /// Whether a fleet can be founded on this with so many hosts.
+    pub fn check(&self, hosts: usize) -> Result<(), RosterError> {
         let seats = usize::from(self.committee);
         if seats % 3 != 1 || seats > Committee::SEATS_MAX {
             return Err(invalid("the committee must be 3f+1 hosts, such as 4, 7 or 31, up to 127"));
@@ -259,10 +273,12 @@ impl Charter {
                  add hosts or choose a smaller committee"
             )));
         }
-        let needed = usize::from(self.operators_needed);
-        if !(1..=self.operators.len()).contains(&needed) || self.operators.len() > 255 {
-            return Err(invalid("operators_needed must be from 1 to the number of operators"));
+        if self.operators.len() > Operators::MAX || ![0, hosts].contains(&self.names.hosts.len()) {
+            return Err(invalid(
+                "list at most 255 operators, and a name for every host or for none",
+            ));
         }
+        Operators::of(self).check().map_err(|why| invalid(&why.to_string()))?;
         if !(1..=255).contains(&self.datacenters.len()) {
             return Err(invalid("name from 1 to 255 datacenters"));
         }
@@ -276,7 +292,7 @@ impl Charter {
         if self.retention.checkpoint_every < 2 {
             return Err(invalid("checkpoint_every must be 2 blocks or more"));
         }
-        let names: std::collections::BTreeSet<_> = self.services.iter().map(|s| &s.name).collect();
+        let names: BTreeSet<_> = self.services.iter().map(|s| &s.name).collect();
         if names.len() != self.services.len() {
             return Err(invalid("two services have the same name; rename one"));
         }

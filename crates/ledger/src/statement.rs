@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Confirmation, Digest, Entry, Epoch, Height, Order, PublicKey, Round, Sequence, Signature,
+    Applicant, Confirmation, Digest, Entry, Epoch, Height, Order, PublicKey, Round, Sequence,
+    Signature,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ pub enum Statement<'a> {
     Vote { epoch: Epoch, height: Height, round: Round, phase: Phase, head: Option<Digest> },
     /// A host's word that it replayed this input and saw the signature's bug.
     Report { signature: Signature, input: Digest },
-    /// A member's view that a rotation is due, or that a seat has failed.
+    /// A member's view that a rotation is due, that a seat has failed, or that a token has expired.
     Motion { epoch: Epoch, entry: &'a Entry },
     /// A nominee's signing key for a term.
     Accept { epoch: Epoch, key: PublicKey },
@@ -32,6 +33,8 @@ pub enum Statement<'a> {
     Word { sequence: Sequence, height: Height, callers: Digest },
     /// A member's word that it has replayed the evidence for these signatures, and synced it.
     Confirmation(&'a Confirmation),
+    /// A request to join, by a token and by the host itself.
+    Join(&'a Applicant),
 }
 
 impl Statement<'_> {

@@ -7,6 +7,8 @@
 //!
 //! Like the protocol, this crate does no I/O.
 
+mod bootstrap;
+pub mod discovery;
 mod parcel;
 mod replay;
 
@@ -19,6 +21,7 @@ use lru::LruCache;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+pub use bootstrap::{Bootstrap, BootstrapPeer};
 use parcel::Parcels;
 pub use parcel::{Frame, MESSAGE_BYTES_MAX};
 use replay::{Freshness, Seen, Stamp};
@@ -221,6 +224,26 @@ impl Link {
         datagram: &mut [u8],
         key_of: impl FnOnce(HostId) -> Option<LinkKey>,
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
+        let (from, frame) = self.decrypt(datagram, key_of)?;
+        Ok((from, self.parcels.accept(from, frame)?))
+    }
+
+    /// As [`Link::open`], but the sender is the peer's alias. So its shards can never become part
+    /// of a message from the host whose id it claims.
+    pub fn open_from(
+        &mut self,
+        peer: BootstrapPeer,
+        datagram: &mut [u8],
+    ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
+        let (_, frame) = self.decrypt(datagram, |id| (id == peer.id).then_some(peer.link))?;
+        Ok((peer.alias, self.parcels.accept(peer.alias, frame)?))
+    }
+
+    fn decrypt<'a>(
+        &mut self,
+        datagram: &'a mut [u8],
+        key_of: impl FnOnce(HostId) -> Option<LinkKey>,
+    ) -> Result<(HostId, &'a [u8]), Dropped> {
         if datagram.len() > DATAGRAM_BYTES_MAX {
             return Err(Dropped::Oversized);
         }
@@ -257,7 +280,7 @@ impl Link {
         if let Some(peer) = newcomer {
             self.remember(from, peer);
         }
-        Ok((from, self.parcels.accept(from, frame)?))
+        Ok((from, frame))
     }
 }
 

@@ -82,11 +82,17 @@ impl Auditor {
         let mut history = History::new(roster);
         let (mut unproved, mut problems) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut then = Rc::new(history.chain.clone());
-        let era = |chain: &Chain| (chain.committee().epoch(), chain.serial());
+        let era = |chain: &Chain| (chain.committee().epoch(), chain.fleet().changes());
         let outcome = history.add(blocks, checked_before, |chain, block| {
             for (index, _, entry) in block.batch.hashed(chain.last()) {
                 if let Err(why) = chain.admits(entry) {
                     problems.push(format!("entry {index} should not have been certified: {why}"));
+                } else if let Entry::Join(join) = entry {
+                    if !chain.verify(&join.claims(chain.fleet().id())) {
+                        problems.push(format!(
+                            "entry {index}: the token's holder did not ask for this join"
+                        ));
+                    }
                 } else if let Entry::Signature(signature) = entry {
                     if era(&then) != era(chain) {
                         then = Rc::new(chain.clone());

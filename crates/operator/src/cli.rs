@@ -4,6 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use crate::founding::{Changes, Listed};
+use crate::operators::Named;
+use crate::token::Terms;
+use crate::{init, join};
 
 #[derive(clap::Args)]
 pub struct FleetOptions {
@@ -25,10 +28,14 @@ pub struct With<T: clap::Args> {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Found a fleet: print tokens, and wait for the first hosts to join with them
+    Init(init::Options),
+    /// Make this machine a host of a fleet. It is safe to run again
+    Join(join::Options),
     /// Make an operator's or a host's keys, and print the card that the inventory needs
     #[command(subcommand)]
     Keygen(Keygen),
-    /// Found a fleet
+    /// Found a fleet from an inventory of cards, with no network
     #[command(subcommand)]
     Roster(Roster),
     #[command(flatten)]
@@ -175,7 +182,13 @@ pub enum Act {
     },
     /// Draw a new committee now
     Rotate(FleetOptions),
-    /// Add, change or remove a host
+    /// Make, list and withdraw the tokens with which hosts join
+    #[command(subcommand)]
+    Token(Token),
+    /// List, add, replace and remove operators' keys
+    #[command(subcommand)]
+    Operator(Operator),
+    /// List, add, change and remove hosts
     #[command(subcommand)]
     Host(Host),
     /// Add your seal to another operator's order
@@ -198,17 +211,66 @@ pub struct Index {
 
 #[derive(clap::Subcommand)]
 pub enum Host {
-    /// Enrol a new host. Put the id that is printed in its agent.toml
+    /// List every host
+    List(FleetOptions),
+    /// Enrol a host by its card, without a token. Put the id that is printed in its agent.toml
     Join(With<Listed>),
     /// Give a host new keys, another address or another eligibility. The rest stays as it is
     Update {
-        id: u32,
+        /// Its name or id
+        #[arg(value_name = "HOST")]
+        id: String,
         #[command(flatten)]
         host: With<Changes>,
     },
-    /// Remove a host for good
+    /// Remove hosts for good
     Leave {
-        id: u32,
+        /// Their names or ids
+        #[arg(value_name = "HOST", required = true)]
+        hosts: Vec<String>,
+        #[command(flatten)]
+        fleet: FleetOptions,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Token {
+    /// Print a new token, once the fleet accepts it
+    Create(With<Terms>),
+    /// List the tokens that can still be used
+    List(FleetOptions),
+    /// End a token now. Hosts that have joined with it stay
+    Withdraw {
+        /// Its id from `cordon token list`, or the token itself
+        token: String,
+        #[command(flatten)]
+        fleet: FleetOptions,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Operator {
+    /// List the operators, and how many must seal an order
+    List(FleetOptions),
+    /// Add an operator
+    Add {
+        /// It may see all that an operator can, captured inputs included, and order nothing
+        #[arg(long)]
+        viewer: bool,
+        #[command(flatten)]
+        operator: With<Named>,
+    },
+    /// Give an operator a new key. The old one stops working at once
+    Replace(With<Named>),
+    /// Remove an operator
+    Remove {
+        name: String,
+        #[command(flatten)]
+        fleet: FleetOptions,
+    },
+    /// Set how many operators must seal each order
+    Threshold {
+        needed: u8,
         #[command(flatten)]
         fleet: FleetOptions,
     },

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use cordon_agent::peers::{self, PeersFile};
 use cordon_agent::setup::{read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,9 @@ pub struct Config {
     /// Folders that may hold modules already. Others are fetched from hosts.
     #[serde(default)]
     pub modules: Vec<PathBuf>,
+    /// Where else to look for the fleet, as `NAME:PORT` or `IP:PORT`. Tokens pass these on.
+    #[serde(default)]
+    pub seeds: Vec<String>,
 }
 
 impl Config {
@@ -31,6 +35,12 @@ impl Config {
             *path = base.join(&path);
         }
         Ok(config)
+    }
+
+    /// Beside the roster, and not in the cache: without it, a fleet whose founders are gone can be
+    /// found only through `seeds`.
+    pub(crate) fn peers(&self) -> PeersFile {
+        PeersFile::open(&self.roster.with_file_name(peers::FILE_NAME))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

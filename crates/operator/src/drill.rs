@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::Session;
 use crate::exploits::Exploits;
-use crate::status::list;
+use crate::hosts::Names;
 
 const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -25,6 +25,7 @@ pub(crate) struct Drill {
     /// Up before the drill, and still without the signature.
     pub missing: Vec<HostId>,
     unreachable: usize,
+    names: Names,
 }
 
 impl Session {
@@ -58,7 +59,8 @@ impl Session {
             bail!("another operator changed the drill's service meanwhile; run it again");
         };
         let (installed, unreachable) = (up.len() - missing.len(), all.len() - up.len());
-        Ok(Drill { entry, confirm_ms, immunity_ms, installed, missing, unreachable })
+        let names = self.names(&missing);
+        Ok(Drill { entry, confirm_ms, immunity_ms, installed, missing, unreachable, names })
     }
 
     /// An input for a bug that the log does not have, in a service that nothing real runs.
@@ -95,12 +97,12 @@ impl Session {
 
 impl fmt::Display for Drill {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { entry, confirm_ms, immunity_ms, installed, unreachable, missing } = self;
+        let Self { entry, confirm_ms, immunity_ms, installed, unreachable, missing, names } = self;
         writeln!(f, "entry {entry}: confirmed within {confirm_ms} ms")?;
         writeln!(
             f,
             "on {installed} hosts within {immunity_ms} ms; {unreachable} were unreachable"
         )?;
-        if missing.is_empty() { Ok(()) } else { writeln!(f, "not on: {}", list(missing)) }
+        if missing.is_empty() { Ok(()) } else { writeln!(f, "not on: {}", names.some(missing)) }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use cordon_agent::setup::module_path;
 use cordon_host::Message;
-use cordon_ledger::{BuildId, Case, Digest, HostId, LogIndex, Module, Signature};
+use cordon_ledger::{BuildId, Case, Digest, HostId, LogIndex, Signature};
 use cordon_sandbox::Program;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -104,26 +104,5 @@ impl Session {
             module.name,
             cached.display()
         )
-    }
-
-    fn fetch_module(&mut self, source: HostId, module: &Module) -> Option<Vec<u8>> {
-        let (mut whole, mut asks) = (Vec::new(), 0);
-        while whole.len() < module.bytes as usize && asks < ASKS_PER_HOLDER {
-            let (digest, at) = (module.digest, whole.len() as u32);
-            self.send([source], Message::WantModule { digest, offset: at });
-            asks += 1;
-            let until = Instant::now() + self.patience();
-            let expected = cordon_host::CHUNK_BYTES.min((module.bytes - at) as usize);
-            while let Some((from, message)) = self.receive(until) {
-                if let Message::Module { offset, bytes, .. } = message
-                    && (from, offset, bytes.len()) == (source, at, expected)
-                {
-                    whole.extend_from_slice(&bytes);
-                    asks = 0;
-                    break;
-                }
-            }
-        }
-        (Digest::of_bytes(&whole) == module.digest).then_some(whole)
     }
 }

@@ -9,6 +9,7 @@ use cordon_sandbox::Fault;
 use serde::Serialize;
 
 use crate::Session;
+use crate::hosts::Names;
 use crate::log::Line;
 use crate::unordered::{Named, Unordered};
 
@@ -30,6 +31,8 @@ struct Explained<Subject> {
     line: Subject,
     faults: Vec<Fault>,
     reporters: Vec<HostId>,
+    /// Of the reporters and the signers.
+    names: Names,
 }
 
 impl Session {
@@ -48,7 +51,8 @@ impl Session {
             faults.retain(|fault| fault.bug == signature.bug);
             reporters = case.reporters().collect();
         }
-        Ok(Explained { line, faults, reporters })
+        let names = self.names(reporters.iter().chain(&line.signers));
+        Ok(Explained { line, faults, reporters, names })
     }
 
     pub(crate) fn explain_request(&mut self, service: &str, request: &[u8]) -> Result<Explanation> {
@@ -110,29 +114,29 @@ impl Session {
                 !faults.is_empty()
             });
         }
-        Ok(Explained { line, faults, reporters })
+        let names = self.names(reporters.iter().chain(&line.signers));
+        Ok(Explained { line, faults, reporters, names })
     }
 }
 
 impl fmt::Display for Explanation {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.verdict.map_or(Ok(()), |verdict| writeln!(f, "verdict: {verdict}"))?;
-        let all =
-            |hosts: &[HostId]| hosts.iter().map(|host| format!(" {host}")).collect::<String>();
-        for Explained { line, faults, reporters } in &self.entries {
+        for Explained { line, faults, reporters, names } in &self.entries {
             writeln!(f, "entry {}", line.to_string().trim())?;
             faults.iter().try_for_each(|fault| writeln!(f, "  fault      {fault}"))?;
             match (line.standing, reporters.as_slice()) {
                 (None, _) => {}
                 (_, []) => writeln!(f, "  no host that answers has the evidence")?,
-                _ => writeln!(f, "  reporters {}", all(reporters))?,
+                _ => writeln!(f, "  reporters  {}", names.all(reporters))?,
             }
-            writeln!(f, "  signers   {}", all(&line.signers))?;
+            writeln!(f, "  signers    {}", names.all(&line.signers))?;
         }
-        for Explained { line, faults, reporters } in &self.unordered {
+        for Explained { line, faults, reporters, names } in &self.unordered {
             writeln!(f, "confirmed  {line}")?;
             faults.iter().try_for_each(|fault| writeln!(f, "  fault      {fault}"))?;
-            writeln!(f, "  reporters {}\n  signers   {}", all(reporters), all(&line.signers))?;
+            writeln!(f, "  reporters  {}", names.all(reporters))?;
+            writeln!(f, "  signers    {}", names.all(&line.signers))?;
         }
         self.uncertified.iter().try_for_each(|fault| {
             writeln!(f, "{}: {fault}", if fault.tolerated { "tolerated" } else { "no signature" })

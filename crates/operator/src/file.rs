@@ -36,13 +36,30 @@ pub(crate) fn read(path: &Path) -> Result<Vec<u8>> {
 
 /// Whole or not at all, and for its owner's eyes only.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    write(path, bytes, false)
+}
+
+fn write(path: &Path, bytes: &[u8], sync: bool) -> Result<()> {
     let write = || -> std::io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
         std::fs::create_dir_all(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(bytes)?;
+        if sync {
+            file.as_file().sync_all()?;
+        }
         Ok(file.persist(&path).map(drop)?)
     };
     write().with_context(|| format!("cannot write {}; choose a writable folder", path.display()))
+}
+
+/// As [`replace`], and it outlasts a power cut.
+pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    write(path, bytes, true).and_then(|()| sync_folder_of(path))
+}
+
+pub(crate) fn sync_folder_of(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    Ok(std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()?)
 }

@@ -11,22 +11,66 @@ use anyhow::{Context, Result, ensure};
 use cordon_agent::KeyFolder;
 use cordon_agent::setup::{Card, Secret, add_seal, module_path, read_toml, sign_roster};
 use cordon_ledger::{
-    Charter, DRAWS_PER_TERM_MAX, Digest, Fleet, HostId, HostRecord, LinkKey, Operator, PublicKey,
+    Charter, DRAWS_PER_TERM_MAX, Digest, Fleet, HostId, HostRecord, Module, Names, Operator,
     Retention, Roster, candidates_per_draw, chance_of_capture,
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
+use crate::operators::{OperatorCard, read_card};
 use crate::{Config, file, services};
 
 const AGENT_TOML: &str = include_str!("../../../packaging/agent.toml");
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct OperatorCard {
-    #[serde(with = "hex")]
-    key: [u8; 32],
-    #[serde(with = "hex")]
-    link: LinkKey,
+/// What is fixed for the life of a fleet.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// 3f+1 seats, which withstand f traitors. The fleet needs f+1 hosts besides [default: 31]
+    #[arg(long, value_name = "SEATS")]
+    committee: Option<u8>,
+    /// Between the farthest two datacenters. Every timeout derives from it
+    #[arg(long, value_name = "TIME", default_value = "80ms", value_parser = humantime::parse_duration)]
+    round_trip: Duration,
+    /// How long a committee sits [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    rotate_every: Option<Duration>,
+    /// How long a member may be silent before it loses its seat [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    replace_after: Option<Duration>,
+    /// How many blocks there are between checkpoints [default: 128]
+    #[arg(long, value_name = "BLOCKS")]
+    checkpoint_every: Option<u32>,
+    /// How much of the newest blocks every host keeps [default: 10 MiB]
+    #[arg(long, value_name = "BYTES")]
+    history_bytes: Option<u64>,
+}
+
+impl Settings {
+    /// It has no services yet, and no names for the hosts.
+    pub(crate) fn charter(
+        &self,
+        operators: Vec<(String, Operator)>,
+        operators_needed: u8,
+        datacenters: Vec<String>,
+    ) -> Charter {
+        let (names, operators) = operators.into_iter().unzip();
+        let usual = Retention::default();
+        Charter {
+            operators,
+            operators_needed,
+            committee: self.committee.unwrap_or(31),
+            seed: Digest(rand::random()),
+            round_trip: self.round_trip,
+            rotate_every: self.rotate_every.unwrap_or(Duration::from_secs(3600)),
+            replace_after: self.replace_after.unwrap_or(Duration::from_secs(30)),
+            retention: Retention {
+                checkpoint_every: self.checkpoint_every.unwrap_or(usual.checkpoint_every),
+                history_bytes: self.history_bytes.unwrap_or(usual.history_bytes),
+            },
+            datacenters,
+            services: Vec::new(),
+            names: Names { operators: names, hosts: Vec::new() },
+        }
+    }
 }
 
 /// `packaging/inventory.toml` explains each key.
@@ -54,6 +98,9 @@ struct Inventory {
 #[derive(Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
 pub struct Listed {
+    /// The host's name, which no other host may have [default: host-ID]
+    #[arg(long)]
+    pub(crate) name: Option<String>,
     /// The file that `cordon keygen host` printed
     #[arg(long, value_name = "FILE")]
     card: PathBuf,
@@ -99,7 +146,7 @@ pub struct Changes {
 impl Changes {
     pub(crate) fn apply(&self, fleet: &Fleet, host: HostId) -> Result<HostRecord> {
         let old = fleet.get(host).context("that host is not enrolled")?;
-        let datacenter = &fleet.charter().datacenters[usize::from(old.datacenter())];
+        let datacenter = fleet.datacenter_name_of(host).unwrap_or_default();
         ensure!(
             self.datacenter.as_ref().is_none_or(|name| name == datacenter),
             "host {host} is in {datacenter}; to move it, have it leave and join again"
@@ -123,8 +170,9 @@ pub(crate) fn operator_key(path: &Path) -> Result<String> {
         Secret::random().save(path)?;
         fs::File::open(path)?.sync_all()?;
     }
-    let Operator { key, link } = Secret::load(path)?.operator();
-    Ok(toml::to_string(&OperatorCard { key: key.0, link })?)
+    let secret = Secret::load(path)?;
+    let (key, link) = (secret.signing().public().0, secret.link().public());
+    Ok(toml::to_string(&OperatorCard { key, link })?)
 }
 
 /// Returns the card.
@@ -135,39 +183,74 @@ pub(crate) fn host_keys(folder: &Path, renew: bool) -> Result<String> {
     Ok(toml::to_string(&card)?)
 }
 
-/// Writes the roster, the modules and both configuration files into `out`, and says what it did.
+/// Founds a fleet from an inventory, and says what it did.
 pub(crate) fn create(inventory: &Path, key: &Path, out: &Path) -> Result<String> {
-    let path = out.join("roster");
-    ensure!(
-        !path.exists(),
-        "{} exists, and a fleet is founded once; use another --out",
-        path.display()
-    );
     let base = inventory.parent().unwrap_or(Path::new(""));
-    let inventory: Inventory = read_toml(inventory, "start from the example in docs/operating.md")?;
+    let inventory: Inventory = read_toml(inventory, "start from packaging/inventory.toml")?;
     let mut charter = inventory.charter(base)?;
-    let records = inventory.hosts.iter().map(|host| host.record(base, &charter.datacenters));
-    let mut records = records.collect::<Result<Vec<_>>>()?;
-    records.sort_by_key(HostRecord::datacenter);
-    check_distinct(&records)?;
+    let host = |host: &Listed| Ok((host.name.clone(), host.record(base, &charter.datacenters)?));
+    let mut hosts = inventory.hosts.iter().map(host).collect::<Result<Vec<_>>>()?;
+    hosts.sort_by_key(|(_, record)| record.datacenter());
+    check_distinct(hosts.iter().map(|(_, record)| record))?;
+    prepare(out)?;
+    charter.services = build_services(inventory.services.iter().map(|it| base.join(it)), out)?;
+    let roster = write_out(charter, hosts, key, out)?;
+    fs::write(out.join("agent.toml"), AGENT_TOML.replace("FLEET", &roster.id().to_string()))?;
+    let line = |(id, host): (usize, &HostRecord)| format!("{id}\t{}\n", host.address());
+    fs::write(
+        out.join("hosts.tsv"),
+        roster.hosts().iter().enumerate().map(line).collect::<String>(),
+    )?;
+    describe(&roster)
+}
 
-    let modules = out.join("modules");
-    fs::create_dir_all(&modules).with_context(|| format!("cannot make {}", modules.display()))?;
-    for folder in &inventory.services {
-        let (module, bytes) = services::build(&base.join(folder))?;
-        fs::write(module_path(&modules, module.digest), bytes)?;
-        charter.services.push(module);
+/// Makes the folder for a new fleet's files.
+pub(crate) fn prepare(out: &Path) -> Result<()> {
+    let (roster, modules) = (out.join("roster"), out.join("modules"));
+    ensure!(
+        !roster.exists(),
+        "{} exists, and a fleet is founded once; use another folder",
+        roster.display()
+    );
+    fs::create_dir_all(&modules).with_context(|| format!("cannot make {}", modules.display()))
+}
+
+pub(crate) fn build_services(
+    folders: impl IntoIterator<Item = PathBuf>,
+    out: &Path,
+) -> Result<Vec<Module>> {
+    let build = |folder: PathBuf| {
+        let (module, bytes) = services::build(&folder)?;
+        fs::write(module_path(&out.join("modules"), module.digest), bytes)?;
+        Ok(module)
+    };
+    folders.into_iter().map(build).collect()
+}
+
+/// Signs the roster, and writes it and `operator.toml`. `hosts` must be sorted by datacenter.
+pub(crate) fn write_out(
+    mut charter: Charter,
+    hosts: Vec<(Option<String>, HostRecord)>,
+    key: &Path,
+    out: &Path,
+) -> Result<Roster> {
+    let (names, records): (Vec<_>, Vec<_>) = hosts.into_iter().unzip();
+    if names.iter().any(Option::is_some) {
+        let name = |(id, name): (u32, Option<String>)| name.unwrap_or(HostId(id).default_name());
+        charter.names.hosts = (0..).zip(names).map(name).collect();
     }
     let roster = sign_roster(charter, &records, &Secret::load(key)?)?;
-    let fleet = roster.id().to_string();
-    let line = |(id, host): (usize, &HostRecord)| format!("{id}\t{}\n", host.address());
-    fs::write(out.join("hosts.tsv"), records.iter().enumerate().map(line).collect::<String>())?;
-    fs::write(out.join("agent.toml"), AGENT_TOML.replace("FLEET", &fleet))?;
-    let (key, modules) = (std::path::absolute(key)?, vec!["modules".into()]);
-    Config { fleet, roster: "roster".into(), key, cache: "cache".into(), modules }
-        .save(&out.join("operator.toml"))?;
-    fs::write(path, roster.to_bytes())?;
-    describe(&roster)
+    let config = Config {
+        fleet: roster.id().to_string(),
+        roster: "roster".into(),
+        key: std::path::absolute(key)?,
+        cache: "cache".into(),
+        modules: vec!["modules".into()],
+        seeds: Vec::new(),
+    };
+    config.save(&out.join("operator.toml"))?;
+    fs::write(out.join("roster"), roster.to_bytes())?;
+    Ok(roster)
 }
 
 /// Adds a seal to a roster that another operator made.
@@ -182,39 +265,35 @@ pub(crate) fn sign(path: &Path, key: &Path) -> Result<String> {
 
 impl Inventory {
     fn charter(&self, base: &Path) -> Result<Charter> {
-        let operators_needed = self.operators_needed.unwrap_or(1);
-        ensure!(
-            usize::from(operators_needed) <= self.operators.len(),
-            "operators_needed is more than there are operators; list more, or lower it"
-        );
-        let mut operators = Vec::new();
-        for (number, path) in self.operators.iter().chain(&self.viewers).enumerate() {
-            let OperatorCard { key, link } =
-                read_toml(&base.join(path), "`cordon keygen operator` prints a card")?;
-            let twice = operators.iter().any(|other: &Operator| other.link == link);
-            ensure!(!twice, "{} is listed twice; give each operator a key", path.display());
-            // A viewer may ask but not order: the secret of its signing key is thrown away here.
-            let signs = number < self.operators.len();
-            let key = if signs { PublicKey(key) } else { Secret::random().operator().key };
-            operators.push(Operator { key, link });
-        }
+        // An operator is named after its card's file.
+        let operator = |(place, path): (usize, &PathBuf)| {
+            let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+            Ok((name, read_card(&base.join(path), place >= self.operators.len())?))
+        };
+        let operators = self.operators.iter().chain(&self.viewers).enumerate().map(operator);
         let names: BTreeSet<&String> = self.hosts.iter().map(|host| &host.datacenter).collect();
-        let usual = Retention::default();
-        Ok(Charter {
-            operators,
-            operators_needed,
-            committee: self.committee.unwrap_or(31),
-            seed: Digest(rand::random()),
-            round_trip: self.round_trip,
-            rotate_every: self.rotate_every.unwrap_or(Duration::from_secs(3600)),
-            replace_after: self.replace_after.unwrap_or(Duration::from_secs(30)),
-            retention: Retention {
-                checkpoint_every: self.checkpoint_every.unwrap_or(usual.checkpoint_every),
-                history_bytes: self.history_bytes.unwrap_or(usual.history_bytes),
-            },
-            datacenters: names.into_iter().cloned().collect(),
-            services: Vec::new(),
-        })
+        let Self {
+            committee,
+            round_trip,
+            rotate_every,
+            replace_after,
+            checkpoint_every,
+            history_bytes,
+            ..
+        } = *self;
+        Ok(Settings {
+            committee,
+            round_trip,
+            rotate_every,
+            replace_after,
+            checkpoint_every,
+            history_bytes,
+        }
+        .charter(
+            operators.collect::<Result<_>>()?,
+            self.operators_needed.unwrap_or(1),
+            names.into_iter().cloned().collect(),
+        ))
     }
 }
 
@@ -231,7 +310,7 @@ pub(crate) fn check_distinct<'a>(hosts: impl IntoIterator<Item = &'a HostRecord>
     Ok(())
 }
 
-fn describe(roster: &Roster) -> Result<String> {
+pub(crate) fn describe(roster: &Roster) -> Result<String> {
     let (charter, hosts) = (roster.charter(), roster.hosts());
     let (seats, datacenters) = (usize::from(charter.committee), charter.datacenters.len());
     let eligible = hosts.iter().filter(|host| host.eligible());

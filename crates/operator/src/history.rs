@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Result;
 use cordon_agent::Parallel;
 use cordon_ledger::{
-    Block, Chain, Claim, Digest, Entry, Height, Installed, LogIndex, Rejection, Roster, Verifier,
+    Block, Chain, Claim, Digest, Entry, Height, HostId, Installed, LogIndex, Order, Rejection,
+    Roster, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ pub(crate) struct History {
     pub blocks: Vec<Installed>,
     /// By serial: the orders that took effect. One that its own batch overtook did not.
     pub obeyed: BTreeMap<u64, LogIndex>,
+    /// The hosts that have left, whose names the chain no longer has.
+    departed: BTreeMap<HostId, String>,
     verifier: Arc<Skippable>,
 }
 
@@ -49,7 +52,13 @@ impl History {
     pub fn new(roster: Roster) -> Self {
         let verifier = Arc::new(Skippable::default());
         let chain = Chain::new(Arc::new(roster), verifier.clone());
-        Self { chain, blocks: Vec::new(), obeyed: BTreeMap::new(), verifier }
+        Self {
+            chain,
+            blocks: Vec::new(),
+            obeyed: BTreeMap::new(),
+            departed: BTreeMap::new(),
+            verifier,
+        }
     }
 
     /// Without a sound cache of this fleet's, the history is empty.
@@ -89,6 +98,9 @@ impl History {
             self.verifier.skip.store(false, Relaxed);
             for certified in run? {
                 before(&self.chain, &blocks[0]);
+                if let Some(&Order::Leave(host)) = blocks[0].batch.order() {
+                    self.departed.insert(host, self.name(host));
+                }
                 blocks = &blocks[1..];
                 self.blocks.push(self.chain.install(certified));
                 self.obeyed.entry(self.chain.serial()).or_insert(self.chain.last().0);
@@ -100,6 +112,12 @@ impl History {
     /// The block that holds an entry, or the last block if the log is shorter.
     pub fn height_of(&self, index: LogIndex) -> Height {
         Height(self.blocks.partition_point(|block| block.previous.0 < index) as u64)
+    }
+
+    /// The name of any host that has ever been enrolled.
+    pub fn name(&self, host: HostId) -> String {
+        let enrolled = self.chain.fleet().name(host).map(String::from);
+        enrolled.or_else(|| self.departed.get(&host).cloned()).unwrap_or(host.default_name())
     }
 
     pub fn entry(&self, index: LogIndex) -> Option<(&Installed, &Entry)> {

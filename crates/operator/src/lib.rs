@@ -5,7 +5,9 @@
 //!
 //! | Modules | Their part |
 //! |---|---|
-//! | `cli`, `run`, `config`, `file`, `founding` | the commands, and the files that they read and write |
+//! | `cli`, `run`, `config`, `file` | the commands, and the files that they read and write |
+//! | `init`, `founding` | founding a fleet: from hosts that join, or from an inventory |
+//! | `token`, `join`, `hosts`, `operators` | who belongs to it |
 //! | `peer`, `session`, `history`, `evidence` | talking to hosts, and checking what they send |
 //! | `status`, `log`, `explain`, `audit`, `dashboard` | seeing the fleet |
 //! | `events`, `webhook`, `activity`, `times` | following what happens in it |
@@ -24,7 +26,11 @@ mod exploits;
 mod file;
 mod founding;
 mod history;
+mod hosts;
+mod init;
+mod join;
 mod log;
+mod operators;
 mod orders;
 mod peer;
 mod run;
@@ -34,6 +40,7 @@ mod status;
 #[cfg(test)]
 mod testing;
 mod times;
+mod token;
 mod unordered;
 mod webhook;
 

@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use cordon_ledger::{Entry, HostId, LogIndex, Order, Signature, Standing};
+use cordon_ledger::{Applicant, Entry, HostId, LogIndex, Order, Signature, Standing};
 use serde::Serialize;
 
-use crate::{Session, times};
+use crate::{Session, operators, times, token};
 
 #[derive(Clone, Serialize)]
 pub(crate) struct Line {
@@ -17,6 +17,9 @@ pub(crate) struct Line {
     pub kind: &'static str,
     summary: String,
     pub signers: Vec<HostId>,
+    /// For an order: who gave it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operators: Option<Vec<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     service: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -46,18 +49,29 @@ impl Session {
         let (_, hash, _) = block.entries().find(|entry| entry.0 == index)?;
         let service = entry.signature().map(|signature| self.name_of(signature.build).to_owned());
         let standing = entry.signature().map(|signature| self.standing(signature, index));
+        let name = |host| self.history.name(host);
+        let operators = entry.order().map(|order| self.chain().fleet().operators().signers(order));
         let summary = match entry {
             Entry::Signature(signature) => {
                 format!("{}, bug {}", self.name_of(signature.build), signature.short_name())
             }
-            Entry::Accept(accept) => format!("host {} sits in epoch {}", accept.host, accept.epoch),
-            Entry::Replace { host, .. } => format!("host {host} loses its seat"),
+            Entry::Accept(accept) => {
+                format!("{} sits in epoch {}", name(accept.host), accept.epoch)
+            }
+            Entry::Replace { host, .. } => format!("{} loses its seat", name(*host)),
+            Entry::Expire { token, .. } => format!("token {}", token::id_of(*token)),
+            Entry::Join(join) => {
+                let Applicant { name, address, token, host, .. } = &join.applicant;
+                let (verb, token) =
+                    (if host.is_some() { "moves to" } else { "at" }, token::id_of(*token));
+                format!("{name} {verb} {address}, with token {token}")
+            }
             Entry::Draw { .. } => "the term is over".to_owned(),
             Entry::Checkpoint(checkpoint) => format!("the state after block {}", checkpoint.height),
             Entry::Order(signed) => self.describe(&signed.order),
         };
         let (hash, kind, signers) = (hash.to_string(), entry.kind(), block.signers().collect());
-        Some(Line { index, time: None, hash, kind, summary, signers, service, standing })
+        Some(Line { index, time: None, hash, kind, summary, signers, operators, service, standing })
     }
 
     fn name_of(&self, build: cordon_ledger::BuildId) -> &str {
@@ -96,11 +110,21 @@ impl Session {
             Order::Rotate { .. } => "a new committee".to_owned(),
             Order::Join { first, hosts } => {
                 let hosts = (first.0..=u32::MAX).zip(hosts);
-                let hosts = hosts.map(|(id, record)| format!("host {id} at {}", host(record)));
+                let hosts = hosts
+                    .map(|(id, (name, record))| format!("{name}, host {id}, at {}", host(record)));
                 hosts.collect::<Vec<_>>().join(", ")
             }
-            Order::Update { host: id, record } => format!("host {id} at {}", host(record)),
-            Order::Leave(id) => format!("host {id}"),
+            Order::Update { host: id, record } => {
+                format!("{} at {}", self.history.name(*id), host(record))
+            }
+            Order::Leave(id) => self.history.name(*id),
+            Order::Token(token) => token::describe(token),
+            Order::Withdraw(key) => format!("token {}", token::id_of(*key)),
+            Order::Operator { name, keys: None } => format!("{name} is removed"),
+            Order::Operator { name, keys: Some(keys) } => {
+                format!("{name}: {}", operators::describe(*keys))
+            }
+            Order::Threshold(needed) => format!("an order needs {needed} operators"),
         }
     }
 }
@@ -109,6 +133,7 @@ impl fmt::Display for Line {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:>6}  {:9}  {}", self.index, self.kind, self.summary)?;
         self.standing.map_or(Ok(()), |standing| write!(f, ": {}", standing.replace('_', " ")))?;
+        self.operators.iter().try_for_each(|names| write!(f, " (by {})", names.join(", ")))?;
         writeln!(f)
     }
 }

@@ -29,6 +29,17 @@ impl Format for Proposal {
     const NAME: &str = "cordon order 1";
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "not in force yet: the order has {have} of the {need} seals that it needs. \
+     Have another operator run `cordon approve {}`", path.display()
+)]
+pub(crate) struct AwaitsApproval {
+    have: usize,
+    need: u8,
+    path: PathBuf,
+}
+
 impl Session {
     /// Returns the order's entry, once a certificate proves that it is saved.
     pub fn order(&mut self, order: Order) -> Result<LogIndex> {
@@ -63,9 +74,9 @@ impl Session {
 
     /// `None` if another order got in first. With too few seals it goes to `path`, as an error.
     fn seal(&mut self, mut proposal: Proposal, path: &Path) -> Result<Option<LogIndex>> {
-        let listed = self.chain().fleet().charter().operators[usize::from(self.operator)];
+        let listed = self.chain().fleet().operators().get(self.operator);
         ensure!(
-            listed == self.secret.operator(),
+            listed == Some(self.secret.operator()),
             "this is a viewer's key; orders need an operator's"
         );
         let signed = &mut proposal.signed;
@@ -73,17 +84,13 @@ impl Session {
         signed.seals.retain(|&(operator, _)| operator != self.operator);
         signed.seals.push((self.operator, seal));
         signed.seals.sort();
-        let (have, need) = (signed.seals.len(), self.chain().fleet().charter().operators_needed);
+        let (have, need) = (signed.seals.len(), self.chain().fleet().operators().needed());
         let entry = Entry::Order(Box::new(signed.clone()));
         if have < need.into()
             && self.chain().admits(&entry) == Err(cordon_ledger::Rejection::TooFewOperators)
         {
             proposal.save(path)?;
-            let path = path.display();
-            bail!(
-                "not in force yet: the order has {have} of the {need} seals that it needs. \
-                 Have another operator run `cordon approve {path}`"
-            );
+            bail!(AwaitsApproval { have, need, path: path.to_owned() });
         }
         self.submit(&entry, signed.serial, &proposal.module)
     }
@@ -104,6 +111,7 @@ impl Session {
             }
             self.follow(|session, from, message| session.serve(from, &message, module));
         }
+        self.save_peers();
         let index = self.history.obeyed.get(&serial).copied();
         Ok(index.filter(|&at| self.history.entry(at).is_some_and(|(_, found)| found == entry)))
     }

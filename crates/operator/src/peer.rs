@@ -1,73 +1,193 @@
-//! The operator as a peer on the hosts' own link. There is no server to trust, or to lose.
+//! A command as a peer on the hosts' own link. There is no server to trust, or to lose.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_agent::wall_clock;
-use cordon_host::Message;
-use cordon_ledger::{Fleet, HostId, Time, encode};
-use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
+use cordon_host::{CHUNK_BYTES, Message};
+use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
+use cordon_link::discovery::{Answer, Question, is_discovery};
+use cordon_link::{Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::set_socket_recv_buffer_size;
-use rustix::net::{RecvFlags, recv};
 
 const BUFFER_BYTES: usize = 8 << 20;
+const ASKS_PER_CHUNK: usize = 3;
 
-pub(crate) struct Peer {
-    socket: UdpSocket,
-    link: Link,
-}
+pub(crate) struct Socket(UdpSocket);
 
-impl Peer {
-    pub fn open(fleet: &Fleet, operator: u8, secret: LinkSecret) -> Result<Self> {
-        let addresses = || fleet.roster().hosts().iter().map(|host| host.address());
-        let local: SocketAddr = match addresses().all(|address| address.is_ipv4()) {
-            true if addresses().all(|a| a.ip().is_loopback()) => (Ipv4Addr::LOCALHOST, 0).into(),
-            true => (Ipv4Addr::UNSPECIFIED, 0).into(),
-            false => (Ipv6Addr::UNSPECIFIED, 0).into(),
-        };
-        let socket = UdpSocket::bind(local).context("cannot open a UDP socket")?;
+impl Socket {
+    pub fn bind(address: SocketAddr) -> std::io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
         set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
-        // Answers from before this run are harmless: each has a nonce or a certificate. Refusing
-        // them would make every command depend on the clock of the operator's machine.
-        let link = Link::new(HostId::of_operator(operator), secret, usize::MAX, Time::ZERO);
-        Ok(Self { socket, link })
+        socket.set_nonblocking(true)?;
+        Ok(Self(socket))
     }
 
-    /// A packet that cannot be sent is a packet lost, and every caller asks again.
-    pub fn send(&mut self, fleet: &Fleet, to: impl IntoIterator<Item = HostId>, message: &Message) {
-        let frames = Frame::split(&encode(message));
-        for (id, host) in to.into_iter().filter_map(|id| Some((id, fleet.get(id)?))) {
-            for frame in &frames {
-                let datagram = self.link.seal(wall_clock(), id, host.link(), frame);
-                self.socket.send_to(&datagram, host.address()).ok();
-            }
-        }
+    /// On any free port from which a fleet with a host at `theirs` can be reached.
+    pub fn towards(theirs: SocketAddr) -> Result<Self> {
+        let local: SocketAddr = match theirs {
+            SocketAddr::V4(_) if theirs.ip().is_loopback() => (Ipv4Addr::LOCALHOST, 0).into(),
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        };
+        Self::bind(local).context("cannot open a UDP socket")
     }
 
-    /// The next message, unless `until` comes first.
-    pub fn receive(&mut self, fleet: &Fleet, until: Instant) -> Option<(HostId, Message)> {
+    /// A datagram that cannot be sent is a datagram lost, and every caller asks again.
+    pub fn send(&self, to: SocketAddr, datagram: &[u8]) {
+        self.0.send_to(datagram, to).ok();
+    }
+
+    /// The next datagram and its source, unless `until` comes first.
+    pub fn receive(&self, until: Instant) -> Option<(Vec<u8>, SocketAddr)> {
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
         loop {
             // Not the socket's own timeout, which is rounded up to the kernel's tick.
             let wait = until.checked_duration_since(Instant::now())?.try_into().ok()?;
-            poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&wait)).ok();
-            if let Ok((length, _)) = recv(&self.socket, &mut buffer, RecvFlags::DONTWAIT)
-                && let Ok((from, Some(bytes))) =
-                    self.link.open(&mut buffer[..length], |host| Some(fleet.get(host)?.link()))
-                && let Some(message) = Message::decode(&bytes)
-            {
-                match message {
-                    Message::Challenge(cookie) => self.send(fleet, [from], &Message::Echo(cookie)),
-                    message => return Some((from, message)),
-                }
-            }
-            if let Some((to, notice)) = self.link.take_notice()
-                && let Some(host) = fleet.get(to)
-            {
-                self.socket.send_to(&notice, host.address()).ok();
+            poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&wait)).ok();
+            if let Ok((length, source)) = self.0.recv_from(&mut buffer) {
+                return Some((buffer[..length].to_vec(), source));
             }
         }
+    }
+}
+
+pub(crate) enum Received {
+    /// From a host that the log has, or else from an alias.
+    Message(HostId, Message),
+    Answer(BootstrapPeer, Answer),
+}
+
+/// A new host has no log yet, so wherever a method takes the fleet it may be `None`.
+pub(crate) struct Peer {
+    socket: Socket,
+    secret: LinkSecret,
+    /// `None` until it knows its own id.
+    link: Option<Link>,
+    pub bootstrap: Bootstrap,
+}
+
+impl Peer {
+    pub fn new(socket: Socket, secret: LinkSecret, bootstrap: Bootstrap) -> Self {
+        Self { socket, secret, link: None, bootstrap }
+    }
+
+    /// Lets it send and receive messages, and not only queries.
+    pub fn identify(&mut self, me: HostId) {
+        // Answers from before this run are harmless: each has a nonce or a certificate. Refusing
+        // them would make every command depend on the clock of this machine.
+        self.link = Some(Link::new(me, self.secret.clone(), usize::MAX, Time::ZERO));
+    }
+
+    pub fn ask(&self, address: SocketAddr, question: &Question) {
+        self.socket.send(address, &self.bootstrap.query(address, question));
+    }
+
+    /// Asks `count` seeds who they are, and as many of the addresses that earlier answers gave.
+    pub fn greet(&mut self, count: usize) {
+        for address in self.bootstrap.next_addresses(count) {
+            self.ask(address, &Question::Hello(self.secret.public()));
+        }
+    }
+
+    /// The id, the key and the address of a host or an alias.
+    fn route(&self, fleet: Option<&Fleet>, to: HostId) -> Option<(HostId, LinkKey, SocketAddr)> {
+        let logged = || fleet?.get(to).map(|host| (to, host.link(), host.address()));
+        self.bootstrap.by_alias(to).map(|peer| (peer.id, peer.link, peer.address)).or_else(logged)
+    }
+
+    pub fn send(
+        &mut self,
+        fleet: Option<&Fleet>,
+        to: impl IntoIterator<Item = HostId>,
+        message: &Message,
+    ) {
+        let frames = Frame::split(&encode(message));
+        for to in to {
+            let Some(((id, key, address), link)) = self.route(fleet, to).zip(self.link.as_mut())
+            else {
+                continue;
+            };
+            for frame in &frames {
+                self.socket.send(address, &link.seal(wall_clock(), id, key, frame));
+            }
+        }
+    }
+
+    /// The next message or answer, unless `until` comes first.
+    pub fn receive(&mut self, fleet: Option<&Fleet>, until: Instant) -> Option<Received> {
+        loop {
+            let (mut datagram, source) = self.socket.receive(until)?;
+            if is_discovery(&datagram) {
+                if let Some((peer, answer)) = self.bootstrap.on_answer(fleet, source, &datagram) {
+                    return Some(Received::Answer(peer, answer));
+                }
+                continue;
+            }
+            match self.open(fleet, source, &mut datagram) {
+                Some((from, Message::Challenge(cookie))) => {
+                    self.send(fleet, [from], &Message::Echo(cookie))
+                }
+                Some((from, message)) => return Some(Received::Message(from, message)),
+                None => {}
+            }
+        }
+    }
+
+    fn open(
+        &mut self,
+        fleet: Option<&Fleet>,
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) -> Option<(HostId, Message)> {
+        let peer = self.bootstrap.sender_of(source, datagram);
+        let link = self.link.as_mut()?;
+        let opened = match peer.filter(|peer| !fleet.is_some_and(|fleet| peer.is_enrolled(fleet))) {
+            Some(peer) => link.open_from(peer, datagram),
+            None => link.open(datagram, |host| Some(fleet?.get(host)?.link())),
+        };
+        if let Some((to, notice)) = link.take_notice()
+            && let Some((_, _, address)) = self.route(fleet, peer.map_or(to, |peer| peer.alias))
+        {
+            self.socket.send(address, &notice);
+        }
+        let (from, bytes) = opened.ok()?;
+        Some((from, Message::decode(&bytes?)?))
+    }
+
+    /// Fetches the file that `digest` names from one host, unchecked. `None` if that host falls
+    /// silent, or sends more than `bytes_max`.
+    pub fn fetch(
+        &mut self,
+        fleet: Option<&Fleet>,
+        source: HostId,
+        (digest, bytes_max): (Digest, usize),
+        patience: Time,
+    ) -> Option<Vec<u8>> {
+        let mut whole = Vec::new();
+        while whole.len() <= bytes_max {
+            let at = whole.len() as u32;
+            let chunk = (0..ASKS_PER_CHUNK).find_map(|_| {
+                self.send(fleet, [source], &Message::WantModule { digest, offset: at });
+                let until = Instant::now() + patience;
+                std::iter::from_fn(|| self.receive(fleet, until)).find_map(
+                    |received| match received {
+                        Received::Message(from, Message::Module { digest: of, offset, bytes })
+                            if (from, of, offset) == (source, digest, at) =>
+                        {
+                            Some(bytes)
+                        }
+                        _ => None,
+                    },
+                )
+            })?;
+            whole.extend_from_slice(&chunk);
+            if chunk.len() < CHUNK_BYTES {
+                return Some(whole);
+            }
+        }
+        None
     }
 }

@@ -9,15 +9,17 @@ use cordon_ledger::{Fleet, HostId, HostRecord, LogIndex, Order};
 use serde::Serialize;
 
 use crate::audit::{Export, audit_export};
-use crate::cli::{Act, Command, FleetOptions, Host, Keygen, Roster, See, With};
+use crate::cli::{Act, Command, FleetOptions, Host, Keygen, Operator, Roster, See, Token, With};
 use crate::events::Follower;
 use crate::file::{self, Format};
-use crate::orders::Proposal;
+use crate::orders::{AwaitsApproval, Proposal};
 use crate::webhook::Webhook;
-use crate::{Session, dashboard, founding};
+use crate::{Session, dashboard, founding, hosts, init, join, operators, token};
 
 pub fn run(command: Command) -> Result<()> {
     let text = match command {
+        Command::Init(options) => init::run(options)?,
+        Command::Join(options) => join::run(options)?,
         Command::Keygen(Keygen::Operator { file }) => founding::operator_key(&file)?,
         Command::Keygen(Keygen::Host { dir, renew }) => founding::host_keys(&dir, renew)?,
         Command::Roster(Roster::Create { inventory, key, out }) => {
@@ -32,7 +34,11 @@ pub fn run(command: Command) -> Result<()> {
 
 fn see(command: See) -> Result<()> {
     match command {
-        See::Status { wait: None, fleet } => fleet.print(&Session::open(&fleet.config)?.status()),
+        See::Status { wait: None, fleet } => {
+            let mut session = Session::open(&fleet.config)?;
+            let status = session.status();
+            session.check_key().and_then(|()| fleet.print(&status))
+        }
         See::Status { wait: Some(entries), fleet } => {
             let (status, settled) = Session::open(&fleet.config)?.await_settled(LogIndex(entries));
             fleet.print(&status)?;
@@ -95,16 +101,9 @@ fn act(command: Act) -> Result<()> {
             fleet.print(&Imported { signatures })
         }
         Act::Rotate(fleet) => fleet.saved(Session::rotate),
-        Act::Host(Host::Join(With { args, fleet })) => fleet.order(|hosts| {
-            let first = HostId(hosts.ids());
-            let record = args.record(Path::new(""), &hosts.charter().datacenters)?;
-            Ok(Order::Join { first, hosts: vec![distinct(hosts, first, record)?] })
-        }),
-        Act::Host(Host::Update { id, host: With { args, fleet } }) => fleet.order(|hosts| {
-            let host = HostId(id);
-            Ok(Order::Update { host, record: distinct(hosts, host, args.apply(hosts, host)?)? })
-        }),
-        Act::Host(Host::Leave { id, fleet }) => fleet.order(|_| Ok(Order::Leave(HostId(id)))),
+        Act::Host(command) => host(command),
+        Act::Token(command) => token(command),
+        Act::Operator(command) => operator(command),
         Act::Approve { order, show: true, fleet } => {
             let order = Proposal::load(&order)?.signed.order;
             print(&format!("{} {}\n", order.kind(), fleet.connect()?.describe(&order)))
@@ -112,6 +111,71 @@ fn act(command: Act) -> Result<()> {
         Act::Approve { order, show: false, fleet } => {
             fleet.saved(|session| session.approve(Proposal::load(&order)?, &order))
         }
+    }
+}
+
+fn host(command: Host) -> Result<()> {
+    match command {
+        Host::List(fleet) => fleet.print(&Lines(hosts::list(fleet.connect()?.chain()))),
+        Host::Join(With { args, fleet }) => fleet.order(|fleet| {
+            let (first, datacenters) =
+                (HostId(fleet.ids()), fleet.datacenter_names().map(Into::into));
+            let record = args.record(Path::new(""), &Vec::from_iter(datacenters))?;
+            let name = args.name.unwrap_or(first.default_name());
+            Ok(Order::Join { first, hosts: vec![(name, distinct(fleet, first, record)?)] })
+        }),
+        Host::Update { id, host: With { args, fleet } } => fleet.order(|fleet| {
+            let host = hosts::find(fleet, &id)?;
+            Ok(Order::Update { host, record: distinct(fleet, host, args.apply(fleet, host)?)? })
+        }),
+        Host::Leave { hosts, fleet } => {
+            let mut session = fleet.connect()?;
+            let ids = hosts.iter().map(|host| hosts::find(session.chain().fleet(), host));
+            ids.collect::<Result<Vec<_>>>()?.into_iter().try_for_each(|host| {
+                let index = session.remove_host(host)?;
+                fleet.print_entry(&session, index)
+            })
+        }
+    }
+}
+
+fn token(command: Token) -> Result<()> {
+    match command {
+        Token::Create(With { args, fleet }) => {
+            let mut session = fleet.connect()?;
+            let (token, order) = session.draft_token(args)?;
+            let outcome = session.order(order);
+            // The secret is nowhere else, so it is printed too when the order only awaits approval.
+            if outcome.as_ref().err().is_none_or(|error| error.is::<AwaitsApproval>()) {
+                fleet.print(&NewToken {
+                    id: token::id_of(token.key().public()),
+                    token: token.to_text(),
+                })?;
+            }
+            outcome.map(drop)
+        }
+        Token::List(fleet) => fleet.print(&Lines(token::list(fleet.connect()?.chain().fleet()))),
+        Token::Withdraw { token, fleet } => {
+            fleet.order(|fleet| Ok(Order::Withdraw(token::find(fleet, &token)?)))
+        }
+    }
+}
+
+fn operator(command: Operator) -> Result<()> {
+    match command {
+        Operator::List(fleet) => {
+            fleet.print(&operators::list(fleet.connect()?.chain().fleet().operators()))
+        }
+        Operator::Add { viewer, operator: With { args, fleet } } => {
+            fleet.order(|fleet| args.add(fleet.operators(), viewer))
+        }
+        Operator::Replace(With { args, fleet }) => {
+            fleet.order(|fleet| args.replace(fleet.operators()))
+        }
+        Operator::Remove { name, fleet } => {
+            fleet.order(|fleet| operators::remove(fleet.operators(), name))
+        }
+        Operator::Threshold { needed, fleet } => fleet.order(|_| Ok(Order::Threshold(needed))),
     }
 }
 
@@ -141,6 +205,10 @@ impl FleetOptions {
     fn saved(&self, act: impl FnOnce(&mut Session) -> Result<LogIndex>) -> Result<()> {
         let mut session = self.connect()?;
         let index = act(&mut session)?;
+        self.print_entry(&session, index)
+    }
+
+    fn print_entry(&self, session: &Session, index: LogIndex) -> Result<()> {
         self.print(&session.line(index).expect("its certificate was seen"))
     }
 
@@ -150,6 +218,28 @@ impl FleetOptions {
 
     fn render(&self, view: &(impl Serialize + Display)) -> Result<String> {
         Ok(if self.json { serde_json::to_string(view)? + "\n" } else { view.to_string() })
+    }
+}
+
+/// A JSON array, or a line for each item.
+#[derive(Serialize)]
+struct Lines<T>(Vec<T>);
+
+impl<T: Display> Display for Lines<T> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|line| line.fmt(f))
+    }
+}
+
+#[derive(Serialize)]
+struct NewToken {
+    id: String,
+    token: String,
+}
+
+impl Display for NewToken {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}", self.token)
     }
 }
 
@@ -165,7 +255,7 @@ impl Display for Imported {
 }
 
 /// A reader that has seen enough, such as `head`, is no error.
-fn print(text: &str) -> Result<()> {
+pub(crate) fn print(text: &str) -> Result<()> {
     match std::io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),

@@ -87,7 +87,10 @@ impl Session {
             waiting = answers.into_keys().collect();
         }
         if !waiting.is_empty() {
-            eprintln!("warning: these hosts lack the module: {}", crate::status::list(&waiting));
+            eprintln!(
+                "warning: these hosts lack the module: {}",
+                self.names(&waiting).some(&waiting)
+            );
         }
     }
 

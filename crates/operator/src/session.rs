@@ -4,21 +4,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use cordon_agent::setup::{Secret, load_roster, operator_number};
+use anyhow::{Result, bail, ensure};
+use cordon_agent::peers;
+use cordon_agent::setup::{Secret, load_roster};
 use cordon_host::{Message, Presence, gossip};
-use cordon_ledger::{Block, Chain, Confirmed, Height, HostId};
+use cordon_ledger::{Block, Chain, Confirmed, Digest, Height, HostId, Module};
+use cordon_link::Bootstrap;
+use cordon_link::discovery::{Answer, Standing};
 use rand::seq::IteratorRandom;
 
 use crate::Config;
 use crate::history::History;
-use crate::peer::Peer;
+use crate::peer::{Peer, Received, Socket};
 
 /// What a busy host may take to answer, beyond the round trip.
 const SLACK: Duration = Duration::from_millis(120);
 /// Without word from 2f+1 members, this many roll calls settle for what there is.
 const CALLS_MAX: u32 = 8;
 const ORDINARY_PER_CALL: usize = 16;
+/// Seeds, and as many addresses that they have given, in case the hosts in the log are all gone.
+const GREETED_PER_CALL: usize = 12;
+const NOBODY_ANSWERS: &str = "no host answers; check that the fleet is running, and that UDP gets \
+    from here to it. If its hosts have all changed, name one under `seeds` in operator.toml";
 const FOLLOW_EVERY: Duration = Duration::from_millis(15);
 /// A survey reads its answers after each burst, so that they never overflow the socket.
 const BURST_HOSTS: usize = 128;
@@ -34,6 +41,10 @@ pub struct Session {
     pub(crate) confirmed: Confirmed,
     peer: Peer,
     cached_blocks: usize,
+    /// Each greeted host's word on which operator has this key.
+    numbers: BTreeMap<HostId, Option<u8>>,
+    /// Whether any host has sent it a message.
+    is_answered: bool,
 }
 
 /// Who answered while the log was fetched.
@@ -53,23 +64,62 @@ impl Session {
         Ok(session)
     }
 
-    /// Sends nothing yet.
+    /// Sends nothing yet, unless the key is one that the cached log does not have.
     pub(crate) fn open(config: &Path) -> Result<Self> {
         let config = Config::load(config)?;
         let (roster, secret) =
             (load_roster(&config.roster, &config.fleet)?, Secret::load(&config.key)?);
-        let operator = operator_number(&roster, &secret)?;
+        let socket = Socket::towards(roster.hosts()[0].address())?;
         let history = History::cached(roster, &log_cache(&config));
-        let peer = Peer::open(history.chain.fleet(), operator, secret.link())?;
-        Ok(Self {
+        let (fleet, mut seeds) = (history.chain.fleet(), peers::resolve(&config.seeds));
+        seeds.extend(config.peers().addresses());
+        seeds.extend(peers::sample(&history.chain, GREETED_PER_CALL).into_values());
+        let peer = Peer::new(socket, secret.link(), Bootstrap::new(fleet.id(), seeds));
+        let operator = fleet.operators().find(secret.link().public());
+        let (cached_blocks, numbers) = (history.blocks.len(), BTreeMap::new());
+        let mut session = Self {
             config,
             secret,
-            operator,
-            cached_blocks: history.blocks.len(),
+            operator: 0,
+            cached_blocks,
             history,
             confirmed: Confirmed::default(),
             peer,
-        })
+            numbers,
+            is_answered: false,
+        };
+        session.operator = operator.map_or_else(|| session.ask_for_number(), Ok)?;
+        session.peer.identify(HostId::of_operator(session.operator));
+        Ok(session)
+    }
+
+    /// An operator that was added later cannot speak to a host until it knows its own number.
+    fn ask_for_number(&mut self) -> Result<u8> {
+        for _ in 0..CALLS_MAX {
+            self.peer.greet(GREETED_PER_CALL);
+            let until = Instant::now() + self.patience();
+            while self.receive(until).is_some() {}
+            self.check_key()?;
+            if let Some(Some(number)) = self.reported_number() {
+                return Ok(number);
+            }
+        }
+        bail!(NOBODY_ANSWERS)
+    }
+
+    /// What most of the hosts that have been greeted say of this key.
+    fn reported_number(&self) -> Option<Option<u8>> {
+        let said = || self.numbers.values().copied();
+        said().max_by_key(|&number| (said().filter(|&other| other == number).count(), number))
+    }
+
+    /// Hosts do not answer a key that they do not know, which would otherwise look like an outage.
+    pub(crate) fn check_key(&self) -> Result<()> {
+        ensure!(
+            self.is_answered || self.reported_number() != Some(None),
+            "this key is not one of the fleet's operators, or has been replaced; use one that is"
+        );
+        Ok(())
     }
 
     pub fn chain(&self) -> &Chain {
@@ -86,12 +136,24 @@ impl Session {
     }
 
     pub(crate) fn send(&mut self, to: impl IntoIterator<Item = HostId>, message: Message) {
-        self.peer.send(self.history.chain.fleet(), to, &message);
+        self.peer.send(Some(self.history.chain.fleet()), to, &message);
     }
 
     /// Blocks and certificates are taken on the way.
     pub(crate) fn receive(&mut self, until: Instant) -> Option<(HostId, Message)> {
-        let (from, message) = self.peer.receive(self.history.chain.fleet(), until)?;
+        let (from, message) = loop {
+            match self.peer.receive(Some(self.history.chain.fleet()), until)? {
+                Received::Message(from, message) => break (from, message),
+                Received::Answer(
+                    peer,
+                    Answer { standing: Some(Standing::Operator(number)), .. },
+                ) => {
+                    self.numbers.insert(peer.alias, number);
+                }
+                Received::Answer(..) => {}
+            }
+        };
+        self.is_answered = true;
         if let Message::Gossip(gossip::Message::Blocks { first, blocks, .. }) = &message {
             self.on_blocks(*first, blocks);
         }
@@ -127,10 +189,9 @@ impl Session {
     }
 
     pub(crate) fn reach(&mut self) -> Result<()> {
-        ensure!(
-            self.catch_up() != Reach::Nobody,
-            "no host answers; check that the fleet is running, and that UDP gets from here to it"
-        );
+        let reach = self.catch_up();
+        self.check_key()?;
+        ensure!(reach != Reach::Nobody, NOBODY_ANSWERS);
         Ok(())
     }
 
@@ -138,12 +199,16 @@ impl Session {
     pub(crate) fn catch_up(&mut self) -> Reach {
         let (mut reach, mut calls) = (Reach::Nobody, 0);
         let (nonce, mut answers, mut failed) = (rand::random(), BTreeMap::new(), BTreeSet::new());
+        self.numbers.clear();
         while calls < CALLS_MAX && reach != Reach::Quorum {
             // The members that this history knows of may all be gone.
             let others = self.chain().fleet().hosts().sample(&mut rand::rng(), ORDINARY_PER_CALL);
+            self.peer.greet(GREETED_PER_CALL);
+            let aliases = self.peer.bootstrap.peers().iter().map(|peer| peer.alias);
+            let greeted = aliases.chain(self.numbers.keys().copied());
             let archivists = self.chain().archivists().iter().copied();
             let to: BTreeSet<_> =
-                self.members().into_iter().chain(archivists).chain(others).collect();
+                self.members().into_iter().chain(archivists).chain(others).chain(greeted).collect();
             self.send(to, Message::Roll { nonce });
             let (height, until) = (self.chain().height(), Instant::now() + self.patience());
             let committee = self.chain().committee().clone();
@@ -169,6 +234,9 @@ impl Session {
         }
         self.fetch_certificate(&answers);
         self.save_cache();
+        if reach == Reach::Quorum {
+            self.save_peers();
+        }
         reach
     }
 
@@ -216,6 +284,21 @@ impl Session {
             sources.retain(|&(_, claim)| claim > self.chain().height());
         }
         failed
+    }
+
+    /// A folder that cannot be written is no reason to fail the command.
+    pub(crate) fn save_peers(&self) {
+        let mut peers = self.config.peers();
+        if peers.refresh(self.chain()) {
+            peers.save().ok();
+        }
+    }
+
+    /// Fetches a module from one host, and checks it.
+    pub(crate) fn fetch_module(&mut self, source: HostId, module: &Module) -> Option<Vec<u8>> {
+        let (file, patience) = ((module.digest, module.bytes as usize), self.patience());
+        let whole = self.peer.fetch(Some(self.history.chain.fleet()), source, file, patience)?;
+        (Digest::of_bytes(&whole) == module.digest).then_some(whole)
     }
 
     fn save_cache(&mut self) {

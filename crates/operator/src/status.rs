@@ -9,11 +9,11 @@ use cordon_ledger::{Epoch, HostId, LogIndex};
 use serde::Serialize;
 
 use crate::Session;
+use crate::hosts::{LISTED_MAX, Names};
 use crate::unordered::Unordered;
 
 const SETTLE_PATIENCE: Duration = Duration::from_secs(60);
 const PASSES: u32 = 4;
-const LISTED_MAX: usize = 20;
 
 #[derive(Debug, Serialize)]
 pub struct Status {
@@ -43,6 +43,8 @@ pub struct Status {
     pub rotation_stalled: bool,
     pub datacenters: Vec<Datacenter>,
     pub services: Vec<Service>,
+    /// Of every host in the lists above.
+    pub names: Names,
 }
 
 #[derive(Debug, Serialize)]
@@ -89,17 +91,17 @@ impl Session {
         let those = |test: &dyn Fn(HostId) -> bool| {
             hosts.iter().copied().filter(|&host| test(host)).collect::<Vec<_>>()
         };
-        let datacenter = |(number, name): (u8, &String)| {
+        let datacenter = |(number, name): (u8, &str)| {
             let hosts = those(&|host| fleet.datacenter_of(host) == Some(number));
             let current = hosts.iter().filter(|&&host| is_current(host)).count();
-            Datacenter { name: name.clone(), hosts: hosts.len(), current }
+            Datacenter { name: name.to_owned(), hosts: hosts.len(), current }
         };
         let (behind, members) = (those(&|host| !is_current(host)), self.member_states(&answers));
         let voting = members.iter().filter(|member| member.state == "voting").count();
         let nominees = chain.nominees().iter();
         let is_stalled = |host: &HostId| answers.get(host).is_some_and(|answer| answer.stalled);
         let stalled = chain.committee().hosts().filter(is_stalled).count();
-        Status {
+        let mut status = Status {
             height: chain.last().0,
             head: chain.last().1.to_string(),
             hosts: hosts.len(),
@@ -115,10 +117,14 @@ impl Session {
             awaited: nominees.filter(|n| n.key.is_none()).map(|nominee| nominee.host).collect(),
             substitutes: chain.substitutes().count(),
             rotation_stalled: chain.is_rotation_stalled(),
-            datacenters: (0..=u8::MAX).zip(&fleet.charter().datacenters).map(datacenter).collect(),
+            datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
             services: self.services(),
             unordered,
-        }
+            names: Names::default(),
+        };
+        let Status { behind, overridden, committee, awaited, .. } = &status;
+        status.names = self.names([behind, overridden, committee, awaited].into_iter().flatten());
+        status
     }
 
     /// The last status, and whether all is well in it and the log has this many entries.
@@ -144,10 +150,9 @@ impl Session {
                 Some(answer) if answer.paused => "paused",
                 Some(_) => "voting",
             };
-            let name = |datacenter| fleet.charter().datacenters[usize::from(datacenter)].clone();
             Member {
                 host,
-                datacenter: fleet.datacenter_of(host).map(name).unwrap_or_default(),
+                datacenter: fleet.datacenter_name_of(host).unwrap_or_default().to_owned(),
                 state,
             }
         };
@@ -168,15 +173,6 @@ impl Session {
             })
         };
         services.iter().filter_map(view).collect()
-    }
-}
-
-/// Host ids for a person to read.
-pub(crate) fn list(hosts: &[HostId]) -> String {
-    let listed: Vec<String> = hosts.iter().take(LISTED_MAX).map(HostId::to_string).collect();
-    match hosts.len() - listed.len() {
-        0 => listed.join(" "),
-        more => format!("{} and {more} more", listed.join(" ")),
     }
 }
 
@@ -201,16 +197,16 @@ impl fmt::Display for Status {
             ("to be seated", &self.awaited),
         ] {
             if !hosts.is_empty() {
-                writeln!(f, "{label:12} {}", list(hosts))?;
+                writeln!(f, "{label:12} {}", self.names.some(hosts))?;
             }
         }
         let state = if self.paused { "PAUSED: too few members can vote" } else { "confirming" };
         writeln!(f, "committee    epoch {}, {state}", self.epoch)?;
         for state in ["voting", "paused", "recovering", "unreachable"] {
             let members = self.members.iter().filter(|member| member.state == state);
-            let hosts: Vec<String> = members.map(|member| member.host.to_string()).collect();
+            let hosts: Vec<HostId> = members.map(|member| member.host).collect();
             if !hosts.is_empty() {
-                writeln!(f, "  {state:11} {}", hosts.join(" "))?;
+                writeln!(f, "  {state:11} {}", self.names.all(&hosts))?;
             }
         }
         writeln!(f, "  substitutes {} left", self.substitutes)?;

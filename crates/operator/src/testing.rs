@@ -14,6 +14,7 @@ pub fn roster(module: Module) -> Roster {
     let charter = Charter {
         operators: vec![operator.operator()],
         operators_needed: 1,
+        names: Default::default(),
         committee: 4,
         seed: Digest::default(),
         round_trip: second,

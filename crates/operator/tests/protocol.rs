@@ -28,6 +28,7 @@ fn roster() -> Roster {
     let charter = Charter {
         operators: vec![OPERATOR.operator()],
         operators_needed: 1,
+        names: Default::default(),
         committee: 4,
         seed: Digest([7; 32]),
         round_trip: Time::from_millis(80),

@@ -68,6 +68,8 @@ pub struct Chaos {
     /// How long the last outbreak took to confirm.
     pub confirmed: Time,
     dice: Dice,
+    /// Decides the changes of membership, apart from the faults. `None` in a run that has none.
+    changes: Option<Dice>,
     kinds: Vec<Fault>,
     is_crowded: bool,
     bugs: u32,
@@ -107,6 +109,7 @@ impl Chaos {
             faults: 0,
             confirmed: Time::ZERO,
             dice,
+            changes: (seed % 3 == 1).then(|| Dice::seed_from_u64(seed)),
             kinds,
             is_crowded,
             bugs: 0,
@@ -132,6 +135,7 @@ impl Chaos {
             if outbreak == rotation && self.world.plan.rotate_every > RECOVERY {
                 self.world.order_rotation();
             }
+            self.change_membership()?;
             self.storm()?;
         }
         self.stranded.clear();
@@ -169,6 +173,36 @@ impl Chaos {
             return;
         }
         world.set_tactics(Tactics::random(dice));
+    }
+
+    /// Starts joins or a change of operators for the storm to strike, or has nominees passed over.
+    fn change_membership(&mut self) -> Verdict {
+        let (Some(dice), world) = (&mut self.changes, &mut self.world) else { return Ok(()) };
+        match dice.random_range(0..8) {
+            0..4 => {
+                let (datacenter, uses) = (dice.random_range(0..5), dice.random_range(1..=3));
+                let token = world.order_token(
+                    datacenter,
+                    uses,
+                    ms(dice.random_range(100..5000)),
+                    dice.random(),
+                );
+                (0..dice.random_range(1..=4)).for_each(|_| world.join(token));
+                world.run_for(up_to(ms(1500), dice))?;
+                if dice.random_ratio(1, 4) {
+                    world.order_withdrawal(token);
+                }
+            }
+            4..7 => (0..dice.random_range(1..=3)).for_each(|_| world.order_change_of_operators()),
+            _ => {
+                let mut targets = world.ordinary();
+                targets.truncate(dice.random_range(1..=targets.len().max(1)));
+                world.isolate(&targets);
+                world.order_rotation();
+                world.run_for(up_to(ms(10_000), dice))?;
+            }
+        }
+        Ok(())
     }
 
     /// Outbreaks that race each other, with faults that strike in the middle of them.
@@ -372,6 +406,7 @@ impl Chaos {
         }
         let world = &mut self.world;
         world.expect("each order is in the log", RECOVERY, |world| !world.has_orders())?;
+        world.expect("each join is decided", RECOVERY, |world| !world.has_joiners())?;
         let rotated = |world: &World| world.chain().committee().epoch() > Epoch(0);
         // Hosts that were passed over while they were down are not drawn again until the next draw.
         if !world.run_until(ms(8000), rotated)? {

@@ -11,6 +11,7 @@
 //! | `shell` | what the daemon does for a host, on the fakes |
 //! | `network`, `disk`, `sandbox`, `seals` | the fakes |
 //! | `operator` | signed orders, sent until the log has them |
+//! | `joining` | new hosts, who ask with a token until the log has them |
 //! | `cabal` | traitors and lying hosts, who see everything and act as one |
 //! | `judge`, `evidence` | the promises: at every step, and at the end |
 //! | `chaos`, `sweep` | one random script, and many |
@@ -22,6 +23,7 @@ pub mod chaos;
 mod disk;
 mod evidence;
 pub mod handover;
+mod joining;
 mod judge;
 mod network;
 mod operator;

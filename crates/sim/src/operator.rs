@@ -19,6 +19,8 @@ pub(crate) struct Operator {
     waiting: VecDeque<Order>,
     sent: Option<SignedOrder>,
     awake: bool,
+    /// How often the operators have changed.
+    changes: u8,
 }
 
 impl World {
@@ -31,8 +33,47 @@ impl World {
     pub fn order_join(&mut self, eligible: bool) {
         let first = HostId(self.chain().fleet().ids());
         let datacenter = self.dice.random_range(0..self.plan.datacenters);
-        self.add_host(datacenter);
-        self.order(Order::Join { first, hosts: vec![record(first, 0, datacenter, eligible)] });
+        let hosts = vec![(first.default_name(), record(first, 0, datacenter, eligible))];
+        self.order(Order::Join { first, hosts });
+    }
+
+    /// The next of these: the operator's key is replaced, a second operator is added, both are
+    /// needed, a third is added, and the first is removed. Any later change replaces the second's key.
+    pub fn order_change_of_operators(&mut self) {
+        self.operator.changes += 1;
+        let number = self.operator.changes;
+        let keys = cordon_ledger::Operator {
+            key: Some(key(KeyName::Operator(number)).public()),
+            link: [number; 32],
+        };
+        let set = |name: &str, keys| Order::Operator { name: name.into(), keys };
+        self.order(match number {
+            1 => set("operator-0", Some(keys)),
+            3 => Order::Threshold(2),
+            4 => set("third", Some(keys)),
+            5 => set("operator-0", None),
+            _ => set("second", Some(keys)),
+        });
+    }
+
+    /// The names of the keys that can seal an order now, each with its operator's number.
+    fn operator_keys(&self) -> Vec<(u8, KeyName)> {
+        let names = (0..=self.operator.changes).map(KeyName::Operator);
+        let named = |public| names.clone().find(|&name| Some(key(name).public()) == public);
+        let operators = self.chain().fleet().operators().iter();
+        operators.filter_map(|(number, _, it)| Some((number, named(it.key)?))).collect()
+    }
+
+    /// The keys with which a thief comes closest to an order, once the operators have changed: one
+    /// too few of those that count, and one that has been replaced.
+    pub(crate) fn stolen_keys(&self) -> Option<Vec<(u8, KeyName)>> {
+        let mut keys = self.operator_keys();
+        let (needed, first) = (self.chain().fleet().operators().needed(), KeyName::Operator(0));
+        keys.iter().all(|key| key.1 != first).then(|| {
+            keys.retain(|key| key.0 != 0);
+            keys.truncate(usize::from(needed) - 1);
+            [vec![(0, first)], keys].concat()
+        })
     }
 
     /// The host starts again with its new keys once the log has the order.
@@ -93,8 +134,9 @@ impl World {
         note!(self, "THE OPERATOR orders: {}", order.kind());
         let serial = self.chain().serial() + 1;
         let statement = Statement::Order { serial, order: &order };
-        let seal = key(KeyName::Operator).seal(self.chain().fleet().id(), &statement);
-        let signed = SignedOrder { serial, order, seals: vec![(0, seal)] };
+        let seal = |(number, name)| (number, key(name).seal(self.chain().fleet().id(), &statement));
+        let seals = self.operator_keys().into_iter().map(seal).collect();
+        let signed = SignedOrder { serial, order, seals };
         self.judge.orders.push(signed.clone());
         signed
     }
@@ -106,6 +148,7 @@ impl World {
                 self.crash(host);
                 let home = self.home(host);
                 self.machines[home].key_changes = record.link()[0];
+                self.machines[home].identity = host;
                 self.start(host)
             }
             Order::Leave(host) => {

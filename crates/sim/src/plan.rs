@@ -50,8 +50,12 @@ impl Plan {
 
     pub(crate) fn roster(&self) -> Roster {
         let charter = Charter {
-            operators: vec![Operator { key: key(KeyName::Operator).public(), link: [0; 32] }],
+            operators: vec![Operator {
+                key: Some(key(KeyName::Operator(0)).public()),
+                link: [0; 32],
+            }],
             operators_needed: 1,
+            names: Default::default(),
             committee: self.seats,
             seed: Digest::of("plan", &self.seed),
             round_trip: self.round_trip,

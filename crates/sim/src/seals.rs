@@ -21,7 +21,9 @@ pub(crate) enum KeyName {
     /// With the number of times that the host has changed it.
     Identity(HostId, u8),
     Term(HostId, Epoch),
-    Operator,
+    /// Each key that an operator has had gets a number of its own.
+    Operator(u8),
+    Token(u32),
 }
 
 pub(crate) fn key(name: KeyName) -> SecretKey {
@@ -30,7 +32,8 @@ pub(crate) fn key(name: KeyName) -> SecretKey {
         SecretKey::from_seed(match name {
             KeyName::Identity(host, changes) => Digest::of("identity", &(host, changes)).0,
             KeyName::Term(host, epoch) => Digest::of("term", &(host, epoch)).0,
-            KeyName::Operator => Digest::of("operator", &()).0,
+            KeyName::Operator(number) => Digest::of("operator", &number).0,
+            KeyName::Token(number) => Digest::of("token", &number).0,
         })
     };
     KEYS.with_borrow_mut(|keys| keys.entry(name).or_insert_with(derive).clone())

@@ -28,6 +28,8 @@ const TICKS_AT_ONCE_MAX: u32 = 100;
 /// What outlasts a process.
 pub(crate) struct Machine {
     pub host: HostId,
+    /// What its identity key is named after: its id, unless it joined with a token.
+    pub identity: HostId,
     pub datacenter: u8,
     pub disk: Arc<FakeDisk>,
     pub sync_takes: Time,
@@ -79,6 +81,7 @@ pub(crate) enum Event {
     Packet { from: HostId, key_changes: u8, to: usize, message: Rc<Message> },
     Chore { machine: usize, life: u32, chore: Chore },
     Operator,
+    Joiners,
 }
 
 pub(crate) enum Chore {
@@ -96,6 +99,7 @@ impl Machine {
     pub fn new(host: HostId, datacenter: u8) -> Self {
         Self {
             host,
+            identity: host,
             datacenter,
             disk: Arc::default(),
             sync_takes: SYNC_TAKES,
@@ -132,7 +136,7 @@ impl World {
             read.map_err(|error| Promise::Progress.broken(error.to_string()))?;
         let setup = Setup {
             me,
-            identity: key(KeyName::Identity(me, machine.key_changes)),
+            identity: key(KeyName::Identity(machine.identity, machine.key_changes)),
             term_keys: machine.term_keys.clone(),
             high_water: machine.high_water,
             restarted: machine.life > 0,
@@ -158,6 +162,7 @@ impl World {
             syncs: 0,
             flush_at: None,
         });
+        self.post(at, Time::ZERO, Input::Date(self.now));
         self.post(at, Time::ZERO, Input::Tick);
         Ok(())
     }
@@ -190,6 +195,7 @@ impl World {
         let at = match event {
             Event::Packet { to: at, .. } | Event::Chore { machine: at, .. } => at,
             Event::Operator => return self.operate(),
+            Event::Joiners => return self.ask_to_join(),
         };
         let machine = &self.machines[at];
         match event {
@@ -306,6 +312,7 @@ impl World {
                 let batch = &installed.block.batch;
                 note!(self, "h{host} INSTALLS #{} {}", installed.height, trace::batch(batch));
                 self.judge.on_install(self.now, host, &installed)?;
+                self.house_newcomers();
                 self.save(at, &Record::Block(LoggedBlock::new(&installed, 0)));
             }
             Action::Save(record) => {

@@ -21,7 +21,10 @@ pub(crate) fn entry(entry: &Entry) -> String {
         Entry::Signature(signature) => format!("bug {}", sandbox::number(*signature)),
         Entry::Accept(accept) => format!("accept h{} for epoch {}", accept.host, accept.epoch),
         Entry::Replace { host, .. } => format!("replace h{host}"),
-        Entry::Draw { .. } | Entry::Checkpoint(_) | Entry::Order(_) => entry.kind().to_owned(),
+        Entry::Join(join) => format!("join {}", join.applicant.name),
+        Entry::Draw { .. } | Entry::Expire { .. } | Entry::Checkpoint(_) | Entry::Order(_) => {
+            entry.kind().to_owned()
+        }
     }
 }
 

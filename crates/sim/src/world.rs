@@ -12,6 +12,7 @@ use cordon_ledger::{
 use rand::{RngExt, SeedableRng};
 
 use crate::cabal::Cabal;
+use crate::joining::Joiners;
 use crate::judge::Judge;
 use crate::network::Network;
 use crate::operator::Operator;
@@ -33,6 +34,7 @@ pub struct World {
     pub(crate) homes: Vec<(usize, Option<usize>)>,
     pub(crate) network: Network,
     pub(crate) operator: Operator,
+    pub(crate) joiners: Joiners,
     pub(crate) cabal: Cabal,
     pub(crate) judge: Judge,
     pub(crate) trace: Option<Trace>,
@@ -69,6 +71,7 @@ impl World {
                 salt: dice.random(),
             },
             operator: Operator::default(),
+            joiners: Joiners::default(),
             cabal: Cabal::default(),
             judge: Judge::new(genesis.clone()),
             trace: None,

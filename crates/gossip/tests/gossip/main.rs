@@ -15,8 +15,9 @@ fn chain(datacenters: u8, each: u32) -> Chain {
     let hosts: Vec<_> =
         (0..datacenters).flat_map(|dc| (0..each).map(move |_| record(dc))).collect();
     let charter = Charter {
-        operators: vec![Operator { key, link: key.0 }],
+        operators: vec![Operator { key: Some(key), link: key.0 }],
         operators_needed: 1,
+        names: Default::default(),
         committee: 4,
         seed: Digest::default(),
         round_trip: Time::ZERO,

@@ -35,8 +35,9 @@ fn genesis_with(verifier: Arc<dyn Verifier>) -> Chain {
 
 fn genesis_of(hosts: u32, datacenters: u32, verifier: Arc<dyn Verifier>) -> Chain {
     let charter = Charter {
-        operators: vec![Operator { key: identity(HostId(99)).public(), link: [0; 32] }],
+        operators: vec![Operator { key: Some(identity(HostId(99)).public()), link: [0; 32] }],
         operators_needed: 1,
+        names: Default::default(),
         committee: 4,
         seed: Digest::default(),
         round_trip: if datacenters > 1 { Time::from_millis(80) } else { Time::ZERO },
@@ -119,8 +120,11 @@ fn let_it_ask(host: &mut Host, now: &mut Time) -> (HostId, u64) {
 
 /// The first seats of `chain`'s committee give their word for these heights.
 fn voucher(chain: &Chain, nonce: u64, heights: [u64; 3]) -> Voucher {
-    let (committee, heights) =
-        (chain.committee(), heights.map(|height| (Height(height), 0)).to_vec());
+    voucher_for(chain, nonce, heights.map(|height| (Height(height), 0)))
+}
+
+fn voucher_for(chain: &Chain, nonce: u64, progress: [vouch::Progress; 3]) -> Voucher {
+    let (committee, heights) = (chain.committee(), progress.to_vec());
     let seal = |(host, &height)| {
         let word = vouch::word(chain, height, vouch::callers(&[nonce]));
         term_key(committee.epoch(), host).seal(chain.fleet().id(), &word)

@@ -83,3 +83,18 @@ fn callers_share_a_round_and_a_traitors_height_is_left_out_of_it() {
         calls = said(step(&mut host, now + Time::from_millis(100), Input::Tick));
     }
 }
+
+#[test]
+fn a_voucher_for_a_certificate_that_is_never_given_out_does_not_displace_a_true_one() {
+    let (mut host, mut now) = (start(genesis(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    let (traitor, nonce) = let_it_ask(&mut host, &mut now);
+    let withheld = voucher_for(&genesis(), nonce, [(Height(0), 0), (Height(0), 0), (Height(0), 1)]);
+    step(&mut host, now, vouching(traitor, vouch::Message::Voucher(withheld)));
+    let mut asks = std::iter::repeat_with(|| let_it_ask(&mut host, &mut now)).take(100);
+    let (member, nonce) = asks.find(|&(member, _)| member != traitor).unwrap();
+    let voucher = vouch::Message::Voucher(voucher(&genesis(), nonce, [1; 3]));
+    step(&mut host, now, vouching(member, voucher));
+    let block = certify(&mut genesis(), &[Entry::Signature(signature(1))]);
+    step(&mut host, now, first_blocks(member, vec![block]));
+    assert!(host.is_ready());
+}

@@ -81,6 +81,7 @@ fn charter(
     Ok(Charter {
         operators: vec![operator.operator()],
         operators_needed: 1,
+        names: Default::default(),
         committee: scenario.committee.try_into()?,
         seed: Digest(scenario.rng("committee", 0).random()),
         round_trip: scenario.wan_rtt,

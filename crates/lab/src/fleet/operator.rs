@@ -15,7 +15,7 @@ pub fn configure(layout: &Layout, hosts: &cordon_agent::Config, secret: &Secret)
     if !key.exists() {
         secret.save(&key)?;
     }
-    Config { fleet, roster, key, cache, modules }.save(&layout.operator())
+    Config { fleet, roster, key, cache, modules, seeds: Vec::new() }.save(&layout.operator())
 }
 
 /// Returns once the draw is certified. The handover follows.

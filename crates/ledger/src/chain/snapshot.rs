@@ -6,7 +6,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Chain;
-use crate::fleet::Fleet;
 use crate::{Anchor, Checkpoint, Digest, Excerpt, Height, Rejection, decode, encode};
 
 /// A state is hashed and sent in pieces of this size, so that each can come from a different peer.
@@ -108,7 +107,7 @@ impl Chain {
         encode(&(
             (height, last, seated, serial, rotation),
             (checkpoints, archivists),
-            (services, certifiers, fleet),
+            (services, certifiers, &fleet.state),
         ))
     }
 
@@ -121,7 +120,7 @@ impl Chain {
         Some(Self {
             verifier: self.verifier.clone(),
             digest: OnceLock::new(),
-            fleet: Fleet::with_roster_of(fleet, &self.fleet).into(),
+            fleet: self.fleet.with_state(fleet).into(),
             services,
             rotation,
             certifiers,

@@ -1,6 +1,7 @@
 mod cases;
 mod certificates;
 mod draws;
+mod membership;
 mod recall;
 
 use std::sync::Arc;
@@ -18,8 +19,9 @@ fn key(host: HostId) -> SecretKey {
 /// Hosts come in equal datacenters, and those with odd ids are not eligible.
 fn chain(seats: u8, datacenters: u32, hosts: u32, seed: u64) -> Chain {
     let charter = Charter {
-        operators: vec![Operator { key: key(OPERATOR).public(), link: [0; 32] }],
+        operators: vec![Operator { key: Some(key(OPERATOR).public()), link: [0; 32] }],
         operators_needed: 1,
+        names: Default::default(),
         committee: seats,
         seed: Digest::of("test seed", &seed),
         round_trip: Duration::from_millis(80),

@@ -4,8 +4,8 @@ use cordon_host::committee::{self, Ballot, Proof};
 use cordon_host::gossip::Message::{Have, Poll};
 use cordon_host::{Message, gossip, intake, vouch};
 use cordon_ledger::{
-    Accept, Batch, Case, Digest, Entry, Height, HostId, Order, Phase, Quorum, Report, Round,
-    SignedOrder, Statement, encode,
+    Accept, Applicant, Batch, Case, Digest, Entry, Height, HostId, Join, Order, Phase, Quorum,
+    Report, Round, SignedOrder, Statement, encode,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -112,8 +112,8 @@ impl World {
     fn case(&self, bug: u32, mut reporters: Vec<HostId>) -> Case {
         let (signature, input) = (sandbox::signature(bug), sandbox::input(bug, 0));
         let statement = Statement::Report { signature, input: Digest::of_bytes(&input) };
-        let seal =
-            |host| key(KeyName::Identity(host, 0)).seal(self.chain().fleet().id(), &statement);
+        let name = |host| KeyName::Identity(self.machines[self.home(host)].identity, 0);
+        let seal = |host| key(name(host)).seal(self.chain().fleet().id(), &statement);
         reporters.sort();
         let reports = reporters.into_iter().map(|host| Report { host, seal: seal(host) }).collect();
         Case { signature, input, reports }
@@ -194,7 +194,7 @@ impl World {
         (entry, Proof::Motion(quorum))
     }
 
-    /// A liar speaks for a nominee or for the operator, or gives a false checkpoint.
+    /// A liar speaks for a nominee, a new host or the operators, or gives a false checkpoint.
     fn forge_submission(&mut self, liar: HostId) -> Entry {
         if let Some(mut checkpoint) = self.chain().due_checkpoint() {
             match self.dice.random() {
@@ -203,13 +203,26 @@ impl World {
             }
             return Entry::Checkpoint(checkpoint);
         }
+        if let Some(mut join) = self.judge.membership.requests.choose(&mut self.dice).cloned()
+            && self.dice.random()
+        {
+            // It repeats a true request, or else puts its own host in one, without the token.
+            if self.dice.random() {
+                let own = key(KeyName::Identity(liar, u8::MAX));
+                let applicant = Applicant { identity: own.public(), ..join.applicant };
+                join = Join::new(applicant, self.chain().fleet().id(), &own, &own);
+            }
+            return Entry::Join(Box::new(join));
+        }
         if let Some(nominee) = self.judge.chain.nominees().choose(&mut self.dice).copied() {
             return Entry::Accept(Box::new(self.accept(liar, nominee.host)));
         }
         let (serial, order) =
             (self.chain().serial() + 1, Order::Rotate { entropy: Digest::default() });
         let statement = Statement::Order { serial, order: &order };
-        let seal = key(KeyName::Identity(liar, 0)).seal(self.chain().fleet().id(), &statement);
-        Entry::Order(Box::new(SignedOrder { serial, order, seals: vec![(0, seal)] }))
+        let keys = self.stolen_keys().unwrap_or(vec![(0, KeyName::Identity(liar, 0))]);
+        let seal = |(number, name)| (number, key(name).seal(self.chain().fleet().id(), &statement));
+        let seals = keys.into_iter().map(seal).collect();
+        Entry::Order(Box::new(SignedOrder { serial, order, seals }))
     }
 }

@@ -81,7 +81,10 @@ impl Judge {
                     self.lies(accept.host) || accept.key == own
                 }
                 Entry::Checkpoint(checkpoint) => self.chain.due_checkpoint() == Some(*checkpoint),
-                Entry::Replace { .. } | Entry::Draw { .. } => self.was_moved(entry),
+                Entry::Replace { .. } | Entry::Draw { .. } | Entry::Expire { .. } => {
+                    self.was_moved(entry)
+                }
+                Entry::Join(join) => self.membership.requests.contains(join),
             };
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
             self.note_unseated(entry);
@@ -93,6 +96,7 @@ impl Judge {
         let run = run.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)));
         let draws = self.chain.draws();
         self.chain.install(run?.remove(0));
+        self.membership.on_block(new, self.chain.fleet())?;
         self.check_draws(new, self.chain.draws() - draws)?;
         self.log.push(Logged { at: now, installed: new.clone() });
         self.tallies.push(Tally::default());

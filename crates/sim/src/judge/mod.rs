@@ -6,6 +6,7 @@
 mod checkpoints;
 mod confirmations;
 mod log;
+mod membership;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,8 @@ pub enum Promise {
     /// Seats go to distinct, eligible hosts, and a replacement changes only the failed ones.
     /// At most 4f+2 hosts sit under one draw, and failed seats lead to one draw in a term at most.
     Seats,
+    /// A host is enrolled only by an order, or once and on the terms of a token that is still live.
+    Membership,
     /// Signers, members and custodians keep each signature's case, and nobody offers a stale one.
     Evidence,
     /// Once faults stop, all that is owed gets done.
@@ -119,6 +122,7 @@ pub(crate) struct Judge {
     pub owed: BTreeSet<(HostId, u32)>,
     pub orders: Vec<SignedOrder>,
     pub transfers: u32,
+    pub membership: membership::Membership,
     /// By height, from 1.
     pub tallies: Vec<Tally>,
     hosts: Vec<Watched>,
@@ -148,6 +152,7 @@ impl Judge {
             owed: BTreeSet::new(),
             orders: Vec::new(),
             transfers: 0,
+            membership: Default::default(),
             tallies: vec![Tally::default()],
             hosts: Vec::new(),
             saved: Height(0),

@@ -1,0 +1,79 @@
+//! When an operator's order is in order, and what it does.
+
+use super::Chain;
+use crate::{HostId, Order, Rejection, SignedOrder};
+
+impl Chain {
+    pub(super) fn admits_order(&self, signed: &SignedOrder) -> Result<(), Rejection> {
+        if signed.serial <= self.serial {
+            return refuse("a later order is already in the log; make this one again");
+        }
+        let (fleet, operators) = (self.fleet(), self.fleet.operators());
+        match &signed.order {
+            Order::Join { first, hosts } => fleet.check_newcomers(*first, hosts)?,
+            Order::Update { host, record } => fleet.check_update(*host, record)?,
+            Order::Leave(host) => self.check_leave(*host)?,
+            Order::Token(token) => fleet.tokens().check_new(token)?,
+            Order::Withdraw(key) => drop(fleet.tokens().get(*key).ok_or(Rejection::NoSuchToken)?),
+            Order::Operator { name, keys } => drop(operators.with(name, *keys)?),
+            Order::Threshold(needed) => drop(operators.with_needed(*needed)?),
+            order => self.services.check(order)?,
+        }
+        // Every host checks this, so not even a captured committee can speak for the operators.
+        let digest = signed.statement().digest(fleet.id());
+        if operators.have_sealed(digest, &signed.seals, &*self.verifier) {
+            Ok(())
+        } else {
+            Err(Rejection::TooFewOperators)
+        }
+    }
+
+    fn check_leave(&self, host: HostId) -> Result<(), Rejection> {
+        let (fleet, committee) = (self.fleet(), self.committee());
+        let remaining = committee.others(host).filter(|&other| fleet.get(other).is_some());
+        if fleet.get(host).is_none() {
+            refuse("that host is not enrolled")
+        } else if fleet.count() <= committee.size() + committee.plurality() {
+            refuse("too few hosts would be left to report; have another join first")
+        } else if remaining.count() < committee.quorum() {
+            // A host that has left cannot vote, not even for the handover that would replace it.
+            refuse(
+                "the committee would lose its quorum; first fill the empty seats, with `cordon rotate`",
+            )
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn obey(&mut self, order: &Order) {
+        let at = self.last.0;
+        match order {
+            Order::Rotate { entropy } => self.rotation.draw(&self.fleet, *entropy),
+            Order::Join { hosts, .. } => {
+                hosts.iter().for_each(|(name, record)| self.fleet.add(name, *record, None))
+            }
+            Order::Update { host, record } => self.fleet.update(at, *host, *record),
+            Order::Leave(host) => {
+                self.fleet.remove(at, *host);
+                self.rotation.on_left(&self.fleet, *host);
+            }
+            Order::Token(token) => self.fleet.state.tokens.add(token.clone()),
+            Order::Withdraw(key) => self.fleet.state.tokens.remove(*key),
+            Order::Operator { name, keys } => {
+                self.fleet.state.operators =
+                    self.fleet.operators().with(name, *keys).expect(ADMITTED)
+            }
+            Order::Threshold(needed) => {
+                self.fleet.state.operators =
+                    self.fleet.operators().with_needed(*needed).expect(ADMITTED)
+            }
+            order => self.services.obey(order, at),
+        }
+    }
+}
+
+const ADMITTED: &str = "an order is obeyed only once it has been admitted";
+
+fn refuse(why: &'static str) -> Result<(), Rejection> {
+    Err(Rejection::Inadmissible(why))
+}

@@ -1,0 +1,123 @@
+//! Who may give orders, and how many of them must agree.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Charter, Claim, Digest, LinkKey, PublicKey, Rejection, Seal, SignedOrder, Verifier, check_name,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Operator {
+    /// `None` for a viewer, who may ask hosts for anything and order nothing.
+    pub key: Option<PublicKey>,
+    pub link: LinkKey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operators {
+    /// By number. A name keeps its number for good, even once it has no keys, so the numbers in an
+    /// old order's seals still say who gave it.
+    all: Vec<(String, Option<Operator>)>,
+    needed: u8,
+}
+
+impl Operators {
+    pub const MAX: usize = 255;
+
+    pub fn of(charter: &Charter) -> Self {
+        let named = |(number, &operator): (usize, &Operator)| {
+            let name = charter.names.operators.get(number).cloned();
+            (name.unwrap_or_else(|| format!("operator-{number}")), Some(operator))
+        };
+        let all = charter.operators.iter().enumerate().map(named).collect();
+        Self { all, needed: charter.operators_needed }
+    }
+
+    /// How many must seal an order.
+    pub fn needed(&self) -> u8 {
+        self.needed
+    }
+
+    pub fn get(&self, number: u8) -> Option<Operator> {
+        self.all.get(usize::from(number))?.1
+    }
+
+    /// The names of those who sealed an order, however long ago.
+    pub fn signers(&self, order: &SignedOrder) -> Vec<String> {
+        let name = |&(number, _): &(u8, Seal)| Some(self.all.get(usize::from(number))?.0.clone());
+        order.seals.iter().filter_map(name).collect()
+    }
+
+    /// The number that this name has, or had.
+    pub fn named(&self, name: &str) -> Option<u8> {
+        self.all.iter().position(|(other, _)| other == name).map(|number| number as u8)
+    }
+
+    /// The number of the operator who has this link key now.
+    pub fn find(&self, link: LinkKey) -> Option<u8> {
+        Some(self.iter().find(|(_, _, operator)| operator.link == link)?.0)
+    }
+
+    /// Each present operator's number, name and keys.
+    pub fn iter(&self) -> impl Iterator<Item = (u8, &str, Operator)> {
+        let numbered = (0..=u8::MAX).zip(&self.all);
+        numbered.filter_map(|(number, (name, keys))| Some((number, name.as_str(), (*keys)?)))
+    }
+
+    /// Whether enough distinct operators have sealed `digest`.
+    pub(crate) fn have_sealed(
+        &self,
+        digest: Digest,
+        seals: &[(u8, Seal)],
+        verifier: &dyn Verifier,
+    ) -> bool {
+        let claim = |&(number, seal): &(u8, Seal)| {
+            Some(Claim { key: self.get(number)?.key?, digest, seal })
+        };
+        let claims = || seals.iter().map(claim).collect::<Option<Vec<_>>>();
+        seals.len() >= usize::from(self.needed)
+            && seals.is_sorted_by(|a, b| a.0 < b.0)
+            && claims().is_some_and(|claims| verifier.verify(&claims))
+    }
+
+    /// These operators, once `name` has these keys or has been removed.
+    pub(crate) fn with(&self, name: &str, keys: Option<Operator>) -> Result<Self, Rejection> {
+        let mut changed = self.clone();
+        match self.named(name) {
+            Some(number) if keys != self.get(number) => changed.all[usize::from(number)].1 = keys,
+            None if keys.is_some() => changed.all.push((name.to_owned(), keys)),
+            _ => return Err(Rejection::Inadmissible("that would change no operator")),
+        }
+        changed.check().map(|()| changed)
+    }
+
+    pub(crate) fn with_needed(&self, needed: u8) -> Result<Self, Rejection> {
+        let changed = Self { needed, ..self.clone() };
+        changed.check().map(|()| changed)
+    }
+
+    /// No change may leave the fleet unable to take orders, or let one key count twice.
+    pub(crate) fn check(&self) -> Result<(), Rejection> {
+        let refuse = |why| Err(Rejection::Inadmissible(why));
+        if self.all.len() > Self::MAX {
+            return refuse("a fleet has 255 operators' names at most; use a removed one's again");
+        }
+        let signers = self.iter().filter(|(_, _, operator)| operator.key.is_some()).count();
+        if !(1..=signers).contains(&usize::from(self.needed)) {
+            return refuse("orders must need at least one operator, and no more than there are");
+        }
+        for (number, name, operator) in self.iter() {
+            check_name(name)?;
+            let clashes = |(_, other_name, other): (u8, &str, Operator)| {
+                let same_key = other.key.is_some() && other.key == operator.key;
+                other_name == name || other.link == operator.link || same_key
+            };
+            if self.iter().filter(|other| other.0 < number).any(clashes) {
+                return refuse(
+                    "two operators would have the same name or key; give each their own",
+                );
+            }
+        }
+        Ok(())
+    }
+}

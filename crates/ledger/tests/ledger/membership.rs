@@ -1,0 +1,124 @@
+use std::collections::BTreeSet;
+
+use super::*;
+
+const TOKEN: HostId = HostId(1 << 30);
+
+fn give(chain: &mut Chain, what: Order) {
+    let entry = order(chain, OPERATOR, what);
+    assert_eq!(chain.admits(&entry), Ok(()));
+    append(chain, &[entry]);
+}
+
+fn issue(chain: &mut Chain, datacenter: &str, uses: u32) {
+    let (key, datacenter) = (key(TOKEN).public(), datacenter.into());
+    give(chain, Order::Token(Token { key, datacenter, uses, expires: Time::MAX, eligible: true }));
+}
+
+fn applicant(number: u16) -> Applicant {
+    let identity = key(HostId(1000 + u32::from(number))).public();
+    Applicant {
+        token: key(TOKEN).public(),
+        host: None,
+        name: format!("web{number}"),
+        identity,
+        link: [0; 32],
+        first_term: identity,
+        address: ([127, 0, 0, 2], 1 + number).into(),
+        nonce: 0,
+    }
+}
+
+/// The chain leaves the seals to the members.
+fn join(applicant: Applicant) -> Entry {
+    Entry::Join(Box::new(Join { applicant, seals: Default::default() }))
+}
+
+#[test]
+fn positions_have_no_gaps_whoever_has_left() {
+    let mut chain = chain(4, 3, 60, 0);
+    issue(&mut chain, "1", 20);
+    append(&mut chain, &Vec::from_iter((0..20).map(applicant).map(join)));
+    let leavers = (0..80).map(HostId).filter(|host| host.0 % 3 != 1 || host.0 < 20);
+    for host in leavers.filter(|&host| !chain.committee().has(host)).collect::<Vec<_>>() {
+        give(&mut chain, Order::Leave(host));
+        let fleet = chain.fleet();
+        let all: Vec<_> = (0..fleet.count() as u32).map(|position| fleet.nth(position)).collect();
+        assert!(BTreeSet::from_iter(all.iter().copied()).into_iter().eq(fleet.hosts()));
+        assert!((0..).zip(all).all(|(position, host)| fleet.position(host) == Some(position)));
+    }
+}
+
+#[test]
+fn one_batch_cannot_give_a_name_an_address_a_key_or_the_last_use_to_two_hosts() {
+    let Applicant { name, address, identity, .. } = applicant(0);
+    let rivals = [
+        (9, Applicant { name, ..applicant(1) }),
+        (9, Applicant { address, ..applicant(1) }),
+        (9, Applicant { identity, ..applicant(1) }),
+        (1, applicant(1)),
+    ];
+    for (uses, rival) in rivals {
+        let mut chain = chain(4, 1, 20, 0);
+        issue(&mut chain, "new", uses);
+        append(&mut chain, &[join(applicant(0)), join(rival)]);
+        assert_eq!((chain.fleet().count(), chain.fleet().datacenters()), (21, 2));
+    }
+}
+
+#[test]
+fn a_request_in_the_log_neither_undoes_a_move_nor_brings_back_a_host_that_was_removed() {
+    let mut chain = chain(4, 1, 20, 0);
+    issue(&mut chain, "0", 9);
+    let host = Some(HostId(20));
+    let moves =
+        [1, 2].map(|to| join(Applicant { host, address: applicant(to).address, ..applicant(0) }));
+    for entry in [&join(applicant(0)), &moves[0], &moves[1]] {
+        append(&mut chain, std::slice::from_ref(entry));
+    }
+    assert_eq!(chain.fleet().get(HostId(20)).unwrap().address(), applicant(2).address);
+    assert!(chain.admits(&moves[0]).is_err());
+    assert!(chain.admits(&join(Applicant { host, ..applicant(3) })).is_err(), "another's keys");
+    give(&mut chain, Order::Leave(HostId(20)));
+    assert!(chain.admits(&join(applicant(0))).is_err());
+}
+
+#[test]
+fn a_joiner_cannot_change_its_chances_by_waiting_for_another_id() {
+    let seats = |earlier: u32| {
+        let mut chain = chain(4, 1, 20, 0);
+        let record = *chain.fleet().get(HostId(1)).unwrap();
+        let hosts = (0..earlier).map(|number| (format!("other{number}"), record)).collect();
+        give(&mut chain, Order::Join { first: HostId(20), hosts });
+        issue(&mut chain, "0", 1);
+        append(&mut chain, &[join(applicant(0))]);
+        let joiner = chain.fleet().named("web0").unwrap();
+        let is_drawn = |_| {
+            draw(&mut chain);
+            chain.awaits(joiner)
+        };
+        (0..20).map(is_drawn).collect::<Vec<_>>()
+    };
+    assert!(seats(0).contains(&true) && seats(0) == seats(1) && seats(0) == seats(7));
+}
+
+#[test]
+fn a_replaced_key_orders_nothing_and_no_order_can_lock_the_operators_out() {
+    let mut chain = chain(4, 1, 20, 0);
+    let (successor, name) = (HostId(77), || "operator-0".to_owned());
+    let keys = Some(Operator { key: Some(key(successor).public()), link: [7; 32] });
+    let viewer = Some(Operator { key: None, link: [7; 32] });
+    for lockout in [
+        Order::Threshold(0),
+        Order::Threshold(2),
+        Order::Operator { name: name(), keys: None },
+        Order::Operator { name: name(), keys: viewer },
+        Order::Operator { name: "twin".into(), keys: chain.fleet().operators().get(0) },
+    ] {
+        assert!(chain.admits(&order(&chain, OPERATOR, lockout)).is_err());
+    }
+    give(&mut chain, Order::Operator { name: name(), keys });
+    let rotate =
+        |by| chain.admits(&order(&chain, by, Order::Rotate { entropy: Digest::default() }));
+    assert_eq!([OPERATOR, successor].map(rotate), [Err(Rejection::TooFewOperators), Ok(())]);
+}

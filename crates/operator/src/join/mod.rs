@@ -1,0 +1,263 @@
+//! `cordon join`: from a token to a host that is ready to be started.
+//!
+//! Each step can be repeated, and `agent.toml` is written last. So a run that was cut short is
+//! finished by the next, and a run on a host that has joined only checks that it is still enrolled.
+
+mod apply;
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use cordon_agent::setup::{Secret, module_path};
+use cordon_agent::{Config, KeyFolder, peers};
+use cordon_ledger::{
+    Applicant, Digest, HostId, Join, PublicKey, Roster, check_address, check_host_name,
+};
+use cordon_link::Bootstrap;
+
+use crate::file;
+use crate::peer::{Peer, Socket};
+use crate::token::{JoinToken, Trust};
+use apply::{Application, Grant};
+
+/// A million founders.
+const ROSTER_BYTES_MAX: usize = 256 << 20;
+const CHUNK_PATIENCE: Duration = Duration::from_millis(700);
+/// After this long without its enrolment in its own log, the host asks other peers.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// From `cordon token create` or `cordon init`. With `-`, it is read from standard input
+    token: String,
+    /// The host's folder, for its keys, configuration and data
+    #[arg(long, value_name = "HOME")]
+    dir: PathBuf,
+    /// The host's name, which no other host may have
+    #[arg(long)]
+    name: String,
+    /// The UDP address at which other hosts reach it
+    #[arg(long, value_name = "IP:PORT")]
+    address: SocketAddr,
+    /// The address to listen on, if the machine does not have that one itself
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The API's socket [default: HOME/api.sock]
+    #[arg(long, value_name = "SOCKET")]
+    api: Option<PathBuf>,
+    /// A host to ask, if those in the token are gone. May be repeated
+    #[arg(long = "seed", value_name = "NAME:PORT")]
+    seeds: Vec<String>,
+    /// How long to try [default: 2m, or 30m for a fleet that is being founded]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+/// Returns what to tell the user.
+pub(crate) fn run(mut options: Options) -> Result<String> {
+    if options.token == "-" {
+        options.token = std::io::read_to_string(std::io::stdin())?;
+    }
+    let mut token = JoinToken::from_text(&options.token)?;
+    token.seeds.append(&mut options.seeds);
+    let (name, address) = (&options.name, options.address);
+    check_host_name(name).context("fix --name")?;
+    check_address(address, token.addresses.first().copied()).context("fix --address")?;
+
+    let home = std::path::absolute(&options.dir)?;
+    let lock = fs::create_dir_all(&home).and_then(|()| File::open(&home));
+    let lock = lock.with_context(|| format!("cannot make {}", home.display()))?;
+    lock.lock()?;
+    let path = home.join("agent.toml");
+    let host = if path.exists() {
+        rejoin(&options, &token, &path)?
+    } else {
+        join(&options, &token, &home)?
+    };
+    Ok(format!(
+        "{name} is host {host}, at {address}. To start it: cordon agent --config {}\n",
+        options.dir.join("agent.toml").display()
+    ))
+}
+
+fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
+    let mut config = Config {
+        roster: home.join("roster"),
+        keys: home.join("keys"),
+        data: home.join("data"),
+        api: std::path::absolute(options.api.clone().unwrap_or(home.join("api.sock")))?,
+        listen: Some(options.listen.unwrap_or(options.address)),
+        seeds: token.seeds.clone(),
+        modules: vec![home.join("modules")],
+        ..Config::default()
+    };
+    let (keys, deadline) = (make_keys(&config.keys)?, options.deadline(token));
+    let mut application = Application::new(options.request(token, &keys, None)?, deadline);
+    loop {
+        // The agent's own port, since that is where hosts will send once it is enrolled.
+        let mut peer = options.peer(token, &keys, config.listen.map_or(0, |at| at.port()))?;
+        let grant = application.pursue(&mut peer, matches!(token.trust, Trust::Founder(_)))?;
+        (config.fleet, config.host) = (grant.fleet.to_string(), Some(grant.host.0));
+        peer.identify(grant.host);
+        let is_done = download(&mut peer, token.trust, &grant, &config, &keys)? && {
+            drop(peer);
+            let patience =
+                deadline.saturating_duration_since(Instant::now()).min(CATCH_UP_PATIENCE);
+            matches!(token.trust, Trust::Founder(_)) || cordon_agent::catch_up(&config, patience)?
+        };
+        if is_done {
+            return save(&config, &home.join("agent.toml")).map(|()| grant.host);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "hosts say that this one is enrolled, but it could not fetch the log; see that UDP \
+             reaches {}, and run this again",
+            options.address
+        );
+        application.doubt(&grant);
+    }
+}
+
+/// The host has joined before, and its agent may be running.
+fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
+    let mut config = Config::load(path)?;
+    let (keys, roster) = (
+        KeyFolder::at(&config.keys),
+        cordon_agent::setup::load_roster(&config.roster, &config.fleet)?,
+    );
+    ensure!(
+        is_trusted(token.trust, &roster),
+        "{} is a host of another fleet; use another --dir, or empty it",
+        options.dir.display()
+    );
+    let identity = keys.identity()?.signing().public();
+    let host = config.host.map(HostId).or_else(|| roster.find(identity));
+    let host = host.with_context(|| format!("set `host` in {}", path.display()))?;
+    let listen = Some(options.listen.unwrap_or(options.address));
+    if let Trust::Founder(_) = token.trust {
+        ensure!(
+            config.listen == listen && roster.name(host).is_some_and(|name| name == options.name),
+            "this host was founded with another name or address; to move it, use a token from `cordon token create`"
+        );
+        return Ok(host);
+    }
+    let request = options.request(token, &keys, Some(host))?;
+    Application::new(request, options.deadline(token))
+        .pursue(&mut options.peer(token, &keys, 0)?, false)?;
+    if std::mem::replace(&mut config.listen, listen) != listen {
+        save(&config, path)?;
+    }
+    Ok(host)
+}
+
+impl Options {
+    fn deadline(&self, token: &JoinToken) -> Instant {
+        let minutes = if matches!(token.trust, Trust::Founder(_)) { 30 } else { 2 };
+        Instant::now()
+            + self
+                .timeout
+                .unwrap_or(Duration::from_secs(60 * minutes))
+                .min(Duration::from_secs(86_400))
+    }
+
+    fn request(&self, token: &JoinToken, keys: &KeyFolder, host: Option<HostId>) -> Result<Join> {
+        let card = keys.card()?;
+        let applicant = Applicant {
+            token: token.key().public(),
+            host,
+            name: self.name.clone(),
+            identity: PublicKey(card.identity),
+            link: card.link,
+            first_term: PublicKey(card.first_term),
+            address: self.address,
+            nonce: rand::random(),
+        };
+        Ok(Join::new(applicant, token.trust.scope(), &token.key(), &keys.identity()?.signing()))
+    }
+
+    /// Binding the address is also the check that this machine has it.
+    fn peer(&self, token: &JoinToken, keys: &KeyFolder, port: u16) -> Result<Peer> {
+        let local = SocketAddr::new(self.listen.unwrap_or(self.address).ip(), port);
+        let socket = Socket::bind(local).with_context(|| {
+            format!(
+                "cannot listen on {local}; --address must be this machine's, with a free UDP port \
+                 (behind NAT, give --listen too)"
+            )
+        })?;
+        let mut seeds = peers::resolve(&token.seeds);
+        seeds.extend(token.addresses.iter().copied().chain(keys.peers().addresses()));
+        Ok(Peer::new(socket, keys.identity()?.link(), Bootstrap::new(token.trust.scope(), seeds)))
+    }
+}
+
+/// The keys are on the disk, whole, before any host hears of them.
+fn make_keys(folder: &Path) -> Result<KeyFolder> {
+    if !folder.exists() {
+        let next = folder.with_extension("next");
+        fs::remove_dir_all(&next).ok();
+        KeyFolder::at(&next).create(&Secret::random(), rand::random())?;
+        KeyFolder::at(&next).sync()?;
+        fs::rename(next, folder)?;
+        file::sync_folder_of(folder)?;
+    }
+    Ok(KeyFolder::at(folder))
+}
+
+fn is_trusted(trust: Trust, roster: &Roster) -> bool {
+    roster.check_seals().is_ok()
+        && match trust {
+            Trust::Fleet(fleet, _) => roster.id() == fleet,
+            Trust::Founder(key) => {
+                matches!(roster.charter().operators[..], [only] if only.key == Some(key))
+            }
+        }
+}
+
+/// Saves the roster, and what else the agent needs to start. Returns whether any of the grant's sources had it.
+fn download(
+    peer: &mut Peer,
+    trust: Trust,
+    grant: &Grant,
+    config: &Config,
+    keys: &KeyFolder,
+) -> Result<bool> {
+    for source in &grant.sources {
+        let mut fetch =
+            |digest, bytes| peer.fetch(None, source.alias, (digest, bytes), CHUNK_PATIENCE);
+        let roster =
+            fetch(grant.fleet, ROSTER_BYTES_MAX).and_then(|bytes| Roster::read(bytes.into()).ok());
+        let Some(roster) = roster.filter(|it| it.id() == grant.fleet && is_trusted(trust, it))
+        else {
+            continue;
+        };
+        if let Trust::Fleet(_, anchor) = trust {
+            let mut saved = keys.peers();
+            saved.set(peer.bootstrap.peers().iter().map(|peer| (peer.id, peer.address)));
+            saved.save().context("cannot save the list of peers")?;
+            keys.trust(anchor).context("cannot save the token's checkpoint")?;
+        } else {
+            if roster.find(keys.identity()?.signing().public()) != Some(grant.host) {
+                bail!("the roster of the new fleet lacks this host; found the fleet again");
+            }
+            // No host has the modules yet, so the founders cannot leave them to their agents.
+            for module in &roster.charter().services {
+                let bytes = fetch(module.digest, module.bytes as usize);
+                let Some(bytes) = bytes.filter(|it| Digest::of_bytes(it) == module.digest) else {
+                    return Ok(false);
+                };
+                file::replace_durably(&module_path(&config.modules[0], module.digest), &bytes)?;
+            }
+        }
+        return file::replace_durably(&config.roster, &roster.to_bytes()).map(|()| true);
+    }
+    Ok(false)
+}
+
+fn save(config: &Config, path: &Path) -> Result<()> {
+    file::replace_durably(path, toml::to_string(config)?.as_bytes())?;
+    Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o644))?)
+}

@@ -1,0 +1,113 @@
+//! Hosts that join with tokens, and operators whose keys change.
+
+use cordon_ledger::{Entry, Order};
+
+use super::*;
+
+const HOUR: Time = Time::from_secs(3600);
+const FORGERY: Tactics = Tactics { forgery: 1.0, ..EVERY_TRICK };
+
+fn settle(world: &mut World) -> Verdict {
+    world.expect("orders and joins end", PATIENCE, |it| !it.has_orders() && !it.has_joiners())
+}
+
+#[test]
+fn a_crowd_joins_in_a_few_blocks_and_an_outbreak_meanwhile_keeps_its_deadlines() -> Verdict {
+    let mut world = fleet(Plan::new(7, 1))?;
+    let (before, token) = (world.hosts().len(), world.order_token(2, 150, HOUR, false));
+    settle(&mut world)?;
+    (0..150).for_each(|_| world.join(token));
+    world.run_for(ms(550))?;
+    world.catch(detector(&world), 1);
+    world.expect("confirmed", ms(1000), |world| world.is_certified(1))?;
+    settle(&mut world)?;
+    catch_up(&mut world, ms(5000))?;
+    let fleet = world.chain().fleet();
+    assert_eq!((fleet.count(), fleet.datacenters(), fleet.positions(2)), (before + 150, 3, 150));
+    assert!(world.chain().height() <= Height(8), "it took {} blocks", world.chain().height());
+    outbreak(&mut world, 2)
+}
+
+#[test]
+fn a_token_admits_its_number_of_hosts_and_none_once_it_is_withdrawn_or_expired() -> Verdict {
+    let mut world = fleet(Plan::new(7, 2))?;
+    world.members()[..2].iter().for_each(|&host| world.corrupt(host));
+    world.set_tactics(FORGERY);
+    let before = world.hosts().len();
+    let tokens = [(3, HOUR), (9, HOUR), (9, ms(8000))];
+    let [few, withdrawn, brief] =
+        tokens.map(|(uses, lasts)| world.order_token(0, uses, lasts, false));
+    let expires = world.now() + ms(8000);
+    [few, few, few, few, few, withdrawn, brief].into_iter().for_each(|token| world.join(token));
+    settle(&mut world)?;
+    assert_eq!(world.hosts().len(), before + 5);
+    world.order_withdrawal(withdrawn);
+    world.expect("it expires", PATIENCE, |it| it.chain().fleet().tokens().iter().count() == 0)?;
+    assert!((expires..expires + ms(2000)).contains(&world.now()), "at {:?}", world.now());
+    [few, withdrawn, brief].into_iter().for_each(|token| world.join(token));
+    settle(&mut world)?;
+    assert_eq!(world.hosts().len(), before + 5);
+    Ok(())
+}
+
+#[test]
+fn wrong_clocks_on_f_members_neither_end_a_token_nor_keep_it_alive() -> Verdict {
+    for percent in [10, 1000] {
+        let mut world = fleet(Plan::new(7, 3))?;
+        world.members()[..2].iter().for_each(|&host| world.set_clock(host, percent));
+        world.order_token(0, 1, ms(10_000), false);
+        let expires = world.now() + ms(10_000);
+        settle(&mut world)?;
+        world
+            .expect("it expires", PATIENCE, |it| it.chain().fleet().tokens().iter().count() == 0)?;
+        assert!((expires..expires + ms(2000)).contains(&world.now()), "at {:?}", world.now());
+    }
+    Ok(())
+}
+
+#[test]
+fn only_hosts_whose_token_says_so_are_seated() -> Verdict {
+    let mut world = fleet(Plan::new(4, 4))?;
+    let founders = world.hosts().len() as u32;
+    for eligible in [false, true] {
+        let token = world.order_token(1, 6, HOUR, eligible);
+        (0..6).for_each(|_| world.join(token));
+        settle(&mut world)?;
+    }
+    let mut seated = Vec::new();
+    for _ in 0..8 {
+        rotate(&mut world)?;
+        seated.extend(world.members().into_iter().filter(|host| host.0 >= founders));
+    }
+    assert!(!seated.is_empty() && seated.iter().all(|host| host.0 >= founders + 6));
+    Ok(())
+}
+
+#[test]
+fn members_cannot_be_removed_faster_than_their_seats_are_filled() -> Verdict {
+    let mut world = fleet(Plan { eligible: 7, others: 9, ..Plan::new(7, 5) })?;
+    world.members().into_iter().for_each(|host| world.order(Order::Leave(host)));
+    settle(&mut world)?;
+    assert_eq!(world.hosts().len(), 14);
+    outbreak(&mut world, 1)
+}
+
+#[test]
+fn traitors_with_an_operators_old_key_or_one_of_two_new_ones_can_order_nothing() -> Verdict {
+    let mut world = fleet(Plan::new(7, 6))?;
+    world.members()[..2].iter().for_each(|&host| world.corrupt(host));
+    world.set_tactics(FORGERY);
+    for bug in 1..=30 {
+        if bug % 5 == 0 {
+            world.order_change_of_operators();
+        }
+        world.catch(detector(&world), bug);
+        world.expect("confirmed", PATIENCE, |world| world.is_certified(bug))?;
+        settle(&mut world)?;
+    }
+    rotate(&mut world)?;
+    let entries = world.log().iter().flat_map(|logged| logged.installed.block.batch.entries());
+    let last = entries.filter_map(Entry::order).next_back().unwrap();
+    assert_eq!(world.chain().fleet().operators().signers(last), ["second", "third"]);
+    Ok(())
+}

@@ -1,0 +1,37 @@
+# Joining with a token
+
+A token is a key pair whose public half operators put in the log, and a host joins by a log entry that the token and the host have both sealed.
+Tokens expire by a vote of 2f+1 members, so the log itself needs no clock.
+A host that knows no living host's key asks an address who is there, and believes only the log that it then fetches.
+
+**The problem.** Each join was an operator's order, in a block of its own, with a card carried by hand and an id copied back. The roster was
+the only list of whom to ask, so once the founders had left, a new or wiped host waited for ever. The models were kubeadm's bootstrap tokens and CometBFT's seed nodes.
+
+**Expiry.** The options were reasoned, not measured.
+
+| Option | Why not |
+|---|---|
+| Each member refuses a join by its own clock | Near the time, one member holds an entry that the others will never accept. Agreement rests on every correct proposal being provable to all |
+| A time in each block, as in Tendermint | Members propose without a leader, and their batches must be equal |
+| Count terms or blocks | A quiet fleet has none for an hour, and `--expires 10s` would mean nothing |
+| **A motion, as for a dead member** | Chosen. It costs one block for each token that runs out, and also frees the token's state |
+
+**How a stranger speaks.** Every datagram was sealed under a key from the log, and a new host has none there.
+
+| Option | Why not |
+|---|---|
+| Give each token an id on the link, as operators have | Hundreds of hosts would share one sender's replay window and return address |
+| Put hosts' keys in the token and in a file | It does nothing for a host that slept through the replacement of all that it knew, or for a DNS name |
+| **One plain query and answer** | Chosen. It needs only an address, is padded so that it amplifies nothing, and serves joiners, wiped hosts, operators and founders alike |
+
+Our first sketch let such a peer speak under the id that it claimed. An operator's command keeps answers to its roll call while it catches up, so 21 made-up ids would later have
+counted as a quorum for a stale log. Such peers now get aliases. For the same reason `cordon join` does not believe "you are enrolled": it runs the agent's own engine until its log says so.
+
+**Who checks what.** Hosts check an order's seals themselves, but leave a join's to the members, as they do an acceptance's. Two seals for each of 500 joins would
+cost every host as much as fifty certificates, and a committee that could forge a join could seat its own keys anyway. `cordon audit` checks them.
+
+**What else had assumed that nobody leaves.** A departed host kept its place in the gossip rings, so after three replacements of the fleet three neighbours in four would have been holes.
+Positions now count only enrolled hosts. And nothing stopped an operator from removing f+1 members faster than their seats were filled, which ends the log for good.
+
+**What stays unbounded.** Reports bear no keys, so checking old evidence takes the identity of every host that has left: 48 bytes each. Forgetting them would let a traitor
+pass off a true input with false reports to each new keeper. We kept them.
