@@ -9,20 +9,9 @@ mod common;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::Instant;
 
+use common::{microseconds, percentile};
 use cordon_sandbox::Program;
-
-fn microseconds<T>(work: impl FnOnce() -> T) -> (f64, T) {
-    let start = Instant::now();
-    let result = work();
-    (start.elapsed().as_secs_f64() * 1e6, result)
-}
-
-fn percentile(values: &mut [f64], percent: usize) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values[values.len() * percent / 100]
-}
 
 fn steady(label: &str, name: &str, requests: Vec<Vec<u8>>) {
     let program = common::load(&common::stock(name));

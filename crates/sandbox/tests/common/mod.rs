@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Instant;
 
 use cordon_sandbox::{BugId, Config, Outcome, Program};
 use tempfile::TempDir;
 
 const HEADERS: &str =
     "#include <stdint.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <string.h>\n";
+const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/common/driver.c");
 
 pub fn folder(source: &str, benign: &[&[u8]]) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
@@ -88,6 +90,17 @@ pub fn mutate(rng: &mut fastrand::Rng, mut request: Vec<u8>) -> Vec<u8> {
     request
 }
 
+pub fn microseconds<T>(work: impl FnOnce() -> T) -> (f64, T) {
+    let start = Instant::now();
+    let result = work();
+    (start.elapsed().as_secs_f64() * 1e6, result)
+}
+
+pub fn percentile(values: &mut [f64], percent: usize) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() * percent / 100]
+}
+
 pub struct Native {
     dir: TempDir,
 }
@@ -109,6 +122,14 @@ impl Native {
         Native::build(service, &["-O2"])
     }
 
+    /// For a service whose own build has left object files. `arguments` are for clang.
+    pub fn linked(service: &Path, arguments: &[String]) -> Native {
+        let (dir, mut clang) = (tempfile::tempdir().unwrap(), Command::new("clang-19"));
+        clang.current_dir(service).args(["-O2", "-w", "-o"]).arg(dir.path().join("driver"));
+        assert!(clang.args(arguments).arg(DRIVER).status().unwrap().success());
+        Native { dir }
+    }
+
     fn build(service: &Path, flags: &[&str]) -> Native {
         let (dir, config) = (tempfile::tempdir().unwrap(), Config::read(service).unwrap());
         let mut clang = Command::new("clang-19");
@@ -119,9 +140,7 @@ impl Native {
             .arg(dir.path().join("driver"));
         clang.args(config.include.iter().map(|folder| format!("-I{folder}")));
         clang.args(config.defines.iter().map(|define| format!("-D{define}")));
-        clang
-            .args(&config.sources)
-            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/common/driver.c"));
+        clang.args(&config.sources).arg(DRIVER);
         assert!(clang.status().unwrap().success(), "the native build needs libclang-rt-19-dev");
         Native { dir }
     }

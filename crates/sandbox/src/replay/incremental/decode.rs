@@ -31,6 +31,12 @@ pub enum Instruction {
         b: Register,
         numeric: Numeric,
     },
+    WithConstant {
+        to: Register,
+        a: Register,
+        b: u64,
+        numeric: Numeric,
+    },
     Select {
         to: Register,
         a: Register,
@@ -119,6 +125,8 @@ struct Decoder<'a> {
     blocks: Vec<Block>,
     /// The register of each operand. One that was read from a local stays there until that is set.
     stack: Vec<Register>,
+    /// Instructions from here on may be merged, since no jump lands between them.
+    last_label: usize,
 }
 
 /// Returns `None` for a function that uses something which is not implemented.
@@ -128,7 +136,8 @@ pub fn decode(image: &Image, ty: &FuncType, body: FunctionBody) -> Option<Functi
     let locals = parameters + declared?;
     let function =
         Function { code: vec![], labels: vec![], parameters, locals, registers: locals + 1 };
-    let mut decoder = Decoder { image, function, blocks: Vec::new(), stack: Vec::new() };
+    let mut decoder =
+        Decoder { image, function, blocks: Vec::new(), stack: Vec::new(), last_label: 0 };
     decoder.open(false, !ty.results().is_empty());
     // How many blocks have been opened since the code became unreachable, if it has.
     let mut dead = None;
@@ -189,6 +198,7 @@ impl Decoder<'_> {
 
     fn open(&mut self, is_loop: bool, has_result: bool) -> u32 {
         self.settle(|_| true);
+        self.last_label = self.function.code.len();
         let label = self.function.labels.len() as u32;
         self.function.labels.push(self.function.code.len() as u32);
         self.blocks.push(Block { label, is_loop, height: self.stack.len(), has_result });
@@ -198,6 +208,7 @@ impl Decoder<'_> {
     fn close(&mut self) -> Option<()> {
         let block = self.blocks.pop()?;
         self.settle(|_| true);
+        self.last_label = self.function.code.len();
         if !block.is_loop {
             self.function.labels[block.label as usize] = self.function.code.len() as u32;
         }
@@ -227,6 +238,7 @@ impl Decoder<'_> {
 
     fn operator(&mut self, operator: &Operator) -> Option<()> {
         use Operator::*;
+        let locals = self.level(0);
         let instruction = match *operator {
             Block { blockty: BlockType::FuncType(_) }
             | Loop { blockty: BlockType::FuncType(_) } => return None,
@@ -271,7 +283,15 @@ impl Decoder<'_> {
             LocalSet { local_index: to } | LocalTee { local_index: to } => {
                 let [from] = self.pop()?;
                 self.settle(|register| register == to);
-                self.stack.extend(matches!(operator, LocalTee { .. }).then_some(from));
+                if matches!(operator, LocalTee { .. }) {
+                    self.stack.push(to);
+                }
+                if let Some(result) =
+                    self.last_result().filter(|result| **result == from && from >= locals)
+                {
+                    *result = to;
+                    return Some(());
+                }
                 Instruction::Move { to, from }
             }
             _ => self.computation(operator)?,
@@ -323,10 +343,33 @@ impl Decoder<'_> {
                 numeric if numeric.operands == 1 => {
                     self.pop().map(|[a]| Instruction::Unary { to: self.push(), a, numeric })
                 }
-                numeric => {
-                    self.pop().map(|[a, b]| Instruction::Binary { to: self.push(), a, b, numeric })
-                }
+                numeric => self.binary(numeric),
             },
+        }
+    }
+
+    fn binary(&mut self, numeric: Numeric) -> Option<Instruction> {
+        let ([a, b], to) = (self.pop()?, self.push());
+        match self.function.code[self.last_label..].last() {
+            Some(&Instruction::Constant { to: operand, bits }) if operand == b && b == to + 1 => {
+                self.function.code.pop();
+                Some(Instruction::WithConstant { to, a, b: bits, numeric })
+            }
+            _ => Some(Instruction::Binary { to, a, b, numeric }),
+        }
+    }
+
+    /// Where the last instruction puts its result, unless a jump can land after it.
+    fn last_result(&mut self) -> Option<&mut Register> {
+        use Instruction::*;
+        match self.function.code[self.last_label..].last_mut()? {
+            Constant { to, .. }
+            | Unary { to, .. }
+            | Binary { to, .. }
+            | WithConstant { to, .. }
+            | Select { to, .. }
+            | Load { to, .. } => Some(to),
+            _ => None,
         }
     }
 

@@ -130,6 +130,9 @@ impl Machine {
                 Instruction::Binary { to, a, b, numeric } => {
                     at!(to) = numeric.execute(horizon, at!(a), at!(b))?
                 }
+                Instruction::WithConstant { to, a, b, numeric } => {
+                    at!(to) = numeric.execute(horizon, at!(a), Value::fixed(b))?
+                }
                 Instruction::Select { to, a, b, condition } => {
                     at!(to) = if horizon.is_true(at!(condition))? { at!(a) } else { at!(b) }
                 }

@@ -58,7 +58,7 @@ macro_rules! table {
     (@row $ty:ty, $rule:expr, ($a:ident, $b:ident) $result:expr) => {
         Numeric {
             apply: |a, b| {
-                let [$a, $b] = [a, b].map(<$ty as Bits>::from_bits);
+                let ($a, $b) = (<$ty as Bits>::from_bits(a), <$ty as Bits>::from_bits(b));
                 $result.into_bits()
             },
             rule: $rule,
