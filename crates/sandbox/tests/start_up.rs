@@ -63,6 +63,20 @@ fn a_fault_during_start_up_is_a_warning_and_no_fault_of_any_request() {
     assert_eq!([&b"abc"[..], b"abcd"].map(|request| outcome(&program, request).bugs.len()), [0, 1]);
 }
 
+/// nginx does this when an array moves. The quick copy once gave up on it, and nobody was told.
+#[test]
+fn start_up_may_move_a_pointer_from_one_block_to_another() {
+    let source = format!(
+        "static char *cursor;
+         {INITIALIZE} {{ char *old = malloc(4), *new = malloc(8); cursor = old + 2; cursor += new - old; }}
+         {HARNESS} {{ return cursor[size]; }}"
+    );
+    let dir = common::folder(&source, &[b"a"]);
+    assert_eq!(build(dir.path()).unwrap().warnings, [""; 0]);
+    let program = common::load(dir.path());
+    assert_eq!([5, 6].map(|size| outcome(&program, &vec![0; size]).bugs.len()), [0, 1]);
+}
+
 #[test]
 fn a_program_loads_even_if_its_cache_cannot_be_written() {
     let (module, dir) =

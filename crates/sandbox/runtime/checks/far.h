@@ -75,9 +75,13 @@ static __attribute__((noinline)) u64 land(u64 home, u64 sum) {
     return pointer;
 }
 
+/* Start-up has plain sums, so the quick copy need not give up when it moves a pointer by `new - old`. */
+static INLINE int is_starting_up(void) { return !request; }
+
 /* For `from + offset`, when that is kept or compared. */
 INLINE void *cordon_offset(void *from, void *moved) {
     if (LIKELY(!apart((u64)from, (u64)moved)) && !is_far((u64)from)) return moved;
+    if (is_starting_up()) return moved;
     return be_thorough(), (void *)land(home_of((u64)from), sum_of((u64)from) + ((u64)moved - (u64)from));
 }
 
@@ -90,7 +94,7 @@ INLINE void *cordon_number(void *pointer) { return (void *)sum_of((u64)pointer);
 
 /* For a number that was worked out from the pointer `origin`, if that is not null. */
 INLINE void *cordon_pointer(void *origin, u64 sum) {
-    if (LIKELY(!origin || !apart(home_of((u64)origin), sum))) return (void *)sum;
+    if (LIKELY(!origin || !apart(home_of((u64)origin), sum)) || is_starting_up()) return (void *)sum;
     return be_thorough(), (void *)land(home_of((u64)origin), sum);
 }
 

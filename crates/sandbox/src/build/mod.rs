@@ -128,10 +128,14 @@ fn assemble(
     let judge = Judge { sites: program.sites.sites(), tolerated: &[] };
     let tolerated = judge.tolerance(runs.iter().flat_map(|run| &run.trips));
     let mut warnings = warnings(&judge, benign, &runs);
-    warnings.extend(judge.explain(&runner.start_up_trips()?).first().map(|fault| {
-        format!(
-            "start-up trips a fault, so the guard must use its slower copy of the program: {fault}"
-        )
+    warnings.extend(runner.start_up_trips()?.map(|trips| {
+        let slower = "so the guard must use its slower copy of the program";
+        match judge.explain(&trips).first() {
+            Some(fault) => format!("start-up trips a fault, {slower}: {fault}"),
+            None => {
+                format!("start-up reaches one object from another, or uses a huge block, {slower}")
+            }
+        }
     }));
     let manifest = Manifest {
         name: config.name.clone(),

@@ -32,9 +32,12 @@ impl Runner {
         Ok(Runner { quick: Pool::new(quick, sites, cache)?, thorough })
     }
 
-    /// Starts the program up again, to see which faults that trips.
-    pub fn start_up_trips(&self) -> Result<Vec<Trip>, Error> {
-        Ok(self.thorough.start_up()?.map(|start_up| start_up.run.trips).unwrap_or_default())
+    /// If the quick copy gave up during start-up, the faults that start-up trips, which may be none.
+    pub fn start_up_trips(&self) -> Result<Option<Vec<Trip>>, Error> {
+        match self.quick.snapshot {
+            Some(_) => Ok(None),
+            None => Ok(self.thorough.start_up()?.map(|start_up| start_up.run.trips)),
+        }
     }
 
     /// What sessions need to interpret the quick copy, whose code is `wasm`, if that has a snapshot.
