@@ -23,10 +23,19 @@ liar could write into the operators' Slack. On a host, the description takes one
 second: 5,000 detectors must not replay twice while the outbreak is being confirmed. Only members and hosts that met the bug log its confirmation,
 since the others have no input to replay.
 
-**Times.** The log has no clock, and agreeing on one would add a way to stall it. So `cordon log` asks twelve hosts when they installed each block, and
+**Times.** The log has no clock, and agreeing on one would add a way to stall it. So `cordon log` asks sixteen hosts when they installed each block, and
 shows the lower quartile: hosts that joined later are too late, and liars may be early. An entry older than most of the
 fleet therefore shows too late a time.
 
 **The webhook** runs `curl`. A Rust client with TLS would put a TLS stack into the program on every host, for one operator's command.
 
 **Not seen.** Debian has no Grafana. The dashboard's queries run against a real Prometheus in the tests, but nobody has looked at its layout.
+
+**The dashboard** used to ask the fleet inside each request, and sent every list whole. Now one thread asks, and a request searches its
+latest snapshot. Its timings were wrong in two ways. A host kept the first time that a signature passed each stage, so one that was certified
+again was timed from its first detection; a revocation now clears them. And a host that joined later gave the time at which it
+caught up; it now gives none. `cordon status --json` still exits with 0 for an unhealthy fleet, because scripts read `behind` from it just then.
+
+Measured once, in a development build on a busy machine, with 10,000 hosts enrolled of which 40 ran: the first answer took 2.8 s, later ones 1 to 8 ms
+(11 KB), and a new snapshot came every 2.5 s. `cordon status` took 2.4 s. It was not tried with 10,000 running. That run also showed that with 99.6% of a fleet dead,
+hosts call themselves `isolated` although their neighbours are up, since they poll random peers. We left that: such a fleet is not healthy.

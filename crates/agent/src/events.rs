@@ -140,7 +140,7 @@ pub(crate) fn write_waiting(agent: &Agent) {
             let protocol = lock(&agent.protocol);
             let (me, chain) = (protocol.host().id(), protocol.host().chain());
             let Some(build) = chain.services().build(signature.build) else { continue };
-            (me.to_string(), build.module.clone())
+            (chain.fleet().name(me).map_or(me.default_name(), Into::into), build.module.clone())
         };
         let explain = || {
             let input = match sample? {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cordon_host::{LoggedBlock, Stage};
-use cordon_ledger::{Context, Installed, Signature, Time};
+use cordon_ledger::{Context, Installed, LogIndex, Order, Signature, Time};
 
 const SIGNATURES_MAX: usize = 512;
 
@@ -12,7 +12,8 @@ pub(crate) type Stages = BTreeMap<Stage, u64>;
 
 #[derive(Default)]
 pub(crate) struct Timeline {
-    stages: BTreeMap<Signature, Stages>,
+    /// With the signature's entry, once it has one.
+    stages: BTreeMap<Signature, (Stages, Option<LogIndex>)>,
     oldest_first: VecDeque<Signature>,
     /// When the guard began to enforce each signature that is confirmed and not yet in the log.
     enforced_at_us: BTreeMap<Signature, u64>,
@@ -23,7 +24,7 @@ impl Timeline {
         if !self.stages.contains_key(&signature) {
             self.oldest_first.push_back(signature);
         }
-        self.stages.entry(signature).or_default().entry(stage).or_insert_with(wall_clock_us);
+        self.stages.entry(signature).or_default().0.entry(stage).or_insert_with(wall_clock_us);
         if self.oldest_first.len() > SIGNATURES_MAX {
             self.oldest_first.pop_front().map(|oldest| self.stages.remove(&oldest));
         }
@@ -45,6 +46,16 @@ impl Timeline {
             let since = self.enforced_at_us.remove(&signature).unwrap_or(logged.logged_at_us);
             logged.enforced_before_us.push(logged.logged_at_us.saturating_sub(since));
         }
+        for (index, _, entry) in installed.entries() {
+            if let Some((_, at)) = entry.signature().and_then(|it| self.stages.get_mut(&it)) {
+                at.get_or_insert(index);
+            }
+        }
+        // A revoked signature may be certified again, and its stages then have new times.
+        if let Some(&Order::Revoke(revoked)) = installed.block.batch.order() {
+            self.stages.retain(|_, (_, at)| *at != Some(revoked));
+            self.oldest_first.retain(|signature| self.stages.contains_key(signature));
+        }
         // What an upgrade has overtaken will never be in a block.
         if installed.height == cx.chain.height() {
             self.enforced_at_us.retain(|&signature, _| cx.is_confirmed(signature));
@@ -52,8 +63,9 @@ impl Timeline {
         logged
     }
 
-    pub fn of(&self, signature: Signature) -> Option<Stages> {
-        self.stages.get(&signature).cloned()
+    pub fn of(&self, signature: Signature, index: LogIndex) -> Option<Stages> {
+        let (stages, at) = self.stages.get(&signature)?;
+        at.is_none_or(|at| at == index).then(|| stages.clone())
     }
 }
 

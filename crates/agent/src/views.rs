@@ -196,7 +196,7 @@ fn add_block(
                 build: signature.build,
                 bug: hex::encode(signature.bug),
                 reporters: case.map(|case| case.reporters().collect()),
-                timeline: lock(&agent.timeline).of(signature),
+                timeline: lock(&agent.timeline).of(signature, index),
             }
         });
         entries.push(Entry {
@@ -255,9 +255,11 @@ pub(crate) fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
         logged.block.batch.hashed(logged.previous).find(|entry| entry.0 == index)?;
     let signature = entry.signature()?;
     let case = store.evidence(logged.height, signature);
+    let ready_at_us = agent.ready_at_us.load(SeqCst);
     let timeline = Timeline {
-        stages: lock(&agent.timeline).of(signature).unwrap_or_default(),
-        enforced_at_us: logged.enforced_at_us(index),
+        stages: lock(&agent.timeline).of(signature, index).unwrap_or_default(),
+        enforced_at_us: Some(logged.enforced_at_us(index))
+            .filter(|at| (1..*at).contains(&ready_at_us)),
         reporters: case.iter().flat_map(|case| case.reporters()).collect(),
     };
     Some(Message::Timeline(index, timeline))

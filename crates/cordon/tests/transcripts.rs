@@ -102,6 +102,11 @@ fn prometheus_events_and_a_webhook_see_an_outbreak() {
 }
 
 #[test]
+fn the_dashboard_answers_an_operators_questions() {
+    run("crates/cordon/tests/transcripts/dashboard.md");
+}
+
+#[test]
 fn the_package_installs_runs_and_is_removed() {
     run("crates/cordon/tests/transcripts/package.md");
 }

@@ -59,7 +59,8 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline {
     pub stages: BTreeMap<Stage, u64>,
-    pub enforced_at_us: u64,
+    /// Absent unless the sender had caught up by then, in this run.
+    pub enforced_at_us: Option<u64>,
     /// Empty unless the sender holds the evidence.
     pub reporters: Vec<HostId>,
 }

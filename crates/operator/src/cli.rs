@@ -80,11 +80,14 @@ pub enum Roster {
 
 #[derive(clap::Subcommand)]
 pub enum See {
-    /// Show who is current, who lags, and whether the committee can confirm
+    /// Say whether the fleet is healthy, and which hosts are not protected. Exits with 1 if it is not, unless with --json
     Status {
         /// First wait, for up to a minute, until every host is current, with this many entries
         #[arg(long, value_name = "ENTRIES", num_args = 0..=1, default_missing_value = "0")]
         wait: Option<u64>,
+        /// Call the fleet healthy with up to this many hosts unprotected
+        #[arg(long, value_name = "HOSTS", default_value_t = 0, conflicts_with = "wait")]
+        tolerate: usize,
         #[command(flatten)]
         fleet: FleetOptions,
     },

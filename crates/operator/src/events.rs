@@ -57,6 +57,8 @@ pub(crate) struct Follower {
     faults: Faults,
     /// The last entry that has been reported.
     read_to: LogIndex,
+    /// Confirmations that were reported before the log had them.
+    unordered: BTreeSet<Signature>,
     /// Who detected each signature whose confirmation has yet to be reported.
     detectors: BTreeMap<Signature, Vec<HostId>>,
 }
@@ -69,8 +71,8 @@ impl Follower {
         tallies.poll(&mut session, &hosts);
         let read_to =
             from.map_or(session.chain().last().0, |from| LogIndex(from.0.saturating_sub(1)));
-        let (faults, detectors) = Default::default();
-        Self { session, tallies, faults, read_to, detectors }
+        let (faults, unordered, detectors) = Default::default();
+        Self { session, tallies, faults, read_to, unordered, detectors }
     }
 
     pub fn poll(&mut self) -> Vec<Event> {
@@ -93,7 +95,7 @@ impl Follower {
         }
         self.session.catch_up();
         let confirmed: BTreeSet<_> =
-            happened.keys().map(|key| key.1).filter(|&it| self.is_confirmed(it)).collect();
+            happened.keys().map(|key| key.1).filter(|&it| self.session.is_confirmed(it)).collect();
         self.faults.find(&mut self.session, confirmed.iter().copied());
 
         // Anyone can invent a signature, so those that are unconfirmed get few lines.
@@ -121,17 +123,12 @@ impl Follower {
         events
     }
 
-    fn is_confirmed(&self, signature: Signature) -> bool {
-        let chain = self.session.chain();
-        chain.services().certified_at(signature).is_some()
-    }
-
     fn read_log(&mut self) -> Vec<(Kind, Signature)> {
         let (history, last) = (&self.session.history, self.session.chain().last().0);
         let mut events = Vec::new();
         for index in (self.read_to.0 + 1..=last.0).map(LogIndex) {
             match history.entry(index).map(|(_, entry)| entry) {
-                Some(&Entry::Signature(signature)) => {
+                Some(&Entry::Signature(signature)) if !self.unordered.remove(&signature) => {
                     events.push((Kind::Confirmation, signature));
                 }
                 Some(Entry::Order(signed))
@@ -146,6 +143,9 @@ impl Follower {
             }
         }
         self.read_to = self.read_to.max(last);
+        let unordered = BTreeSet::from_iter(self.session.unordered().iter().map(|it| it.signature));
+        events.extend(unordered.difference(&self.unordered).map(|&it| (Kind::Confirmation, it)));
+        self.unordered = unordered;
         events
     }
 
@@ -167,7 +167,7 @@ impl Follower {
             fault: fault.map(|fault| fault.kind),
             function: fault.map(|fault| fault.function.clone()),
             source: fault.map(Fault::source),
-            hosts: hosts.iter().map(|&host| host.to_string()).collect(),
+            hosts: hosts.iter().map(|&host| self.session.host_name(host)).collect(),
             count,
         })
     }

@@ -9,7 +9,7 @@
 //! | `init`, `founding` | founding a fleet: from hosts that join, or from an inventory |
 //! | `token`, `join`, `hosts`, `operators` | who belongs to it |
 //! | `peer`, `session`, `history`, `evidence` | talking to hosts, and checking what they send |
-//! | `status`, `log`, `explain`, `audit`, `dashboard` | seeing the fleet |
+//! | `status`, `health`, `log`, `explain`, `audit`, `dashboard` | seeing the fleet |
 //! | `events`, `webhook`, `activity`, `times` | following what happens in it |
 //! | `orders`, `services`, `exploits`, `drill` | changing it |
 
@@ -25,6 +25,7 @@ mod explain;
 mod exploits;
 mod file;
 mod founding;
+mod health;
 mod history;
 mod hosts;
 mod init;

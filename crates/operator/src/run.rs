@@ -34,12 +34,16 @@ pub fn run(command: Command) -> Result<()> {
 
 fn see(command: See) -> Result<()> {
     match command {
-        See::Status { wait: None, fleet } => {
+        See::Status { wait: None, tolerate, fleet } => {
             let mut session = Session::open(&fleet.config)?;
-            let status = session.status();
-            session.check_key().and_then(|()| fleet.print(&status))
+            let status = session.status().judge(tolerate);
+            session.check_key()?;
+            fleet.print(&status)?;
+            // A script that reads the JSON has `healthy`, and an error then means that there is none.
+            ensure!(status.healthy || fleet.json, "the fleet is not healthy");
+            Ok(())
         }
-        See::Status { wait: Some(entries), fleet } => {
+        See::Status { wait: Some(entries), fleet, .. } => {
             let (status, settled) = Session::open(&fleet.config)?.await_settled(LogIndex(entries));
             fleet.print(&status)?;
             ensure!(settled, "the fleet has not got there; the status above says what it lacks");

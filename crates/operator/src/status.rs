@@ -9,6 +9,7 @@ use cordon_ledger::{Epoch, HostId, LogIndex};
 use serde::Serialize;
 
 use crate::Session;
+use crate::health::{LAGGING, OVERRIDDEN, Unprotected, why_behind};
 use crate::hosts::{LISTED_MAX, Names};
 use crate::unordered::Unordered;
 
@@ -26,6 +27,11 @@ pub struct Status {
     pub unreachable: Vec<HostId>,
     /// Hosts on which a local override allows what the log blocks.
     pub overridden: Vec<HostId>,
+    /// Those that are behind or overridden.
+    pub unprotected: Vec<Unprotected>,
+    pub healthy: bool,
+    /// Why it is not healthy.
+    pub problems: Vec<String>,
     /// Fewer than 2f+1 members are able to vote.
     pub paused: bool,
     /// Members have had work for the log for some seconds, and it has not moved.
@@ -50,6 +56,7 @@ pub struct Status {
 #[derive(Debug, Serialize)]
 pub struct Member {
     pub host: HostId,
+    pub name: String,
     pub datacenter: String,
     pub state: &'static str,
 }
@@ -76,17 +83,24 @@ impl Session {
     pub fn status(&mut self) -> Status {
         self.catch_up();
         let hosts: Vec<HostId> = self.chain().fleet().hosts().collect();
-        let answers = self.roll(&hosts, PASSES);
+        let (height, unordered) = (self.chain().height(), self.unordered());
+        let certificate = (!unordered.is_empty()).then(|| self.sequence());
+        let mut answers = self.roll(&hosts, PASSES);
+        // A host that was asked while a block was still on its way to it is not lagging.
+        let lags =
+            |host: &HostId| why_behind(answers.get(host), height, certificate) == Some(LAGGING);
+        let lagging: Vec<HostId> = hosts.iter().copied().filter(lags).collect();
+        if !lagging.is_empty() {
+            std::thread::sleep(2 * self.patience());
+            answers.extend(self.roll(&lagging, 1));
+        }
         let (chain, fleet) = (self.chain(), self.chain().fleet());
-        let unordered = self.unordered();
-        let is_current = |host| {
-            answers.get(&host).is_some_and(|answer| {
-                answer.ready
-                    && !answer.fetching
-                    && !answer.isolated
-                    && answer.height >= chain.height()
-                    && (unordered.is_empty() || answer.sequence() >= self.sequence())
-            })
+        let is_current = |host| why_behind(answers.get(&host), height, certificate).is_none();
+        let unprotected = |&host: &HostId| {
+            let answer = answers.get(&host);
+            let why = why_behind(answer, height, certificate)
+                .or_else(|| answer?.overridden.then_some(OVERRIDDEN))?;
+            Some(Unprotected { host, name: self.host_name(host), why })
         };
         let those = |test: &dyn Fn(HostId) -> bool| {
             hosts.iter().copied().filter(|&host| test(host)).collect::<Vec<_>>()
@@ -120,11 +134,18 @@ impl Session {
             datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
             services: self.services(),
             unordered,
+            unprotected: hosts.iter().filter_map(unprotected).collect(),
+            healthy: false,
+            problems: Vec::new(),
             names: Names::default(),
         };
         let Status { behind, overridden, committee, awaited, .. } = &status;
         status.names = self.names([behind, overridden, committee, awaited].into_iter().flatten());
-        status
+        status.judge(0)
+    }
+
+    pub(crate) fn host_name(&self, host: HostId) -> String {
+        self.chain().fleet().name(host).unwrap_or_else(|| host.default_name().into()).into()
     }
 
     /// The last status, and whether all is well in it and the log has this many entries.
@@ -152,6 +173,7 @@ impl Session {
             };
             Member {
                 host,
+                name: self.host_name(host),
                 datacenter: fleet.datacenter_name_of(host).unwrap_or_default().to_owned(),
                 state,
             }
@@ -178,6 +200,7 @@ impl Session {
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}", self.summary())?;
         writeln!(f, "log          {} entries, head {}", self.height, &self.head[..16])?;
         if self.stalled {
             writeln!(f, "             STALLED: work is pending, and the log is not moving")?;
@@ -189,16 +212,15 @@ impl fmt::Display for Status {
             writeln!(f, "confirmed    and {more} more")?;
         }
         writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
-        let answers = |host: &HostId| self.unreachable.binary_search(host).is_err();
-        for (label, hosts) in [
-            ("lagging", &self.behind.iter().copied().filter(answers).collect()),
-            ("unreachable", &self.unreachable),
-            ("overridden", &self.overridden),
-            ("to be seated", &self.awaited),
-        ] {
-            if !hosts.is_empty() {
-                writeln!(f, "{label:12} {}", self.names.some(hosts))?;
-            }
+        let mut by_reason = BTreeMap::<_, Vec<_>>::new();
+        self.unprotected
+            .iter()
+            .for_each(|host| by_reason.entry(host.why).or_default().push(host.host));
+        for (why, hosts) in by_reason {
+            writeln!(f, "{why:12} {}", self.names.some(&hosts))?;
+        }
+        if !self.awaited.is_empty() {
+            writeln!(f, "to be seated {}", self.names.some(&self.awaited))?;
         }
         let state = if self.paused { "PAUSED: too few members can vote" } else { "confirming" };
         writeln!(f, "committee    epoch {}, {state}", self.epoch)?;

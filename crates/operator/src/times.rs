@@ -10,12 +10,17 @@ use rand::seq::IteratorRandom;
 use crate::Session;
 
 const HOSTS_SAMPLED: usize = 12;
+/// In case most of the fleet is down.
+const MEMBERS_SAMPLED: usize = 4;
 
 impl Session {
     /// In microseconds since 1970, for the blocks from `first` on that any host gives a time for.
     pub(crate) fn block_times(&mut self, mut first: Height) -> BTreeMap<Height, u64> {
         let mut hosts: Vec<HostId> =
             self.chain().fleet().hosts().sample(&mut rand::rng(), HOSTS_SAMPLED);
+        hosts.extend(self.members().into_iter().sample(&mut rand::rng(), MEMBERS_SAMPLED));
+        // Other hosts prune old blocks.
+        hosts.extend(self.chain().archivists().iter().sample(&mut rand::rng(), HOSTS_SAMPLED));
         let mut times = BTreeMap::new();
         while first <= self.chain().height() && !hosts.is_empty() {
             let answers =

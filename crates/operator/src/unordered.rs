@@ -41,6 +41,12 @@ impl Session {
         }
     }
 
+    /// Whether the committee has ever confirmed it, whatever has become of it since.
+    pub(crate) fn is_confirmed(&self, signature: Signature) -> bool {
+        let chain = self.chain();
+        chain.services().certified_at(signature).is_some() || self.confirmed.has(chain, signature)
+    }
+
     pub(crate) fn sequence(&self) -> Sequence {
         self.confirmed.sequence(self.chain())
     }
