@@ -107,6 +107,6 @@ fn the_dashboard_answers_an_operators_questions() {
 }
 
 #[test]
-fn the_package_installs_runs_and_is_removed() {
+fn the_package_installs_by_hand_by_ansible_and_by_cloud_init() {
     run("crates/cordon/tests/transcripts/package.md");
 }

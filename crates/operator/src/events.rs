@@ -167,7 +167,7 @@ impl Follower {
             fault: fault.map(|fault| fault.kind),
             function: fault.map(|fault| fault.function.clone()),
             source: fault.map(Fault::source),
-            hosts: hosts.iter().map(|&host| self.session.host_name(host)).collect(),
+            hosts: hosts.iter().map(|&host| self.session.history.name(host)).collect(),
             count,
         })
     }

@@ -100,7 +100,7 @@ impl Session {
             let answer = answers.get(&host);
             let why = why_behind(answer, height, certificate)
                 .or_else(|| answer?.overridden.then_some(OVERRIDDEN))?;
-            Some(Unprotected { host, name: self.host_name(host), why })
+            Some(Unprotected { host, name: self.history.name(host), why })
         };
         let those = |test: &dyn Fn(HostId) -> bool| {
             hosts.iter().copied().filter(|&host| test(host)).collect::<Vec<_>>()
@@ -144,10 +144,6 @@ impl Session {
         status.judge(0)
     }
 
-    pub(crate) fn host_name(&self, host: HostId) -> String {
-        self.chain().fleet().name(host).unwrap_or_else(|| host.default_name().into()).into()
-    }
-
     /// The last status, and whether all is well in it and the log has this many entries.
     pub(crate) fn await_settled(&mut self, entries: LogIndex) -> (Status, bool) {
         let deadline = Instant::now() + SETTLE_PATIENCE;
@@ -173,7 +169,7 @@ impl Session {
             };
             Member {
                 host,
-                name: self.host_name(host),
+                name: self.history.name(host),
                 datacenter: fleet.datacenter_name_of(host).unwrap_or_default().to_owned(),
                 state,
             }

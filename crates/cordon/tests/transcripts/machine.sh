@@ -4,6 +4,12 @@
 
 # new_machine: after this, `inside COMMAND...` runs a command in it, as root.
 new_machine() {
+    # Closing its input ends the last one.
+    if [ -n "${holder_PID:-}" ]; then
+        local last=$holder_PID
+        exec {holder[1]}>&-
+        wait "$last" || true
+    fi
     coproc holder {
         "${as_root[@]}" unshare --mount --pid --fork --kill-child sh -ec '
             mount -t tmpfs tmpfs "$0"
@@ -29,5 +35,6 @@ run_unit() {
     local unit=/lib/systemd/system/cordon.service user
     user=$(inside sed -n 's/^User=//p' $unit)
     inside install -d -o "$user" -m 750 /run/cordon
-    inside setpriv --reuid "$user" --regid "$user" --init-groups $(inside sed -n 's/^ExecStart=//p' $unit) 2>>unit.log &
+    inside setpriv --reuid "$user" --regid "$user" --init-groups --{inh,ambient}-caps=+net_bind_service \
+        $(inside sed -n 's/^ExecStart=//p' $unit) 2>>unit.log &
 }

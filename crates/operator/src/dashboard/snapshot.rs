@@ -175,7 +175,7 @@ impl Collector {
             status.unprotected.iter().map(|it| (it.host, it.why)).collect();
         let row = |host| {
             Some(HostRow {
-                name: self.session.host_name(host),
+                name: self.session.history.name(host),
                 address: fleet.get(host)?.address(),
                 datacenter: fleet.datacenter_name_of(host)?.to_owned(),
                 problem: problems.get(&host).copied(),

@@ -1,0 +1,11 @@
+# An Ansible role that installs Cordon and has each host join a fleet. Set these two:
+#
+#   cordon_package: the path of the .deb, on the machine that runs Ansible
+#   cordon_token:   from `cordon token create`. It names the datacenter. Keep it in a vault
+
+# The host's name in the fleet, and the UDP address at which other hosts reach it.
+cordon_name: "{{ inventory_hostname }}"
+cordon_address: "{{ ansible_facts.default_ipv4.address }}:7400"
+
+# Where to serve metrics for Prometheus, such as "0.0.0.0:9740". Nowhere, if empty.
+cordon_metrics: ""
