@@ -45,4 +45,4 @@ a run could not have broken. A small fleet gets 25 detectors, since the number i
 first detection depends on the detectors' share and not on the fleet's size.
 
 **Secrets.** The TOML library quotes the offending line, and a key file is one line. Errors now give a
-line number, and hide any word of 32 characters or more.
+line number, and hide any word of 32 characters or more. An argument that looks like a key, a token or a URL is hidden in any error too.

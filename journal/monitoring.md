@@ -23,7 +23,7 @@ liar could write into the operators' Slack. On a host, the description takes one
 second: 5,000 detectors must not replay twice while the outbreak is being confirmed. Only members and hosts that met the bug log its confirmation,
 since the others have no input to replay.
 
-**Times.** The log has no clock, and agreeing on one would add a way to stall it. So `cordon log` asks sixteen hosts when they installed each block, and
+**Times.** The log has no clock, and agreeing on one would add a way to stall it. So `cordon log` asks some hosts and the archivists when they installed each block, and
 shows the lower quartile: hosts that joined later are too late, and liars may be early. An entry older than most of the
 fleet therefore shows too late a time.
 

@@ -19,4 +19,5 @@ runcmd:
         --name "$(hostname)" --address "$address" </root/cordon-token
     rm /root/cordon-token
     ln -sf /var/lib/cordon/agent.toml /etc/cordon/agent.toml
-    systemctl enable --now cordon
+    systemctl enable cordon
+    systemctl start --no-block cordon

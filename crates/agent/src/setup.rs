@@ -27,6 +27,11 @@ impl Secret {
     }
 
     pub fn load(path: &Path) -> Result<Self> {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        ensure!(
+            !is_a_key(&name) || path.exists(),
+            "give the path of the key's file, and not the key"
+        );
         let text = std::fs::read_to_string(path).with_context(|| {
             format!("cannot read the key {}; make it with `cordon keygen`", path.display())
         })?;
@@ -148,15 +153,16 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, advice: &str) -> Result<T> {
 /// The error gives the position of a mistake and never quotes the line, because the user may have
 /// named a key file by mistake or pasted a secret into the wrong place.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
-    ensure!(
-        <[u8; 32] as hex::FromHex>::from_hex(text.trim()).is_err(),
-        "it holds a secret key, and a TOML file such as a card belongs here"
-    );
+    ensure!(!is_a_key(text), "it holds a secret key, and a TOML file such as a card belongs here");
     toml::from_str(text).map_err(|error| {
         let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
         let line = 1 + before.matches('\n').count();
         anyhow!("line {line}: {}", hide_long_words(error.message()))
     })
+}
+
+fn is_a_key(text: &str) -> bool {
+    <[u8; 32] as hex::FromHex>::from_hex(text.trim()).is_ok()
 }
 
 /// The parser's messages name unknown keys and values of the wrong type.

@@ -1,6 +1,7 @@
 //! The `cordon` command line. Each subcommand lives in the crate that does its work.
 
 mod local;
+mod secrets;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -64,13 +65,15 @@ impl Agent {
 
 fn main() -> ExitCode {
     // Advice for a person. An error that is returned from `main` would come with a backtrace.
-    run(Cli::parse().command).map_or_else(
-        |error| {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        },
-        |()| ExitCode::SUCCESS,
-    )
+    let (message, code) = match Cli::try_parse().map(|cli| run(cli.command)) {
+        Ok(Ok(())) => return ExitCode::SUCCESS,
+        Ok(Err(error)) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
+        Err(usage) if usage.use_stderr() => (usage.to_string(), ExitCode::from(2)),
+        Err(help) => help.exit(),
+    };
+    let arguments = std::env::args_os().map(|argument| argument.to_string_lossy().into_owned());
+    eprint!("{}", secrets::hide(&message, arguments));
+    code
 }
 
 fn run(command: Command) -> Result<()> {

@@ -50,3 +50,4 @@ pub use config::Config;
 pub use run::run;
 pub use session::Session;
 pub use status::Status;
+pub use token::TOKEN_PREFIX;

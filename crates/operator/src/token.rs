@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Session;
 
-const PREFIX: &str = "cordon1.";
+pub const TOKEN_PREFIX: &str = "cordon1.";
 const CHECKSUM_BYTES: usize = 4;
 /// How many hosts' addresses a token holds.
 const ADDRESSES: usize = 12;
@@ -57,13 +57,13 @@ impl JoinToken {
     pub fn to_text(&self) -> String {
         let body = encode(self);
         let bytes = [&Digest::of_bytes(&body).0[..CHECKSUM_BYTES], &body].concat();
-        format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+        format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
 
     /// The error never quotes `text`.
     pub fn from_text(text: &str) -> Result<Self> {
         let token = || {
-            let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
+            let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
             let (checksum, body) = bytes.split_at_checked(CHECKSUM_BYTES)?;
             Digest::of_bytes(body).0.starts_with(checksum).then(|| decode(body))?
         };

@@ -19,6 +19,7 @@ new_machine() {
             mount --bind . "$0/root/mnt"
             mount -t proc proc "$0/root/proc"
             mount -t tmpfs tmpfs "$0/root/run"
+            rm -f "$0/root/var/lib/man-db/auto-update"
             read -r outside _ </proc/self/stat
             echo "$outside"
             exec chroot "$0/root" cat' "$(mktemp -d)"
@@ -27,7 +28,7 @@ new_machine() {
 }
 inside() {
     "${as_root[@]}" nsenter --target "$machine" --mount --pid --root --wdns=/mnt \
-        env -i PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 "$@"
+        env -i PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 SYSTEMD_OFFLINE=1 "$@"
 }
 
 # run_unit: starts the agent as its installed unit says, since the copy runs no systemd.
