@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cordon_host::{Catch, Input, Protocol, Reply};
 use cordon_sandbox::Program;
@@ -30,7 +30,8 @@ const DETECTION_PATIENCE: Duration = Duration::from_secs(5);
 /// that are open, since each posts one event and then waits or ends.
 pub(crate) enum Event {
     Input(Input),
-    Caught(Catch, oneshot::Sender<Reply>),
+    /// With how long its replay took.
+    Caught(Catch, Duration, oneshot::Sender<Reply>),
     Flushed(io::Result<Box<Flushed<FileDisk>>>),
     Stop,
 }
@@ -157,10 +158,15 @@ impl Agent {
 
     /// Replays a captured input, and reports each bug in it that the log does not have.
     pub async fn detect(&self, service: &str, input: &Body) -> Detection {
-        let detection = match self.detections.in_turn(|| self.replay(service, input)).await {
+        let mut took = Duration::ZERO;
+        let replay = || {
+            let began = Instant::now();
+            self.replay(service, input).inspect(|_| took = began.elapsed())
+        };
+        let detection = match self.detections.in_turn(replay).await {
             Ok(catch) => {
                 let (sender, reply) = oneshot::channel();
-                self.post(Event::Caught(catch, sender));
+                self.post(Event::Caught(catch, took, sender));
                 let reply = tokio::time::timeout(DETECTION_PATIENCE, reply).await;
                 Detection::Taken(reply.ok().and_then(Result::ok).unwrap_or(Reply::Busy))
             }

@@ -195,7 +195,7 @@ impl Engine {
     fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) {
         match event {
             Event::Input(input) => self.step(protocol, input),
-            Event::Caught(catch, reply) => {
+            Event::Caught(catch, took, reply) => {
                 for new in catch.signatures().filter(|&it| protocol.host().chain().is_open(it)) {
                     let sample = Sample::Input(catch.input.clone());
                     self.agent.event_log.record(Kind::Detection, new, sample);
@@ -203,7 +203,7 @@ impl Engine {
                 self.state.last_ticket += 1;
                 let ticket = Ticket(self.state.last_ticket);
                 self.state.tickets.insert(ticket, reply);
-                self.step(protocol, Input::Caught { ticket, catch });
+                self.step(protocol, Input::Caught { ticket, catch, took });
             }
             Event::Flushed(outcome) => {
                 for _ in 0..self.on_flushed(outcome) {

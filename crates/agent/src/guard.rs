@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_ledger::{BugId, BuildId, Context, Digest, Installed, LogIndex, Signature, Standing};
@@ -61,6 +62,7 @@ pub(crate) struct Target {
 pub(crate) struct Replay {
     pub build: BuildId,
     pub request: Bytes,
+    pub took: Duration,
     program: Arc<Program>,
     outcome: Outcome,
 }
@@ -208,6 +210,7 @@ impl Guard {
             return Err(Verdict::Allow);
         }
         let program = programs.get(target.module).ok_or(Verdict::CatchingUp)?;
+        let began = Instant::now();
         let (request, outcome) = run(&program).map_err(|why| match why {
             NotRun::TooLarge if self.observes(service, target) => Verdict::Allow,
             NotRun::TooLarge => Verdict::Unchecked { block: program.blocks_unchecked() },
@@ -217,12 +220,12 @@ impl Guard {
                 Verdict::CatchingUp
             }
         })?;
-        Ok(Replay { build: target.build, request, program, outcome })
+        Ok(Replay { build: target.build, request, took: began.elapsed(), program, outcome })
     }
 
     /// The verdict by the signatures that this host has now.
     pub fn judge(&self, service: &str, replay: &Replay) -> Verdict {
-        let Replay { build, request, program, outcome } = replay;
+        let Replay { build, request, program, outcome, .. } = replay;
         let Some(target) = self.target(service) else { return Verdict::UnknownService };
         let observes = self.observes(service, target);
         let overrides = self.overrides.read().expect("a panic aborts");

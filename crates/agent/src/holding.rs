@@ -37,7 +37,7 @@ impl Holding {
         if !bugs.is_empty() {
             // The host's reply does not matter: if it is busy, another host may report the bug.
             let catch = Catch { build: replay.build, bugs, input: replay.request.clone() };
-            agent.post(Event::Caught(catch, oneshot::channel().0));
+            agent.post(Event::Caught(catch, replay.took, oneshot::channel().0));
         }
         let decided = async {
             while !agent.guard.uncertified(service, replay).is_empty() {

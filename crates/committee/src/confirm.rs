@@ -21,7 +21,7 @@ use cordon_ledger::{
 
 use crate::lists::Lists;
 use crate::pool::Pool;
-use crate::timing::{AMEND_AFTER, CERTIFICATE_GAP, CONFIRM_AFTER, repeat_after};
+use crate::timing::{AMEND_AFTER, CONFIRM_AFTER, Pacing, repeat_after};
 use crate::{Message, Output};
 
 pub(crate) struct Confirmer {
@@ -37,7 +37,7 @@ pub(crate) struct Confirmer {
     sequence: Sequence,
     /// From when it wants a certificate for its own sake.
     wanted_at: Option<Time>,
-    may_begin_at: Time,
+    pacing: Pacing,
     own: Option<Own>,
     /// What was in every list that it has sealed with this number, if there were any.
     in_all_sealed: Option<BTreeSet<Signature>>,
@@ -70,7 +70,7 @@ impl Confirmer {
             synced: Sequence::default(),
             sequence: cx.sequence().next(),
             wanted_at: None,
-            may_begin_at: cx.now,
+            pacing: Pacing::of_certificates(),
             own: None,
             in_all_sealed: restarted.then(BTreeSet::new),
             lists: Lists::default(),
@@ -201,7 +201,7 @@ impl Confirmer {
     }
 
     fn begin(&mut self, cx: Context) {
-        self.may_begin_at = cx.now + CERTIFICATE_GAP;
+        self.pacing.on_began(cx.now);
         let (required, list) = (self.held.iter().copied().collect(), self.held.clone());
         self.own = Some(Own { required, list, send_at: cx.now, sent: 0, sent_at: None });
     }
@@ -261,7 +261,7 @@ impl Confirmer {
         match &self.own {
             _ if self.synced < self.sequence => None,
             Some(own) => Some(own.send_at),
-            None => self.wanted_at.map(|at| at.max(self.may_begin_at)),
+            None => self.wanted_at.map(|at| at.max(self.pacing.allowed_from)),
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::agreement::Agreement;
 use crate::confirm::Confirmer;
 use crate::motions::{BEAT_EVERY, Motions, Peers};
 use crate::pool::{PROOFS_PER_ASK_MAX, Pool};
-use crate::timing::ORDER_AFTER;
+use crate::timing::Pacing;
 use crate::voice::BALLOT_VOTES_MAX;
 use crate::{Ballot, Equivocation, Intent, Limits, Message, Note, Output, Proof};
 
@@ -24,6 +24,7 @@ pub struct Member {
     key: SecretKey,
     confirmer: Confirmer,
     agreement: Agreement,
+    pacing: Pacing,
     pool: Pool,
     peers: Peers,
     motions: Motions,
@@ -63,6 +64,7 @@ impl Member {
             key,
             confirmer: Confirmer::new(cx, seat, forgetful_through > Height(0)),
             agreement: Agreement::new(cx, seat),
+            pacing: Pacing::of_blocks(),
             pool: Pool::new(limits),
             peers: Peers::new(seats, cx.now),
             motions: Motions::new(cx.now),
@@ -374,10 +376,10 @@ impl Member {
         self.confirmer.on_installed(cx, &mut self.pool, out);
         let last = std::mem::replace(&mut self.agreement, Agreement::new(cx, self.seat));
         // Counted from when the height began, so that a slow height uses the wait up.
-        self.agreement.begins = match batch.signatures().next() {
-            Some(_) => last.began.unwrap_or(cx.now) + ORDER_AFTER,
-            None => last.begins,
-        };
+        if (1..Batch::ENTRIES_MAX).contains(&batch.signatures().count()) {
+            self.pacing.on_began(last.began.unwrap_or(cx.now));
+        }
+        self.agreement.begins = self.pacing.allowed_from;
         self.recall(cx, notes, out);
         if batch.entries().iter().any(nominates) {
             self.motions.on_nominated(cx.now);

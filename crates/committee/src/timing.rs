@@ -5,17 +5,45 @@
 
 use cordon_ledger::{Context, Time};
 
-/// A member begins work on a certificate no sooner than this after it began the last. Any two
-/// certificates in a row share a correct signer, so no three are made within this time: a host
-/// checks ten a second in a stream, and twenty at most. A signature after a quiet time does not wait.
-pub(crate) const CERTIFICATE_GAP: Time = Time::from_millis(100);
+/// Keeps events a short gap apart at first, and a longer one once they have become a stream.
+#[derive(Clone, Copy)]
+pub(crate) struct Pacing {
+    least: Time,
+    sustained: Time,
+    /// When the next may begin. The first after a quiet time does not wait.
+    pub allowed_from: Time,
+}
+
+impl Pacing {
+    /// Any two certificates in a row share a correct signer, who keeps to this. So a host checks
+    /// three or four a second in a stream, and seven if traitors arrange who signs. At ten a second,
+    /// hosts that share their cores fall ever further behind.
+    pub fn of_certificates() -> Self {
+        Self::new(Time::from_millis(100), Time::from_millis(300))
+    }
+
+    /// For blocks of signatures that are not full. A signature can wait this long, and still have
+    /// time for three rounds of agreement within a second.
+    pub fn of_blocks() -> Self {
+        Self::new(Time::from_millis(200), Time::from_millis(450))
+    }
+
+    fn new(least: Time, sustained: Time) -> Self {
+        Self { least, sustained, allowed_from: Time::ZERO }
+    }
+
+    /// A member that follows others who began sooner, or catches up, runs up no debt.
+    pub fn on_began(&mut self, at: Time) {
+        let in_stream = self.allowed_from + self.sustained;
+        self.allowed_from = in_stream.clamp(at + self.least, at + self.sustained);
+    }
+}
 
 /// How long a member leaves a new signature to agreement before it confirms it.
 pub(crate) const CONFIRM_AFTER: Time = Time::from_millis(0);
 
-/// A signature waits this long before it starts a block, and blocks of signatures begin at least
-/// this far apart unless they are full. The certificate then has the fleet's processors to itself,
-/// and signatures that arrive close together share a block.
+/// A signature waits this long before it starts a block. Its certificate then has the fleet's
+/// processors to itself, and signatures that arrive close together share a block.
 pub(crate) const ORDER_AFTER: Time = Time::from_millis(200);
 
 /// A member whose list has grown sends it again no sooner than this, so that several additions

@@ -125,7 +125,11 @@ impl Shell {
                 DETECTOR => {
                     let input = bytes.to_vec().into();
                     let catch = Catch { build: BuildId(0), bugs: bugs(bytes), input };
-                    self.step(Input::Caught { ticket: Ticket((*pause).into()), catch });
+                    self.step(Input::Caught {
+                        ticket: Ticket((*pause).into()),
+                        catch,
+                        took: Time::ZERO,
+                    });
                     continue;
                 }
                 OPERATOR => HostId::of_operator(0),

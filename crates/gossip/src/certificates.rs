@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cordon_ledger::{Context, HostId, Sequence, Time};
+use cordon_ledger::{Certificate, Context, HostId, Sequence, Time};
 
 use crate::{Message, Output, Overlay};
 
@@ -13,6 +13,9 @@ use crate::{Message, Output, Overlay};
 const CLAIMS_MAX: usize = 96;
 /// One peer is asked this seldom, however often it claims to have something newer.
 const ASK_AGAIN: Time = Time::from_millis(100);
+
+/// Certificates that wait until the host has read its socket. Past this, they are checked at once.
+const WAITING_MAX: usize = 8;
 
 /// A peer has said that it has this certificate. It may be lying.
 struct Claim {
@@ -25,9 +28,12 @@ struct Claim {
 pub(crate) struct Certificates {
     /// The newest that each neighbour has claimed or been sent.
     knows: BTreeMap<HostId, Sequence>,
-    /// When to flood. That is at once, but after the host has read all that is waiting.
-    due: Option<Time>,
+    /// The newest has yet to go to the near neighbours. Like a check, that is done at once, but
+    /// after the host has read all that is in its socket.
+    is_unsent: bool,
     claims: VecDeque<Claim>,
+    /// Unchecked, each with its sender.
+    waiting: Vec<(HostId, Certificate)>,
 }
 
 impl Certificates {
@@ -73,8 +79,34 @@ impl Certificates {
     }
 
     /// The host has taken a newer certificate.
-    pub fn on_taken(&mut self, now: Time) {
-        self.due = Some(now);
+    pub fn on_taken(&mut self, cx: Context, overlay: &Overlay) {
+        self.is_unsent = true;
+        let copies =
+            self.waiting.extract_if(.., |(_, waiting)| waiting.sequence() <= cx.sequence());
+        for (peer, copy) in copies.collect::<Vec<_>>() {
+            self.on_known(cx, overlay, peer, copy.sequence());
+        }
+    }
+
+    /// A host that has waited long for a core may find several in its socket, and needs only the last.
+    pub fn on_received(&mut self, from: HostId, certificate: Certificate, out: &mut Vec<Output>) {
+        self.waiting.push((from, certificate));
+        if self.waiting.len() > WAITING_MAX {
+            self.check_newest(|_| true, out);
+        }
+    }
+
+    /// Has the host check the newest that is waiting, if it `is_wanted` still.
+    pub fn check_newest(
+        &mut self,
+        is_wanted: impl Fn(&(HostId, Certificate)) -> bool,
+        out: &mut Vec<Output>,
+    ) {
+        self.waiting.retain(is_wanted);
+        let newest = (0..self.waiting.len()).max_by_key(|&at| self.waiting[at].1.sequence());
+        out.extend(
+            newest.map(|at| self.waiting.swap_remove(at)).map(|(from, it)| Output::Check(from, it)),
+        );
     }
 
     /// Those of `neighbours` to whom the newest is news. They are taken to be told of it.
@@ -89,7 +121,7 @@ impl Certificates {
     }
 
     pub fn flood(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
-        if self.due.take().is_some()
+        if std::mem::take(&mut self.is_unsent)
             && let Some(newest) = cx.confirmed.newest(cx.chain)
         {
             let to = self.tell(cx, overlay.near());
@@ -98,6 +130,6 @@ impl Certificates {
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        self.due
+        (self.is_unsent || !self.waiting.is_empty()).then_some(Time::ZERO)
     }
 }

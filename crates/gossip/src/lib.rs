@@ -155,7 +155,7 @@ impl Gossip {
             }
             Message::PullCertificate => out.push(Output::ServeCertificate(from)),
             Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
-                out.push(Output::Check(from, certificate))
+                self.certificates.on_received(from, certificate, out)
             }
             Message::Certificate(Certificate { confirmation, .. }) => {
                 // It is a copy, or else it has overtaken the handover to its committee.
@@ -204,9 +204,7 @@ impl Gossip {
     }
 
     fn will_check(&self, cx: Context, from: HostId, certificate: &Certificate) -> bool {
-        let (theirs, mine) = (certificate.sequence(), cx.sequence());
-        theirs > mine
-            && theirs.epoch == mine.epoch
+        is_next(cx, certificate)
             && (self.is_source(cx, from) || self.certificates.has_asked(from))
             && !self.puller.shuns(cx, from)
     }
@@ -329,7 +327,7 @@ impl Gossip {
         // The fleet is waiting for this, and members have most likely made their own.
         to.sort_by_key(|&peer| cx.chain.committee().has(peer));
         out.push(Output::Send(to, Message::Certificate(newest.clone())));
-        self.certificates.on_taken(cx.now);
+        self.certificates.on_taken(cx, &self.overlay);
         self.announcer.schedule(cx.now, &mut self.rng);
         // The certificate leaves out what the log had at its height.
         if let Some(from) = from.filter(|_| newest.confirmation.height > cx.chain.height()) {
@@ -358,6 +356,9 @@ impl Gossip {
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.certificates.flood(cx, &self.overlay, out);
+        let is_wanted =
+            |(from, it): &(HostId, Certificate)| is_next(cx, it) && !self.puller.shuns(cx, *from);
+        self.certificates.check_newest(is_wanted, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, out);
         }
@@ -379,4 +380,10 @@ impl Gossip {
         ];
         others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
     }
+}
+
+/// Whether it is by the sitting committee, and newer than any that the host has.
+fn is_next(cx: Context, certificate: &Certificate) -> bool {
+    let (theirs, mine) = (certificate.sequence(), cx.sequence());
+    theirs > mine && theirs.epoch == mine.epoch
 }

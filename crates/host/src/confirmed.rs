@@ -9,6 +9,10 @@ use crate::{Action, Record, Reply, Stage};
 impl Host {
     /// Gossip has let `certificate` through as newer than any that this host has.
     pub(crate) fn check_certificate(&mut self, from: HostId, certificate: Certificate) {
+        // A block in the same step may have handed over to another committee.
+        if certificate.sequence() <= cx!(self).sequence() {
+            return;
+        }
         self.certificates_checked += 1;
         match certificate.verify(&self.chain) {
             Ok(verified) => self.take_certificate(Some(from), verified),

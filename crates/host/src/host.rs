@@ -268,7 +268,7 @@ impl Host {
                 }
                 self.on_message(from, message);
             }
-            Input::Caught { ticket, catch } => self.on_caught(ticket, catch),
+            Input::Caught { ticket, catch, took } => self.on_caught(ticket, catch, took),
             Input::Replayed { job: Job::Intake(job), bugs } => {
                 self.intake.on_replayed(cx, job, bugs.as_deref(), &mut self.out.intake);
             }
@@ -309,7 +309,7 @@ impl Host {
         }
     }
 
-    fn on_caught(&mut self, ticket: Ticket, catch: Catch) {
+    fn on_caught(&mut self, ticket: Ticket, catch: Catch, took: Time) {
         let open = match Catches::needs(cx!(self), &catch) {
             Ok(open) => open,
             Err(reply) => return self.out.actions.push(Action::Reply(ticket, reply)),
@@ -331,7 +331,13 @@ impl Host {
         }
         for signature in new {
             self.out.actions.push(Action::Reached(signature, Stage::Caught));
-            self.intake.on_caught(cx!(self), signature, catch.input.clone(), &mut self.out.intake);
+            self.intake.on_caught(
+                cx!(self),
+                signature,
+                catch.input.clone(),
+                took,
+                &mut self.out.intake,
+            );
         }
     }
 

@@ -43,6 +43,8 @@ pub enum Input {
     Caught {
         ticket: Ticket,
         catch: Catch,
+        /// How long that replay took, which is the measure of how long others will need.
+        took: Time,
     },
     /// Answers [`Action::Replay`]. `None` if the sandbox could not be run.
     Replayed {

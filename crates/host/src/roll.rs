@@ -215,6 +215,7 @@ impl RollCall {
         if !self.is_open(cx) {
             self.answers.clear();
             self.asked.clear();
+            self.vouched.clear();
             // Out of its seat, it has no vote left to cast twice.
             self.lost = false;
             return;

@@ -32,8 +32,6 @@ impl Host {
                 while let Some((from, blocks)) = self.gossip.take_early(cx!(self)) {
                     self.extend(Some(from), &blocks);
                 }
-                // A certificate is checked before anything else can change what is newest.
-                self.route_gossip();
             }
             Message::Intake(message) => {
                 if operator && let intake::Message::Handoff { signature, .. } = message {

@@ -1,7 +1,7 @@
 //! What follows from the roll call and the log: whether a host is ready, and whether it sits.
 
 use cordon_committee::{Member, Term};
-use cordon_ledger::Height;
+use cordon_ledger::{Height, Time};
 
 use crate::host::{AfterSync, Host, cx};
 use crate::{Action, Catch, Record};
@@ -44,7 +44,13 @@ impl Host {
         for signature in catch.signatures() {
             if self.chain.is_open(signature) {
                 let input = catch.input.clone();
-                self.intake.on_caught(cx!(self), signature, input, &mut self.out.intake);
+                self.intake.on_caught(
+                    cx!(self),
+                    signature,
+                    input,
+                    Time::ZERO,
+                    &mut self.out.intake,
+                );
             } else {
                 self.carry_over(signature, catch.input.clone());
             }

@@ -192,16 +192,17 @@ impl Intake {
             && (held == 0 || held + signatures * input_bytes <= self.limits.pursuit_bytes)
     }
 
-    /// This host's own replay of `input` tripped `signature`. It is pursued until the log has it.
+    /// This host's own replay of `input` tripped `signature`, and `took` this long. It is pursued until the log has it.
     pub fn on_caught(
         &mut self,
         cx: Context,
         signature: Signature,
         input: Bytes,
+        took: Time,
         out: &mut Vec<Output>,
     ) {
         if !self.pursues(signature) {
-            let pursuit = Pursuit::caught(cx, signature, input, &self.identity, out);
+            let pursuit = Pursuit::caught(cx, signature, input, took, &self.identity, out);
             self.pursuits.insert(signature, pursuit);
         }
     }
@@ -380,7 +381,9 @@ impl Intake {
         bugs: Option<&[BugId]>,
         out: &mut Vec<Output>,
     ) {
-        let Some(Job { from, rank, task }) = self.queue.finish(cx.now, job, bugs) else { return };
+        let Some((Job { from, rank, task }, took)) = self.queue.finish(cx.now, job, bugs) else {
+            return;
+        };
         let Some(bugs) = bugs else { return };
         let signature = task.signature();
         match task {
@@ -408,10 +411,10 @@ impl Intake {
                 if cx.chain.is_open(signature) && self.has_room(1, input.len()) {
                     // An operator does not pursue what it hands over, so there is nobody to wait for.
                     if from.as_operator().is_some() {
-                        return self.on_caught(cx, signature, input, out);
+                        return self.on_caught(cx, signature, input, took, out);
                     }
                     let (identity, rng) = (&self.identity, &mut self.rng);
-                    let adopted = || Pursuit::adopted(cx, signature, input, identity, rng);
+                    let adopted = || Pursuit::adopted(cx, signature, input, took, identity, rng);
                     self.pursuits.entry(signature).or_insert_with(adopted);
                 }
             }

@@ -29,6 +29,12 @@ const ADOPTED_STANDBY_MS: Range<u64> = 150..250;
 const HELD_STANDBY_MS: Range<u64> = 300..500;
 /// Once the signature is confirmed, members carry it to the log, and others only check on them.
 const CONFIRMED_STANDBY_MS: Range<u64> = 3000..6000;
+/// Every wait for a peer that must replay the input is longer by this many of the host's own replays.
+/// That follows both what the input costs and how loaded the machines are. With fixed waits, a storm
+/// of costly inputs takes slow peers for dead ones, asks ever more of them, and feeds on itself.
+const REPLAYS_WAITED: u32 = 3;
+/// Silent marshals cost two such waits, which must leave room in the 1 s deadline.
+const PATIENCE_MAX: Time = Time::from_millis(250);
 const RETRY_MAX: Time = Time::from_millis(500);
 /// A wave of witnesses in this datacenter has this long, and longer for a large input.
 const WAVE: Time = Time::from_millis(15);
@@ -55,6 +61,8 @@ pub(crate) struct Pursuit {
     digest: Digest,
     stage: Stage,
     began: Time,
+    /// What it adds to each wait for a peer's replay.
+    patience: Time,
     due: Time,
     attempts: u32,
     /// How often it has come due.
@@ -69,7 +77,14 @@ pub(crate) struct Pursuit {
 }
 
 impl Pursuit {
-    fn new(cx: Context, signature: Signature, input: Bytes, identity: &SecretKey) -> Self {
+    /// `took` is how long this host's own replay of `input` took.
+    fn new(
+        cx: Context,
+        signature: Signature,
+        input: Bytes,
+        took: Time,
+        identity: &SecretKey,
+    ) -> Self {
         let digest = Digest::of_bytes(&input);
         Self {
             signature,
@@ -77,6 +92,7 @@ impl Pursuit {
             digest,
             stage: Stage::Standby,
             began: cx.now,
+            patience: took.saturating_mul(REPLAYS_WAITED).min(PATIENCE_MAX),
             due: cx.now,
             attempts: 0,
             tries: 0,
@@ -91,10 +107,11 @@ impl Pursuit {
         cx: Context,
         signature: Signature,
         input: Bytes,
+        took: Time,
         identity: &SecretKey,
         out: &mut Vec<Output>,
     ) -> Self {
-        let mut pursuit = Self::new(cx, signature, input, identity);
+        let mut pursuit = Self::new(cx, signature, input, took, identity);
         pursuit.ask_marshals(cx, 1, out);
         pursuit
     }
@@ -103,18 +120,25 @@ impl Pursuit {
         cx: Context,
         signature: Signature,
         input: Bytes,
+        took: Time,
         identity: &SecretKey,
         rng: &mut StdRng,
     ) -> Self {
-        let due = cx.now + Time::from_millis(rng.random_range(ADOPTED_STANDBY_MS));
-        Self { due, ..Self::new(cx, signature, input, identity) }
+        let mut pursuit = Self::new(cx, signature, input, took, identity);
+        pursuit.due += pursuit.standby(ADOPTED_STANDBY_MS, rng);
+        pursuit
     }
 
     pub fn inherited(cx: Context, case: Case, identity: &SecretKey, out: &mut Vec<Output>) -> Self {
-        let mut pursuit = Self::new(cx, case.signature, case.input, identity);
+        let mut pursuit = Self::new(cx, case.signature, case.input, Time::ZERO, identity);
         pursuit.reports.extend(case.reports.iter().map(|report| (report.host, report.seal)));
         pursuit.offer(cx, out);
         pursuit
+    }
+
+    /// Those who went ahead need a witness's replay and then a member's.
+    fn standby(&self, usual_ms: Range<u64>, rng: &mut StdRng) -> Time {
+        Time::from_millis(rng.random_range(usual_ms)) + 2 * self.patience
     }
 
     pub fn input(&self) -> &Bytes {
@@ -182,17 +206,26 @@ impl Pursuit {
                 let input = self.input.clone();
                 out.push(Output::Send(vec![from], Message::Handoff { signature, input }));
             }
-            Message::Held(_) if matches!(self.stage, Stage::Marshals { .. }) && is_marshal() => {
+            Message::Held(_) if self.heeds_marshals() && is_marshal() => {
                 self.holding.insert(from);
                 if self.holding.len() == MARSHALS_NEEDED {
                     out.push(Output::Marshalled { signature, hold: true });
                     // From the catch, or liars could add a hold to the end of a wait.
-                    let until = self.began + Time::from_millis(rng.random_range(HELD_STANDBY_MS));
+                    let until = self.began + self.standby(HELD_STANDBY_MS, rng);
                     self.stand_by(cx, until.saturating_sub(cx.now));
                 }
             }
             // A busy peer is asked again at the next attempt, like a silent one.
             _ => {}
+        }
+    }
+
+    /// A detector that went ahead only because its marshals were slow still stands down for them.
+    fn heeds_marshals(&self) -> bool {
+        match self.stage {
+            Stage::Marshals { .. } => true,
+            Stage::Witnesses { .. } => self.attempts == 0 && self.wanting.is_empty(),
+            _ => false,
         }
     }
 
@@ -280,7 +313,8 @@ impl Pursuit {
         }
         to.retain(|marshal| !self.wanting.contains(marshal) && !self.holding.contains(marshal));
         out.push(Output::Send(to, Message::Offer(self.signature)));
-        (self.stage, self.due) = (Stage::Marshals { windows }, cx.now + marshal::WINDOW);
+        (self.stage, self.due) =
+            (Stage::Marshals { windows }, cx.now + marshal::WINDOW + self.patience);
     }
 
     fn go_ahead(&mut self, cx: Context, out: &mut Vec<Output>) {
@@ -304,7 +338,8 @@ impl Pursuit {
             witnesses(cx.chain, cx.me).take(WITNESSES_MAX).skip(asked).take(wave).collect();
         let fleet = cx.chain.fleet();
         let far = to.iter().any(|&host| fleet.datacenter_of(host) != fleet.datacenter_of(cx.me));
-        let mut wait = WAVE + Time::from_millis((self.input.len() / WAVE_BYTES_PER_MS) as u64);
+        let mut wait =
+            WAVE + self.patience + Time::from_millis((self.input.len() / WAVE_BYTES_PER_MS) as u64);
         // Each wave waits longer: if witnesses are slow because they are loaded, more will not help.
         wait *= 1 + (asked / wave) as u32;
         if far {
@@ -337,7 +372,7 @@ impl Pursuit {
         self.wanting.clear();
         self.holding.clear();
         self.attempts += 1;
-        let wait = cx.chain.fleet().charter().round_trip * 3 / 2 + 2 * WAVE;
+        let wait = cx.chain.fleet().charter().round_trip * 3 / 2 + 2 * WAVE + self.patience;
         (self.stage, self.due) = (Stage::Members, cx.now + wait);
         out.push(Output::Send(cx.chain.committee().hosts().collect(), message));
     }

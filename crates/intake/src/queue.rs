@@ -167,12 +167,13 @@ impl Queue {
         JobId(self.numbered)
     }
 
-    pub fn finish(&mut self, now: Time, id: JobId, bugs: Option<&[BugId]>) -> Option<Job> {
+    /// Returns the job, and how long its replay took.
+    pub fn finish(&mut self, now: Time, id: JobId, bugs: Option<&[BugId]>) -> Option<(Job, Time)> {
         let (started, job) = self.running.remove(&id)?;
         if !bugs.is_some_and(|bugs| bugs.contains(&job.task.signature().bug)) {
             self.rest_until = now + ((now - started) * REST_FACTOR).clamp(REST_MIN, REST_MAX);
         }
-        Some(job)
+        Some((job, now - started))
     }
 
     pub fn on_forged(&mut self, now: Time) {

@@ -158,12 +158,13 @@ impl Confirmed {
 
     /// Whether the guard is to block `signature` although the log does not have it.
     pub fn has(&self, chain: &Chain, signature: Signature) -> bool {
-        self.unordered.contains_key(&signature) && chain.is_open(signature)
+        let grounds = self.unordered.get(&signature).filter(|_| chain.is_open(signature));
+        grounds.is_some_and(|grounds| !is_settled(chain, signature, grounds.height))
     }
 
     /// All for which [`Confirmed::has`] is true, each with the members who sealed its certificate.
     pub fn iter(&self, chain: &Chain) -> impl Iterator<Item = (Signature, &[HostId])> {
-        let open = self.unordered.iter().filter(|(signature, _)| chain.is_open(**signature));
+        let open = self.unordered.iter().filter(|(signature, _)| self.has(chain, **signature));
         open.map(|(&signature, grounds)| (signature, &*grounds.signers))
     }
 

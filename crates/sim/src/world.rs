@@ -444,7 +444,11 @@ impl World {
             let input = sandbox::input(bug, self.dice.random());
             let catch = Catch { build, bugs: sandbox::replay(&input), input };
             let ticket = Ticket(u64::from(self.queue.serial) << 32 | u64::from(bug));
-            self.post(self.home(host), Time::ZERO, Input::Caught { ticket, catch });
+            self.post(
+                self.home(host),
+                Time::ZERO,
+                Input::Caught { ticket, catch, took: Time::ZERO },
+            );
         }
     }
 }

@@ -17,7 +17,7 @@ fn a_report_counts_again_once_its_witness_has_left_its_seat() {
     let (mut host, input) = (start(genesis(), me, Epoch(0)), vec![0; 8]);
     let catch =
         Catch { build: BuildId(0), bugs: vec![signature(1).bug], input: input.clone().into() };
-    step(&mut host, Time::ZERO, Input::Caught { ticket: Ticket(1), catch });
+    step(&mut host, Time::ZERO, Input::Caught { ticket: Ticket(1), catch, took: Time::ZERO });
     // Nobody answers, so it asks every ordinary host in turn.
     let now = Time::from_millis(200);
     (1..=200).for_each(|ms| drop(step(&mut host, Time::from_millis(ms), Input::Tick)));

@@ -43,7 +43,8 @@ fn a_removed_host_says_so_and_takes_no_detection() {
     obey(&mut host, now, Order::Leave(ordinary::<1>()[0]));
     assert_eq!(host.not_ready(), Some(NotReady::Removed));
     let catch = Catch { build: BuildId(0), bugs: vec![[1; 16]], input: vec![1].into() };
-    let actions = step(&mut host, now, Input::Caught { ticket: Ticket(1), catch });
+    let actions =
+        step(&mut host, now, Input::Caught { ticket: Ticket(1), catch, took: Time::ZERO });
     assert!(actions.iter().any(|action| matches!(action, Action::Reply(_, Reply::Busy))));
 }
 

@@ -143,6 +143,7 @@ fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
     let (digest, mut host) =
         (Digest::of_bytes(&input), start(genesis(), ordinary::<1>()[0], Epoch(0)));
     let caught = |bug| Input::Caught {
+        took: Time::ZERO,
         ticket: Ticket(u64::from(bug)),
         catch: Catch { build: BuildId(0), bugs: vec![signature(bug).bug], input: input.clone() },
     };

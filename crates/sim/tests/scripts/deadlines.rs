@@ -5,11 +5,11 @@ use rayon::prelude::*;
 
 use super::*;
 
-/// Blocks begin 200 ms apart, and a host checks ten certificates a second.
+/// In a stream, blocks begin 450 ms apart, and certificates 300.
 fn is_paced(run: &Run) {
     let lasted_ms = run.lasted.as_millis() as u64;
-    assert!(run.blocks as u64 <= 1 + lasted_ms / 200, "{} blocks in {lasted_ms} ms", run.blocks);
-    assert!(run.certificates <= 2 + lasted_ms / 100, "{} certificates", run.certificates);
+    assert!(run.blocks as u64 <= 2 + lasted_ms / 450, "{} blocks in {lasted_ms} ms", run.blocks);
+    assert!(run.certificates <= 3 + lasted_ms / 300, "{} certificates", run.certificates);
 }
 
 #[test]
