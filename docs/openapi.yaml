@@ -33,9 +33,9 @@ paths:
                 required: [verdict]
                 properties:
                   verdict: { enum: [allow, block] }
-                  entry: { type: integer, description: The signature that blocks it }
+                  entry: { type: integer, description: "The signature that blocks it. Absent while that is confirmed and not yet in the log" }
                   would_block:
-                    type: integer
+                    oneOf: [{ type: integer }, { const: confirmed }]
                     description: The signature that would, but for observe-only mode or an override
                   unchecked:
                     type: boolean
@@ -81,7 +81,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [status, entry]
+                required: [status]
                 properties: { status: { const: covered }, entry: { type: integer } }
         "202":
           description: It is kept, and pursued until the log has it. Do not send it again
@@ -124,6 +124,30 @@ paths:
                   error: { type: string }
         "500": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }
+  /v1/confirmed:
+    get:
+      operationId: confirmed
+      summary: The signatures that this host enforces and that are not in its log yet
+      responses:
+        "200":
+          description: Usually none
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [signatures]
+                properties:
+                  signatures:
+                    type: array
+                    items:
+                      type: object
+                      required: [service, build, bug, signers]
+                      properties:
+                        service: { type: string }
+                        build: { type: integer }
+                        bug: { type: string }
+                        signers: { $ref: "#/components/schemas/Hosts" }
+                        enforced_at_us: { type: [integer, "null"] }
   /v1/status:
     get:
       operationId: status
@@ -185,7 +209,7 @@ components:
         entries: { type: array, items: { type: integer } }
     Entry:
       type: object
-      required: [index, hash, kind, signers, certificate, epoch, round, enforced_at_us]
+      required: [index, hash, kind, signers, certificate, epoch, round, enforced_at_us, logged_at_us]
       properties:
         index: { type: integer, minimum: 1 }
         hash: { type: string, description: Commits to the whole log up to here }
@@ -197,13 +221,15 @@ components:
         epoch: { type: integer }
         round: { type: integer }
         enforced_at_us: { type: integer, description: "Since 1970, by this host's clock" }
+        logged_at_us: { type: integer, description: A signature is usually enforced before it is logged }
         service: { type: string }
+        build: { type: integer }
         bug: { type: string }
         reporters: { $ref: "#/components/schemas/Hosts", description: Given by hosts that hold the evidence }
         timeline:
           type: object
           description: When a recent signature passed each stage on this host
-          propertyNames: { enum: [caught, witnessed, admitted, prevoted, precommitted, certified] }
+          propertyNames: { enum: [caught, witnessed, admitted, confirmed, prevoted, precommitted, certified] }
           additionalProperties: { type: integer }
     Status:
       type: object
@@ -218,7 +244,9 @@ components:
         ready_at_us: { type: integer, description: When it caught up after its start }
         height: { type: integer, description: Entries in the log }
         head: { type: string }
-        certificates: { type: integer }
+        certificates: { type: integer, description: Blocks in the log }
+        unordered: { type: integer, description: Signatures that it enforces and that are not in its log yet }
+        stalled: { type: boolean, description: "It has had work for the log for 5 s, and the log has not moved" }
         epoch: { type: integer }
         committee: { $ref: "#/components/schemas/Hosts" }
         nominees: { $ref: "#/components/schemas/Hosts", description: "The next committee, during a handover" }
@@ -227,7 +255,7 @@ components:
         whole_log: { type: boolean, description: This host has every block from the first }
         services: { type: array, items: { type: string } }
         overrides: { $ref: "#/components/schemas/Overrides" }
-        leader: { type: integer, description: "Given by members, as is all below: who leads the next round that goes by turn. Rounds 3 to 8 are drawn by lot, a round ahead" }
+        leader: { type: integer, description: "Given by members, as is all below: who leads the next round that has a leader" }
         leaders: { $ref: "#/components/schemas/Hosts", description: That leader and those whose turns follow }
         round: { type: integer }
         pending: { type: integer }
