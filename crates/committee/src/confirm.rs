@@ -21,7 +21,7 @@ use cordon_ledger::{
 
 use crate::lists::Lists;
 use crate::pool::Pool;
-use crate::timing::{AMEND_AFTER, CONFIRM_AFTER, Pacing, repeat_after};
+use crate::timing::{AMEND_AFTER, Pacing, repeat_after};
 use crate::{Message, Output};
 
 pub(crate) struct Confirmer {
@@ -35,8 +35,8 @@ pub(crate) struct Confirmer {
     synced: Sequence,
     /// The certificate that it is working on.
     sequence: Sequence,
-    /// From when it wants a certificate for its own sake.
-    wanted_at: Option<Time>,
+    /// Whether it has a reason to begin.
+    is_wanted: bool,
     pacing: Pacing,
     own: Option<Own>,
     /// What was in every list that it has sealed with this number, if there were any.
@@ -69,7 +69,7 @@ impl Confirmer {
             syncing: None,
             synced: Sequence::default(),
             sequence: cx.sequence().next(),
-            wanted_at: None,
+            is_wanted: false,
             pacing: Pacing::of_certificates(),
             own: None,
             in_all_sealed: restarted.then(BTreeSet::new),
@@ -90,9 +90,8 @@ impl Confirmer {
             self.held.insert(signature);
             // A case that arrives after its certificate is no reason for another.
             let newest = cx.confirmed.newest(cx.chain).map(|newest| &newest.confirmation);
-            if self.in_all_sealed.is_some() || !newest.is_some_and(|it| it.contains(signature)) {
-                self.wanted_at.get_or_insert(cx.now + CONFIRM_AFTER);
-            }
+            self.is_wanted |=
+                self.in_all_sealed.is_some() || !newest.is_some_and(|it| it.contains(signature));
         }
         (self.synced, self.changed) = (sequence, true);
     }
@@ -134,7 +133,7 @@ impl Confirmer {
             newest.confirmation.contains(*signature)
                 && sealed.as_ref().is_none_or(|sealed| sealed.contains(signature))
         };
-        self.wanted_at = (!self.held.iter().all(is_covered)).then_some(cx.now);
+        self.is_wanted = !self.held.iter().all(is_covered);
         (self.sequence, self.own) = (newest.sequence().next(), None);
         self.start_over(cx, pool, out);
     }
@@ -142,9 +141,7 @@ impl Confirmer {
     /// The log has grown. A list is for one height, so the lists are made again.
     pub fn on_installed(&mut self, cx: Context, pool: &mut Pool, out: &mut Vec<Output>) {
         self.held.retain(|&signature| pool.holds(signature));
-        if self.held.is_empty() {
-            self.wanted_at = None;
-        }
+        self.is_wanted &= !self.held.is_empty();
         if let Some(own) = &mut self.own {
             own.required.retain(|signature| self.held.contains(signature));
             own.list.retain(|signature| self.held.contains(signature));
@@ -187,9 +184,7 @@ impl Confirmer {
         if self.synced < self.sequence || !(std::mem::take(&mut self.changed) || is_due) {
             return;
         }
-        if self.lists.has_one_to_seal(&self.held) {
-            self.wanted_at = Some(self.wanted_at.map_or(cx.now, |at| at.min(cx.now)));
-        }
+        self.is_wanted = self.is_wanted || self.lists.has_one_to_seal(&self.held);
         if self.own.is_none() && self.next_tick().is_some_and(|due| due <= cx.now) {
             self.begin(cx);
         }
@@ -261,7 +256,7 @@ impl Confirmer {
         match &self.own {
             _ if self.synced < self.sequence => None,
             Some(own) => Some(own.send_at),
-            None => self.wanted_at.map(|at| at.max(self.pacing.allowed_from)),
+            None => self.is_wanted.then_some(self.pacing.allowed_from),
         }
     }
 }

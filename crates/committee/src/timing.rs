@@ -39,12 +39,9 @@ impl Pacing {
     }
 }
 
-/// How long a member leaves a new signature to agreement before it confirms it.
-pub(crate) const CONFIRM_AFTER: Time = Time::from_millis(400);
-
 /// A signature waits this long before it starts a block. Its certificate then has the fleet's
 /// processors to itself, and signatures that arrive close together share a block.
-pub(crate) const ORDER_AFTER: Time = Time::from_millis(0);
+pub(crate) const ORDER_AFTER: Time = Time::from_millis(200);
 
 /// A member whose list has grown sends it again no sooner than this, so that several additions
 /// share one message and one seal.
