@@ -2,7 +2,7 @@
 
 With one API thread, a signature cut guarded nginx to about half of its throughput, because that thread was the
 bottleneck. The agent now starts up to four API threads as connections pile up, and gives each new connection to the least busy.
-That meets the aim of keeping 80% of the throughput, by using more cores and not by making a check cheaper.
+That meets the aim of keeping 80% of the throughput only where cores are to spare, since it makes no check cheaper.
 
 ## The measurement
 
@@ -17,13 +17,25 @@ That meets the aim of keeping 80% of the throughput, by using more cores and not
 
 With one thread the agent used a whole core, while the proxy and nginx waited. With four, the proxy's one thread is the limit in both cases.
 
+Two later sets of five, with up to four threads, on later code and a busier machine:
+
+| The machine's load | Requests a second, no signature | With a signature | Kept |
+|---|---|---|---|
+| 104 to 121 | 19,200 (18,000 to 19,800) | 19,200 (14,100 to 20,800) | 100% |
+| 125 to 149 | 15,400 (14,900 to 18,400) | 5,700 (4,600 to 7,500) | **37%** |
+
+In the second set the processes together got about one core, so it shows a machine with none to spare.
+
 ## What this does not show
 
 - **A signature does not make nginx faster.** With no signature each thread goes to sleep after nearly every request, and the
   proxy pays for waking it. So the fair comparison is with the first row's 25,400, and by that the guard keeps all of the throughput.
 - **It costs CPU.** The agent takes about 17 µs more for each request with no signature, and 34 µs more with one. `api_threads = 1` gives the first row back.
 - **It needs spare cores.** A guarded request costs about 150 µs in all (proxy 33, agent 104, nginx 16), against 65 with no signature and
-  one thread. On a machine whose cores are all busy the aim is missed, at about half. Only a cheaper replay can change that.
+  one thread. On a machine whose cores are all busy the aim is missed, at about 40%. Only a cheaper replay can change that.
+
+The first table has one more flaw. The example's nginx then had `/dev/null` as its pid file, and deleted it when the benchmark stopped
+it, so in most of those runs its access log did not go to the real device. The example has been corrected, and the later sets are free of this.
 
 ## What else was looked at
 

@@ -31,6 +31,23 @@ These were reasoned, and only the last was built.
 - With no signature the agent follows nothing, so `detect` would have seen nothing through this proxy. A detector now
   samples whole connections, by their ids, and follows those from the start.
 
+## Does a message's cost grow?
+
+`bench/proxy/measure.py session` sends short messages on one connection, through the proxy and a real agent to a server that echoes.
+These are median microseconds for a round trip. The machine was shared and very busy, so read only the trend.
+
+| Service, with a signature | First tenth | Fifth | Last |
+|---|---|---|---|
+| The tests' `postbox`, 20,000 messages, three runs | 81, 82, 425 | 82, 82, 457 | 59, 100, 615 |
+| ... with no signature | 40, 291, 391 | 62, 64, 330 | 76, 77, 570 |
+| The Redis example, 5,000 `SET` commands, two runs | 1,347, 1,626 | 10,285, 10,325 | **21,576, 34,932** |
+| ... with its harness reading 64 bytes at a time, 3,000 commands, one run | 2,882 | 2,432 | **21,806** |
+
+For a small harness it does not. The one step, of about 15 µs, comes at 256 KiB, where a session moves off the API's thread so that a whole
+replay of it cannot delay other clients. **For Redis it does grow.** The proxy sends only new bytes in both cases, so the cost is in the sandbox,
+which [falls back on whole replays](../docs/signatures.md#sessions). Smaller reads kept it level for some 2,000 commands, at 3 ms each. We
+guess that the checkpoint then reached its 4 MB, but did not confirm it.
+
 ## What is left
 
 A connection that has sent over 16 MiB cannot be checked, because its input no longer fits the sandbox. Once the service has a
