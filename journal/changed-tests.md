@@ -300,3 +300,4 @@ Not yet read by a second person. No limit or seed changed.
 | Forging traitors also forge and repeat joins, and use an operator's replaced key | They only add |
 | The simulator gives a joining host its machine when the log enrols it, and no longer when the order is given | A token's holder has no id until then |
 | The guide founds its fleet with `cordon init`, and transcripts expect names where they expected ids | The other transcripts still use `cordon roster create` |
+| `members_cannot_be_removed_faster...` orders each member to leave twice, and leaves them running | One order no longer removes a member at once. The second does, and is what the limit applies to |

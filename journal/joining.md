@@ -31,7 +31,17 @@ counted as a quorum for a stale log. Such peers now get aliases. For the same re
 cost every host as much as fifty certificates, and a committee that could forge a join could seat its own keys anyway. `cordon audit` checks them.
 
 **What else had assumed that nobody leaves.** A departed host kept its place in the gossip rings, so after three replacements of the fleet three neighbours in four would have been holes.
-Positions now count only enrolled hosts. And nothing stopped an operator from removing f+1 members faster than their seats were filled, which ends the log for good.
+Positions now count only enrolled hosts. Custodians were founders, so an old fleet had none; an archivist now succeeds each one that leaves.
+
+**Removing a member could end the log for good.** A host that has left cannot vote, not even for the handover that replaces it. Our first fix refused a removal
+that would leave fewer than 2f+1 members enrolled. Planning the demonstration with ten traitors showed that this was not enough: with f silent, removing *one* correct member is fatal.
+The simulator had avoided the case by ordering departures only in runs without traitors. A member now stays until its seat is filled. For a break-in that costs a second or two, in which the intruder is one of the f.
+
+**Removing hosts could also lose data.** A script can remove every archivist in seconds, before any successor has copied the old blocks, and the same goes for members and evidence.
+`cordon host leave` now waits while more than f of either group say that they are copying. That is a courtesy of the command, and no rule of the log: a host that dies does not wait either.
+
+**A defect that joins exposed.** A starting host kept only the lowest voucher, by height and then by certificate. A traitor's could name a lower height and a certificate that it never gave out, and the host then
+never became ready. One random run in 2,400 found it. The host now keeps each member's voucher, and any one will do.
 
 **What stays unbounded.** Reports bear no keys, so checking old evidence takes the identity of every host that has left: 48 bytes each. Forgetting them would let a traitor
 pass off a true input with false reports to each new keeper. We kept them.

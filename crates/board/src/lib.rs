@@ -25,6 +25,8 @@ pub use role::{BadRelay, Junk, JunkKind, Role, Treason};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
     pub hosts: u32,
+    /// Hosts that join later are in the same datacenters as the founders, in the same order.
+    pub founders: u32,
     pub datacenters: u32,
     /// Every key of the fleet is derived from this, so that liars can collude across machines.
     pub seed: u64,
@@ -34,7 +36,7 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn datacenter(&self, host: u32) -> u32 {
-        wan::part_of(host, self.hosts, self.datacenters)
+        wan::part_of(host % self.founders, self.founders, self.datacenters)
     }
 
     /// The secret from which `host`'s identity is made.
@@ -253,7 +255,13 @@ mod tests {
 
     fn lab_and_host() -> (Board, Board) {
         let dir = tempfile::tempdir().unwrap();
-        let fleet = Fleet { hosts: 8, datacenters: 2, seed: u64::MAX, lab_pid: Some(u32::MAX) };
+        let fleet = Fleet {
+            hosts: 8,
+            founders: 8,
+            datacenters: 2,
+            seed: u64::MAX,
+            lab_pid: Some(u32::MAX),
+        };
         (Board::create(dir.path(), fleet).unwrap(), Board::open(dir.path()).unwrap())
     }
 

@@ -231,3 +231,19 @@ fn a_run_that_cannot_be_made_exits_with_2_and_says_why() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(advice), "{output:?}");
     }
 }
+
+#[test]
+fn every_host_can_be_replaced_amid_outbreaks_crashes_and_traitors() {
+    let dir = tempfile::tempdir().unwrap();
+    let command =
+        "lab turnover --out out --hosts 16 --committee 4 --datacenters 2 --times 1 --crowd 8";
+    let output = cordon(dir.path(), command).output().unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+    let result = common::json(&dir.path().join("out/result.json"));
+    for (promise, held) in result["promises"].as_object().unwrap() {
+        assert!(held == true || promise == "deadline" || promise == "catch_up", "{result}");
+    }
+    let outbreaks = result["outbreaks"].as_array().unwrap();
+    assert!(outbreaks.len() == 5 && outbreaks.iter().all(|it| it["installed"] == it["healthy"]));
+    assert_eq!((&result["never_ready"], hosts_in(dir.path())), (&0.into(), 0));
+}

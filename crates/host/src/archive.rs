@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use cordon_ledger::{BugId, Case, Context, Height, HostId, Installed, Signature, Time};
+use cordon_ledger::{BugId, Case, Context, Height, HostId, Installed, Order, Signature, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
@@ -91,6 +91,13 @@ impl Archive {
         if self.missing.is_empty() {
             (self.due, self.last_asked) = (cx.now + INSTALL_PAUSE, None);
         }
+        // An archivist takes over from custodians that have left.
+        let may_have_left = installed.successor.is_some()
+            || matches!(installed.block.batch.order(), Some(Order::Leave(_)));
+        if may_have_left && cx.chain.fleet().changes() > 0 && cx.chain.archivists().contains(&cx.me)
+        {
+            self.keep_own(cx);
+        }
         let all = installed.block.batch.signatures();
         self.keep(cx, all.filter(|&signature| seated || is_keeper(cx, cx.me, signature)));
     }
@@ -154,7 +161,7 @@ impl Archive {
             to.extend(pick(&mut cx.chain.committee().hosts()));
             to.extend(pick(&mut cx.chain.outgoing().hosts()));
             to.extend(pick(&mut certifiers(cx, signature).iter().copied()));
-            to.extend(pick(&mut cx.chain.fleet().custodians(signature).into_iter()));
+            to.extend(pick(&mut cx.chain.custodians(signature).into_iter()));
         }
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
     }
@@ -210,8 +217,7 @@ impl Archive {
 /// Whether `host` keeps the case for good, with or without a seat. Even a signer may have to copy
 /// it: a power cut can tear the case and keep the precommit that was written after it.
 pub(crate) fn is_keeper(cx: Context, host: HostId, signature: Signature) -> bool {
-    certifiers(cx, signature).contains(&host)
-        || cx.chain.fleet().custodians(signature).contains(&host)
+    certifiers(cx, signature).contains(&host) || cx.chain.custodians(signature).contains(&host)
 }
 
 fn certifiers(cx: Context<'_>, signature: Signature) -> &[HostId] {

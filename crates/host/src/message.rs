@@ -128,6 +128,8 @@ pub struct Presence {
     pub certificate: u64,
     /// It has had work for the log for some seconds, and the log has not moved.
     pub stalled: bool,
+    /// It has yet to copy evidence or old blocks that it should keep.
+    pub copying: bool,
 }
 
 impl Presence {

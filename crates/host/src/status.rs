@@ -79,6 +79,7 @@ impl Host {
             run: self.roll.run,
             certificate: cx.sequence().number,
             stalled: self.waiting_since.is_some_and(|since| self.now >= since + STALLED_AFTER),
+            copying: self.archive.missing() > 0 || self.backfill.next_tick(cx).is_some(),
         };
         Status {
             presence,

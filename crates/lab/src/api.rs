@@ -45,6 +45,7 @@ pub struct Status {
     pub unordered: usize,
     pub epoch: u64,
     pub committee: Vec<HostId>,
+    pub nominees: Vec<HostId>,
     pub leaders: Option<Vec<HostId>>,
     pub ready_at_us: Option<i64>,
 }

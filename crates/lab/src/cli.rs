@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::scenario::{Action, Amount, Overrides, Scenario};
-use crate::{fleet, run};
+use crate::{fleet, run, turnover};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,6 +37,8 @@ pub enum Lab {
         #[command(flatten)]
         options: run::Options,
     },
+    /// Replace every host of a fleet several times, amid outbreaks, crashes and traitors. Exits as `run` does
+    Turnover(turnover::Options),
     /// Join the histories of a run's machines, or take one as it is, and judge it
     Merge {
         /// The runs' `--out` folders
@@ -88,6 +90,7 @@ impl Command {
             Self::Lab(Lab::Run { scenario, overrides, options }) => {
                 run::run(Scenario::load(&scenario, overrides)?, &options)
             }
+            Self::Lab(Lab::Turnover(options)) => turnover::run(&options),
             Self::Lab(Lab::Merge { folders, out }) => run::merge(&folders, &out),
         }
     }

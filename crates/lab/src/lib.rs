@@ -18,6 +18,7 @@ mod report;
 mod run;
 mod scenario;
 mod trace;
+mod turnover;
 mod wire;
 
 use std::time::SystemTime;

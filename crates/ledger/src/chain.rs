@@ -18,7 +18,7 @@ use crate::shared::Shared;
 use crate::{
     Anchor, Batch, Block, Claim, Committee, Digest, Entry, Excerpt, Fleet, Height, HostId,
     LogIndex, Nominee, Phase, PublicKey, Quorum, Rejection, Roster, Round, Seal, Seats, Services,
-    Signature, Statement, Verifier, encode,
+    Signature, Statement, Verifier, draw, encode,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,6 +160,21 @@ impl Chain {
     pub fn blocks_in_force(&self) -> BTreeSet<Height> {
         let indices = self.services.live().flat_map(|(_, build)| build.enforced.values());
         indices.filter_map(|&index| self.certifiers.height(index)).collect()
+    }
+
+    /// The hosts that keep a signature's evidence beside the members, in case those all lose it.
+    ///
+    /// They are founders, so that the answer seldom changes. One that has left is succeeded by an
+    /// archivist, chosen so that a change of archivists moves few signatures (rendezvous hashing).
+    pub fn custodians(&self, signature: Signature) -> [HostId; 6] {
+        let digest = Digest::of("cordon custodians", &signature);
+        let (words, founders) = (digest.0.as_chunks().0, self.fleet.roster().hosts().len() as u32);
+        std::array::from_fn(|which| {
+            let founder = HostId(u32::from_le_bytes(words[which]) % founders);
+            let rank = |host: &HostId| draw::rank(digest, (which as u64) << 32 | u64::from(host.0));
+            let successor = || self.archivists().iter().copied().min_by_key(rank);
+            self.fleet.get(founder).map_or_else(successor, |_| None).unwrap_or(founder)
+        })
     }
 
     /// The next committee, while a handover is under way.
@@ -325,6 +340,7 @@ impl Chain {
         self.rotation.hand_over_if_complete();
         (self.committee().epoch() != epoch).then(|| {
             self.seated = self.last.1;
+            self.remove_unseated_leavers();
             self.committee().digest()
         })
     }

@@ -29,7 +29,7 @@ pub(crate) fn candidates(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
     let wanted = candidates_per_draw(fleet.charter().committee);
     let mut ranked = vec![Vec::new(); usize::from(fleet.datacenters())];
     for Enrolled { host, record, draw_number } in fleet.enrolled() {
-        if record.eligible() {
+        if record.eligible() && !fleet.is_leaving(host) {
             ranked[usize::from(record.datacenter())].push((rank(seed, draw_number), host));
         }
     }
@@ -49,7 +49,7 @@ pub(crate) fn candidates(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
 
 /// Two keyed rounds of SplitMix64's finalizer. Every host ranks the whole fleet at each draw, and
 /// BLAKE3 would cost a hundred times as much. Nobody chooses the input, so it need not be one-way.
-fn rank(seed: Digest, number: u64) -> u64 {
+pub(crate) fn rank(seed: Digest, number: u64) -> u64 {
     let mix = |mut x: u64| {
         x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

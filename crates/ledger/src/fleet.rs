@@ -6,14 +6,14 @@ mod admission;
 mod positions;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Charter, Digest, HostId, HostRecord, Installed, LinkKey, LogIndex, Operators, PublicKey,
-    Roster, Signature, Tokens,
+    Roster, Tokens,
 };
 
 /// A host that was down while it moved is still answered at this many of its earlier addresses.
@@ -39,9 +39,12 @@ pub(crate) struct FleetState {
     /// The hosts that joined later and have not left, by ascending id.
     joined: Vec<Joined>,
     /// The latest records that were given up, each by the entry at that index: those of enrolled
-    /// hosts, and those of the last host to leave.
+    /// hosts, and those of the last hosts to leave.
     former: BTreeMap<(HostId, LogIndex), HostRecord>,
-    last_to_leave: Option<HostId>,
+    /// Those hosts, and the entry at which they left.
+    last_to_leave: (LogIndex, Vec<HostId>),
+    /// Members that have been ordered to leave, and will when their seats have been filled.
+    pub leaving: BTreeSet<HostId>,
     /// Every identity that was given up, oldest first. This is the one table that only grows:
     /// evidence is kept for good, and its reports are checked against these keys.
     retired: Vec<(LogIndex, HostId, PublicKey)>,
@@ -85,7 +88,8 @@ impl Fleet {
             updated_founders: BTreeMap::new(),
             joined: Vec::new(),
             former: BTreeMap::new(),
-            last_to_leave: None,
+            last_to_leave: Default::default(),
+            leaving: BTreeSet::new(),
             retired: Vec::new(),
         };
         Self { roster, state }
@@ -136,6 +140,11 @@ impl Fleet {
             Some(founded) => self.state.updated_founders.get(&host).or(Some(founded)),
             None => Some(&self.state.joined[self.joined_at(host)?].record),
         }
+    }
+
+    /// Whether `host` is a member that will leave the fleet when it gives up its seat.
+    pub fn is_leaving(&self, host: HostId) -> bool {
+        self.state.leaving.contains(&host)
     }
 
     fn joined_at(&self, host: HostId) -> Option<usize> {
@@ -206,15 +215,6 @@ impl Fleet {
         }
     }
 
-    /// The hosts that keep a signature's evidence beside the members, in case those all lose it.
-    /// They are founders, so that the answer never changes.
-    pub fn custodians(&self, signature: Signature) -> [HostId; 6] {
-        let (digest, founders) =
-            (Digest::of("cordon custodians", &signature), self.roster.hosts().len());
-        let (words, _) = digest.0.as_chunks();
-        std::array::from_fn(|which| HostId(u32::from_le_bytes(words[which]) % founders as u32))
-    }
-
     pub fn datacenters(&self) -> u8 {
         self.state.datacenters.len() as u8
     }
@@ -256,9 +256,13 @@ impl Fleet {
     pub(crate) fn remove(&mut self, at: LogIndex, host: HostId) {
         self.retire_record(at, host, None);
         let (place, state) = (self.joined_at(host), &mut self.state);
-        if let Some(earlier) = state.last_to_leave.replace(host) {
-            state.former.extract_if(all_of(earlier), |_, _| true).for_each(drop);
+        if state.last_to_leave.0 != at {
+            for earlier in std::mem::replace(&mut state.last_to_leave, (at, Vec::new())).1 {
+                state.former.extract_if(all_of(earlier), |_, _| true).for_each(drop);
+            }
         }
+        state.last_to_leave.1.push(host);
+        state.leaving.remove(&host);
         if let Some(place) = place {
             let datacenter = state.joined.remove(place).record.datacenter();
             state.datacenters[usize::from(datacenter)].joined.retain(|&other| other != host);

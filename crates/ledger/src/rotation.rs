@@ -80,7 +80,8 @@ impl Rotation {
     /// Who can still be called on for a seat in the next committee, in order.
     pub fn substitutes<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = HostId> {
         let all = self.drawn_substitutes.as_ref().unwrap_or(&self.substitutes);
-        all.iter().copied().filter(|&host| fleet.get(host).is_some_and(|record| record.eligible()))
+        let is_eligible = |host| fleet.get(host).is_some_and(|record| record.eligible());
+        all.iter().copied().filter(move |&host| is_eligible(host) && !fleet.is_leaving(host))
     }
 
     /// `host`'s place in the next committee.
@@ -118,7 +119,7 @@ impl Rotation {
         }
     }
 
-    /// An operator has removed `host`. Its seat must be filled, so if no substitute is left the
+    /// An operator has ordered `host` to leave. Its seat must be filled, so if no substitute is left the
     /// command has the effect of `cordon rotate`.
     pub fn on_left(&mut self, fleet: &Fleet, host: HostId) {
         if self.seat_of(host).is_some_and(|seat| !self.substitute(fleet, seat)) {

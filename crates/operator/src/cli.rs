@@ -231,6 +231,9 @@ pub enum Host {
         /// Their names or ids
         #[arg(value_name = "HOST", required = true)]
         hosts: Vec<String>,
+        /// Do not wait for members and archivists to finish copying evidence and old blocks
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         fleet: FleetOptions,
     },

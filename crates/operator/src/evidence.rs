@@ -73,7 +73,7 @@ impl Session {
         let mut holders = Vec::from_iter(then.chain(self.members()).collect::<BTreeSet<_>>());
         holders.shuffle(&mut rand::rng());
         holders.sort_by_key(|holder| !helpful.contains(holder));
-        holders.extend(self.chain().fleet().custodians(signature));
+        holders.extend(self.chain().custodians(signature));
         holders.into()
     }
 

@@ -1,11 +1,11 @@
 //! `cordon host`: the hosts by name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cordon_ledger::{Chain, Fleet, HostId, LogIndex, Order};
 use serde::Serialize;
 
@@ -13,8 +13,9 @@ use crate::Session;
 
 /// How many items of a list a person would read.
 pub(crate) const LISTED_MAX: usize = 20;
-/// How long a member's removal waits for the seats of earlier ones to be filled.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+const SAY_WHY_AFTER: Duration = Duration::from_secs(3);
+/// How long a removal waits for copies to be made, and then for a member's seat to be filled.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Serialize)]
 pub(crate) struct HostLine {
@@ -83,20 +84,59 @@ impl Session {
         Names(hosts.into_iter().map(|&host| (host, self.history.name(host))).collect())
     }
 
-    /// A member that has left cannot vote. So members leave one handover at a time where they can,
-    /// and a script that removes many hosts does not use up the committee's tolerance of faults.
+    /// Waits until the members have the evidence, and the archivists the old blocks. Hosts that are
+    /// removed faster than their successors copy could otherwise take the last copies with them.
+    pub(crate) fn await_copies(&mut self) -> Result<()> {
+        let (began, mut has_said) = (Instant::now(), false);
+        loop {
+            let groups = [self.members(), self.chain().archivists().to_vec()];
+            let answers = self.roll(&Vec::from_iter(BTreeSet::from_iter(groups.concat())), 1);
+            let committee = self.chain().committee();
+            let is_copying = |host: &&HostId| {
+                answers.get(host).is_some_and(|it| it.copying || it.epoch < committee.epoch())
+            };
+            // Up to f may say so for ever.
+            if groups
+                .iter()
+                .all(|all| all.iter().filter(is_copying).count() < committee.plurality())
+            {
+                return Ok(());
+            }
+            ensure!(
+                began.elapsed() < HANDOVER_PATIENCE,
+                "members or archivists are still copying evidence or old blocks; run this again \
+                 later, or add --force"
+            );
+            if began.elapsed() > SAY_WHY_AFTER && !std::mem::replace(&mut has_said, true) {
+                eprintln!("waiting for members and archivists to finish copying; --force does not");
+            }
+            std::thread::sleep(self.patience());
+        }
+    }
+
+    /// Returns the order's entry, once the host is no longer enrolled. A member stays until its seat
+    /// is filled, so that removing hosts never uses up the committee's tolerance of faults.
     pub(crate) fn remove_host(&mut self, host: HostId) -> Result<LogIndex> {
-        let must_wait = |chain: &Chain| {
-            let has_left = |member| chain.fleet().get(member).is_none();
-            let is_under_way = !chain.nominees().is_empty();
-            is_under_way
-                && chain.committee().has(host)
-                && chain.committee().others(host).any(has_left)
-        };
-        let deadline = Instant::now() + HANDOVER_PATIENCE;
-        while must_wait(self.chain()) && Instant::now() < deadline {
+        let index = self.order(Order::Leave(host))?;
+        self.await_departure(host, index)
+    }
+
+    /// `index` is that of an order for `host` to leave.
+    pub(crate) fn await_departure(&mut self, host: HostId, index: LogIndex) -> Result<LogIndex> {
+        let (deadline, name) = (Instant::now() + HANDOVER_PATIENCE, self.history.name(host));
+        while self.chain().fleet().is_leaving(host) {
+            if self.chain().nominees().is_empty() {
+                eprintln!("warning: no host can take the seat of {name}, so it will be empty");
+                return self.order(Order::Leave(host));
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "{name} will leave once its seat is filled, which has yet to happen; to shut it out \
+                 now, run this again, but the committee stops for good if f others are faulty"
+            );
             self.follow(|_, _, _| {});
         }
-        self.order(Order::Leave(host))
+        self.save_peers();
+        Ok(index)
     }
 }

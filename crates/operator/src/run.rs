@@ -112,9 +112,14 @@ fn act(command: Act) -> Result<()> {
             let order = Proposal::load(&order)?.signed.order;
             print(&format!("{} {}\n", order.kind(), fleet.connect()?.describe(&order)))
         }
-        Act::Approve { order, show: false, fleet } => {
-            fleet.saved(|session| session.approve(Proposal::load(&order)?, &order))
-        }
+        Act::Approve { order, show: false, fleet } => fleet.saved(|session| {
+            let proposal = Proposal::load(&order)?;
+            let approved = proposal.signed.order.clone();
+            match (session.approve(proposal, &order)?, approved) {
+                (index, Order::Leave(host)) => session.await_departure(host, index),
+                (index, _) => Ok(index),
+            }
+        }),
     }
 }
 
@@ -132,10 +137,13 @@ fn host(command: Host) -> Result<()> {
             let host = hosts::find(fleet, &id)?;
             Ok(Order::Update { host, record: distinct(fleet, host, args.apply(fleet, host)?)? })
         }),
-        Host::Leave { hosts, fleet } => {
+        Host::Leave { hosts, force, fleet } => {
             let mut session = fleet.connect()?;
             let ids = hosts.iter().map(|host| hosts::find(session.chain().fleet(), host));
             ids.collect::<Result<Vec<_>>>()?.into_iter().try_for_each(|host| {
+                if !force {
+                    session.await_copies()?;
+                }
                 let index = session.remove_host(host)?;
                 fleet.print_entry(&session, index)
             })

@@ -52,7 +52,7 @@ impl World {
         let survives = honest.iter().any(|&host| signed(host));
         let copies = |host| {
             [&block.committee, chain.committee()].iter().any(|members| members.has(host))
-                || chain.fleet().custodians(signature).contains(&host)
+                || chain.custodians(signature).contains(&host)
         };
         honest.into_iter().try_for_each(|host| match self.evidence(host, bug) {
             Some(case) => Promise::Evidence.holds(

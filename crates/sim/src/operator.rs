@@ -19,6 +19,8 @@ pub(crate) struct Operator {
     waiting: VecDeque<Order>,
     sent: Option<SignedOrder>,
     awake: bool,
+    /// Whether hosts that are ordered to leave are left running.
+    pub spares_leavers: bool,
     /// How often the operators have changed.
     changes: u8,
 }
@@ -91,6 +93,11 @@ impl World {
         }
     }
 
+    /// From now on, hosts that are ordered to leave are not stopped.
+    pub fn spare_leavers(&mut self) {
+        self.operator.spares_leavers = true;
+    }
+
     pub fn has_orders(&self) -> bool {
         self.operator.awake
     }
@@ -151,7 +158,8 @@ impl World {
                 self.machines[home].identity = host;
                 self.start(host)
             }
-            Order::Leave(host) => {
+            // It is stopped at once, though a member is enrolled until its seat is filled.
+            Order::Leave(host) if !self.operator.spares_leavers => {
                 self.crash(host);
                 self.judge.excuse(host);
                 Ok(())

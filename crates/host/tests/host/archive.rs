@@ -13,7 +13,7 @@ fn custodian(batches: &[Vec<Entry>], records: Vec<Record>) -> Host {
         let installed = chain.install(chain.certify(&[block]).unwrap().remove(0));
         disk.add(Record::Block(LoggedBlock::new(&installed, 0)));
     }
-    let me = chain.fleet().custodians(signature(1))[0];
+    let me = chain.custodians(signature(1))[0];
     let mut host = Host::new(Time::ZERO, setup(me, Epoch(0)), disk).unwrap();
     step(&mut host, Time::ZERO, Input::Module { digest: Digest::default(), loaded: true });
     host

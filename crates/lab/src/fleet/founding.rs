@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cordon_agent::setup::{Card, Secret, module_of, module_path, sign_roster};
 use cordon_agent::{Config, KeyFolder};
-use cordon_ledger::{Chain, Charter, Digest, Ed25519, Retention};
+use cordon_ledger::{Chain, Charter, Digest, Ed25519};
 use rand::RngExt;
 use rayon::prelude::*;
 
@@ -19,8 +19,6 @@ use crate::inputs::Built;
 use crate::scenario::Scenario;
 
 const REPLACE_AFTER: Duration = Duration::from_secs(30);
-/// The lab compares the whole logs of all hosts, so they keep more of it than a real fleet would.
-const HISTORY_BYTES: u64 = 256 << 20;
 
 /// Returns the fleet's id and its first committee.
 pub fn found(
@@ -87,7 +85,7 @@ fn charter(
         round_trip: scenario.wan_rtt,
         rotate_every: scenario.rotate_every,
         replace_after: REPLACE_AFTER,
-        retention: Retention { history_bytes: HISTORY_BYTES, ..Retention::default() },
+        retention: scenario.retention,
         datacenters: (0..scenario.datacenters).map(|number| format!("dc{number}")).collect(),
         services: services.iter().map(enrol).collect::<Result<_>>()?,
     })

@@ -133,9 +133,9 @@ pub fn board(scenario: &Scenario, layout: &Layout, lab_pid: Option<u32>) -> Resu
     Ok(Board::create(&layout.dir, constants(scenario, lab_pid))?)
 }
 
-fn constants(scenario: &Scenario, lab_pid: Option<u32>) -> cordon_board::Fleet {
+pub fn constants(scenario: &Scenario, lab_pid: Option<u32>) -> cordon_board::Fleet {
     let Scenario { hosts, datacenters, seed, .. } = *scenario;
-    cordon_board::Fleet { hosts, datacenters, seed, lab_pid }
+    cordon_board::Fleet { hosts, founders: hosts, datacenters, seed, lab_pid }
 }
 
 /// Takes `dir` for a new fleet. With `resume`, the hosts' data stays.

@@ -9,11 +9,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cordon_ledger::Committee;
+use cordon_ledger::Retention;
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Deserialize;
 
 pub use amount::Amount;
 pub use event::{Action, Disk, Event, Who};
+
+/// The lab compares the whole logs of all hosts, so they keep more of it than a real fleet would.
+const HISTORY_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -37,6 +41,8 @@ pub struct Scenario {
     #[serde(skip)]
     pub steps: Vec<Step>,
     #[serde(skip)]
+    pub retention: Retention,
+    #[serde(skip)]
     pub name: String,
     /// The file as written, which instances compare to be sure that they play the same one.
     #[serde(skip)]
@@ -58,6 +64,7 @@ impl Default for Scenario {
             eligible: Amount::Share(1.0),
             tables: Vec::new(),
             steps: Vec::new(),
+            retention: Retention { history_bytes: HISTORY_BYTES, ..Retention::default() },
             name: String::new(),
             text: String::new(),
         }

@@ -30,12 +30,13 @@ impl Chain {
 
     fn check_leave(&self, host: HostId) -> Result<(), Rejection> {
         let (fleet, committee) = (self.fleet(), self.committee());
-        let remaining = committee.others(host).filter(|&other| fleet.get(other).is_some());
+        let voters = committee.others(host).filter(|&other| fleet.get(other).is_some());
+        let staying = fleet.count() - fleet.state.leaving.iter().filter(|&&it| it != host).count();
         if fleet.get(host).is_none() {
             refuse("that host is not enrolled")
-        } else if fleet.count() <= committee.size() + committee.plurality() {
+        } else if staying <= committee.size() + committee.plurality() {
             refuse("too few hosts would be left to report; have another join first")
-        } else if remaining.count() < committee.quorum() {
+        } else if fleet.is_leaving(host) && voters.count() < committee.quorum() {
             // A host that has left cannot vote, not even for the handover that would replace it.
             refuse(
                 "the committee would lose its quorum; first fill the empty seats, with `cordon rotate`",
@@ -43,6 +44,13 @@ impl Chain {
         } else {
             Ok(())
         }
+    }
+
+    /// Called at a handover.
+    pub(super) fn remove_unseated_leavers(&mut self) {
+        let mut leavers = self.fleet.state.leaving.clone();
+        leavers.retain(|&host| !self.committee().has(host));
+        leavers.into_iter().for_each(|host| self.fleet.remove(self.last.0, host));
     }
 
     pub(super) fn obey(&mut self, order: &Order) {
@@ -53,6 +61,12 @@ impl Chain {
                 hosts.iter().for_each(|(name, record)| self.fleet.add(name, *record, None))
             }
             Order::Update { host, record } => self.fleet.update(at, *host, *record),
+            // A member votes until its seat is filled: with f others faulty, that handover could
+            // not be certified without it. A second order removes it at once.
+            Order::Leave(host) if self.committee().has(*host) && !self.fleet.is_leaving(*host) => {
+                self.fleet.state.leaving.insert(*host);
+                self.rotation.on_left(&self.fleet, *host);
+            }
             Order::Leave(host) => {
                 self.fleet.remove(at, *host);
                 self.rotation.on_left(&self.fleet, *host);

@@ -129,7 +129,7 @@ fn assert_only_the_new_case_is_kept(world: &World) {
     for &host in &holders {
         assert!(world.evidence(host, 1).unwrap().backs_the_log(world.chain()), "h{host}");
     }
-    let custodians = world.chain().fleet().custodians(sandbox::signature(1));
+    let custodians = world.chain().custodians(sandbox::signature(1));
     assert!(world.members().iter().chain(&custodians).all(|host| holders.contains(host)));
 }
 

@@ -86,10 +86,47 @@ fn only_hosts_whose_token_says_so_are_seated() -> Verdict {
 #[test]
 fn members_cannot_be_removed_faster_than_their_seats_are_filled() -> Verdict {
     let mut world = fleet(Plan { eligible: 7, others: 9, ..Plan::new(7, 5) })?;
-    world.members().into_iter().for_each(|host| world.order(Order::Leave(host)));
+    world.spare_leavers();
+    // Nobody can take their seats, and the second order for each would shut it out at once.
+    world.members().repeat(2).into_iter().for_each(|host| world.order(Order::Leave(host)));
     settle(&mut world)?;
     assert_eq!(world.hosts().len(), 14);
     outbreak(&mut world, 1)
+}
+
+#[test]
+fn correct_members_can_leave_while_f_others_are_silent() -> Verdict {
+    let mut world = fleet(Plan { eligible: 20, ..Plan::new(7, 7) })?;
+    let members = world.members();
+    world.spare_leavers();
+    members[..2].iter().for_each(|&host| world.crash(host));
+    members[2..].iter().for_each(|&host| world.order(Order::Leave(host)));
+    world.expect("they leave", PATIENCE, |world| world.hosts().len() == 15)?;
+    catch_up(&mut world, ms(5000))?;
+    outbreak(&mut world, 1)
+}
+
+#[test]
+fn evidence_gets_new_custodians_when_the_founders_have_left() -> Verdict {
+    let mut world = fleet(Plan::new(4, 8))?;
+    outbreak(&mut world, 1)?;
+    let (founders, token) = (world.hosts(), world.order_token(0, 12, HOUR, true));
+    (0..12).for_each(|_| world.join(token));
+    settle(&mut world)?;
+    world.spare_leavers();
+    for host in founders {
+        world.order(Order::Leave(host));
+        world.expect("it leaves", PATIENCE, |world| !world.hosts().contains(&host))?;
+        // As `cordon host leave` does.
+        catch_up(&mut world, PATIENCE)?;
+        world.expect("copies are made", PATIENCE, |world| {
+            world.hosts().iter().all(|&host| !world.host(host).unwrap().status().presence.copying)
+        })?;
+    }
+    let custodians = world.chain().custodians(cordon_sim::sandbox::signature(1));
+    assert!(custodians.iter().all(|&host| world.evidence(host, 1).is_some()));
+    assert!(custodians.iter().all(|host| world.hosts().contains(host)));
+    Ok(())
 }
 
 #[test]
