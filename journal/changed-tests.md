@@ -301,3 +301,11 @@ Not yet read by a second person. No limit or seed changed.
 | The simulator gives a joining host its machine when the log enrols it, and no longer when the order is given | A token's holder has no id until then |
 | The guide founds its fleet with `cordon init`, and transcripts expect names where they expected ids | The other transcripts still use `cordon roster create` |
 | `members_cannot_be_removed_faster...` orders each member to leave twice, and leaves them running | One order no longer removes a member at once. The second does, and is what the limit applies to |
+
+
+## Monitoring and the package
+
+| Change | Why |
+|---|---|
+| The checks of the dashboard and of metrics moved from `rescue.md` to `dashboard.md` and `monitoring.md` | The page changed. Each old check has a successor there, and the rules now run in a real Prometheus |
+| `package.md` installs the package in a throwaway copy of the machine, where it used to unpack it | Stricter. It suppresses lintian's `groff-message`, which failed once in some 2,500 pages for no cause that we found, and runs groff on each page itself |

@@ -47,6 +47,11 @@ fn run(document: &str) {
 }
 
 #[test]
+fn the_quick_start_works_command_by_command() {
+    run("docs/quickstart.md");
+}
+
+#[test]
 fn the_operating_guide_works_command_by_command() {
     run("docs/operating.md");
 }
