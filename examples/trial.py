@@ -28,9 +28,9 @@ def call(api, path, body=None):
 
 
 @contextmanager
-def fleet(example):
+def fleet(example, label="fleet"):
     """Yields each host's socket."""
-    cordon, folder = example.options.cordon, example.work / "fleet"
+    cordon, folder = example.options.cordon, example.work / label
     shutil.rmtree(folder, ignore_errors=True)
     try:
         subprocess.run([cordon, "lab", "up", "--dir", folder, f"--hosts={HOSTS}", "--committee=4",
@@ -41,15 +41,15 @@ def fleet(example):
 
 
 @contextmanager
-def proxy(example, upstream, api):
-    """Yields its port. It fails open, so that only a verdict can keep a variant from the server."""
+def proxy(example, upstream, api, fail="open"):
+    """Yields its port and its pid. When it fails open, only a verdict can keep a variant from the server."""
     port = native.free_port()
     process = subprocess.Popen([example.options.cordon, "proxy", example.name, f"--listen=127.0.0.1:{port}",
                                 f"--upstream=127.0.0.1:{upstream}", "--request", example.recipe.REQUEST,
-                                "--fail=open", "--api", api], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+                                "--fail", fail, "--api", api], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
         native.wait_for(port, process)
-        yield port
+        yield port, process.pid
     finally:
         process.kill()
         process.wait()
@@ -75,7 +75,7 @@ def detect(example, apis, bug):
     for api in apis:
         while call(api, f"services/{example.name}/check?report=false", caught).get("verdict") != "block":
             if time.monotonic() > began + native.TIMEOUT_S:
-                (example.work / "results" / f"{bug}-detection").write_bytes(caught)
+                (example.work / f"{bug}-detection").write_bytes(caught)
                 return f"{status}, and not blocked everywhere"
             time.sleep(0.005)
     return f"{status}, and blocked everywhere in {1000 * (time.monotonic() - began):.0f} ms"
@@ -85,7 +85,7 @@ def send(example, api, bug, job, count):
     """One job's share of the inputs. Each goes to the server directly, and then through the proxy."""
     rng, counts = random.Random(f"{example.options.seed} {bug} {job}"), Counter()
     summary, digests = example.recipe.summary, set()
-    with native.Server(example, str(job)) as server, proxy(example, server.port, api) as port:
+    with native.Server(example, str(job)) as server, proxy(example, server.port, api) as (port, _):
         for index in range(count):
             messages, direct = draw(example, server, bug, rng)
             guarded = server.exchange(messages, port)
