@@ -1,6 +1,5 @@
 """Makes requests from each service's pieces, and has native AddressSanitizer label them."""
 import importlib
-import pickle
 import random
 import struct
 import subprocess
@@ -10,6 +9,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 SETS = {"first": ["gateway", "events", "feeds"], "a": ["manifests", "comments"], "b": ["orders", "proxy"],
         "c": ["readings", "metrics"], "d": ["photos", "sheets"], "e": ["blobs", "pages"]}
+VARIANT_COUNT, LEGITIMATE_COUNT, TRIES_ALONE = 108_000, 1_020_000, True
 LETTERS = "".join(random.Random(0).choices("abcdefghijklmnopqrstuvwxyz", k=1 << 15))
 VARIANTS = {"alone": 2, "anywhere": 8, "padded": 2, "behind": 5, "behind-many": 1, "mutated": 2}
 LEGITIMATE = {"ordinary": 500, "near": 400, "mutated": 95, "padded": 5}
@@ -91,11 +91,32 @@ def variants(work, service, r, count, bug, styles=VARIANTS):
         yield "-".join([style, *front[:1]]), data
 
 
-def write_shard(work, seed, service, bug, index, count):
+def prepare(pool, work, services):
+    import sources  # It imports this module.
+    for service in services:
+        sources.fetch(work, service)
+    pool.starmap(sources.build_oracle, [(work, s, bug) for s in services for bug in [*cases(s), "all"]], 1)
+    pool.starmap(sources.write_service, [(work, service) for service in services])
+
+
+def cases(service):
+    return list(inputs(service).BUGS)
+
+
+def shards(name, service, variant_count, legitimate_count):
+    each = variant_count // sum(len(cases(other)) for other in SETS[name]) // 8
+    return ([(bug, index, each) for bug in cases(service) for index in range(8)]
+            + [(None, index, legitimate_count // len(SETS[name]) // 40) for index in range(40)])
+
+
+def shard(work, seed, service, bug, index, count):
     r = random.Random(f"{seed} {service} {bug} {index}")
-    rows = variants(work, service, r, count, bug) if bug else legitimate(work, service, r, count)
-    path = work / f"inputs-{seed}" / f"{service}.{bug or 'legitimate'}.{index}"
-    path.write_bytes(pickle.dumps(list(rows)))
+    return variants(work, service, r, count, bug) if bug else legitimate(work, service, r, count)
+
+
+def true_overruns(work, service, requests):
+    """This trial excuses nothing that AddressSanitizer passes."""
+    return []
 
 
 def catches(work, service, r, draws, bug):
@@ -106,4 +127,4 @@ def catches(work, service, r, draws, bug):
 
 
 def catch(work, seed, service, bug):
-    return next(catches(work, service, random.Random(f"{seed} catch {bug}"), 1000, bug))
+    return [next(catches(work, service, random.Random(f"{seed} catch {bug}"), 1000, bug))]

@@ -1,24 +1,27 @@
 """Starts a small fleet, and calls its hosts."""
-import http.client
 import json
 import socket
 import subprocess
 from contextlib import contextmanager
 
 
-class Host(http.client.HTTPConnection):
-    def connect(self):
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.connect(self.api)
+class Host:
+    """A kept-alive connection to one host. http.client would take most of a trial's time."""
 
     def __init__(self, api):
-        super().__init__("cordon")
-        self.api = api
+        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket.connect(api)
+        self.replies = self.socket.makefile("rb")
 
     def call(self, path, body=None):
-        self.request("GET" if body is None else "POST", "/v1/" + path, body)
-        reply = self.getresponse()
-        return {"code": reply.status, **json.loads(reply.read())}
+        method, body = ("GET", b"") if body is None else ("POST", body)
+        head = f"{method} /v1/{path} HTTP/1.1\r\nHost: cordon\r\nContent-Length: {len(body)}\r\n\r\n"
+        self.socket.sendall(head.encode() + body)
+        code, length = int(self.replies.readline().split()[1]), 0
+        while line := self.replies.readline().strip().lower():
+            if line.startswith(b"content-length:"):
+                length = int(line[15:])
+        return {"code": code, **json.loads(self.replies.read(length))}
 
     def blocks(self, service, data, query=""):
         """As a real client asks: the guard may report the request by itself, and hold it."""
