@@ -100,7 +100,7 @@ impl Agent {
         let before = build();
         let replay = self.guard.replay(&self.programs, service, run);
         // Read before the verdict, so that a signature which arrives in between is not missed.
-        let open = |replay: &Replay| !self.guard.uncertified(service, replay).is_empty();
+        let open = |replay: &Replay| self.guard.uncertified(service, replay).is_some();
         let open = ready && replay.as_ref().is_ok_and(open);
         let verdict = replay.as_ref().map_or_else(|it| *it, |it| self.guard.judge(service, it));
         if build() != before {

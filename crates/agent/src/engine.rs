@@ -10,6 +10,7 @@ use std::time::Instant;
 use anyhow::Result;
 use cordon_host::{Action, Host, Input, Message, NotReady, Protocol, Query, Record, Reply, Ticket};
 use cordon_ledger::{Context, Epoch, Installed, LogIndex, Time};
+use cordon_sandbox::Program;
 use cordon_store::Flushed;
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
@@ -293,14 +294,17 @@ impl Engine {
                 self.state.tickets.remove(&ticket).map(|sender| sender.send(reply));
             }
             Action::Reached(signature, stage) => lock(&agent.timeline).mark(signature, stage),
-            Action::Replay { job, module, input } => self.offload(move |agent| {
-                let bugs =
-                    agent.programs.get(module).and_then(|program| match program.run(&input) {
-                        Ok(outcome) => Some(outcome.bugs),
-                        // Every host finds this, so it is the sender's lie and not a local failure.
-                        Err(cordon_sandbox::Error::TooLarge { .. }) => Some(Vec::new()),
-                        Err(_) => None,
-                    });
+            Action::Replay { job, module, input, claim } => self.offload(move |agent| {
+                let replay = |program: &Program| match claim {
+                    Some(bug) => Ok(Vec::from_iter(program.proves(&input, bug)?.then_some(bug))),
+                    None => Ok(program.run(&input)?.bugs),
+                };
+                let bugs = agent.programs.get(module).and_then(|program| match replay(&program) {
+                    Ok(bugs) => Some(bugs),
+                    // Every host finds this, so it is the sender's lie and not a local failure.
+                    Err(cordon_sandbox::Error::TooLarge { .. }) => Some(Vec::new()),
+                    Err(_) => None,
+                });
                 Some(Input::Replayed { job, bugs })
             }),
             Action::LoadModule { module, fetched, vet } => self.offload(move |agent| {

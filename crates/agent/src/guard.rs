@@ -260,16 +260,16 @@ impl Guard {
         Some(Signature { build, bug })
     }
 
-    /// The bugs that the guard should report by itself: none, if the request is blocked already.
+    /// The bug that the guard should report by itself: none, if the request is blocked already. One
+    /// is enough to block it, and the first is the quickest to prove.
     /// A host that only observes reports nothing, or it would start blocking on every other host.
-    pub fn uncertified(&self, service: &str, replay: &Replay) -> Vec<BugId> {
-        let open = replay.outcome.reportable.iter().copied();
-        let open: Vec<_> = open.filter(|bug| !self.is_certified(replay.build, bug)).collect();
+    pub fn uncertified(&self, service: &str, replay: &Replay) -> Option<BugId> {
+        let mut reportable = replay.outcome.reportable.iter().copied();
+        let bug = reportable.find(|bug| !self.is_certified(replay.build, bug))?;
         let enforces = |it: Target| it.build == replay.build && !self.observes(service, it);
-        let reports = !open.is_empty()
-            && self.target(service).is_some_and(enforces)
+        let reports = self.target(service).is_some_and(enforces)
             && replay.request.len() <= capture_bytes_max(&replay.program)
             && !matches!(self.judge(service, replay), Verdict::Block(_));
-        if reports { open } else { Vec::new() }
+        reports.then_some(bug)
     }
 }

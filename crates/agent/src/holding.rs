@@ -26,21 +26,21 @@ impl Holding {
         Self { places: Semaphore::new(HELD_MAX) }
     }
 
-    /// Reports the request's uncertified bugs, and returns the verdict once there is one.
+    /// Reports the request's first uncertified bug, and returns the verdict once there is one.
     pub async fn hold(&self, agent: &Agent, service: &str, replay: &Replay) -> Verdict {
         let Ok(_place) = self.places.try_acquire() else {
             agent.metrics.on_hold("full");
             return replay.unchecked();
         };
         let mut changes = agent.guard.changes();
-        let bugs = agent.guard.uncertified(service, replay);
-        if !bugs.is_empty() {
+        if let Some(bug) = agent.guard.uncertified(service, replay) {
             // The host's reply does not matter: if it is busy, another host may report the bug.
-            let catch = Catch { build: replay.build, bugs, input: replay.request.clone() };
+            let catch =
+                Catch { build: replay.build, bugs: vec![bug], input: replay.request.clone() };
             agent.post(Event::Caught(catch, replay.took, oneshot::channel().0));
         }
         let decided = async {
-            while !agent.guard.uncertified(service, replay).is_empty() {
+            while agent.guard.uncertified(service, replay).is_some() {
                 changes.changed().await.expect("the guard outlives its requests");
             }
         };

@@ -132,6 +132,12 @@ fn a_variant_with_another_name_is_certified_and_a_short_over_read_is_left_alone(
     fleet.is_held_and_blocked(&[2, 9, 1]);
     assert!((3..64).any(|buffer| fleet.is_held_and_blocked(&overflow(buffer))));
     assert_eq!([fleet.look(&overflow(1)), fleet.check(&over_read(1))], [allow.clone(), allow]);
+    // Nor does an upgrade certify it, when it replays that attacker's request on the new build.
+    fs::write(fleet.standing.dir().join("store/harness.c"), format!("\n{HARNESS}")).unwrap();
+    fleet.operate("upgrade store");
+    fleet.operate("status --wait");
+    assert_eq!(fleet.look(&overflow(2))["verdict"], "block");
+    assert_eq!(fleet.check(&over_read(1)), json!({"verdict": "allow"}));
     fleet.is_held_and_blocked(&over_read(17));
     fleet.operate("audit");
 }

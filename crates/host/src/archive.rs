@@ -192,6 +192,7 @@ impl Archive {
                 job: Job::Archive,
                 module: build.module.digest,
                 input: case.input.clone(),
+                claim: Some(case.signature.bug),
             });
         }
     }

@@ -98,6 +98,8 @@ pub enum Action {
         job: Job,
         module: Digest,
         input: Bytes,
+        /// If this is given, the answer need not name any other bug.
+        claim: Option<BugId>,
     },
     /// Append to the store. It need not be durable until the next sync.
     Save(Record),

@@ -230,16 +230,17 @@ impl Host {
             let cx = cx!(self);
             match output {
                 intake::Output::Send(to, message) => self.out.send(to, Message::Intake(message)),
-                intake::Output::Replay { job, build, input } => {
+                intake::Output::Replay { job, signature, input } => {
                     let build = self
                         .chain
                         .services()
-                        .build(build)
+                        .build(signature.build)
                         .expect("intake replays only for enrolled builds");
                     self.out.actions.push(Action::Replay {
                         job: Job::Intake(job),
                         module: build.module.digest,
                         input,
+                        claim: Some(signature.bug),
                     });
                 }
                 intake::Output::Admitted(replayed) => match &mut self.member {

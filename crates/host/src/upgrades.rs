@@ -45,7 +45,12 @@ impl Upgrades {
             let module = build.module.digest;
             if modules.has(module) {
                 self.running = Some(id);
-                out.push(Action::Replay { job: Job::Upgrade, module, input: input.clone() });
+                out.push(Action::Replay {
+                    job: Job::Upgrade,
+                    module,
+                    input: input.clone(),
+                    claim: None,
+                });
             }
             break;
         }

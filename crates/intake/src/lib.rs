@@ -21,8 +21,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cordon_ledger::{
-    Backed, BugId, BuildId, Case, Context, Digest, HostId, Rejection, Replayed, Seal, SecretKey,
-    Signature, Standing, Statement, Time,
+    Backed, BugId, Case, Context, Digest, HostId, Rejection, Replayed, Seal, SecretKey, Signature,
+    Standing, Statement, Time,
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -99,7 +99,7 @@ pub enum Output {
     /// Run this in the sandbox, and call [`Intake::on_replayed`].
     Replay {
         job: JobId,
-        build: BuildId,
+        signature: Signature,
         input: Bytes,
     },
     /// This member has replayed the case itself.
@@ -357,7 +357,7 @@ impl Intake {
             let input = task.input().clone();
             let job = self.queue.start(cx.now, Job { from, rank, task });
             self.counts.replays += 1;
-            out.push(Output::Replay { job, build: signature.build, input });
+            out.push(Output::Replay { job, signature, input });
         }
     }
 

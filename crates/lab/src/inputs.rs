@@ -201,10 +201,10 @@ impl Inputs {
         Ok(it.strain(format!("fresh-{bug}"), needs, first, Variants::Fresh(stock, bug)))
     }
 
-    /// The bugs that a guard reports by itself when it is shown this input.
+    /// The bug, if any, that a guard reports by itself when it is shown this input.
     pub fn reportable(&self, input: &Input) -> Vec<String> {
         let outcome = self.0[input.service()].program.run(&input.bytes).unwrap_or_default();
-        outcome.reportable.iter().map(hex::encode).collect()
+        outcome.reportable.iter().take(1).map(hex::encode).collect()
     }
 
     pub fn legit_count(&self, service: &str) -> usize {

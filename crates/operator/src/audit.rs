@@ -117,8 +117,9 @@ impl Auditor {
         let proves = || {
             let mut times = self.unproved.get(&case.signature)?.iter();
             let backed = times.find_map(|(_, then)| Backed::verify(case.clone(), then).ok())?;
-            let outcome = self.programs.get(&case.signature.build)?.run(&case.input).ok()?;
-            backed.replayed(&outcome.bugs).ok()
+            let Signature { build, bug } = case.signature;
+            let trips = self.programs.get(&build)?.proves(&case.input, bug).ok()?;
+            backed.replayed(trips.then_some(bug).as_slice()).ok()
         };
         proves().is_some() && self.unproved.remove(&case.signature).is_some()
     }

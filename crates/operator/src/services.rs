@@ -12,7 +12,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::{module_of, module_path};
-use cordon_ledger::{Build, BuildId, Case, LogIndex, Module, Order, Signature, Standing};
+use cordon_ledger::{BugId, Build, BuildId, Case, LogIndex, Module, Order, Signature, Standing};
 use cordon_sandbox::Program;
 use serde::Serialize;
 
@@ -110,8 +110,7 @@ impl Session {
             .collect();
         let mut cases = BTreeMap::new();
         self.fetch_cases(entries.clone(), |case| {
-            let sound =
-                before.run(&case.input).is_ok_and(|run| run.bugs.contains(&case.signature.bug));
+            let sound = before.proves(&case.input, case.signature.bug).unwrap_or(false);
             sound && cases.insert(case.signature, case).is_none()
         });
 
@@ -122,7 +121,7 @@ impl Session {
                 continue;
             };
             let revoked = known.revoked.contains_key(&signature.bug);
-            let bugs = after.run(&case.input).map(|run| run.bugs).unwrap_or_default();
+            let bugs = carried(case, &known, &before, &after)?;
             match doubt(case, &known, &before, &after)? {
                 Some(why) => drop(report.doubtful.insert(index, why)),
                 None if bugs.is_empty() => report.fixed.push(index),
@@ -147,6 +146,16 @@ impl Session {
         }
         self.order(Order::Activate { build: new, carried_through }).map(drop)
     }
+}
+
+/// The bugs that an old exploit trips on the new build. A guard that reported it left its short
+/// over-reads alone, since legitimate requests may make them too, and so does an upgrade.
+fn carried(case: &Case, known: &Build, old: &Program, new: &Program) -> Result<Vec<BugId>> {
+    let (before, after) = (old.run(&case.input)?, new.run(&case.input).unwrap_or_default());
+    let is_logged = |bug| known.enforced.contains_key(bug) || known.revoked.contains_key(bug);
+    let left_alone = before.reportable.contains(&case.signature.bug)
+        && before.bugs.iter().any(|bug| !before.reportable.contains(bug) && !is_logged(bug));
+    Ok(if left_alone { after.reportable } else { after.bugs })
 }
 
 /// Why the new build's replay of an old exploit cannot be taken at its word.

@@ -133,10 +133,7 @@ impl Session {
         let chain = self.chain().clone();
         self.fetch_cases(all.iter().map(|it| (it.signature, chain.last().0.next())), |case| {
             let (signature, input) = (case.signature, case.input.clone());
-            let trips = programs[&signature.build]
-                .run(&input)
-                .is_ok_and(|run| run.bugs.contains(&signature.bug));
-            trips
+            programs[&signature.build].proves(&input, signature.bug).unwrap_or(false)
                 && Backed::verify(case.clone(), &chain).is_ok()
                 && cases.insert(signature, case).is_none()
         });

@@ -28,6 +28,8 @@ struct Subject {
 struct Verdict {
     native_fault: bool,
     bugs: Vec<BugId>,
+    /// The guard would report and hold it, if no signature blocked it.
+    held: bool,
     tolerated: bool,
     farthest: u64,
 }
@@ -43,9 +45,11 @@ impl Subject {
             let verdicts = self.native.faults(&requests).into_iter().zip(requests);
             verdicts.map(|(native_fault, request)| {
                 let faults = self.program.explain(&request).unwrap();
+                let outcome = common::outcome(&self.program, &request);
                 Verdict {
                     native_fault,
-                    bugs: common::outcome(&self.program, &request).bugs,
+                    held: !outcome.reportable.is_empty(),
+                    bugs: outcome.bugs,
                     tolerated: faults.iter().any(|fault| fault.tolerated),
                     farthest: faults.iter().map(|fault| fault.extent).max().unwrap_or(0),
                 }
@@ -67,12 +71,13 @@ impl Subject {
         let certified = common::bugs(&self.program, &variant(0));
         let verdicts = self.judge(count, |index| variant(index + 1));
         let true_ones = || verdicts.iter().filter(|verdict| verdict.native_fault);
-        let blocked =
-            true_ones().filter(|v| v.bugs.iter().any(|bug| certified.contains(bug))).count();
+        let blocked = true_ones()
+            .filter(|v| v.held || v.bugs.iter().any(|bug| certified.contains(bug)))
+            .count();
         let signatures: BTreeSet<_> = verdicts.iter().flat_map(|verdict| &verdict.bugs).collect();
         let total = true_ones().count();
         println!(
-            "  {bug}: {blocked} of {total} unseen variants blocked; {} signatures in all",
+            "  {bug}: {blocked} of {total} unseen variants blocked or held; {} signatures in all",
             signatures.len()
         );
         blocked == total

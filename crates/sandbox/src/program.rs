@@ -19,10 +19,11 @@ pub struct Outcome {
     /// Every distinct bug that the request tripped and that is not tolerated: sorted, and at most
     /// [`BUGS_MAX`](crate::BUGS_MAX).
     pub bugs: Vec<BugId>,
-    /// Those of `bugs` that the guard may report by itself: all but the short over-reads.
+    /// Those of `bugs` that the guard may report by itself: all but the short over-reads. They
+    /// are in the order in which they were tripped.
     pub reportable: Vec<BugId>,
-    /// `bugs`, and what they would be named in other variants. A signature
-    /// for any of these blocks the request.
+    /// `bugs`, and what they would be named in other variants. A signature for any of these
+    /// blocks the request.
     pub aliases: Vec<BugId>,
     /// What it trips if its stray reads find something else. This is a guess, and only
     /// [`Program::screen`] makes it.
@@ -38,10 +39,11 @@ impl Outcome {
 
     fn judged(run: &Run, judge: &Judge) -> Outcome {
         let real = || run.trips.iter().filter(|trip| !judge.tolerates(trip));
-        let name = |trip: &Trip| judge.name(trip);
+        let (name, mut seen) = (|trip: &Trip| judge.name(trip), BTreeSet::new());
+        let serious = real().filter(|trip| !trip.is_short_read()).map(name);
         Outcome {
             bugs: distinct(real().map(name)),
-            reportable: distinct(real().filter(|trip| !trip.is_short_read()).map(name)),
+            reportable: serious.filter(|bug| seen.insert(*bug)).collect(),
             aliases: distinct(real().flat_map(|trip| judge.names(trip))),
             ..Outcome::faultless(run)
         }
@@ -140,6 +142,15 @@ impl Program {
             true => Ok(Outcome::faultless(&run)),
             false => Ok(Outcome::judged(&run, &self.judge()?)),
         }
+    }
+
+    /// Whether a request trips `bug`. Following a runaway loop to its end can take a tenth of a
+    /// second, on each host in turn, so this first looks at how the replay starts.
+    pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
+        fits(input.len(), self.manifest.max_request_bytes)?;
+        let start = self.runner.attempt(input, self.budget(input.len())?, Attempt::Brief)?;
+        let found = Outcome::judged(&start, &self.judge()?).bugs.contains(&bug);
+        Ok(found || (start.checks_left == 0 && self.run(input)?.bugs.contains(&bug)))
     }
 
     /// Like `run`, for the guard: faster for a clean request, and slower for an exploit. The two

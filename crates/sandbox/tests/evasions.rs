@@ -69,6 +69,16 @@ fn a_long_loop_runs_its_course_or_leaves_the_replay_unfinished() {
 }
 
 #[test]
+fn a_claim_is_proved_whether_its_fault_comes_before_or_after_many_others() {
+    let [later, absent] = [request(b'r', 0, 17), request(b'i', 4, 0)].map(|it| bugs(&PROGRAM, &it));
+    let long = request(b'l', 60_000, 17);
+    let found = outcome(&PROGRAM, &long).reportable;
+    assert!(found.len() == 2 && later.contains(&found[1]));
+    assert!(found.iter().all(|bug| PROGRAM.proves(&long, *bug).unwrap()));
+    assert!(absent.iter().all(|bug| !PROGRAM.proves(&long, *bug).unwrap()));
+}
+
+#[test]
 fn using_up_the_checks_before_the_second_guess_hides_nothing() {
     assert!(blocks(&PROGRAM, &request(b'r', 0, 17), &request(b'g', 1, 0)));
     assert!(PROGRAM.screen(&request(b'g', 200_000, 0)).unwrap().over_budget);

@@ -348,7 +348,7 @@ impl World {
                 let signers = block.map(|block| block.signers).unwrap_or_default();
                 return Ok(Some(Input::Signers { signature, signers }));
             }
-            Action::Replay { job, module, input } => {
+            Action::Replay { job, module, input, .. } => {
                 let (takes, bugs) = (up_to(REPLAY_TAKES, &mut self.dice), sandbox::replay(&input));
                 let chore = Chore::Replayed { job, build: sandbox::build_of(module), bugs };
                 self.chore(at, self.now + takes, chore);

@@ -31,7 +31,7 @@ impl Split {
         let Some((build, input)) = sample else { return };
         let Some(module) = chain.services().build(build).map(|b| b.module.digest) else { return };
         self.replaying.insert(bug.into(), (build, input.clone()));
-        scene.out.push(Action::Replay { job: Job::Other(bug.into()), module, input });
+        scene.out.push(Action::Replay { job: Job::Other(bug.into()), module, input, claim: None });
     }
 
     pub fn on_replayed(

@@ -11,6 +11,8 @@ use crate::layout::{self, POISON_SLOT, SCRATCH, access};
 
 /// Failed checks allowed for any request: enough for a 16-bit length to run its course four times.
 const CHECKS_MIN: u64 = 1 << 18;
+/// This many take a millisecond or two.
+const BRIEF_CHECKS: u64 = 1 << 12;
 /// Loads take turns in this much of the scratch, since the optimizer may put one off past the next check.
 const RING_BYTES: usize = 4096;
 const STORES: usize = SCRATCH.end / 2;
@@ -26,7 +28,11 @@ pub type Spot = Option<(Region, i64)>;
 #[derive(Clone, Copy)]
 pub enum Attempt {
     First,
-    Second { checks_left: u64 },
+    /// The start of the first attempt: it ends after a few failed checks.
+    Brief,
+    Second {
+        checks_left: u64,
+    },
 }
 
 /// What a load gets where nothing has a value.
@@ -59,6 +65,7 @@ impl Detour {
     pub fn new(request_bytes: u64, attempt: Attempt) -> Detour {
         let (checks_left, guess) = match attempt {
             Attempt::First => (CHECKS_MIN + 16 * request_bytes, 0),
+            Attempt::Brief => (BRIEF_CHECKS, 0),
             Attempt::Second { checks_left } => (checks_left, 1),
         };
         Detour { checks_left, guess, ..Detour::default() }
