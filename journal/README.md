@@ -26,7 +26,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Finding faults](finding-faults.md): pointers that know their object
 - [Offsets of 64 bits](far-pointers.md), which carried into that object's number
 - [Overruns that AddressSanitizer misses](far-overruns.md): why they are blocked
-- [Naming a bug](naming-bugs.md)
+- [Naming a bug](naming-bugs.md), and [holding a request](holding.md), which replaced most of those rules
 - [The engine](engine.md): wasmi against wasmtime
 - [Start up once](start-up.md): a snapshot and a card table
 - [Runaway recursion](recursion.md): steps are earned by going deeper

@@ -250,6 +250,7 @@ Not yet read by anyone else. No limit or seed changed.
 | `a_real_fault_that_leads_to_exhaustion...` is folded into `budget.md` | The same request is now blocked by a certificate for its first fault. Without a report it is `unchecked`, which is **looser** than before |
 | `variants.rs` and `signatures.rs` accept a variant that the guard would report, and list the four bugs for which it would not | **Looser**, since the alias rules are gone. No bug's signature may block another bug, as before |
 | `spills.rs` is gone, and `shapes.c` has one of its cases. `a_small_number_in_a_function_pointer...` asks only for a report | The rule that they tested is gone |
+| `trials/run` replaces the two trials' drivers | The same requests: blind set `b` had the same digest, and 1,493 of 1,496 batches, catches and benign files of the independent trial were the same. The other three vary from run to run under the old driver too. Each service now has its own fleet, and the count of further signatures that misses would need is gone |
 
 ## The proxy as the last hop
 

@@ -1,5 +1,7 @@
 # Naming a bug
 
+Most of the rules below have since been replaced by [holding a request](holding.md).
+
 **The problem.** One catch must block every variant, two bugs must stay two, and an attacker must not
 be able to mint names. The rest of the system compares names for equality: that is what makes 5,000
 variants one candidate.

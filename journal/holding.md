@@ -1,0 +1,82 @@
+# Holding a request, in place of naming rules
+
+Once a service has a signature, the guard reports any other fault that it sees, and holds the request until the committee has decided.
+It leaves reads of at most 16 bytes outside an object alone, because reporting those blocked up to half of the legitimate requests.
+That made the alias rules and half of the naming rules unnecessary, and the sandbox lost 2,008 of its 11,866 lines.
+
+## The problem
+
+One detection had to block every variant of a bug, so the sandbox guessed which faults were the same bug. It had 15 rules for names and 9 for aliases
+([naming-bugs.md](naming-bugs.md)), and each new author of a trial found a shape that they lacked. Some needed an analysis of the whole program,
+and in an outside run OpenSSL's build was stopped after 35 minutes in one of those. But a guard that runs the sandbox already sees the fault, whatever it is called.
+
+## What we compared
+
+Holding was first built beside the rules ("Guard: report an uncertified fault, and hold the request for the outcome"), and the rules were then
+removed ("Sandbox: delete the alias rules, and the naming rules that holding makes unnecessary"). Each column had the same requests, on fleets of eight real processes:
+all six blind sets at a tenth of their full size (seed 7, or 2 for `d` and `e`), and the independent trial with 1,500 variants for each service (seed 24).
+
+| | Rules | Rules and holding | **Holding** |
+|---|---|---|---|
+| Blind: variants allowed of 64,560, with every bug detected | 0 | 0 | 0 |
+| ... with only the variant's own bug detected | 284 | 5 | 4 |
+| Blind: legitimate requests blocked, of 612,000 | 12 | 12 | 12 |
+| Blind: entries for 78 bugs | 84 | 84 | 94 |
+| Independent: variants allowed, of 18,062 | 0 | 0 | 0 |
+| Independent: legitimate requests blocked, of 24,000 | 9 | 9 | 9 |
+| Independent: entries for 114 bugs | 97 | 97 | 103 |
+| Independent: bugs blocked before their report | 19 | 18 | 18 |
+| Of our own 69 awkward bugs, those that can need a second detection | 0 | 0 | **4** |
+| CPU seconds to build llhttp, cmark and libexif | | 42, 21, 24 | 30, 22, 23 |
+| Their modules, in KB | | 640, 1,141, 1,547 | 478, 1,013, 1,364 |
+| Lines in the sandbox's `src` and `runtime` | | 11,866 | 9,858 |
+
+Holding itself added about 200 lines. The builds were timed once each on a busy shared machine, and show only that small programs gain little.
+The blocked requests are the [far overruns](far-overruns.md) that were blocked before. The four variants were cut short, so that they trip only a short
+over-read of another bug, and stop there natively too. The most entries went to json-c, 14 for its 6 bugs, one of which misuses freed blocks from many lines.
+
+With a fresh seed, `trials/blind/catches` tried 128 differently named detections of the 78 bugs, and none let a variant through.
+On 96 hosts with 31 members and 80 ms between datacenters, 50 of 50 new bugs were held and blocked, in 148 ms at the median and 275 at worst, on the same busy machine.
+
+## What the guard may report
+
+The trials' legitimate requests trip no fault, so thin benign sets change nothing there. Three services do have harmless over-reads in ordinary traffic.
+We enrolled each with an empty `benign/`, had unrelated bugs certified, and sent 2,000 legitimate requests.
+
+| Legitimate requests blocked | `namecache` | `identity` | `hidden` |
+|---|---|---|---|
+| Rules | 0 | 0 | 0 |
+| Holding, for every fault | **960** | **562** | **859** |
+| **Holding, except for reads of at most 16 bytes** | 0 | 0 | 0 |
+
+Sixteen is reasoned and not measured: it covers looking ahead, and loops that read a word or a block at a time. A longer harmless read, or a harmless write, that `benign/`
+lacks is now blocked with no detector involved. That is the price of holding, and `hold = false` declines it.
+
+We considered two ways to report more, and built neither. Reporting a short read of the request once any read of the request is certified would have replaced the
+remaining rules, but a checksum that reads one byte too many would then be blocked. Reporting a read that goes on when it is given other bytes would catch
+unterminated strings, but also `while (isdigit(*p))` at the end of a legitimate request.
+
+## What stayed, and why
+
+Names now matter only for short over-reads, so the rules that concern those stayed. Each looks at one function and at those that it calls directly.
+
+| Rule | Without it |
+|---|---|
+| A helper passes the blame to its caller | One helper of libcbor's was missed at first, and 583 of 896 variants of `cut` got through |
+| A caller that promises too long a part is to blame | 305 of the same 896 got through |
+| So is a struct's field that does | No trial is known to need it. It stayed because readers that share a struct are common, and their variants are often short |
+| A block is named after the caller of its wrapper or constructor | Not tried: every block from `xmalloc` would have one name, so one signature would block every harmless over-read of the heap |
+
+Families, flows, relations, cursors, overflows inside a struct, spoiled pointers, and faults that carry on from an earlier one all went. The four awkward bugs that lost by this
+each over-read any of several buffers by a few bytes. We also dropped the one block that had no certificate, of a request that trips a fault and then runs out of budget.
+Its fault is now certified instead.
+
+## What we guessed wrong
+
+- **That a hold always has time.** The costliest requests to replay are those that trip a fault and then run out: 0.1 to 0.25 s, for a witness and then for a member.
+  With a load of 150 on 32 cores, 6 such variants in two sets got no outcome and were allowed, and so did the fifth in the middle column. A host now proves a claim from the first 4,096 failed checks if it can,
+  and the guard reports only the first bug. The same requests under a like load then let none through. A request that is costly *before* its first fault can still outlast the hold, until that fault is certified; failing closed stops it.
+- **That reporting only the serious bug was enough.** An upgrade replays each captured input and certifies all that it trips, so a harmless over-read
+  that came along with an attack became a signature. An upgrade now leaves it alone too. `cordon import`, and a detection that an upgrade overtakes, still carry everything.
+- **That a check and an upgrade do not meet.** A request that ran on the old build was judged after that build's signatures had gone. The race was older than holding,
+  and is the likeliest cause of one failure of `upgrade.md` that we could not repeat. Such a request is now run again.
