@@ -46,5 +46,5 @@ One file for each key decision: the problem, the options with their numbers, and
 - [A hundred outbreaks](hundred-outbreaks.md) at 40,000 hosts, and [the last few hosts](the-last-host.md)
 - [Liars](liars.md), [the simulator](simulator.md) and [fuzzing](fuzzing.md)
 - [The audit](independent-audit.md) and [the attacker's review](review.md)
-- [Reading it as a newcomer](read-through.md)
+- [Reading it as a newcomer](read-through.md), and [a trial of the quick start](quickstart-trial.md)
 - [Tests that were changed](changed-tests.md), read by someone who did not change them

@@ -115,9 +115,10 @@ pub enum See {
     },
     /// Say why an entry is in the log, or why a request is blocked
     Explain {
+        /// An entry's number or a bug, as `cordon log` shows them, or the service that REQUEST is for
         #[arg(value_name = "INDEX|BUG|SERVICE")]
         subject: String,
-        /// A file that holds the request
+        /// A file that holds the whole request, byte for byte as the service would receive it
         request: Option<PathBuf>,
         #[command(flatten)]
         fleet: FleetOptions,

@@ -197,7 +197,8 @@ impl Session {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.summary())?;
-        writeln!(f, "log          {} entries, head {}", self.height, &self.head[..16])?;
+        let entries = if self.height.0 == 1 { "entry" } else { "entries" };
+        writeln!(f, "log          {} {entries}, head {}", self.height, &self.head[..16])?;
         if self.stalled {
             writeln!(f, "             STALLED: work is pending, and the log is not moving")?;
         }

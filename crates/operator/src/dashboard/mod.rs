@@ -9,7 +9,7 @@ mod timings;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -27,7 +27,7 @@ const POLICY: &str =
     "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; connect-src 'self'";
 /// Between the end of one survey of the fleet and the start of the next.
 const REST: Duration = Duration::from_secs(1);
-/// A snapshot older than this is from before somebody began to look, and is not shown.
+/// A snapshot older than this is not shown, even if the next survey is still under way.
 const STALE_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
@@ -42,10 +42,8 @@ impl Feed {
         let ((publish, latest), (wanted, requests)) = (watch::channel(None), sync_channel(1));
         std::thread::Builder::new().spawn(move || {
             let mut collector = Collector::new(session);
-            for () in requests {
-                publish.send_replace(Some(Arc::new(collector.collect())));
-                std::thread::sleep(REST);
-            }
+            let survey = || Arc::new(collector.collect());
+            survey_on_demand(&requests, REST, survey, |latest| drop(publish.send_replace(latest)));
         })?;
         Ok(Self { latest, wanted })
     }
@@ -57,6 +55,27 @@ impl Feed {
         };
         let snapshot = self.latest.wait_for(is_fresh).await.ok()?.clone()?;
         serde_json::to_vec(&snapshot.search(search)).ok().map(Bytes::from)
+    }
+}
+
+/// Publishes a new survey for each request. An open page asks every 2 s, so if three times `rest`
+/// passes with no request, nobody is looking. The last survey is then withdrawn, and the next
+/// visitor waits for a new one instead of being shown the past.
+fn survey_on_demand<T>(
+    requests: &Receiver<()>,
+    rest: Duration,
+    mut survey: impl FnMut() -> T,
+    publish: impl Fn(Option<T>),
+) {
+    while requests.recv().is_ok() {
+        loop {
+            publish(Some(survey()));
+            std::thread::sleep(rest);
+            if requests.recv_timeout(2 * rest).is_err() {
+                break;
+            }
+        }
+        publish(None);
     }
 }
 
@@ -98,4 +117,22 @@ async fn answer(
     let response = Response::builder().status(status).header(header::CONTENT_TYPE, kind);
     let response = response.header(header::CONTENT_SECURITY_POLICY, POLICY);
     Ok(response.body(Full::new(body)).expect("the headers are constants"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_survey_is_withdrawn_once_nobody_is_looking() {
+        let ((wanted, requests), (publish, published)) = (sync_channel(1), sync_channel(0));
+        std::thread::spawn(move || {
+            survey_on_demand(&requests, Duration::ZERO, || "survey", |it| publish.send(it).unwrap())
+        });
+        for _visit in 0..2 {
+            wanted.send(()).unwrap();
+            assert_eq!(published.recv(), Ok(Some("survey")));
+            assert_eq!(published.recv(), Ok(None));
+        }
+    }
 }

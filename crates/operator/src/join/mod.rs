@@ -79,7 +79,7 @@ pub(crate) fn run(mut options: Options) -> Result<String> {
         join(&options, &token, &home)?
     };
     Ok(format!(
-        "{name} is host {host}, at {address}. To start it: cordon agent --config {}\n",
+        "{name} has joined, at {address}, with id {host}. To start it: cordon agent --config {}\n",
         options.dir.join("agent.toml").display()
     ))
 }
