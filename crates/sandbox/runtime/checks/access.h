@@ -1,7 +1,16 @@
 /* Loads, stores and ranges. */
 
+/* For the fields of one struct, the first form leaves only two comparisons with constants. It is the
+ * same test as the second, since such small numbers cannot make it overflow. */
+static INLINE int is_inside(u64 base, u64 pointer, u64 size) {
+    int64_t offset = base - object_of(base)->start, step = pointer - base;
+    if (__builtin_constant_p(step + size) && step == (int32_t)step && size - 1 < INT32_MAX)
+        return offset >= -step && (int64_t)(size_of(base) - (u64)offset) >= step + (int64_t)size;
+    return fits(pointer - object_of(base)->start, size, size_of(base));
+}
+
 static INLINE int allows(u64 base, u64 pointer, u64 size, u32 access) {
-    return fits(pointer - object_of(base)->start, size, size_of(base)) && (!(access & WRITE) || writable(base));
+    return is_inside(base, pointer, size) && (!(access & WRITE) || writable(base));
 }
 
 /* An index may bring a far pointer home, or lead to another object as `old[new - old]` does. */

@@ -138,7 +138,8 @@ impl Memory<'_> {
 
     /// Slots are taken in order, so those from this one on have never held an object.
     pub fn first_unused(&self, slots: Range<u64>) -> u64 {
-        slots.clone().find(|slot| self.object(*slot).start == 0).unwrap_or(slots.end)
+        let (objects, _) = self.bytes[self.map.objects(slots.clone())].as_chunks::<16>();
+        slots.start + objects.iter().rev().take_while(|object| object[..8] != [0; 8]).count() as u64
     }
 
     /// Zeroes a range that is no part of the snapshot.

@@ -20,8 +20,6 @@ use crate::module::MemoryMap;
 
 /// A store marks the card of its first byte only, so this much of the next card is restored too.
 const STORE_BYTES_MAX: usize = 8;
-/// How many cards are tested at once.
-const CARDS_AT_ONCE: usize = 128;
 
 /// The file holds the pages of each of [`Extent::parts`], and then the extent itself.
 pub struct Snapshot {
@@ -142,21 +140,27 @@ impl Snapshot {
 
 /// Copies back the parts of `original`, which belongs at `start`, whose cards are marked.
 fn restore_marked(memory: &mut [u8], start: usize, original: &[u8]) {
-    let (memory, cards) = memory.split_at_mut(CARDS_START as usize);
-    let (end, first) =
-        (start + original.len(), start.saturating_sub(STORE_BYTES_MAX) >> CARD_SHIFT);
-    let (groups, _) = cards[first..].as_chunks_mut::<CARDS_AT_ONCE>();
-    let firsts = (first..end.div_ceil(1 << CARD_SHIFT)).step_by(CARDS_AT_ONCE);
-    for (first, group) in firsts.zip(groups) {
-        if group.iter().fold(0, |any, card| any | card) == 0 {
-            continue;
-        }
-        for (card, mark) in (first..end.div_ceil(1 << CARD_SHIFT)).zip(group) {
-            if std::mem::take(mark) != 0 {
-                let from = (card << CARD_SHIFT).max(start);
-                let to = (((card + 1) << CARD_SHIFT) + STORE_BYTES_MAX).min(end);
-                memory[from..to].copy_from_slice(&original[from - start..to - start]);
-            }
-        }
+    let (memory, table) = memory.split_at_mut(CARDS_START as usize);
+    let end = start + original.len();
+    let cards = start.saturating_sub(STORE_BYTES_MAX) >> CARD_SHIFT..end.div_ceil(1 << CARD_SHIFT);
+    let mut next = cards.start;
+    while let Some(card) = first_marked(&table[next..cards.end]).map(|found| next + found) {
+        let from = (card << CARD_SHIFT).max(start);
+        let to = (((card + 1) << CARD_SHIFT) + STORE_BYTES_MAX).min(end);
+        memory[from..to].copy_from_slice(&original[from - start..to - start]);
+        (table[card], next) = (0, card + 1);
     }
+}
+
+/// Few cards are marked, so the cards are tested in groups of two sizes.
+fn first_marked(cards: &[u8]) -> Option<usize> {
+    let mut at = unmarked::<512>(cards);
+    at += unmarked::<16>(&cards[at..]);
+    cards[at..].iter().position(|card| *card != 0).map(|found| at + found)
+}
+
+/// How many cards at the start are in whole groups that have no mark.
+fn unmarked<const GROUP: usize>(cards: &[u8]) -> usize {
+    let is_clear = |group: &&[u8; GROUP]| group.iter().fold(0, |any, card| any | card) == 0;
+    GROUP * cards.as_chunks().0.iter().take_while(is_clear).count()
 }
