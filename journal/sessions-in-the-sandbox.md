@@ -23,7 +23,11 @@ every stock service's requests. Another tests each rule for slopes against the i
 ## What we guessed wrong
 
 - **We first required each branch to hold for every size up to 16 MiB.** But many harnesses begin with `if (size > 65536) return 0;`, which would have stopped
-  the checkpoint there for good. Now a branch that holds until the input has doubled only brings a horizon closer, and the checkpoint is made again when the input passes it.
+  the checkpoint there for good.
+- **One checkpoint was not enough.** The first version let a distant branch shorten the checkpoint's life, and ran everything after a near one again for each
+  message. A stand-in for `read` makes such a branch for each buffer, and Redis reads 16 KB at a time; a harness that copies its input makes one at once. Now every branch that
+  brings the horizon closer saves a checkpoint, and the end of the run is simply the last of them. That removed the special case, and with it a rule about doubling.
+  A copy that runs to the end of the input is extended when more arrives. With 10,000 messages, the copying harness went from 2,193 µs a message to 32 (shared machine).
 - **The request was the heap's first block**, so every later address depended on its size. It now has a fixed room of its own.
 - **The first block's link lay inside that room.** The interpreter stopped at the first `free`, which showed that the same word was not wiped between requests.
 - **The check for a far pointer used `a ^ b`**, which is not affine. The quick copy now makes the same test with a subtraction.

@@ -27,6 +27,7 @@ struct {
     u32 cut_short;    /* A loop has been ended early. */
     u32 restarts;     /* The host counts how often the request has had to start again. */
     u32 fars_made;
+    u32 has_copy;     /* A block is in the room of the request: see heap.h. */
     u32 said;
     char output[OUTPUT_BYTES];
 } cordon_state;

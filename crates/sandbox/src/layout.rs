@@ -40,6 +40,8 @@ pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
 /// The request has this much of the heap whatever its size, so that no address depends on the size.
 /// It is the size class of the largest request.
 pub const REQUEST_ROOM: u64 = 20 << 20;
+/// The first copy of a whole request of up to 7 MB goes this far into that room, for the same reason.
+pub const COPY_OFFSET: u64 = REQUEST_ROOM / 2;
 pub const HEAP_END: u64 = (384 << 20) + REQUEST_ROOM;
 pub const SHADOW_START: u64 = HEAP_END;
 pub const FARS_START: u64 = SHADOW_START + HEAP_END / 8;
@@ -58,6 +60,18 @@ pub const DESCENT_STEPS: i64 = 1 << 20;
 /// About where Linux puts the stack, and the other objects. This decides how large an offset wraps.
 pub const NATIVE_STACK_ADDRESS: u64 = 0x7f00 << 32;
 pub const NATIVE_DATA_ADDRESS: u64 = 0x5000 << 32;
+
+/// A copy or a fill takes a step for each so many bytes.
+pub const BYTES_PER_STEP: i64 = 128;
+
+/// The locals that `build/finish.rs` adds to the end of each function's own.
+pub mod spare_local {
+    pub const COUNT: u32 = 6;
+    /// Holds the size of a copy or a fill, from the start of the code that is added before it.
+    pub const SIZE: u32 = 1;
+    /// Holds the address of a store, from the start of the code that marks its card.
+    pub const ADDRESS: u32 = 3;
+}
 
 pub const fn tag(slot: u64) -> u64 {
     slot << SLOT_SHIFT | BIAS
@@ -115,6 +129,7 @@ pub fn defines() -> Vec<String> {
         ("STACK_TOP", STACK_TOP),
         ("DATA_START", DATA_START),
         ("REQUEST_ROOM", REQUEST_ROOM),
+        ("COPY_OFFSET", COPY_OFFSET),
         ("HEAP_END", HEAP_END),
         ("OUTPUT_BYTES", OUTPUT_BYTES),
         ("SHADOW_START", SHADOW_START),

@@ -10,7 +10,7 @@ use crate::sites::Sites;
 
 /// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
 /// change there that could alter a verdict needs a new number.
-pub const FORMAT: &[u8] = b"cordon module 23\n";
+pub const FORMAT: &[u8] = b"cordon module 24\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {

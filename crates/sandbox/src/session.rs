@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::replay::Checkpoint;
+use crate::replay::Progress;
 use crate::{Error, Outcome, Program};
 
 /// A whole replay of this many steps takes about 20 µs, and is not worth a checkpoint.
@@ -12,7 +12,7 @@ const SHORT_STEPS: u64 = 8000;
 pub struct Session {
     program: Arc<Program>,
     input: Vec<u8>,
-    checkpoint: Checkpoint,
+    progress: Progress,
     /// What a whole replay took, or would have taken, when the input last tripped no fault.
     steps: u64,
     whole_replays: u64,
@@ -21,8 +21,8 @@ pub struct Session {
 impl Program {
     /// Starts to follow a new connection.
     pub fn session(self: &Arc<Self>) -> Session {
-        let (input, checkpoint) = Default::default();
-        Session { program: self.clone(), input, checkpoint, steps: 0, whole_replays: 0 }
+        let (input, progress) = Default::default();
+        Session { program: self.clone(), input, progress, steps: 0, whole_replays: 0 }
     }
 }
 
@@ -37,8 +37,7 @@ impl Session {
         let fuel = self.steps.saturating_mul(2);
         if self.steps > SHORT_STEPS
             && let Some(image) = self.program.image()
-            && let Some(clean) =
-                self.checkpoint.follow(image, &self.input, budget, fuel, self.steps)
+            && let Some(clean) = self.progress.follow(image, &self.input, budget, fuel, self.steps)
         {
             self.steps = clean.steps;
             return Ok(Outcome::default());
@@ -57,9 +56,9 @@ impl Session {
         &self.input
     }
 
-    /// The memory that this session holds between messages: at most 4 MB and a little over three times its input.
+    /// The memory that this session holds between messages: at most 4 MB and a little over four times its input.
     pub fn memory_bytes(&self) -> usize {
-        self.input.capacity() + self.checkpoint.memory_bytes()
+        self.input.capacity() + self.progress.memory_bytes()
     }
 
     /// How many messages have been checked by replaying the input from its start.
@@ -84,13 +83,13 @@ mod tests {
             let program = Program::load(&module, cache.path()).unwrap();
             let attacks = service.bugs.iter().take(4).map(|bug| service.attack(bug, 0));
             for input in (0..20).map(|seed| service.legit(seed)).chain(attacks) {
-                let (mut checkpoint, mut size) = (Checkpoint::default(), 0);
+                let (mut progress, mut size) = (Progress::default(), 0);
                 while size < input.len() {
                     size = input.len().min(size + rng.usize(..200));
                     let (prefix, budget) = (&input[..size], program.budget(size).unwrap());
                     let (outcome, steps) = program.screen_and_count(prefix).unwrap();
                     let followed =
-                        checkpoint.follow(program.image().unwrap(), prefix, budget, u64::MAX, 0);
+                        progress.follow(program.image().unwrap(), prefix, budget, u64::MAX, 0);
                     let expected = steps.filter(|_| !outcome.over_budget);
                     assert_eq!(
                         followed.map(|clean| clean.steps),

@@ -13,7 +13,7 @@ const INITIALIZE: &str = "int LLVMFuzzerInitialize(int *count, char ***words)";
 #[test]
 fn every_request_finds_the_state_of_start_up_whatever_came_before() {
     let program = common::load(common::folder(include_str!("cases/start_up.c"), &[b"-"]).path());
-    let request = |letter: u8| vec![letter; 2500];
+    let request = |letter: u8| vec![letter; 4500];
     let faults = b"1234".map(|letter| outcome(&program, &request(letter)));
     assert!(faults.iter().all(|fault| fault.bugs.len() == 1));
     for &letter in b"sfcpFRPXL1234" {

@@ -67,6 +67,13 @@ INLINE size_t cordon_left(const void *pointer) {
     return be_thorough(), cordon_kept((u64)pointer);
 }
 
+/* Many harnesses begin by copying the request. If that block has a place of its own, no later address
+ * depends on the size of the request, and a session can go on from a checkpoint beyond the copy. */
+static INLINE int is_for_a_copy(u64 size, u64 alignment) {
+    return request && heap_slot - (request >> SLOT_SHIFT) <= 4 && !cordon_state.has_copy && alignment <= 16
+        && size - request_size <= 64 && request_size <= 7 << 20;
+}
+
 /* As under AddressSanitizer, an empty block has one byte and a new one starts as 0xbe. A block that
  * is larger than its allowance is PARTIAL: only the start is backed, and its true size follows.
  * `kept` bytes must be backed whatever the allowance. A snapshot holds only backed bytes, so during
@@ -75,6 +82,11 @@ static INLINE void *allocate(u64 size, u64 alignment, int zeroed, u64 kept) {
     if (size > 1ull << 40 || alignment > BACKED_BYTES) return 0;
     u32 label = cordon_thorough ? cordon_state.at : 0;
     u64 backed = size ? size : 1;
+    if (!LIKELY(size <= FILLED_BYTES) && is_for_a_copy(size, alignment)) {
+        cordon_state.has_copy = 1;
+        if (!zeroed) fill(address_of(request + COPY_OFFSET), 0xbe, FILLED_BYTES);
+        return enrol(request + COPY_OFFSET, size, label);
+    }
     if (!LIKELY(size <= 1024) && (request || !leaves_room_for_requests(capacity(size)))) {
         u64 most = allowance(size > BACKED_BYTES ? BACKED_BYTES - 16 : size, zeroed);
         u64 part = (most < kept + 16 ? capacity(kept + 16) : most) - 16;

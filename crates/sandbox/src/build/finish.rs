@@ -15,14 +15,13 @@ use wasm_encoder::{
 use wasmparser::{DataKind, Operator, Parser, Payload};
 
 use crate::Error;
-use crate::layout::{CARD_SHIFT, CARDS_START, DATA_START};
+use crate::layout::{BYTES_PER_STEP, CARD_SHIFT, CARDS_START, DATA_START, spare_local};
 use crate::module::MemoryMap;
 
 type Result<T = ()> = std::result::Result<T, reencode::Error>;
 
 /// The linker makes the stack pointer the first global.
 const STACK: u32 = 0;
-const BYTES_PER_STEP: i64 = 128;
 /// With no start-up and no more data than this, copying all the variables is cheaper than marking cards.
 const UNMARKED_BYTES_MAX: u64 = 128 << 10;
 const CARDS: MemArg = MemArg { offset: CARDS_START, align: 0, memory_index: 0 };
@@ -110,8 +109,8 @@ impl Finisher {
 
     /// Narrows the addresses that an instruction is about to take. `spare` is the first of our locals.
     fn narrow(&self, code: &mut InstructionSink, operator: &Operator, opcode: u8, spare: u32) {
-        let [wide, size, int, address, float, double] =
-            std::array::from_fn(|index| spare + index as u32);
+        let [wide, size, int, address, float, double]: [_; spare_local::COUNT as usize] =
+            [0, spare_local::SIZE, 2, spare_local::ADDRESS, 4, 5].map(|index| spare + index);
         match (operator, opcode) {
             (Operator::MemoryCopy { .. } | Operator::MemoryFill { .. }, _) => {
                 code.local_tee(size).i64_const(-BYTES_PER_STEP).i64_div_s();

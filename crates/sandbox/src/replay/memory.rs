@@ -12,7 +12,7 @@ const RESIDENT_BYTES: usize = 512 << 10;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
 /// The words of `cordon_state` that come before the output.
-const STATE_WORDS: usize = 12;
+const STATE_WORDS: usize = 13;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -39,6 +39,7 @@ pub struct State {
     pub has_shadow: bool,
     pub restarted: bool,
     pub fars_made: u32,
+    pub has_copy: bool,
 }
 
 /// The words of `cordon_state` that the host counts in.
@@ -86,7 +87,7 @@ impl Memory<'_> {
     pub fn state(&self) -> State {
         let [at, caller, heap_top, has_shadow, _, _, liar, promised, rest @ ..] =
             self.words::<STATE_WORDS>(self.map.state as usize);
-        let [unwatched, cut, restarts, fars_made] = rest;
+        let [unwatched, cut, restarts, fars_made, has_copy] = rest;
         State {
             at: at & label::SITE_MASK,
             caller,
@@ -98,6 +99,7 @@ impl Memory<'_> {
             cut_short: cut != 0,
             restarted: restarts != 0,
             fars_made,
+            has_copy: has_copy != 0,
         }
     }
 

@@ -20,7 +20,7 @@ mod trip;
 
 pub use cache::map;
 pub use detour::Attempt;
-pub use incremental::{Checkpoint, Image};
+pub use incremental::{Image, Progress};
 pub use instance::Run;
 pub use numbers::is_math;
 pub use recorder::TRIPS_MAX;

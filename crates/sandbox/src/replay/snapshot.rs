@@ -13,7 +13,7 @@ use super::cache;
 use super::memory::{Memory, shadow_of};
 use crate::Error;
 use crate::layout::{
-    CARD_SHIFT, CARDS_START, DATA_START, FARS_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT,
+    CARD_SHIFT, CARDS_START, COPY_OFFSET, DATA_START, FARS_START, FIRST_FAR_SLOT, FIRST_SPARE_SLOT,
     FIRST_STACK_SLOT, REQUEST_ROOM, SLOTS, STACK_TOP,
 };
 use crate::module::MemoryMap;
@@ -109,10 +109,12 @@ impl Snapshot {
     pub fn restore(&self, memory: &mut Memory, request_bytes: usize, lowest_stack: u64) {
         let (state, request) = (memory.state(), self.request_address());
         let heap = request + REQUEST_ROOM as usize;
+        // A program that frees the request, or its copy, may use the whole of its size class again.
+        let block = |start| start..start + request_bytes + request_bytes / 4 + 256;
         let fresh = [
             lowest_stack.min(STACK_TOP) as usize..STACK_TOP as usize,
-            // A program that frees the request may use the whole of its size class again.
-            request..request + request_bytes + request_bytes / 4 + 128,
+            block(request),
+            if state.has_copy { block(request + COPY_OFFSET as usize - 16) } else { 0..0 },
             heap..heap.max(state.heap_top as usize),
         ];
         for used in fresh {

@@ -58,14 +58,15 @@ static long receive(void *to, size_t room) {
 }
 
 static void by_reading(struct state *state, const uint8_t *data, size_t size) {
-    char buffer[256], *end;
+    char buffer[4096], *end;
     unread = data + 1, unread_size = size - 1;
     if (setjmp(hang_up)) return;
-    for (size_t held = 0; held < sizeof buffer;)
-        for (held += receive(buffer + held, sizeof buffer - held); (end = memchr(buffer, '\n', held));) {
-            handle(state, buffer, end - buffer);
-            memmove(buffer, end + 1, held -= end + 1 - buffer);
-        }
+    for (size_t held = 0; held < sizeof buffer;) {
+        char *line = buffer;
+        held += receive(buffer + held, sizeof buffer - held);
+        for (; (end = memchr(line, '\n', buffer + held - line)); line = end + 1) handle(state, line, end - line);
+        memmove(buffer, line, held -= line - buffer);
+    }
 }
 
 static void by_copy(struct state *state, const uint8_t *data, size_t size) {
@@ -73,6 +74,18 @@ static void by_copy(struct state *state, const uint8_t *data, size_t size) {
     memcpy(copy, data, size), copy[size] = 0;
     for (char *line = copy + 1; (end = strchr(line, '\n')); line = end + 1) *end = 0, handle(state, line, end - line);
     free(copy);
+}
+
+/* It moves what is unread to the front after every line, and reads the terminator that it wrote. */
+static void by_shifting(struct state *state, const uint8_t *data, size_t size) {
+    char buffer[301], *end;
+    unread = data + 1, unread_size = size - 1;
+    if (setjmp(hang_up)) return;
+    for (size_t held = 0; held < 300; state->hash += buffer[held])
+        for (held += receive(buffer + held, 300 - held), buffer[held] = 0; (end = strchr(buffer, '\n'));) {
+            handle(state, buffer, end - buffer);
+            held -= end + 1 - buffer, memmove(buffer, end + 1, held), buffer[held] = 0;
+        }
 }
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
@@ -84,6 +97,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'n': by_count(&state, data, size); break;
     case 'r': by_reading(&state, data, size); break;
     case 'c': by_copy(&state, data, size); break;
+    case 'm': by_shifting(&state, data, size); break;
     /* These depend on the size in ways that no checkpoint may miss. */
     case 'h': state.hash = size > 9000, by_position(&state, data, size); break;
     case 'l': state.hash = data[size - 1] + size % 7, by_position(&state, data, size); break;

@@ -29,6 +29,10 @@ static int is_intact(void) {
 }
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+    /* A copy of a long request has a place of its own. */
+    char *copy = calloc(1, size);
+    if (copy[0] || copy[size - 1]) return data[size];
+    free(memcpy(copy, data, size));
     if (!is_intact()) return data[size];
     starts++, zeroed[2999] = 1, greeting[0] = 'j', memset(calloc(1, 100), 1, 100);
     for (int spot = 0; spot < SPOTS; spot++) {

@@ -39,7 +39,7 @@ impl Machine {
                     alternate as u32 != 0,
                 );
                 let size = room.min(text.len() as u64);
-                self.write(base, to, &text.as_bytes()[..size as usize])?;
+                self.write(image, to, &text.as_bytes()[..size as usize])?;
                 Some(size)
             }
             ("cordon_parse_double", _) => {
@@ -49,8 +49,8 @@ impl Machine {
                 }
                 let bytes = (start..start + size).map(|at| {
                     let byte =
-                        self.pages.load(base, &mut self.horizon, at, Integer::unsigned(8))?;
-                    Ok(self.horizon.pin(byte)? as u8)
+                        self.pages.load(base, &self.registers.horizon, at, Integer::unsigned(8))?;
+                    Ok(self.registers.horizon.pin(byte)? as u8)
                 });
                 numbers::parse(&bytes.collect::<Result<Vec<_>, _>>()?).into_bits()
             }
@@ -60,7 +60,7 @@ impl Machine {
                 let join = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
                 let b = rest.first().map_or((b_low as u32).into(), |high| join(*high, b_low));
                 let result = wide(join(a_high, a_low), b).ok_or(Halt::Undecided)?;
-                return self.write(base, to, &result.to_le_bytes());
+                return self.write(image, to, &result.to_le_bytes());
             }
             _ => {
                 let math = numbers::math(name).ok_or(Halt::Undecided)?;
@@ -83,10 +83,10 @@ impl Machine {
         Ok(())
     }
 
-    fn write(&mut self, base: &[u8], pointer: u64, bytes: &[u8]) -> Result<(), Halt> {
+    fn write(&mut self, image: &Image, pointer: u64, bytes: &[u8]) -> Result<(), Halt> {
         let address = pointer as u32 as usize;
-        self.pages.admit(base, &mut self.horizon, address, bytes.len())?;
-        self.pages.write(base, address, bytes);
+        self.admit(image, address, bytes.len())?;
+        self.pages.write(image.memory(), address, bytes);
         Ok(())
     }
 }

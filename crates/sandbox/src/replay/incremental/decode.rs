@@ -7,6 +7,7 @@ use wasmparser::{BlockType, FuncType, FunctionBody, MemArg, Operator};
 use super::growth::Integer;
 use super::image::Image;
 use super::numeric::Numeric;
+use crate::layout::spare_local;
 
 pub type Register = u32;
 
@@ -141,8 +142,9 @@ pub fn decode(image: &Image, ty: &FuncType, body: FunctionBody) -> Option<Functi
     decoder.open(false, !ty.results().is_empty());
     // How many blocks have been opened since the code became unreachable, if it has.
     let mut dead = None;
-    for operator in body.get_operators_reader().ok()? {
-        let operator = operator.ok()?;
+    let mut operators = body.get_operators_reader().ok()?.into_iter().map_while(Result::ok);
+    while let Some(operator) = operators.next() {
+        let operator = skip_bookkeeping(operator, &mut operators, locals)?;
         dead = match (dead, &operator) {
             (Some(depth), Operator::Block { .. } | Operator::Loop { .. } | Operator::If { .. }) => {
                 Some(depth + 1)
@@ -160,6 +162,29 @@ pub fn decode(image: &Image, ty: &FuncType, body: FunctionBody) -> Option<Functi
     }
     decoder.operator(&Operator::Return)?;
     Some(decoder.function)
+}
+
+/// Skips what `build/finish.rs` puts before a store, a copy or a fill. The interpreter needs no card
+/// table, and charges for a copy by itself, because neither grows smoothly with the size of the input.
+fn skip_bookkeeping<'a>(
+    operator: Operator<'a>,
+    rest: &mut impl Iterator<Item = Operator<'a>>,
+    locals: usize,
+) -> Option<Operator<'a>> {
+    use Operator::*;
+    let LocalTee { local_index } = operator else { return Some(operator) };
+    match (local_index + spare_local::COUNT).checked_sub(locals as u32) {
+        Some(spare_local::ADDRESS) => rest.find(|it| matches!(it, I32Store8 { .. })).map(|_| Nop),
+        // The operation itself comes just after its size is narrowed, which the fill of the cards does not.
+        Some(spare_local::SIZE) => {
+            let mut previous = Nop;
+            rest.find(|it| {
+                let follows = std::mem::replace(&mut previous, it.clone()) == I32WrapI64;
+                follows && matches!(it, MemoryCopy { .. } | MemoryFill { .. })
+            })
+        }
+        _ => Some(operator),
+    }
 }
 
 impl Decoder<'_> {

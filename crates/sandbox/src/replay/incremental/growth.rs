@@ -82,9 +82,9 @@ pub struct Horizon {
 impl Horizon {
     pub const WIDEST: Horizon = Horizon { size: 0, limit: REQUEST_BYTES_MAX as u64 };
 
-    /// For an input that will not grow, so that nothing diverges.
-    pub fn here(size: u64) -> Horizon {
-        Horizon { size, limit: size }
+    /// Covers only so many more bytes.
+    pub fn narrowed(self, bytes: u64) -> Horizon {
+        Horizon { limit: self.size + bytes, ..self }
     }
 
     pub fn size(self) -> u64 {
@@ -100,21 +100,14 @@ impl Horizon {
     }
 
     /// The instruction does the same while the input grows by up to this much.
-    ///
-    /// A test such as `size > 65536` must not stop the checkpoint for good, so a distant change only
-    /// brings the horizon closer. The checkpoint is made anew when the input passes it. By then the
-    /// input has doubled, so all such restarts together cost no more than two passes over it.
-    pub fn holds_for(&mut self, bytes: u64) -> Result<(), Halt> {
-        if bytes < (self.limit - self.size).min(self.size.max(1)) {
-            return Err(Halt::Diverged);
-        }
-        self.limit = self.limit.min(self.size.saturating_add(bytes));
-        Ok(())
+    #[inline]
+    pub fn holds_for(&self, bytes: u64) -> Result<(), Halt> {
+        if bytes < self.limit - self.size { Err(Halt::Narrows(bytes)) } else { Ok(()) }
     }
 
     /// For an operand that must not change at all, such as an address.
     #[inline]
-    pub fn pin(&mut self, value: Value) -> Result<u64, Halt> {
+    pub fn pin(&self, value: Value) -> Result<u64, Halt> {
         if value.slope != 0 {
             self.holds_for(0)?;
         }
@@ -122,7 +115,7 @@ impl Horizon {
     }
 
     #[inline]
-    pub fn is_true(&mut self, condition: Value) -> Result<bool, Halt> {
+    pub fn is_true(&self, condition: Value) -> Result<bool, Halt> {
         if condition.slope != 0 {
             self.keep_order(condition, Value::fixed(0), Integer::unsigned(32))?;
         }
@@ -130,12 +123,12 @@ impl Horizon {
     }
 
     /// The value must not wrap around in this type.
-    pub fn keep_in_range(&mut self, value: Value, ty: Integer) -> Result<(), Halt> {
+    pub fn keep_in_range(&self, value: Value, ty: Integer) -> Result<(), Halt> {
         let room = if value.slope > 0 { ty.max() - ty.rank(value) } else { ty.rank(value) };
         self.holds_for(room.checked_div(value.slope.unsigned_abs().into()).unwrap_or(u64::MAX))
     }
 
-    fn keep_order(&mut self, a: Value, b: Value, ty: Integer) -> Result<(), Halt> {
+    fn keep_order(&self, a: Value, b: Value, ty: Integer) -> Result<(), Halt> {
         self.keep_in_range(a, ty)?;
         self.keep_in_range(b, ty)?;
         let (gap, speed) = (ty.rank(a).abs_diff(ty.rank(b)), a.slope.abs_diff(b.slope));
@@ -147,7 +140,7 @@ impl Horizon {
     }
 
     /// No carry may leave the low bits of the value, so that the bits above them stay as they are.
-    pub fn keep_high_bits(&mut self, value: Value, low_bits: u32, width: u8) -> Result<(), Halt> {
+    pub fn keep_high_bits(&self, value: Value, low_bits: u32, width: u8) -> Result<(), Halt> {
         match low_bits {
             0 => self.holds_for(0),
             _ if low_bits >= width.into() => Ok(()),
@@ -156,7 +149,7 @@ impl Horizon {
     }
 
     /// The slope of an instruction's result, when `a` or `b` has one.
-    pub fn slope(&mut self, rule: Rule, a: Value, b: Value) -> Result<i32, Halt> {
+    pub fn slope(&self, rule: Rule, a: Value, b: Value) -> Result<i32, Halt> {
         let (growing, other) = if a.slope != 0 { (a, b) } else { (b, a) };
         let slope = match rule {
             Rule::Add => a.slope.checked_add(b.slope),
@@ -229,11 +222,14 @@ mod tests {
                     if operand < numeric.operands { value } else { Value::default() }
                 });
                 let mut horizon = Horizon { size: 20, limit: 220 };
-                let Ok(result) = numeric.execute(&mut horizon, a, b) else { continue };
+                while let Err(Halt::Narrows(bytes)) = numeric.execute(&horizon, a, b) {
+                    horizon = horizon.narrowed(bytes);
+                }
+                let Ok(result) = numeric.execute(&horizon, a, b) else { continue };
                 let reach = (horizon.limit - horizon.size) as i64;
-                for bytes in [1, rng.i64(1..=reach), reach] {
+                for bytes in [reach.min(1), rng.i64(0..=reach), reach] {
                     let [a, b] = [a, b].map(|operand| Value::fixed(operand.after(bytes).bits));
-                    let later = numeric.execute(&mut horizon, a, b).unwrap();
+                    let later = numeric.execute(&horizon, a, b).unwrap();
                     assert_eq!(result.after(bytes).bits & mask, later.bits & mask, "{operator:?}");
                 }
             }

@@ -1,12 +1,18 @@
 //! The interpreter. An instruction either has its whole effect or halts with none, so that a run can
 //! be taken up again exactly where it stopped.
 
+use super::Halt;
 use super::decode::{Function, Instruction, Register};
 use super::growth::{Horizon, Value};
 use super::image::Image;
 use super::pages::Pages;
-use super::{CHECKPOINT_BYTES_MAX, Halt};
+use super::streams::Streams;
+use crate::layout::BYTES_PER_STEP;
 
+/// The most that a run may hold with its checkpoints, besides two copies of the input.
+const HELD_BYTES_MAX: usize = 4 << 20;
+/// With this many, the horizon is narrowed without a new one, unless it closes altogether.
+const CHECKPOINTS_MAX: usize = 16;
 /// Copying this much costs about as much as an instruction.
 const BYTES_PER_FUEL: usize = 16;
 
@@ -27,14 +33,24 @@ pub struct Registers {
     pub values: Vec<Value>,
     pub globals: Vec<Value>,
     /// The steps that the run has been given so far, which is its budget and what recursion has earned.
-    pub granted: i64,
+    granted: i64,
+    budget: i64,
+    pub streams: Streams,
+    pub horizon: Horizon,
+}
+
+impl Registers {
+    fn memory_bytes(&self) -> usize {
+        size_of_val(&self.values[..]) + size_of_val(&self.callers[..])
+    }
 }
 
 pub struct Machine {
     pub registers: Registers,
     pub pages: Pages,
-    pub horizon: Horizon,
-    budget: i64,
+    /// Each has a wider horizon than the next. `pages` has their memory.
+    checkpoints: Vec<Registers>,
+    checkpoint_bytes: usize,
 }
 
 impl Machine {
@@ -46,20 +62,51 @@ impl Machine {
             values: vec![Value { bits: 0, slope: 1 }],
             globals: image.globals.iter().copied().map(Value::fixed).collect(),
             granted: 0,
+            budget: 0,
+            streams: Streams::new(image.request_address),
+            horizon: Horizon::WIDEST,
         };
-        Machine { registers, pages: Pages::default(), horizon: Horizon::WIDEST, budget: 0 }
+        Machine { registers, pages: Pages::default(), checkpoints: Vec::new(), checkpoint_bytes: 0 }
     }
 
     /// Makes the state what it would be, had the run been given this longer input from the start.
     pub fn grow(&mut self, image: &Image, input: &[u8], budget: i64) {
-        let before = self.horizon.size() as usize;
-        for value in self.registers.values.iter_mut().chain(&mut self.registers.globals) {
-            *value = value.after((input.len() - before) as i64);
+        while !self.registers.horizon.covers(input.len())
+            && let Some(checkpoint) = self.checkpoints.pop()
+        {
+            self.checkpoint_bytes -= checkpoint.memory_bytes();
+            self.registers = checkpoint;
+            self.pages.undo();
         }
-        self.pages.receive(image.memory(), image.request_address, input, before);
-        self.horizon = self.horizon.at(input.len());
-        let extra = budget - std::mem::replace(&mut self.budget, budget);
+        let Registers { values, globals, streams, horizon, .. } = &mut self.registers;
+        let new = &input[horizon.size() as usize..];
+        values
+            .iter_mut()
+            .chain(&mut *globals)
+            .for_each(|value| *value = value.after(new.len() as i64));
+        for stream in streams.iter().filter(|_| !new.is_empty()) {
+            self.pages.write(image.memory(), stream.end, new);
+            self.pages.write(image.memory(), stream.end + new.len(), stream.terminator.as_slice());
+        }
+        let left = &mut globals[image.steps].bits;
+        *left = left.wrapping_add_signed(-streams.advance(new.len()));
+        *horizon = horizon.at(input.len());
+        let extra = budget - std::mem::replace(&mut self.registers.budget, budget);
         self.grant(image, extra);
+    }
+
+    /// Saves a checkpoint, and goes on with a horizon of only so many more bytes.
+    pub fn narrow(&mut self, bytes: u64) {
+        if self.checkpoints.len() < CHECKPOINTS_MAX || bytes == 0 {
+            self.checkpoint_bytes += self.registers.memory_bytes();
+            self.checkpoints.push(self.registers.clone());
+            self.pages.save();
+        }
+        self.registers.horizon = self.registers.horizon.narrowed(bytes);
+    }
+
+    pub fn is_within_budget(&self, image: &Image) -> bool {
+        self.registers.globals[image.steps].bits as i64 >= 0
     }
 
     pub fn grant(&mut self, image: &Image, steps: i64) {
@@ -75,14 +122,13 @@ impl Machine {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let Registers { values, callers, .. } = &self.registers;
-        self.pages.memory_bytes() + size_of_val(&values[..]) + size_of_val(&callers[..])
+        self.pages.memory_bytes() + self.registers.memory_bytes() + self.checkpoint_bytes
     }
 
     /// How much more memory the run may take.
     fn room(&self) -> Result<usize, Halt> {
-        let input = self.horizon.size() as usize;
-        let limit = CHECKPOINT_BYTES_MAX + input + input / 16;
+        let input = self.registers.horizon.size() as usize;
+        let limit = HELD_BYTES_MAX + 2 * (input + input / 16);
         limit.checked_sub(self.memory_bytes()).ok_or(Halt::OutOfMemory)
     }
 
@@ -110,8 +156,11 @@ impl Machine {
         fuel: &mut u64,
     ) -> Result<Instruction, Halt> {
         let limit = self.pages.memory_bytes() + self.room()?;
-        let Machine { registers: Registers { frame, values, globals, .. }, pages, horizon, .. } =
-            self;
+        let Machine {
+            registers: Registers { frame, values, globals, streams, horizon, .. },
+            pages,
+            ..
+        } = self;
         let (values, base) = (&mut values[frame.base..], image.memory());
         macro_rules! at {
             ($register:expr) => {
@@ -140,14 +189,21 @@ impl Machine {
                 Instruction::SetGlobal { from, global } => globals[global as usize] = at!(from),
                 Instruction::Load { to, address, offset, ty } => {
                     let address = horizon.pin(at!(address))? as u32 as usize + offset as usize;
+                    admit(base, streams, horizon, address, usize::from(ty.bits / 8))?;
                     at!(to) = pages.load(base, horizon, address, ty)?;
                 }
                 Instruction::Store { .. } if pages.memory_bytes() > limit => {
                     return Err(Halt::OutOfMemory);
                 }
                 Instruction::Store { from, address, offset, size } => {
-                    let address = horizon.pin(at!(address))? as u32 as usize + offset as usize;
-                    pages.store(base, horizon, address, size.into(), at!(from))?;
+                    let (pointer, value) = (at!(address), at!(from));
+                    let address = pointer.bits as u32 as usize + offset as usize;
+                    let may_terminate = (pointer.slope, value.slope, size) == (1, 0, 1);
+                    if !(may_terminate && streams.terminate(address, value.bits as u8)) {
+                        horizon.pin(pointer)?;
+                        admit(base, streams, horizon, address, size.into())?;
+                    }
+                    pages.store(base, horizon, address, size.into(), value);
                 }
                 Instruction::Jump { label } => next = function.labels[label as usize] as usize,
                 Instruction::JumpIf { label, condition, when } => {
@@ -171,15 +227,10 @@ impl Machine {
         fuel: &mut u64,
     ) -> Result<(), Halt> {
         match instruction {
-            Instruction::Copy { to, from, size } => {
-                let ((to, size), (from, _)) =
-                    (self.range(image, to, size)?, self.range(image, from, size)?);
-                self.pay_for(size, fuel)?;
-                self.pages.copy(image.memory(), &self.horizon, to, from, size);
-            }
+            Instruction::Copy { to, from, size } => self.copy(image, [to, from, size], fuel)?,
             Instruction::Fill { to, byte, size } => {
                 let ((to, size), byte) = (self.range(image, to, size)?, self.pinned(byte)?);
-                self.pay_for(size, fuel)?;
+                self.pay_for(image, size, fuel)?;
                 self.pages.write(image.memory(), to, &vec![byte as u8; size]);
             }
             Instruction::Call { function, arguments } => {
@@ -219,26 +270,74 @@ impl Machine {
         Ok(())
     }
 
-    pub fn pinned(&mut self, register: Register) -> Result<u64, Halt> {
-        self.horizon.pin(self.registers.values[self.registers.frame.base + register as usize])
+    fn copy(
+        &mut self,
+        image: &Image,
+        [to, from, size]: [Register; 3],
+        fuel: &mut u64,
+    ) -> Result<(), Halt> {
+        let (to, from) = (self.pinned(to)? as u32 as usize, self.pinned(from)? as u32 as usize);
+        let (size, Registers { streams, horizon, .. }) = (self.value(size), &self.registers);
+        let bytes = u32::try_from(size.bits).map_err(|_| Halt::Undecided)? as usize;
+        let stream = streams.of_copy(horizon, [to, from], size)?;
+        self.admit(image, to, bytes)?;
+        self.admit(image, from, bytes)?;
+        if stream.is_some() {
+            let room = image.memory().len().checked_sub(to + bytes + 1).ok_or(Halt::Undecided)?;
+            horizon.holds_for(room as u64)?;
+        }
+        self.pay_for(image, bytes, fuel)?;
+        self.pages.copy(image.memory(), &self.registers.horizon, to, from, bytes);
+        self.registers.streams.add(stream);
+        Ok(())
+    }
+
+    fn value(&self, register: Register) -> Value {
+        self.registers.values[self.registers.frame.base + register as usize]
+    }
+
+    pub fn pinned(&self, register: Register) -> Result<u64, Halt> {
+        self.registers.horizon.pin(self.value(register))
+    }
+
+    pub fn admit(&self, image: &Image, address: usize, size: usize) -> Result<(), Halt> {
+        admit(image.memory(), &self.registers.streams, &self.registers.horizon, address, size)
     }
 
     /// The address and the size in two registers, if that range may be used now.
     pub fn range(
-        &mut self,
+        &self,
         image: &Image,
         address: Register,
         size: Register,
     ) -> Result<(usize, usize), Halt> {
-        let (address, size) =
-            (self.pinned(address)? as u32 as usize, self.pinned(size)? as u32 as usize);
-        self.pages.admit(image.memory(), &mut self.horizon, address, size)?;
-        Ok((address, size))
+        let size = u32::try_from(self.pinned(size)?).map_err(|_| Halt::Undecided)? as usize;
+        let address = self.pinned(address)? as u32 as usize;
+        self.admit(image, address, size).map(|()| (address, size))
     }
 
-    fn pay_for(&self, bytes: usize, fuel: &mut u64) -> Result<(), Halt> {
+    /// Takes the fuel and the steps for a copy or a fill, which must then be made.
+    fn pay_for(&mut self, image: &Image, bytes: usize, fuel: &mut u64) -> Result<(), Halt> {
         self.room()?.checked_sub(bytes).ok_or(Halt::OutOfMemory)?;
         *fuel = fuel.checked_sub((bytes / BYTES_PER_FUEL) as u64).ok_or(Halt::OutOfFuel)?;
+        let left = &mut self.registers.globals[image.steps].bits;
+        *left = left.wrapping_add_signed(-(bytes as i64 / BYTES_PER_STEP));
         Ok(())
+    }
+}
+
+/// Whether a range is in the memory, and holds the same for every size up to the horizon.
+#[inline]
+fn admit(
+    base: &[u8],
+    streams: &Streams,
+    horizon: &Horizon,
+    address: usize,
+    size: usize,
+) -> Result<(), Halt> {
+    if address + size > base.len() {
+        Err(Halt::Undecided)
+    } else {
+        streams.admit(horizon, address, size)
     }
 }

@@ -136,7 +136,7 @@ impl Numeric {
 
     /// `b` is zero if there is one operand.
     #[inline]
-    pub fn execute(&self, horizon: &mut Horizon, a: Value, b: Value) -> Result<Value, Halt> {
+    pub fn execute(&self, horizon: &Horizon, a: Value, b: Value) -> Result<Value, Halt> {
         let slope = if a.slope | b.slope == 0 { 0 } else { horizon.slope(self.rule, a, b)? };
         Ok(Value { bits: (self.apply)(a.bits, b.bits).ok_or(Halt::Undecided)?, slope })
     }

@@ -6,7 +6,6 @@ use rustc_hash::FxHashMap;
 
 use super::Halt;
 use super::growth::{Horizon, Integer, Value};
-use crate::layout::REQUEST_ROOM;
 
 const PAGE_BYTES: usize = 512;
 
@@ -31,19 +30,22 @@ impl Cell {
 struct Page {
     bytes: [u8; PAGE_BYTES],
     cells: Option<Box<[Cell; PAGE_BYTES]>>,
-    /// The undo log has this page as it was.
-    is_logged: bool,
+    /// How many checkpoints there were when it was last written to.
+    depth: usize,
 }
 
 #[derive(Default)]
 pub struct Pages {
     pages: FxHashMap<usize, Box<Page>>,
-    /// While the tail runs: each page that it has changed, or `None` if the page is new.
-    undo_log: Option<Vec<(usize, Option<Box<Page>>)>>,
-    /// Where the rest of the input will go.
-    unarrived: Range<usize>,
+    /// One for each checkpoint, with the oldest first.
+    undo_logs: Vec<UndoLog>,
     held_bytes: usize,
-    held_before_tail: usize,
+}
+
+struct UndoLog {
+    /// Each page that has changed since the checkpoint, as it was, or `None` if it is new.
+    pages: Vec<(usize, Option<Box<Page>>)>,
+    held_bytes: usize,
 }
 
 /// The parts of a range that lie in one page each: the page, where in it, and where in the range.
@@ -59,52 +61,32 @@ impl Pages {
         self.held_bytes
     }
 
-    /// The input, which starts at `address`, has grown from `before` bytes.
-    pub fn receive(&mut self, base: &[u8], address: usize, input: &[u8], before: usize) {
-        self.put(base, address + before, &input[before..], &[]);
-        self.unarrived = address + input.len()..address + REQUEST_ROOM as usize;
+    pub fn save(&mut self) {
+        self.undo_logs.push(UndoLog { pages: Vec::new(), held_bytes: self.held_bytes });
     }
 
-    pub fn begin_undo(&mut self) {
-        (self.undo_log, self.held_before_tail) = (Some(Vec::new()), self.held_bytes);
-    }
-
+    /// Goes back to the latest `save` that has not been undone.
     pub fn undo(&mut self) {
-        for (number, page) in self.undo_log.take().into_iter().flatten() {
+        let Some(log) = self.undo_logs.pop() else { return };
+        for (number, page) in log.pages {
             match page {
                 Some(page) => self.pages.insert(number, page),
                 None => self.pages.remove(&number),
             };
         }
-        self.held_bytes = self.held_before_tail;
+        self.held_bytes = log.held_bytes;
     }
 
-    /// A search reads whole words, so it can look at bytes that have yet to arrive.
-    #[inline]
-    pub fn admit(
-        &self,
-        base: &[u8],
-        horizon: &mut Horizon,
-        address: usize,
-        size: usize,
-    ) -> Result<(), Halt> {
-        if address + size > base.len() {
-            return Err(Halt::Undecided);
-        }
-        let is_early = address < self.unarrived.end && self.unarrived.start < address + size;
-        if is_early { horizon.holds_for(0) } else { Ok(()) }
-    }
-
+    /// Every range that is passed to this or to the functions below must lie within `base`.
     #[inline]
     pub fn load(
         &self,
         base: &[u8],
-        horizon: &mut Horizon,
+        horizon: &Horizon,
         address: usize,
         ty: Integer,
     ) -> Result<Value, Halt> {
         let (size, at) = (usize::from(ty.bits / 8), address % PAGE_BYTES);
-        self.admit(base, horizon, address, size)?;
         let word = match self.pages.get(&(address / PAGE_BYTES)) {
             None if at + 8 <= PAGE_BYTES => base[address..].first_chunk(),
             Some(page) if page.is_plain(at, size) => page.bytes[at..].first_chunk(),
@@ -119,7 +101,7 @@ impl Pages {
     fn load_bytewise(
         &self,
         base: &[u8],
-        horizon: &mut Horizon,
+        horizon: &Horizon,
         address: usize,
         ty: Integer,
     ) -> Result<Value, Halt> {
@@ -144,12 +126,11 @@ impl Pages {
     pub fn store(
         &mut self,
         base: &[u8],
-        horizon: &mut Horizon,
+        horizon: &Horizon,
         address: usize,
         size: usize,
         value: Value,
-    ) -> Result<(), Halt> {
-        self.admit(base, horizon, address, size)?;
+    ) {
         let bytes = &value.bits.to_le_bytes()[..size];
         if value.slope == 0 {
             self.put(base, address, bytes, &[]);
@@ -159,10 +140,9 @@ impl Pages {
                 std::array::from_fn(|index| Cell { origin, slope, index: index as u8 });
             self.put(base, address, bytes, &cells);
         }
-        Ok(())
     }
 
-    /// The ranges may overlap. Both must have been admitted.
+    /// The ranges may overlap.
     pub fn copy(&mut self, base: &[u8], horizon: &Horizon, to: usize, from: usize, size: usize) {
         let has_cells = pieces(from, size).any(|(number, part, _)| {
             self.pages.get(&number).is_some_and(|page| !page.is_plain(part.start, part.len()))
@@ -173,7 +153,6 @@ impl Pages {
         self.put(base, to, &bytes, &cells);
     }
 
-    /// The range must have been admitted.
     pub fn write(&mut self, base: &[u8], address: usize, bytes: &[u8]) {
         self.put(base, address, bytes, &[]);
     }
@@ -202,16 +181,22 @@ impl Pages {
     /// With no `cells`, the bytes are ordinary ones.
     #[inline]
     fn put(&mut self, base: &[u8], address: usize, bytes: &[u8], cells: &[Cell]) {
+        let depth = self.undo_logs.len();
         for (number, part, done) in pieces(address, bytes.len()) {
             let page = self.pages.entry(number).or_insert_with(|| {
                 self.held_bytes += size_of::<Page>();
-                self.undo_log.iter_mut().for_each(|log| log.push((number, None)));
-                let bytes = *base[number * PAGE_BYTES..].first_chunk().expect("it was admitted");
-                Box::new(Page { bytes, cells: None, is_logged: self.undo_log.is_some() })
+                self.undo_logs
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|log| log.pages.push((number, None)));
+                let bytes =
+                    *base[number * PAGE_BYTES..].first_chunk().expect("it lies within the memory");
+                Box::new(Page { bytes, cells: None, depth })
             });
-            if let (Some(log), false) = (&mut self.undo_log, page.is_logged) {
-                log.push((number, Some(page.clone())));
-                page.is_logged = true;
+            if let Some(log) = self.undo_logs.last_mut().filter(|_| page.depth < depth) {
+                log.pages.push((number, Some(page.clone())));
+                self.held_bytes += size_of::<Page>() + page.cells.as_deref().map_or(0, size_of_val);
+                page.depth = depth;
             }
             page.bytes[part.clone()].copy_from_slice(&bytes[done..][..part.len()]);
             if !cells.is_empty() {
