@@ -38,7 +38,7 @@ fn recorded_service(limit: u8) -> tempfile::TempDir {
 
 fn record(service: &Path, limit: u8) {
     let (directory, b) = (service.join("build"), service.join("lib/b.c"));
-    let include = format!("-I{}/made here", directory.display());
+    let include = format!("-isystem{}/made here", directory.display());
     let database = json!([
         {"directory": directory, "file": "../lib/a.c",
          "arguments": ["gcc", include, "-D", format!("N={limit}"), "-march=native", "-fgcse", "-c", "../lib/a.c"]},
@@ -65,7 +65,14 @@ fn each_source_gets_its_recorded_flags_in_any_folder() {
         there.path().join("build/compile_commands.json"),
     )
     .unwrap();
-    assert!(build(there.path()).unwrap_err().to_string().contains("record it again"));
+    // The database that was recorded here now describes the files there, and its own headers count.
+    let digest = build(there.path()).unwrap().digest;
+    assert_eq!(digest, build(here.path()).unwrap().digest);
+    write(there.path(), "build/made here/config.h", "static char *where = \"\";\n#define ONE 2");
+    assert_ne!(build(there.path()).unwrap().digest, digest);
+
+    write(there.path(), "build/compile_commands.json", "[]");
+    assert!(build(there.path()).unwrap_err().to_string().contains("none of `sources`"));
 }
 
 #[test]

@@ -55,6 +55,14 @@ INLINE int32_t cordon_to_i32(double x) { return __builtin_fabs(x) < 0x1p31 ? (in
 INLINE int64_t cordon_to_i64(double x) { return __builtin_fabs(x) < 0x1p63 ? (int64_t)x : INT64_MIN; }
 INLINE int64_t cordon_to_u64(double x) { return cordon_to_i64(x) | (cordon_to_i64(x - 0x1p63) & cordon_to_i64(x) >> 63); }
 
+/* WebAssembly has no product of 128 bits, and cryptography needs too many to ask the host for each. */
+INLINE __uint128_t cordon_multiply(__uint128_t a, __uint128_t b) {
+    u64 a0 = (u32)a, a1 = (u64)a >> 32, b0 = (u32)b, b1 = (u64)b >> 32;
+    u64 first = a1 * b0 + (a0 * b0 >> 32), second = a0 * b1 + (u32)first;
+    u64 high = a1 * b1 + (first >> 32) + (second >> 32) + (u64)(a >> 64) * (u64)b + (u64)a * (u64)(b >> 64);
+    return (__uint128_t)high << 64 | (u64)a * (u64)b;
+}
+
 INLINE size_t cordon_room(const void *pointer) {
     struct object *object = object_of((u64)pointer);
     u64 offset = (u64)pointer - object->start;

@@ -27,6 +27,8 @@ void *cordon_piece(void *block, u64 size, u64 origin) {
     struct object *object = object_of((u64)block), *pool = pool_of((u64)block);
     u64 offset = (u64)block - object->start + (u32)object->start - (u32)pool->start;
     if (offset >= pool->size || pool->label & PARTIAL || !writable(pool->start)) return block;
+    /* The snapshot has no stack, so nothing that start-up leaves behind may lead there. */
+    if (!request && pool->start >> SLOT_SHIFT >= FIRST_STACK_SLOT) return block;
     /* As with malloc, an empty block has one byte. None can reach beyond its pool. */
     size = least(size ? size : 1, pool->size - offset);
     /* If malloc or an inner allocator has just made this very object, it only needs its name. */

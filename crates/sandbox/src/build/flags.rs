@@ -4,7 +4,7 @@
 //! Optimization, warnings, sanitizers and the choice of processor are the sandbox's own affair.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use serde::Deserialize;
 
@@ -46,25 +46,14 @@ fn recorded(service: &Path, path: &Path, sources: &[String]) -> Result<Vec<Vec<S
     let entries: Vec<Entry> = serde_json::from_slice(&text).map_err(|it| bad(it.to_string()))?;
     let service = service.canonicalize().map_err(Error::file(service))?;
 
-    // A file that is compiled twice, as for a static and a shared library, keeps its first entry.
-    let mut by_file = HashMap::new();
-    for entry in &entries {
-        // The format wants an absolute directory. A relative one suits a service that is moved.
-        let bases = [service.as_path(), path.parent().unwrap_or(&service)];
-        let located = bases.iter().find_map(|base| {
-            let directory = base.join(&entry.directory);
-            Some((directory.join(&entry.file).canonicalize().ok()?, directory))
-        });
-        if let Some((file, directory)) = located {
-            by_file.entry(file).or_insert((entry, directory));
-        }
+    let mut found = find(&entries, sources, &service, path, None);
+    // A service that has been copied or moved keeps the paths of the folder where it was recorded.
+    let old_home = found.iter().all(Option::is_none).then(|| old_home(&entries, sources)).flatten();
+    if old_home.is_some() {
+        found = find(&entries, sources, &service, path, old_home.as_deref());
     }
-    let found =
-        sources.iter().map(|source| by_file.get(&service.join(source).canonicalize().ok()?));
-    let found: Vec<_> = found.collect();
     if found.iter().all(Option::is_none) {
-        let problem = "it has an entry for none of `sources`. If they have moved, record it again";
-        return Err(bad(problem.to_string()));
+        return Err(bad("it has an entry for none of `sources`".to_string()));
     }
     let flags = sources.iter().zip(found).map(|(source, found)| {
         let Some((entry, directory)) = found else { return Ok(Vec::new()) };
@@ -72,10 +61,64 @@ fn recorded(service: &Path, path: &Path, sources: &[String]) -> Result<Vec<Vec<S
         let words = words.ok_or_else(|| bad(format!("the command for {source} is unreadable")))?;
         match is_cpp(&words) {
             true => Err(Error::Cpp(source.clone())),
-            false => Ok(select(&words, directory, &service)),
+            false => Ok(select(&words, &directory, &service, old_home.as_deref())),
         }
     });
     flags.collect()
+}
+
+/// Each source's entry, with the folder in which its command would run now.
+fn find<'a>(
+    entries: &'a [Entry],
+    sources: &[String],
+    service: &Path,
+    database: &Path,
+    old_home: Option<&Path>,
+) -> Vec<Option<(&'a Entry, PathBuf)>> {
+    // A file that is compiled twice, as for a static and a shared library, keeps its first entry.
+    let mut by_file = HashMap::new();
+    for entry in entries {
+        // The format wants an absolute directory, but one that is written by hand may be relative.
+        let bases = [service, database.parent().unwrap_or(service)];
+        let located = bases.iter().find_map(|base| {
+            let directory = base.join(moved(&entry.directory, old_home, service));
+            let file = directory.join(moved(&entry.file, old_home, service));
+            Some((file.canonicalize().ok()?, directory))
+        });
+        if let Some((file, directory)) = located {
+            by_file.entry(file).or_insert((entry, directory));
+        }
+    }
+    let entry = |source| by_file.get(&service.join(source).canonicalize().ok()?).cloned();
+    sources.iter().map(entry).collect()
+}
+
+/// The folder that the recorded files are in, if they are taken to be `sources`. The longest of those
+/// is the least likely to match by chance.
+fn old_home(entries: &[Entry], sources: &[String]) -> Option<PathBuf> {
+    let files = entries.iter().map(|entry| without_dots(&entry.directory.join(&entry.file)));
+    let files: Vec<_> = files.collect();
+    let homes = sources.iter().filter_map(|source| {
+        let source = without_dots(Path::new(source));
+        let (file, depth) = (files.iter().find(|it| it.ends_with(&source))?, source.iter().count());
+        Some((depth, file.ancestors().nth(depth)?))
+    });
+    homes.max().map(|(_, home)| home.to_path_buf())
+}
+
+fn without_dots(path: &Path) -> PathBuf {
+    let mut plain = PathBuf::new();
+    for component in path.components().filter(|it| *it != Component::CurDir) {
+        if component != Component::ParentDir || !plain.pop() {
+            plain.push(component);
+        }
+    }
+    plain
+}
+
+fn moved(path: &Path, old_home: Option<&Path>, service: &Path) -> PathBuf {
+    let inside = old_home.and_then(|old_home| path.strip_prefix(old_home).ok());
+    inside.map_or(path.to_path_buf(), |inside| service.join(inside))
 }
 
 fn is_cpp(words: &[String]) -> bool {
@@ -85,13 +128,19 @@ fn is_cpp(words: &[String]) -> bool {
 }
 
 /// The flags to keep from a command that ran in `directory`.
-fn select(words: &[String], directory: &Path, service: &Path) -> Vec<String> {
+fn select(
+    words: &[String],
+    directory: &Path,
+    service: &Path,
+    old_home: Option<&Path>,
+) -> Vec<String> {
     // Paths inside the service become relative, so that the module is the same in any folder.
     let locate = |path: &str| {
-        let path = directory.join(path).canonicalize().ok()?;
+        let path = directory.join(moved(Path::new(path), old_home, service)).canonicalize().ok()?;
         Some(Path::new(".").join(path.strip_prefix(service).unwrap_or(&path)).display().to_string())
     };
-    let (mut words, mut kept) = (words.iter().skip(1), Vec::new());
+    let (mut words, mut kept) =
+        (words.iter().skip(1).filter(|word| *word != "-Xclang"), Vec::new());
     while let Some(word) = words.next() {
         let mut with_value = FOLDER_FLAGS.iter().chain(&HEADER_FLAGS).chain(&MACRO_FLAGS);
         if word == "-include-pch" {

@@ -98,7 +98,7 @@ impl<'a> Toolchain<'a> {
         let rule = self.folder().join(format!("{index}.d"));
         let mut clang = Command::new(CLANG);
         if origin == Origin::Service {
-            clang.current_dir(service).args(["-MMD", "-MF"]).arg(&rule);
+            clang.current_dir(service).args(["-MD", "-MF"]).arg(&rule);
         } else {
             clang.current_dir(self.folder());
         }
@@ -111,7 +111,12 @@ impl<'a> Toolchain<'a> {
             .unwrap_or_default()
             .replace("\\\n", " ")
             .replace("\\ ", "\0");
-        let read = rule.split_whitespace().skip(1).map(|path| path.replace('\0', " ").into());
+        let read =
+            rule.split_whitespace().skip(1).map(|path| PathBuf::from(path.replace('\0', " ")));
+        // A service's own headers count even if it calls them system headers, with `-isystem`.
+        let is_installed =
+            |path: &Path| path.starts_with("/usr") || path.starts_with(self.folder());
+        let read = read.filter(|path| !is_installed(path));
         Ok((Unit { file: file.to_string(), origin, ir }, read.collect()))
     }
 

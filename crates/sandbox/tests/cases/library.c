@@ -116,6 +116,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     data[0] < 8 ? numbers(data[0], s) : data[0] < 19 ? others(data[0] - 8, s)
         : data[0] < 25 ? rarer(data[0] - 19, s) : stops(data[0] - 25, s);
     free(s);
+    __int128 product = (__int128)(int64_t)hash * (int64_t)(hash * 0x9e3779b97f4a7c15);
+    hash += product >> 64;
     if (hash * 0x9e3779b97f4a7c15 >> 63) *(volatile char *)s;
     return 0;
 }

@@ -7,7 +7,7 @@ mod far;
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::addresses::Addresses;
+use super::addresses::{self, Addresses};
 use super::frame::Frame;
 use super::jumps::{self, Jumps};
 use super::syntax::{Function, Instruction, Op, Operand, Origin};
@@ -181,6 +181,9 @@ impl<'a> Rewriter<'a> {
                 if matches!(text.get(..5), Some("sdiv " | "udiv " | "srem " | "urem ")) =>
             {
                 self.divide(result, &self.context.tagged(text));
+            }
+            (_, Op::Other) if let Some([a, b]) = addresses::operands(text, "mul i128 ") => {
+                self.define(result, format!("call i128 @cordon_multiply(i128 {a}, i128 {b})"));
             }
             (_, Op::Other) if text.starts_with("fpto") => {
                 self.truncate(result, &self.context.tagged(text));
