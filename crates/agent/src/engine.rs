@@ -227,7 +227,8 @@ impl Engine {
             };
             if actions.iter().any(changes_services) {
                 for module in self.agent.guard.rebuild(cx) {
-                    self.agent.programs.unload(module);
+                    let retired = self.agent.programs.unload(module);
+                    self.workers.spawn_blocking(move || drop(retired));
                 }
             }
             inputs.extend(actions.drain(..).filter_map(|action| self.act(protocol.host(), action)));

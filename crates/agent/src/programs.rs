@@ -118,9 +118,18 @@ impl Programs {
         Ok(())
     }
 
-    pub fn unload(&self, digest: Digest) {
-        self.loaded.write().expect("a panic aborts").remove(&digest);
+    /// Also frees the code cache of what no other build uses. For a large server that is hundreds of MB,
+    /// which the system gives back when the program is dropped, so that takes a while.
+    pub fn unload(&self, digest: Digest) -> Option<Arc<Program>> {
         lock(&self.unsaved).remove(&digest);
+        let mut loaded = self.loaded.write().expect("a panic aborts");
+        let (program, _) = loaded.remove(&digest)?;
+        let in_use: Vec<_> = loaded.values().flat_map(|(other, _)| other.cached_files()).collect();
+        drop(loaded);
+        for path in program.cached_files().iter().filter(|path| !in_use.contains(path)) {
+            fs::remove_file(path).ok();
+        }
+        Some(program)
     }
 
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
@@ -138,4 +147,35 @@ pub fn chunk_of(file: &File, digest: Digest, offset: u32) -> Option<Message> {
     let length = file.read_at(&mut bytes, offset.into()).ok()?;
     bytes.truncate(length);
     Some(Message::Module { digest, offset, bytes: bytes.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retired_build_leaves_nothing_large_in_the_code_cache() {
+        let cache = tempfile::tempdir().unwrap();
+        let services = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../services");
+        let names = ["mailgate", "namecache"];
+        let programs = Programs {
+            folders: names.map(|name| services.join(name).join("build")).into(),
+            code_cache: cache.path().into(),
+            loaded: RwLock::default(),
+            unsaved: Mutex::default(),
+        };
+        let [retired, live] = names.map(|name| {
+            let built = cordon_sandbox::build(&services.join(name)).unwrap();
+            let module = crate::setup::module_of(&built).unwrap();
+            assert!(programs.load(&module, None, false).unwrap());
+            module.digest
+        });
+        programs.unload(retired);
+        let paths = fs::read_dir(&cache).unwrap().map(|entry| entry.unwrap().path());
+        let mut left: Vec<_> = paths.filter(|path| path.metadata().unwrap().len() > 0).collect();
+        let mut needed = programs.get(live).unwrap().cached_files();
+        left.sort();
+        needed.sort();
+        assert_eq!(left, needed);
+    }
 }

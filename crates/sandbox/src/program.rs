@@ -92,6 +92,12 @@ impl Program {
         self.digest
     }
 
+    /// Its files in the code cache. Builds that differ only in their benign requests have the same.
+    /// They may be removed at any time, and are then made again by the next `load`.
+    pub fn cached_files(&self) -> Vec<PathBuf> {
+        self.runner.cached_files()
+    }
+
     pub fn name(&self) -> &str {
         &self.manifest.name
     }

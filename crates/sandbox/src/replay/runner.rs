@@ -1,6 +1,6 @@
 //! The two copies of a program. The thorough one proves bugs; the quick one screens requests for it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use super::cache;
@@ -47,6 +47,11 @@ impl Runner {
         Image::new(wasm, instance, snapshot.request_address()).ok()
     }
 
+    pub fn cached_files(&self) -> Vec<PathBuf> {
+        let paths = |pool: &Pool| [pool.code.path.clone(), pool.snapshot_path()];
+        [&self.quick, &self.thorough].into_iter().flat_map(paths).collect()
+    }
+
     pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
         match self.quick.run(request, steps, Attempt::First)? {
             Some(run) => Ok(run),
@@ -80,15 +85,18 @@ impl Pool {
         cache: &Path,
     ) -> Result<Pool, Error> {
         let code = Code::cached(wasm, cache)?;
-        let path = code.path.with_extension(format!("{}.snapshot", memory.digest()));
         let pool = Pool { code, memory, snapshot: None, idle: Mutex::default() };
-        let file = cache::open(&path, || match pool.start_up()? {
+        let file = cache::open(&pool.snapshot_path(), || match pool.start_up()? {
             Some(StartUp { run, snapshot }) => {
                 snapshot.ok_or_else(|| Error::StartUp(run.why_it_ended(sites)))
             }
             None => Ok(Vec::new()),
         })?;
         Ok(Pool { snapshot: Snapshot::open(file, memory)?, ..pool })
+    }
+
+    fn snapshot_path(&self) -> PathBuf {
+        self.code.path.with_extension(format!("{}.snapshot", self.memory.digest()))
     }
 
     /// Returns `None` if this copy cannot tell.

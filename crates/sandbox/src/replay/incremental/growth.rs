@@ -122,6 +122,16 @@ impl Horizon {
         Ok(condition.bits as u32 != 0)
     }
 
+    /// Which case of a switch is taken. Every index beyond the last is the same as the last.
+    pub fn case(&self, index: Value, last: u32) -> Result<u32, Halt> {
+        match index.bits as u32 > last {
+            true => self
+                .keep_order(index, Value::fixed(last.into()), Integer::unsigned(32))
+                .map(|()| last),
+            false => Ok(self.pin(index)? as u32),
+        }
+    }
+
     /// The value must not wrap around in this type.
     pub fn keep_in_range(&self, value: Value, ty: Integer) -> Result<(), Halt> {
         let room = if value.slope > 0 { ty.max() - ty.rank(value) } else { ty.rank(value) };
@@ -191,6 +201,14 @@ mod tests {
 
     use super::super::numeric::Numeric;
     use super::*;
+
+    /// Redis tests what `read` returned for -1 and 0, and the compiler makes a switch of that.
+    #[test]
+    fn a_switch_on_a_count_holds_until_the_count_reaches_one_of_its_cases() {
+        let case = |bits, slope| Horizon::WIDEST.case(Value { bits, slope }, 2);
+        assert_eq!([case(1, 0), case(50, 1)], [Ok(1), Ok(2)]);
+        assert_eq!([case(1, 1), case(50, -1)], [Err(Halt::Narrows(0)), Err(Halt::Narrows(47))]);
+    }
 
     /// Whenever a rule lets an instruction pass, it must predict the result at every size that it covers.
     #[test]

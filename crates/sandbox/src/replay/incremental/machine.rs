@@ -212,7 +212,7 @@ impl Machine {
                     }
                 }
                 Instruction::Switch { index, last } => {
-                    next += (horizon.pin(at!(index))? as u32).min(last) as usize
+                    next += horizon.case(at!(index), last)? as usize
                 }
                 other => return Ok(other),
             }
