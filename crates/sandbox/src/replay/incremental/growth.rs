@@ -205,7 +205,7 @@ mod tests {
     /// Redis tests what `read` returned for -1 and 0, and the compiler makes a switch of that.
     #[test]
     fn a_switch_on_a_count_holds_until_the_count_reaches_one_of_its_cases() {
-        let case = |bits, slope| Horizon::WIDEST.case(Value { bits, slope }, 2);
+        let case = |bits, slope| Horizon::WIDEST.narrowed(50).case(Value { bits, slope }, 2);
         assert_eq!([case(1, 0), case(50, 1)], [Ok(1), Ok(2)]);
         assert_eq!([case(1, 1), case(50, -1)], [Err(Halt::Narrows(0)), Err(Halt::Narrows(47))]);
     }
