@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Naming a bug](naming-bugs.md), and [holding a request](holding.md), which replaced most of those rules
 - [The engine](engine.md): wasmi against wasmtime
 - [Start up once](start-up.md): a snapshot and a card table
+- [Real builds](real-builds.md): parts, system calls and casts. [Seeing into pools](pools.md), and [three real servers](real-servers.md)
 - [Runaway recursion](recursion.md): steps are earned by going deeper
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a checkpoint where the run first depends on the size
 - [Upgrades](upgrades.md): each known bug is proved again

@@ -1,0 +1,46 @@
+# Three real servers
+
+The examples are nginx, Redis and OpenSSL, each built by its own build system. The ground truth is the real native server under AddressSanitizer, and not a native build
+of our harness. A session's harness closes the connection at the end of every input, because the close can be what completes an attack.
+
+**Why Redis.** Exim and Postfix start a process for each connection, and Dovecot spreads a login over several, so a harness would have covered a small part of each.
+Redis serves a whole session in one thread. Its weakness as an example is that clients share a database, which a replay does not have: a bug that needs another
+connection's keys is out of reach.
+
+**Why the real server is the ground truth.** A native build of the harness would share the harness's mistakes. The first run showed this. One of Redis's planted bugs leaves a
+client with a stale pointer to its name. The guard blocked the command that used it, the proxy closed the connection, and Redis then freed the name again as it
+freed the client. **54 of 100 variants reached the bug**, though every one was blocked. The harness now frees the client at the end of each input, so the message that
+leaves the pointer stale is the one that is held back. The price is that a session is blocked if it would fault by closing now, even if its next message would have mended that.
+
+## The trial, with our own bugs
+
+Two bugs for each server, written by the author of the examples, so these runs only show that the trial works. Eight real hosts, one detection for each bug.
+
+| | Control: reached with no signature | Variants that reached a bug | Legitimate inputs blocked | Signatures |
+|---|---|---|---|---|
+| nginx, 300 sites | 10 of 10 | 0 of 10,000 | 0 of 100,000 | 2 |
+| nginx, 1 site and 2,000: each | 10 of 10 | 0 of 60 | 0 of 2,000 | 2 |
+| Redis, before the harness closed | 10 of 10 | **54** of 200 | 0 of 2,000 | 4 |
+| Redis | 10 of 10 | 0 of 10,000 | 0 of 100,000 | 4 |
+| OpenSSL | 10 of 10 | 0 of 2,000 | 0 of 20,000 | 2 |
+
+Redis's two further signatures came from its guards, which reported faults that the two detections had not covered and held those sessions.
+
+## Against ModSecurity
+
+`examples/run throughput nginx` asks 300 sites for small pages under `wrk`, with one nginx process. An idle machine with 32 cores, three runs of three rounds each:
+
+| | Requests a second | CPU µs a request: nginx, proxy, agent | Requests a core |
+|---|---|---|---|
+| nginx alone | 32,700 to 37,200 | 27 to 31 | 32,200 to 36,600 |
+| Through the proxy, no signature | 19,400 to 21,700 | 30 to 37, 47 to 52, 27 to 32 | 8,400 to 9,600 |
+| Guarded | 20,700 to 24,300 | 31 to 38, 42 to 49, 142 to 166 | 4,000 to 4,700 |
+| ModSecurity with the core rules | 610 to 720 | 1,420 to 1,670 | 600 to 700 |
+
+The guard keeps all of the throughput, because the proxy's one thread is the limit and the agent has [other cores](proxy-throughput.md). It serves **6.6 to 6.9 times** as many
+requests a core as ModSecurity, which misses the aim of 10. These runs were made before the guard could use its quick copy for nginx.
+
+## What went wrong
+
+The first `nginx.conf` said `pid /dev/null`. nginx deletes its pid file when it is asked to stop, so a benchmark that ran it as root deleted the machine's `/dev/null`.
+The trial itself kills its servers outright, and never showed this.
