@@ -310,3 +310,21 @@ Not yet read by a second person. No limit or seed changed.
 |---|---|
 | The checks of the dashboard and of metrics moved from `rescue.md` to `dashboard.md` and `monitoring.md` | The page changed. Each old check has a successor there, and the rules now run in a real Prometheus |
 | `package.md` installs the package in a throwaway copy of the machine, where it used to unpack it | Stricter. It suppresses lintian's `groff-message`, which failed once in some 2,500 pages for no cause that we found, and runs groff on each page itself |
+
+## Confirming first
+
+Not yet read by a second reader.
+
+| Change | Why |
+|---|---|
+| The simulator's timed tests ran with `push_time` at 208 ms, and now run with the default pacing | The setting is gone. They keep their seeds and their limits of 1,000 and 900 ms, and still time the **log**, which now comes after enforcement |
+| Their bound of 25 blocks in 10 s is now 2 + one for each 450 ms of the run, and certificates are bounded too | A run ends at its last catch, a little after 10 s |
+| "Few catches late" under `straddle` (a third might be late, and none over 5 s) is now "no catch late" | Stricter for confirmation and enforcement. **Looser for the log**, which must now only end: the lottery is gone |
+| The traitors of those tests take the seats that lead first in the shuffled order | Harder: before, they led early only by winning the lot |
+| The lab's traitors withhold their confirmations and certificates, bad relays swallow or forge certificates, and the simulator's adversary has a new tactic | They only add. Drawing the new tactic deals the random seeds anew |
+| Seeds from 1,000,000,000 had a raised `push_time`, and now have tiny limits and bursts of up to 300 bugs | The setting is gone. Their last outbreak waits until its detector has room, since with room for two it would rightly answer `Busy` |
+| The simulator's judge checks confirmations, and that all that was enforced reaches the log | It only adds |
+| `host/tests/host/patience.rs` is gone | It tested waits that were set by `push_time`. `patience.rs` in its place tests the waits that follow the host's own replay |
+| The audit's fleet with `push_time_ms = 200` has 3% loss instead, and the one with large inputs has the default | The setting is gone |
+| `rescue.md` expects the dashboard's stage `confirmed`, where it had `certified` | The page shows the way to protection |
+| The new test of a power cut with 300 unordered signatures first allowed its set-up 2 s, and caught again before any host was ready | Both were mistakes in a test that had never passed. One detector needs 3.5 s for 300 bugs at once. The 5 s after the power cut is unchanged |

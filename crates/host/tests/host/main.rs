@@ -1,10 +1,12 @@
 //! One host, driven by hand.
 
 mod archive;
+mod certificates;
 mod handover;
 mod health;
 mod hostile;
 mod paging;
+mod patience;
 mod rank;
 mod recall;
 mod roll;

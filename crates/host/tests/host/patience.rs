@@ -1,0 +1,53 @@
+//! A detector waits for its peers in proportion to how long its own replay took.
+
+use cordon_host::{Catch, Ticket, intake};
+
+use super::*;
+
+/// A detector whose replay `took` this long, its marshals, and what it did first.
+fn detector(took: Time) -> (Host, Vec<HostId>, Vec<Action>) {
+    let chain = genesis_of(250, 1, Arc::new(Ed25519));
+    let me = (0..).map(HostId).find(|&host| !chain.committee().has(host)).unwrap();
+    let marshals = intake::marshals(&chain, me, signature(1));
+    let mut host = start(chain, me, Epoch(0));
+    let catch = Catch { build: BuildId(0), bugs: vec![signature(1).bug], input: vec![0].into() };
+    let actions = step(&mut host, Time::ZERO, Input::Caught { ticket: Ticket(1), catch, took });
+    (host, marshals, actions)
+}
+
+/// When a detector that nobody answers sends its first two waves of requests to witnesses.
+fn waves(took: Time) -> Vec<Time> {
+    let (mut host, _, mut actions) = detector(took);
+    let (mut now, mut waves) = (Time::ZERO, Vec::new());
+    let is_wave = |action: &Action| {
+        matches!(
+            action,
+            Action::Send { message: Message::Intake(intake::Message::Check { .. }), .. }
+        )
+    };
+    while waves.len() < 2 {
+        waves.extend(actions.iter().any(is_wave).then_some(now));
+        now = now.max(host.next_tick());
+        actions = step(&mut host, now, Input::Tick);
+    }
+    waves
+}
+
+#[test]
+fn only_a_slow_replay_makes_it_wait_and_not_for_long() {
+    let ms = Time::from_millis;
+    assert_eq!(waves(Time::ZERO), [ms(40), ms(55)]);
+    assert_eq!(waves(ms(10)), [ms(100), ms(145)]);
+    assert_eq!(waves(ms(5000)), [ms(540), ms(805)]);
+}
+
+#[test]
+fn a_late_word_from_the_marshals_starts_no_fresh_hold() {
+    let (mut host, marshals, _) = detector(Time::ZERO);
+    for &from in &marshals[..2] {
+        let message = Message::Intake(intake::Message::Held(signature(1)));
+        step(&mut host, Time::from_millis(450), Input::Message { from, message });
+    }
+    let offers = |action: &Action| matches!(action, Action::Send { to, message: Message::Intake(intake::Message::Offer(_)) } if to.len() == 4);
+    assert!(step(&mut host, Time::from_millis(500), Input::Tick).iter().any(offers));
+}
