@@ -36,6 +36,7 @@ mod net;
 mod overrides;
 pub mod peers;
 mod predecessor;
+mod priority;
 mod programs;
 mod scrape;
 mod sessions;
