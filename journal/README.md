@@ -3,6 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, and what we guessed wrong.
 
 **The protocol**
+- [Confirm first, and order afterwards](confirm-first.md): taking agreement off the worm's clock
+- [A host's own work](own-work.md) is never dropped by a limit: the power cut that stopped the log
 - [View changes](view-changes.md): why the first rounds have no leader
 - [Leaders by lot](leaders.md), and why the later ones do
 - [Admission](admission.md): marshals for the storm, rank for the junk

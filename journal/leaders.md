@@ -1,5 +1,7 @@
 # Leaders by lot
 
+*The lottery has since been removed. Protection [no longer waits for agreement](confirm-first.md), which is the first option below.*
+
 **The problem.** [A reviewer](review.md#quicker-rounds-from-a-traitors-side) held a height for 21 s with ten traitors and no fine timing. They name a fresh, true bug in
 every round, and show their prevotes to a few members. Any rule that counts prevotes has a threshold, and ten votes shown to some put members on both sides of it.
 So only a correct leader ends the height, and leaders took turns: with traitors in the next ten seats, that was round 23. We had written this down as needing

@@ -1,5 +1,7 @@
 # A stream of true bugs: spacing the blocks
 
+*`push_time_ms` has since been removed, and every fleet has [the same pacing](confirm-first.md#pacing).*
+
 **The problem.** Every host pays for each block, however few entries it has. With 208 hosts to a core the
 fleet takes two or three blocks a second, and the committee can make ten. Twenty bugs at once made a
 handful of blocks, and their gossip took the cores from the detectors and witnesses of the bugs still to come.

@@ -12,7 +12,8 @@ upgrade that fixed nothing would silently reopen everything.
 
 The operator gets no short cut. It hands each input to an ordinary host, and reports, replays and votes
 follow as for any catch. `cordon drill` and `cordon import` go the same way. `Activate` names the entry up
-to which bugs were carried, and the ledger refuses it if a newer signature has come.
+to which bugs were carried, and the ledger refuses it if a newer signature has come. (That was
+[not enough](own-work.md#the-same-mistake-in-upgrades).)
 
 **What the first plan missed.**
 - *Revocations.* On the new build a revoked bug is open again, and the next detector would bring the outage
