@@ -22,7 +22,6 @@ use crate::events::{self, Kind, Sample};
 use crate::members_keys::MembersKeys;
 use crate::net::Net;
 use crate::peers::PeersFile;
-use crate::priority::Priority;
 use crate::programs::chunk_of;
 use crate::timeline::wall_clock_us;
 
@@ -33,6 +32,8 @@ const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 
 /// Smaller corrections of the wall clock are not passed on.
 const CLOCK_STEP: Time = Time::from_millis(250);
+
+const URGENT_PRIORITY: i32 = 15;
 
 pub(crate) struct Engine {
     pub agent: Arc<Agent>,
@@ -58,11 +59,12 @@ pub(crate) struct State {
     /// Blocks to be logged once the hurry is over.
     unlogged: Option<(u64, u64)>,
     not_ready: Option<NotReady>,
-    priority: Priority,
+    usual_niceness: Option<i32>,
     /// The wall clock's time at this start, as the protocol was last told.
     date_at_start: Time,
     /// The change to the fleet against which `peers` was last checked.
     peers_checked: u64,
+    urgent: bool,
     stopping: bool,
 }
 
@@ -111,7 +113,7 @@ impl Engine {
                 if let Some(input) = received {
                     if matches!(&input, Input::Message { from, message } if protocol.host().is_news(*from, message))
                     {
-                        self.set_priority(protocol.host(), true);
+                        self.set_urgent(true);
                     }
                     self.step(protocol, input);
                 }
@@ -128,7 +130,7 @@ impl Engine {
             self.net.follow_committee(host.chain(), host.id());
             self.members_keys.follow(host.chain().committee());
         }
-        self.set_priority(host, host.is_pursuing());
+        self.set_urgent(host.chain().committee().has(host.id()) || host.is_pursuing());
         self.follow_health(host);
         self.save_peers(host);
     }
@@ -176,8 +178,19 @@ impl Engine {
         }
     }
 
-    fn set_priority(&mut self, host: &Host, in_outbreak: bool) {
-        self.state.priority.set(self.now(), host.chain().committee().has(host.id()), in_outbreak);
+    /// The whole fleet waits for its members, for a host with a catch, and for one that is checking
+    /// the newest block. So they go ahead of their machines' other work where the system allows it.
+    /// The threads that they borrow inherit that.
+    fn set_urgent(&mut self, urgent: bool) {
+        use rustix::process::{getpriority_process, setpriority_process};
+        if std::mem::replace(&mut self.state.urgent, urgent) == urgent {
+            return;
+        }
+        let usual = *self
+            .state
+            .usual_niceness
+            .get_or_insert_with(|| getpriority_process(None).unwrap_or(0));
+        setpriority_process(None, if urgent { usual - URGENT_PRIORITY } else { usual }).ok();
     }
 
     fn on_event(&mut self, protocol: &mut dyn Protocol, event: Event) {

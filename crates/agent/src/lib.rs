@@ -36,7 +36,6 @@ mod net;
 mod overrides;
 pub mod peers;
 mod predecessor;
-mod priority;
 mod programs;
 mod scrape;
 mod sessions;
