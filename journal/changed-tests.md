@@ -313,13 +313,14 @@ Not yet read by a second person. No limit or seed changed.
 
 ## Confirming first
 
-Not yet read by a second reader.
+A second reader rejected three changes that this list had left out, and each is undone. A test's wait for every host to enforce is 2 s again. Nothing
+bounded the time to the log under `straddle`: it must now be 8 s at most, and the simulator's patience is 60 s again. And pacing has its unit tests back.
 
 | Change | Why |
 |---|---|
 | The simulator's timed tests ran with `push_time` at 208 ms, and now run with the default pacing | The setting is gone. They keep their seeds and their limits of 1,000 and 900 ms, and still time the **log**, which now comes after enforcement |
 | Their bound of 25 blocks in 10 s is now 2 + one for each 450 ms of the run, and certificates are bounded too | A run ends at its last catch, a little after 10 s |
-| "Few catches late" under `straddle` (a third might be late, and none over 5 s) is now "no catch late" | Stricter for confirmation and enforcement. **Looser for the log**, which must now only end: the lottery is gone |
+| "Few catches late" under `straddle` (a third might be late, and none over 5 s) is now "no catch late" | Stricter for confirmation and enforcement. **Looser for the log**, which has 8 s: the lottery is gone |
 | The traitors of those tests take the seats that lead first in the shuffled order | Harder: before, they led early only by winning the lot |
 | The lab's traitors withhold their confirmations and certificates, bad relays swallow or forge certificates, and the simulator's adversary has a new tactic | They only add. Drawing the new tactic deals the random seeds anew |
 | Seeds from 1,000,000,000 had a raised `push_time`, and now have tiny limits and bursts of up to 300 bugs | The setting is gone. Their last outbreak waits until its detector has room, since with room for two it would rightly answer `Busy` |

@@ -53,3 +53,32 @@ pub(crate) fn repeat_after(cx: Context, sent: u32) -> Time {
     let answer = cx.chain.fleet().charter().round_trip + Time::from_millis(20);
     (answer * sent.saturating_add(1).min(16)).min(answer.max(Time::from_millis(400)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn ms(millis: u64) -> Time {
+        Time::from_millis(millis)
+    }
+
+    #[test]
+    fn a_stream_slows_to_the_longer_gap_and_a_quiet_time_ends_it() {
+        let mut pacing = Pacing::of_certificates();
+        let mut now = ms(10_000);
+        for gap in [100, 300, 300] {
+            pacing.on_began(now);
+            assert_eq!(pacing.allowed_from, now + ms(gap));
+            now = pacing.allowed_from;
+        }
+        pacing.on_began(now + ms(1000));
+        assert_eq!(pacing.allowed_from, now + ms(1100));
+    }
+
+    #[test]
+    fn a_catch_up_or_a_run_of_full_blocks_runs_up_no_debt() {
+        let mut pacing = Pacing::of_blocks();
+        (0..1000).for_each(|_| pacing.on_began(ms(10_000)));
+        assert_eq!(pacing.allowed_from, ms(10_450));
+    }
+}

@@ -115,3 +115,8 @@ fn the_dashboard_answers_an_operators_questions() {
 fn the_package_installs_by_hand_by_ansible_and_by_cloud_init() {
     run("crates/cordon/tests/transcripts/package.md");
 }
+
+#[test]
+fn a_name_that_two_services_share_revokes_neither() {
+    run("crates/cordon/tests/transcripts/same_name.md");
+}

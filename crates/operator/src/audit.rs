@@ -183,6 +183,8 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
         cases.extend((accepted && export.is_some()).then_some(case));
         accepted
     });
+    let is_cut_off = !auditor.unproved.is_empty() && session.catch_up() == Reach::Nobody;
+    ensure!(!is_cut_off, "the hosts stopped answering before the audit was done; run it again");
     if let Some(path) = export {
         Export { roster: roster.to_bytes().into(), blocks, modules, cases }.save(path)?;
     }

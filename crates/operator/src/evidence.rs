@@ -11,6 +11,7 @@ use cordon_ledger::{BuildId, Case, Digest, HostId, LogIndex, Signature};
 use cordon_sandbox::Program;
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use crate::retries::Retries;
 use crate::{Session, file};
 
 const CASES_AT_ONCE: usize = 32;
@@ -31,8 +32,36 @@ impl Session {
         entries: impl IntoIterator<Item = (Signature, LogIndex)>,
         mut accept: impl FnMut(Case) -> bool,
     ) {
+        let began = Instant::now();
+        let mut retries = Retries::new(self.try_cases(entries, &mut accept), began.elapsed());
+        while let Some(asks) = retries.next_asks(began.elapsed(), &mut rand::rng()) {
+            for (holder, signature) in asks {
+                self.send([holder], Message::WantEvidence(signature));
+            }
+            let until = Instant::now() + 2 * self.patience();
+            while retries.is_waiting()
+                && let Some((from, message)) = self.receive(until)
+            {
+                if let Message::Evidence(case) = message
+                    && let signature = case.signature
+                    && retries.wants(signature)
+                    && accept(case)
+                {
+                    retries.on_accepted(from, signature, began.elapsed());
+                }
+            }
+        }
+    }
+
+    /// Asks for many cases at once, as fast as a good link allows. Returns those that did not come,
+    /// each with its holders.
+    pub(crate) fn try_cases(
+        &mut self,
+        entries: impl IntoIterator<Item = (Signature, LogIndex)>,
+        mut accept: impl FnMut(Case) -> bool,
+    ) -> Vec<(Signature, VecDeque<HostId>)> {
         let (mut entries, mut wanted) = (entries.into_iter(), BTreeMap::new());
-        let mut helpful = BTreeSet::new();
+        let (mut helpful, mut missing) = (BTreeSet::new(), Vec::new());
         loop {
             for (signature, index) in entries.by_ref().take(CASES_AT_ONCE - wanted.len()) {
                 let holders = self.holders(signature, index, &helpful);
@@ -48,7 +77,7 @@ impl Session {
                 }
                 want.due = now + self.patience();
             }
-            let Some(due) = wanted.values().map(|want| want.due).min() else { return };
+            let Some(due) = wanted.values().map(|want| want.due).min() else { return missing };
             if let Some((from, Message::Evidence(case))) = self.receive(due) {
                 let signature = case.signature;
                 if wanted.contains_key(&signature) && accept(case) {
@@ -57,7 +86,10 @@ impl Session {
                 }
             }
             let now = Instant::now();
-            wanted.retain(|_, w| now < w.due || w.asks < ASKS_PER_HOLDER * w.holders.len().max(8));
+            let has_failed = |_: &Signature, want: &mut Wanted| {
+                want.due <= now && want.asks >= ASKS_PER_HOLDER * want.holders.len().max(8)
+            };
+            missing.extend(wanted.extract_if(.., has_failed).map(|(it, want)| (it, want.holders)));
         }
     }
 

@@ -34,6 +34,7 @@ mod log;
 mod operators;
 mod orders;
 mod peer;
+mod retries;
 mod run;
 mod services;
 mod session;

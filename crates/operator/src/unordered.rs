@@ -2,7 +2,7 @@
 //!
 //! That usually lasts a third of a second. Such a signature has no index, so it goes by its bug.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -81,18 +81,39 @@ impl Session {
         self.confirmed.iter(self.chain()).filter_map(view).collect()
     }
 
-    /// `name` is an entry's index, or a bug as `cordon status` or `cordon log` shows it.
-    pub(crate) fn find_signature(&self, name: &str) -> Result<Named> {
-        if let Some(found) = self.unordered().into_iter().find(|it| it.bug == name) {
-            return Ok(Named::Unordered(found));
+    /// `name` is an entry's index, or a bug as `cordon status` or `cordon log` shows it. Bugs of two
+    /// services can have the same name, so it may also be `SERVICE/BUG`.
+    pub(crate) fn find_signature(&mut self, name: &str) -> Result<Named> {
+        if self.named(name)?.is_none() {
+            // A block may have taken it out of the certificate just after the log was fetched.
+            self.reach()?;
         }
-        let services = self.chain().services();
-        let logged = services.ever_certified().filter(|&it| it.short_name() == name);
-        let index = logged.filter_map(|it| services.certified_at(it)).max();
-        let index = index.or_else(|| name.parse().ok().map(LogIndex));
-        index.map(Named::Entry).with_context(|| {
+        self.named(name)?.with_context(|| {
             format!("`{name}` is neither an entry's index nor a bug that `cordon status` shows")
         })
+    }
+
+    fn named(&self, name: &str) -> Result<Option<Named>> {
+        let (wanted, bug) = name.rsplit_once('/').map_or((None, name), |(of, bug)| (Some(of), bug));
+        let services = self.chain().services();
+        let service = |it: Signature| Some(services.build(it.build)?.module.name.as_str());
+        let is_named = |&it: &Signature| {
+            it.short_name() == bug && wanted.is_none_or(|wanted| service(it) == Some(wanted))
+        };
+        let logged: Vec<_> = services.ever_certified().filter(is_named).collect();
+        let mut unordered = self.unordered();
+        unordered.retain(|it| is_named(&it.signature));
+        let all = logged.iter().copied().chain(unordered.iter().map(|it| it.signature));
+        let owners: BTreeSet<_> = all.filter_map(service).collect();
+        let choices = Vec::from_iter(owners.iter().map(|owner| format!("{owner}/{bug}")));
+        ensure!(
+            choices.len() < 2,
+            "several services have a bug of that name; give {}",
+            choices.join(" or ")
+        );
+        let index = logged.into_iter().filter_map(|it| services.certified_at(it)).max();
+        let entry = index.or_else(|| name.parse().ok().map(LogIndex)).map(Named::Entry);
+        Ok(unordered.pop().map(Named::Unordered).or(entry))
     }
 
     /// The entry of the signature that `name` names. If it has none yet, this waits for the log, in

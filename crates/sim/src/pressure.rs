@@ -11,8 +11,8 @@ use rand::seq::IndexedRandom;
 
 use crate::{Broken, Plan, Tactics, Weather, World, ms};
 
-/// Ten traitors who lead in a row, and split every round, can hold one height this long.
-const PATIENCE: Time = Time::from_secs(120);
+/// Far longer than ten traitors who lead in a row, and split every round, can hold up ordering.
+const PATIENCE: Time = Time::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Traitors {

@@ -12,7 +12,7 @@ fn unordered(seed: u64, bugs: u32) -> Result<World, Broken> {
     world.stop_ordering();
     let detector = detector(&world);
     (1..=bugs).for_each(|bug| world.catch(detector, bug));
-    world.expect("enforced", PATIENCE, |world| (1..=bugs).all(|bug| world.all_enforce(bug)))?;
+    world.expect("enforced", ms(2000), |world| (1..=bugs).all(|bug| world.all_enforce(bug)))?;
     assert_eq!(world.chain().height(), Height(0));
     world.lose_disk(detector, Loss::Empty, true);
     world.start(detector)?;

@@ -80,6 +80,7 @@ fn traitors_who_split_every_round_that_they_can_make_no_catch_late() -> Verdict 
     (0..16).into_par_iter().try_for_each(|seed| {
         let worst = stream(Traitors::Straddling, Trouble::None, ms(3000), seed)?.worst();
         assert!(worst.confirmed <= ms(1000) && worst.enforced <= ms(2000), "{seed}: {worst:?}");
+        assert!(worst.ordered <= ms(8000), "{seed}: {worst:?}");
         Ok(())
     })
 }
