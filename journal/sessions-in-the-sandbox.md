@@ -32,3 +32,6 @@ every stock service's requests. Another tests each rule for slopes against the i
 - **The first block's link lay inside that room.** The interpreter stopped at the first `free`, which showed that the same word was not wiped between requests.
 - **The check for a far pointer used `a ^ b`**, which is not affine. The quick copy now makes the same test with a subtraction.
 - **After a fault we took the thorough copy's step count for the session's**, and the next message's tail looked too dear to try.
+- **The toy harnesses were flat, and Redis was not.** It tests the result of `read` for -1 and 0, which the compiler turned into a switch, and a switch had to have a fixed index. Only
+  running a real server showed this. Other such idioms may remain; each costs time and never a verdict.
+- **We expected the interpreter to be 30 times slower than compiled code.** It is over 100, partly because the last message is run twice. [signatures.md](../docs/signatures.md#measured) has the figures.

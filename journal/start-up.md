@@ -38,6 +38,30 @@ The card table is still scanned, at one byte for each KB of the snapshot.
 - A fault during start-up used to be tripped by every request, and so tolerated. Now it belongs to no request. The quick copy cannot get past
   it, so `build` warns that such a service runs on the thorough copy alone.
 
+## Speed for nginx
+
+The aim is three times the native request plus 25 µs. `benches/nginx.rs` measures it. All these runs were on a shared machine with a load of 70 to 400, where the same
+build varied by a factor of 1.7, so only the large differences mean anything. In µs, as the median request's best of five, and the median with the requests in turn:
+
+| | Sites | Aim | Best of five | In turn |
+|---|---|---|---|---|
+| The snapshot alone | 300 | 44 | 38, 62 | 80, 66 |
+| First attempt: "Sandbox: let the quick copy start nginx up, and warn whenever it cannot" | 300 | 37 | 32 | 37 |
+| Second: "Sandbox: cheaper checks on the fields of a struct, and a faster search of the card table" | 300 | 37 | 19 | 35 |
+| The same | 1 | 37 to 44 | 19 to 31 | 20 to 24 |
+| The same | 2,000 | 39 to 47 | 21 to 35 | 27 to 28 |
+
+**The first attempt came from a profile**, in which the quick copy did not appear at all. nginx moves a pointer with `p += new - old` while it reads its configuration. The
+quick copy gave up there, so it had no snapshot, and every request ran on the thorough copy. `build` warned only if start-up tripped a fault, and this is none.
+Now the quick copy accepts such sums during start-up, and `build` warns whenever it has no snapshot.
+
+**After that the profile was flat**, with no function over 7%, so the second attempt read the machine code. Each field of a struct was checked with its own sum, two subtractions and two
+comparisons. It now takes two comparisons with constants. The quick copy's code shrank by 4%; the gain in time is within this machine's noise, so we cannot claim one.
+A second level of cards would spare the scan of a large snapshot, but we estimated that its extra store would cost as much, and did not build it.
+
+**Ahead of need.** Hosts already fetched and compiled a module when the log named it. On a lab fleet of 40 with an 80 ms round trip, sharing one code cache, nginx with 2,000 sites
+was enrolled and ready everywhere in 45 s. One detection then had all 40 blocking in 118 ms. That run also showed 482 MB in the code cache, which nothing ever removed, so a retired build's files are now deleted.
+
 ## A harness that dies, and native code in `data`
 
 An outside audit found both. Dovecot's harness exited for want of `/dev/null`, and since `exit` is a clean end, every request was

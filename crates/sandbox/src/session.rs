@@ -33,7 +33,7 @@ impl Session {
         let budget = self.program.budget(self.input.len() + bytes.len())?;
         self.input.extend_from_slice(bytes);
         // An instruction of the interpreter takes about as long as a step of the engine. So with this
-        // much fuel, a message never costs much more than three whole replays.
+        // much fuel, a message never costs more than a few whole replays.
         let fuel = self.steps.saturating_mul(2);
         if self.steps > SHORT_STEPS
             && let Some(image) = self.program.image()
