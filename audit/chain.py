@@ -4,15 +4,16 @@ from collections import Counter, namedtuple
 from copy import copy
 
 from codec import H, Invalid, Reader, digest, listed, number, sealed_by, vote
+from services import Services
 
 MAGIC = b"cordon roster 1\n"
 KINDS = ["signature", "accept", "replace", "draw", "checkpoint"]
-ORDER = 7
-ORDERS = {4: "revoke", 5: "allow", 6: "rotate"}
+ACCEPT, ORDER, ACTIVATE = 1, 7, 1
+ORDERS = {0: "enrol", ACTIVATE: "activate", 4: "revoke", 5: "allow", 6: "rotate"}
 
 Host = namedtuple("Host", "identity link first_term datacenter eligible")
 Block = namedtuple("Block", "batch round signers seals")
-Entry = namedtuple("Entry", "kind fields raw hash epoch height")
+Entry = namedtuple("Entry", "kind fields raw hash epoch height effective")
 
 
 class Roster:
@@ -61,8 +62,16 @@ def read_entry(r):
     serial, order = r.number(), r.number()
     if order not in ORDERS:
         raise Invalid(f"order {order}, which the audit never gives")
-    argument, raw = r.spanned(lambda: r.take(32) if ORDERS[order] == "rotate" else r.number())
+    argument, raw = r.spanned(lambda: read_argument(ORDERS[order], r))
     return ORDER, serial, order, argument, b"\4" + number(serial) + number(order) + raw, read_seals(r)
+
+
+def read_argument(order, r):
+    if order == "enrol":
+        return (r.sized().decode(), r.take(32), r.number())[0]
+    if order == "activate":
+        return r.number(), r.number()
+    return r.take(32) if order == "rotate" else r.number()
 
 
 def read_block(r):
@@ -74,10 +83,12 @@ class Chain:
     """A verified log. `entries[0]` has index 1, and `committees[e]` sat in epoch e."""
 
     def __init__(self, roster):
-        self.roster, self.seed = roster, roster.seed
+        self.roster, self.seed, self.services = roster, roster.seed, Services(roster.services)
         self.entries, self.height, self.draws, self.serial = [], 0, 0, 0
         self.nominees, self.drawn_substitutes, self.redrawn = {}, None, False
         self.taken, self.substitutes = self.whole()
+        # For each draw: the index and kind of the entry that made it, and its candidates.
+        self.drawn = [(0, None, {*self.taken, *self.substitutes})]
         self.committees = [{host: roster.hosts[host].first_term for host in self.taken}]
 
     @property
@@ -122,8 +133,10 @@ class Chain:
     def take(self, block):
         for (fields, raw), head in zip(block.batch, list(self.hashes(block))):
             kind = ORDERS[fields[2]] if fields[0] == ORDER else KINDS[fields[0]]
-            self.apply(kind, fields[1:])
-            self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch, self.height + 1))
+            draws, effective = self.draws, self.apply(kind, fields[1:], raw)
+            if self.draws > draws:
+                self.drawn.append((len(self.entries) + 1, kind, {*self.taken, *self.drawn_substitutes}))
+            self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch, self.height + 1, effective))
         self.height += 1
         if self.nominees and all(self.nominees.values()):
             self.committees.append(self.nominees)
@@ -131,7 +144,11 @@ class Chain:
             if self.drawn_substitutes is not None:
                 self.substitutes, self.drawn_substitutes = self.drawn_substitutes, None
 
-    def apply(self, kind, fields):
+    def apply(self, kind, fields, raw):
+        """Returns False for a signature or an order that does nothing."""
+        index = len(self.entries) + 1
+        if kind == "signature":
+            return self.services.apply(index, kind, raw[1:])
         if kind == "accept":
             host, epoch, key, seal = fields
             if not sealed_by(self.roster.hosts[host].identity, seal, self.roster.fleet, b"\3" + number(epoch) + key):
@@ -147,9 +164,12 @@ class Chain:
             good = {n for n, seal in seals if sealed_by(self.roster.operators[n], seal, self.roster.fleet, statement)}
             if len(good) < self.roster.operators_needed or serial <= self.serial:
                 raise Invalid("an order is unsealed or stale")
-            self.serial = serial
             if kind == "rotate":
                 self.draw(argument)
+            elif not self.services.apply(index, kind, argument):
+                return False
+            self.serial = serial
+        return True
 
     def draw(self, entropy):
         self.draws, self.seed, self.redrawn = self.draws + 1, H("cordon draw", self.seed, entropy), False

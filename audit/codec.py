@@ -1,5 +1,7 @@
 """The encoding, hashes and seals of docs/protocol.md."""
 
+from functools import lru_cache
+
 from blake3 import blake3
 from nacl.bindings import crypto_scalarmult_base
 from nacl.exceptions import BadSignatureError
@@ -71,8 +73,13 @@ def report(signature, data):
 
 
 def sealed_by(key, seal, fleet, statement):
+    return verifies(key, seal, H("cordon statement", fleet, statement))
+
+
+@lru_cache(1 << 16)
+def verifies(key, seal, message):
     try:
-        return bool(VerifyKey(key).verify(H("cordon statement", fleet, statement), seal))
+        return bool(VerifyKey(key).verify(message, seal))
     except BadSignatureError:
         return False
 

@@ -1,16 +1,20 @@
 """Promises about time. A time is when the audit first saw the thing, so it is never too short."""
 
+from collections import namedtuple
 from functools import cache
 from math import inf
 
-from history import CATCH_UP
+from confirmation import lapses
+from history import CATCH_UP, RESTARTS
 
 CONFIRM, INSTALL, ANSWER = 1, 2, 10
+# In seconds from `start`: the first host to enforce it, the last healthy one, and the last to have its entry.
+Outbreak = namedtuple("Outbreak", "bug start confirmed installed host logged")
 
 
 @cache
 def outbreaks(h):
-    """For each bug that has no excuse: (bug, start, seconds to confirm, seconds to the last host, that host).
+    """One for each bug that has no excuse.
 
     The clock starts at the first report to a healthy host, whatever the reply. The excuses are those
     promised: more than f members out, the reporter out, and overload, which here is a flood.
@@ -26,12 +30,18 @@ def outbreaks(h):
             continue
         if any(flood["at"] <= start <= flood["end"] + CATCH_UP for flood in floods):
             continue
-        times = {host: h.reached(host, index, ready=False) - start for host in h.hosts}
-        healthy = [
-            (took, host) for host, took in times.items() if not h.harmed(host, start, start + min(took, INSTALL))
-        ]
-        found.append((bug, start, min(times.values()), *max(healthy, default=(0, None))))
+        signatures = h.enforcement.signatures.get(bug, [])
+        enforced = {host: min((h.enforcement.shown(host, s) for s in signatures), default=inf) for host in h.hosts}
+        logged = {host: h.reached(host, index, ready=False) for host in h.hosts}
+        to_the_log = 0 if h.held_up(start, start + INSTALL) else last(h, start, logged)[0]
+        found.append(Outbreak(bug, start, min(enforced.values()) - start, *last(h, start, enforced), to_the_log))
     return found
+
+
+def last(h, start, times):
+    """The seconds until the last healthy host's time, and that host."""
+    healthy = ((at - start, host) for host, at in times.items() if not h.harmed(host, start, min(at, start + INSTALL)))
+    return max(healthy, default=(0, None))
 
 
 @cache
@@ -45,16 +55,55 @@ def catch_ups(h):
     return found
 
 
+@cache
+def returns(h):
+    """For each host that came back while signatures were unordered: (seconds until it enforced them all, host, harm)."""
+    e, found = h.enforcement, []
+    for harm in h.of["harm"]:
+        end = harm["end"]
+        owed = [s for s, at in e.listed.items() if at < end and e.ordered(s) > harm["height"] and not e.overtaken(s)]
+        for host in harm["hosts"] if owed else []:
+            started = e.started(host, end) if harm["harm"] in RESTARTS else 0
+            enforced = max(end, *(e.shown(host, signature, started) for signature in owed))
+            if not any(end < other["at"] < min(enforced, end + CATCH_UP) for other in h.of["harm"]):
+                found.append((enforced - end, host, harm))
+    return found
+
+
 def confirmed_in_1s(h):
-    for bug, start, took, _, _ in outbreaks(h):
+    for bug, start, took, _, _, _ in outbreaks(h):
         if took > CONFIRM:
             yield f"{bug}, reported {h.when(start)}, took {took:.2f} s"
 
 
 def installed_in_2s(h):
-    for bug, start, _, took, host in outbreaks(h):
+    for bug, start, _, took, host, _ in outbreaks(h):
         if took > INSTALL:
             yield f"{bug}, reported {h.when(start)}, took {took:.2f} s to reach host {host}"
+
+
+def logged_in_2s(h):
+    for bug, start, _, _, _, took in outbreaks(h):
+        if took > INSTALL:
+            yield f"{bug}, reported {h.when(start)}, took {took:.2f} s to reach every log"
+
+
+def enforced_in_5s(h):
+    for took, host, harm in returns(h):
+        if took > CATCH_UP:
+            yield f"host {host} took {took:.2f} s to enforce what was confirmed when {harm['harm']} ended {h.when(harm['end'])}"
+
+
+def gaps_close(h):
+    """A restart or an upgrade may lift a confirmed signature for "a certificate or two". This gives it 5 s."""
+    activations = [
+        min(h.reached(host, index, ready=False) for host in h.hosts) for index in h.chain.services.retired.values()
+    ]
+    for call, _ in lapses(h):
+        host, start, end = call["host"], call["sent"] - CATCH_UP, call["at"]
+        if not any(start <= at <= end + INSTALL for at in [h.enforcement.started(host, end), *activations]):
+            if not h.harmed(host, start, end) and not h.no_quorum(start, end):
+                yield f"host {host} still allowed {call['bug']} {h.when(end)}"
 
 
 def caught_up_in_5s(h):
@@ -69,4 +118,4 @@ def answered_in_10s(h):
             yield f"host {call['host']} took {call['at'] - call['sent']:.1f} s to answer {h.when(call['at'])}"
 
 
-CHECKS = [confirmed_in_1s, installed_in_2s, caught_up_in_5s, answered_in_10s]
+CHECKS = [confirmed_in_1s, installed_in_2s, logged_in_2s, enforced_in_5s, gaps_close, caught_up_in_5s, answered_in_10s]

@@ -1,25 +1,30 @@
 """Shows that the judge can fail: each function here plants one breach in a sound record."""
 
 import copy
+from collections import defaultdict
 
 from chain import read_block
 from codec import H, Reader, listed, number, report, sized, vote
 from history import History
 from judge import breaches
 
-DOCTORED = []
+# For each module, its breaches.
+DOCTORED = defaultdict(list)
 
 
 def breaks(promise):
     def register(change):
-        DOCTORED.append((promise, change))
+        DOCTORED[change.__module__].append((promise, change))
         return change
 
     return register
 
 
 class Patient:
-    """A copy of the record, the keys of its fleet, and a quiet time after its end to add events in."""
+    """A copy of the record, the keys of its fleet, and a quiet time after its end to add events in.
+
+    `then` may change the history that the judge has made of the record.
+    """
 
     def __init__(self, events, h, plan):
         self.events, self.h, self.plan = copy.copy(events), h, plan
@@ -27,7 +32,7 @@ class Patient:
             events[-1]["at"] + 100,
             min(i for i in h.cases if i not in h.revoked and h.entries[i].fields[0] == 0),
         )
-        self.bug = min(h.bugs[self.index])
+        self.bug, self.then = min(h.bugs[self.index]), lambda history: None
 
     def add(self, what, after=0, **fields):
         self.events.append({"what": what, "at": self.later + after, "sent": self.later, "host": 0, **fields})
@@ -80,7 +85,7 @@ class Patient:
         index = min(i for i in self.h.cases if self.h.entries[i].fields[0] == 0)
         at = min(self.h.reached(host, index, ready=False) for host in self.h.hosts) - seconds
         bug = min(self.h.bugs[index])
-        self.drop(lambda event: event["what"] == "harm" or event["what"] == "detections" and event["bug"] == bug)
+        self.drop(lambda event: event["what"] in ("harm", "confirmed") or event["what"] == "detections" and event["bug"] == bug)
         self.add("detections", bug=bug, code=202, reply={"status": "reported"}, retry=None, sent=at, at=at)
 
 
@@ -205,7 +210,7 @@ def a_seal_with_no_vote_on_the_disk(p):
     p.drop(lambda event: event["what"] == "harm")
     host = max(p.h.sealed, key=lambda host: len(p.h.sealed[host]))
     height = max(height for _, height, _ in p.h.sealed[host])
-    p.add("disk", host=host, block=height - 1, lock=height - 1)
+    p.add("disk", host=host, block=height - 1, lock=height - 1, cases=[], confirmed=[])
 
 
 @breaks("forgery_refused")
@@ -230,7 +235,7 @@ def a_legitimate_request_blocked(p):
 
 @breaks("revocation")
 def a_lost_revocation(p):
-    p.add("command", words=["revoke", p.index], code=0)
+    p.add("command", words=["revoke", p.index], bug=p.bug, code=0)
 
 
 @breaks("revocation")
@@ -271,6 +276,11 @@ def a_host_that_never_installs(p):
     p.drop(lambda event: event["what"] == "status" and event["host"] == 0)
 
 
+@breaks("logged_in_2s")
+def a_late_entry(p):
+    p.report_early(2.01)
+
+
 @breaks("caught_up_in_5s")
 def a_slow_return(p):
     p.add("harm", -1, episode=-1, harm="cut", who="ordinary", disk="kept", hosts=[0], beyond=False)
@@ -284,16 +294,17 @@ def a_slow_answer(p):
     p.call("check", None, 200, 10.01, verdict="allow")
 
 
-def doctor(events, plan):
+def doctor(events, plan, module):
     """Returns whether the judge found a new breach of the right promise in every doctored record."""
-    sound, missed = History(events), []
+    sound, missed, doctored = History(events), [], DOCTORED[module]
     before = breaches(sound, timed=True)
-    for promise, change in DOCTORED:
+    for promise, change in doctored:
         change(patient := Patient(events, sound, plan))
-        if not set(breaches(History(patient.events), timed=True, only=promise)[promise]) - set(before[promise]):
+        patient.then(history := History(patient.events))
+        if not set(breaches(history, timed=True, only=promise)[promise]) - set(before[promise]):
             missed.append(change.__name__)
     print(
-        f"the judge caught {len(DOCTORED) - len(missed)} of {len(DOCTORED)} doctored records",
+        f"the judge caught {len(doctored) - len(missed)} of {len(doctored)} doctored records",
         *missed,
         sep="\n    missed ",
     )

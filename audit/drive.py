@@ -5,6 +5,7 @@ import os
 import time
 
 import faults
+import races
 import store
 from fleet import Fleet
 from history import CATCH_UP, read_record
@@ -12,6 +13,7 @@ from keepers import Keepers
 from liars import Liars
 from link import OPERATOR, Link
 from load import Load
+from power import Power
 from relay import Network
 
 SLOT = 14
@@ -22,7 +24,7 @@ SETTLE, COPY, STAY = 45, 25, 100
 class Run:
     def __init__(self, plan, options):
         self.plan, self.options, self.seen = plan, options, set()
-        self.network = Network(plan, options.loss)
+        self.network = Network(plan, options.loss, options.out)
         reader, hosts = plan.secret("operator", 1), plan.roster.hosts
         self.links = {
             host: Link(OPERATOR - 1, reader, hosts[host].link, plan.behind_relay(host)) for host in plan.local
@@ -33,7 +35,8 @@ class Run:
 
     async def run(self):
         plan, options = self.plan, self.options
-        fleet = self.fleet = Fleet(plan, options.cordon, options.work, options.out)
+        power = Power(options.work) if options.races else None
+        fleet = self.fleet = Fleet(plan, options.cordon, options.work, options.out, power)
         if options.resume:
             # The power went within a second of the record's last line.
             cut = {"episode": f"power {time.time()}", "hosts": plan.local, "at": self.past()[-1]["at"] - 1}
@@ -42,7 +45,7 @@ class Run:
                 fleet.read_disk(host)
         else:
             plan.found(options.work)
-            fleet.note("fleet", roster=plan.roster_file.hex(), place=plan.place, size=plan.size)
+            fleet.note("fleet", roster=plan.roster_file.hex(), place=plan.place, size=plan.size, races=options.races)
         try:
             for host in plan.local:
                 fleet.start(host)
@@ -63,11 +66,19 @@ class Run:
         elif not await fleet.current(300):
             raise SystemExit(f"the hosts did not become ready: see {options.out}/hosts.log")
         load = self.load = Load(fleet, options.start or time.time(), options.large)
-        jobs = [load.outbreaks(), load.traffic(), Liars(fleet, load).run(), self.pull_for_ever()]
+        liars = Liars(fleet, load, self.network, traitor=options.races)
+        if options.races:
+            harmer = races.Races(fleet, self.network, load, liars, self.links)
+            episodes = races.LONG if options.seconds else races.SHORT
+            await harmer.patched.enrol()
+            await fleet.current(300)
+        else:
+            harmer = faults.Faults(fleet, self.network, load, options.at_handover)
+            episodes = faults.WITHIN_F + faults.BEYOND_F * options.beyond if options.seconds else faults.SHORT
+        jobs = [load.outbreaks(), load.traffic(), liars.run(), self.pull_for_ever()]
         tasks = [fleet.spawn(job) for job in jobs + ([load.operate()] if self.plan.place == 0 else [])]
-        episodes = faults.WITHIN_F + faults.BEYOND_F * options.beyond if options.seconds else faults.SHORT
         self.end = options.seconds and load.start + options.seconds
-        await faults.Faults(fleet, self.network, load, options.at_handover).run(episodes, self.end, options.start and SLOT)
+        await harmer.run(episodes, self.end, options.start and SLOT)
         for task in tasks:
             task.cancel()
         fleet.note("calm")
@@ -112,12 +123,12 @@ class Run:
         for bug in {bug for _, bug in owed}:
             host = self.load.rng.choice(self.plan.local)
             # A revoked bug is allowed for good, and is not waited for.
-            while (
-                bug not in self.load.revoked and (await self.load.probe(host, bug))["reply"].get("verdict") != "block"
-            ):
+            while bug not in self.load.revoked and "entry" not in (await self.load.probe(host, bug))["reply"]:
                 if time.time() > end:
                     break
                 await asyncio.sleep(0.2)
+        while not fleet.all_ordered() and time.time() < end:
+            await asyncio.sleep(0.2)
         await asyncio.sleep(end - time.time() if self.options.start else 0)
         await fleet.current(120)
 

@@ -41,6 +41,8 @@ BEYOND_F = [Episode("kill", who, disk) for who in ("f+1", "committee") for disk 
 
 
 class Faults:
+    REST = 3  # Seconds between episodes.
+
     def __init__(self, fleet, network, load, at_handover):
         self.fleet, self.plan, self.network, self.load = fleet, fleet.plan, network, load
         self.at_handover = at_handover
@@ -59,6 +61,7 @@ class Faults:
             "half": members[::2] + ordinary[::2],
             "committee": members,
             "ordinary": ordinary[::3],
+            "outsiders": ordinary[:4],
             "datacenter": [host for host in plan.honest if plan.datacenter(host) == datacenter],
             "all": list(plan.honest),
         }[who]
@@ -68,7 +71,7 @@ class Faults:
         if episode in BEYOND_F:
             # Beyond f, docs/safety.md claims something only if no block is under way.
             self.load.quiet = True
-            async with fleet.commanding:
+            async with fleet.commanding[0]:
                 await asyncio.sleep(2)
                 await fleet.current(60)
         seconds, wait = rng.choice([0.3, 2, 4, 7] if self.long else [3]), rng.random()
@@ -90,9 +93,9 @@ class Faults:
             await asyncio.sleep(0 if episode.harm == "kill" else seconds)
             self.cut(hosts, relay.JOINED)
         elif episode.harm == "pause":
-            self.signal(here, signal.SIGSTOP)
+            self.pause(here, True)
             await asyncio.sleep(seconds)
-            self.signal(here, signal.SIGCONT)
+            self.pause(here, False)
         else:
             self.cut(hosts, relay.MUTE if episode.harm == "mute" else relay.CUT)
             if episode.harm == "flood" and (host := rng.choice(self.plan.honest)) in self.plan.local:
@@ -102,9 +105,9 @@ class Faults:
         fleet.note("heal", episode=number)
         self.load.quiet = False
 
-    def signal(self, hosts, signal):
+    def pause(self, hosts, paused):
         for host in hosts:
-            self.fleet.processes[host].send_signal(signal)
+            self.fleet.processes[host].send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
 
     def cut(self, hosts, side):
         for host in hosts:
@@ -123,11 +126,11 @@ class Faults:
                 number = int((time.time() - self.load.start) / slot) + 1
                 await asyncio.sleep(self.load.start + number * slot - time.time())
             else:
-                await asyncio.sleep(3)
+                await asyncio.sleep(self.REST)
             if number % 4 == 0:
                 for host in self.plan.local:
                     self.fleet.back_up(host)
             await self.play(number, self.episode(episodes, number))
             if not await self.fleet.current(0 if slot else 120) and not slot:
-                return self.fleet.note("stuck", episode=number)
+                return self.fleet.note("stuck", episode=number, why="every host is current")
             number += 1

@@ -6,22 +6,25 @@ import re
 import shutil
 import subprocess
 import time
+from collections import defaultdict
 
 import store
-from codec import Secret
+from codec import Secret, number
 from relay import die_with_parent
 
 PATIENCE = 60
+SAID = 20_000
+SHOWN = "ready", "height", "head", "epoch", "committee", "nominees", "paused_because", "stalled"
 
 
 class Fleet:
-    def __init__(self, plan, cordon, work, out):
-        self.plan, self.cordon, self.work = plan, cordon, work
+    def __init__(self, plan, cordon, work, out, power):
+        self.plan, self.cordon, self.work, self.power = plan, cordon, work, power
         self.record = open(out / "record.jsonl", "a", buffering=1)
         self.log = open(out / "hosts.log", "a")
         self.processes, self.status = {}, {}
         self.idle = {host: [] for host in plan.local}
-        self.tasks, self.commanding = set(), asyncio.Lock()
+        self.tasks, self.commanding = set(), defaultdict(asyncio.Lock)
 
     def note(self, what, **fields):
         print(
@@ -44,8 +47,10 @@ class Fleet:
 
     def start(self, host):
         self.note("start", host=host)
-        command = self.agent(host)
-        self.processes[host] = subprocess.Popen(command, stdout=self.log, stderr=self.log, preexec_fn=die_with_parent)
+        environment = self.power and self.power.environment(host)
+        self.processes[host] = subprocess.Popen(
+            self.agent(host), stdout=self.log, stderr=self.log, env=environment, preexec_fn=die_with_parent
+        )
 
     async def kill(self, hosts):
         processes = [self.processes.pop(host) for host in hosts if host in self.processes]
@@ -60,8 +65,10 @@ class Fleet:
     def read_disk(self, host):
         """For a host that is down."""
         file, secret = self.disk(host)
-        block, lock = store.heights(file.read_bytes() if file.exists() else b"", secret)
-        self.note("disk", host=host, block=block, lock=lock)
+        data = file.read_bytes() if file.exists() else b""
+        block, lock = store.heights(data, secret)
+        cases, confirmed = ([signature.hex() for signature in found] for found in store.unordered(data, secret))
+        self.note("disk", host=host, block=block, lock=lock, cases=cases, confirmed=confirmed)
 
     def read_keys(self, host):
         """The public halves of the term keys that a break-in would find. A kill can leave a file empty, or zeroed."""
@@ -98,6 +105,10 @@ class Fleet:
             shutil.rmtree(data)
             if disk == "old" and backup.exists():
                 shutil.copytree(backup, data)
+        elif disk == "unsynced" and (data / "store").exists():
+            self.note("unsynced", host=host, lost=self.power.cut(host, data / "store", rng))
+        if self.power and disk != "kept":
+            self.power.reset(host, data / "store")
 
     async def exchange(self, host, path, body):
         idle = self.idle[host]
@@ -136,6 +147,7 @@ class Fleet:
 
     async def watch(self, host):
         """Asks for the host's status ten times a second, and notes each change."""
+        listed, listed_by, listed_for = set(), None, None
         while True:
             process = self.processes.get(host)
             if process and process.poll() is not None:
@@ -144,13 +156,35 @@ class Fleet:
             answer = await self.request(host, "/v1/status")
             reply, before = answer["reply"], self.status.pop(host, {})
             if answer["code"] == 200:
-                shown = {
-                    key: reply.get(key) for key in ("ready", "height", "head", "epoch", "committee", "paused_because")
-                }
+                shown = {key: reply.get(key) for key in SHOWN}
                 if any(before.get(key) != value for key, value in shown.items()) or before["process"] is not process:
                     self.note("status", host=host, sent=answer["sent"], **shown)
                 self.status[host] = {**reply, "process": process}
+                if process is not listed_by:
+                    listed, listed_by, listed_for = set(), process, None
+                if listed_for != (now := (reply["unordered"], reply["height"])):
+                    if (found := await self.read_confirmed(host, process, answer, listed)) is not None:
+                        listed, listed_for = found, now
             await asyncio.sleep(0.1)
+
+    async def read_confirmed(self, host, process, status, before):
+        """Notes how the signatures that the host enforces ahead of its log have changed, and returns them."""
+        listed, sent = set(), time.time()
+        if status["reply"]["unordered"]:
+            if (answer := await self.request(host, "/v1/confirmed"))["code"] != 200:
+                return None
+            listed = {number(found["build"]).hex() + found["bug"] for found in answer["reply"]["signatures"]}
+            if before - listed:
+                status = await self.request(host, "/v1/status")
+        if status["code"] != 200 or process is None or self.processes.get(host) is not process:
+            return None
+        if listed != before:
+            changes = {"added": sorted(listed - before), "gone": sorted(before - listed)}
+            self.note("confirmed", host=host, sent=sent, height=status["reply"]["height"], **changes)
+        return listed
+
+    def all_ordered(self):
+        return len(self.status) == len(self.plan.local) and not any(s["unordered"] for s in self.status.values())
 
     def newest(self):
         return max(self.status.values(), key=lambda status: status["height"], default=None)
@@ -165,10 +199,13 @@ class Fleet:
             await asyncio.sleep(0.1)
         return False
 
-    async def command(self, *words):
-        """An operator's command. Hosts answer an operator at one address, so they take turns."""
-        async with self.commanding:
-            sent, line = time.time(), [self.cordon, *map(str, words), "--config", self.work / "operator.toml"]
-            self.note("commanding", words=words)
+    async def command(self, *words, operator=0, bug=None):
+        """An operator's command, perhaps about a bug. Hosts answer an operator at one address, so its commands take turns."""
+        words = [word if isinstance(word, int) else str(word) for word in words]
+        async with self.commanding[operator]:
+            sent, line = time.time(), [self.cordon, *map(str, words), "--config", self.work / f"operator-{operator}.toml"]
+            self.note("commanding", words=words, bug=bug)
             done = await asyncio.to_thread(subprocess.run, line, capture_output=True, text=True)
-            self.note("command", words=words, sent=sent, code=done.returncode, said=(done.stderr + done.stdout)[:2000])
+            said = (done.stderr + done.stdout)[:SAID]
+            self.note("command", words=words, bug=bug, sent=sent, code=done.returncode, said=said)
+            return done.returncode

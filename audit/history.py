@@ -9,6 +9,7 @@ from math import inf
 import inputs
 from chain import Chain, Roster, read_block
 from codec import Invalid, Reader
+from enforcement import Enforcement
 
 CATCH_UP = 5
 RESTARTS = ("kill", "strand", "power")
@@ -17,8 +18,11 @@ NOMINATING = ("rotate", "draw", "replace")
 
 def read_record(folder):
     """A line that a power cut tore is left out."""
-    with open(folder / "record.jsonl") as record:
-        return [json.loads(line[line.rindex('{"what"') :]) for line in record if line.endswith("}\n")]
+    events = []
+    for file in folder.glob("*.jsonl"):
+        with open(file) as record:
+            events += (json.loads(line[line.rindex('{"what"') :]) for line in record if line.endswith("}\n"))
+    return sorted(events, key=lambda event: event["at"])
 
 
 class History:
@@ -35,6 +39,7 @@ class History:
         self.verify_blocks()
         self.read_evidence()
         self.find_harms()
+        self.enforcement = Enforcement(self)
 
     def by_host(self, what):
         events = defaultdict(list)
@@ -73,22 +78,28 @@ class History:
                 self.unsound.append(f"block {self.chain.height + 1}: {why}")
         self.entries = dict(enumerate(self.chain.entries, 1))
         self.signatures = {index: entry for index, entry in self.entries.items() if entry.kind == "signature"}
-        self.revoked = {entry.fields[2]: index for index, entry in self.entries.items() if entry.kind == "revoke"}
+        self.revoked, self.allowed = (
+            {entry.fields[2]: index for index, entry in self.entries.items() if entry.kind == kind and entry.effective}
+            for kind in ("revoke", "allow")
+        )
+        # A signature that was certified twice has the later case for both entries.
+        self.latest = {entry.raw[1:]: index for index, entry in self.signatures.items()}
 
     def read_evidence(self):
         """`cases[index]` is (input, reports), `bugs[index]` what the input really trips, and `indexes` the reverse."""
-        index_of = {entry.raw[1:]: index for index, entry in self.signatures.items()}
         self.cases, self.bugs, self.indexes = defaultdict(list), defaultdict(set), defaultdict(set)
         for event in self.of["evidence"]:
             r = Reader(bytes.fromhex(event["case"]))
             (build, _), signature = r.spanned(lambda: (r.number(), r.take(16)))
-            if index := index_of.get(signature):
+            if index := self.latest.get(signature):
                 self.cases[index].append((data := r.sized(), r.listed(lambda: (r.number(), r.take(64)))))
-                self.bugs[index] |= inputs.bugs_in(self.roster.services[build], data)
+                self.bugs[index] |= inputs.bugs_in(self.chain.services.names[build], data)
         # Where the evidence is lost, the first guard to name the entry says what it is for.
         for call in self.of["check"] + self.of["detections"]:
             if call["bug"] and (index := call["reply"].get("entry")) in self.signatures and not self.bugs[index]:
                 self.bugs[index] = set() if index in self.cases else {call["bug"]}
+        for index, entry in self.signatures.items():
+            self.bugs[index] |= self.bugs[self.latest[entry.raw[1:]]]
         for index, bugs in self.bugs.items():
             for bug in bugs:
                 self.indexes[bug].add(index)
@@ -159,6 +170,10 @@ class History:
         return any(
             at <= end and start <= min(caught_up, healed + CATCH_UP) for at, healed, caught_up, _ in self.spans[host]
         )
+
+    def held_up(self, start, end):
+        """Whether the relay was holding the log up at some time in between, or had been until just before."""
+        return any(drop["began"] <= end and start <= drop["at"] + CATCH_UP for drop in self.of["dropped"])
 
     def no_quorum(self, start, end):
         """Whether more than f members of a committee that sat in that time were harmed at once."""

@@ -5,6 +5,7 @@ import struct
 from plan import GUARDED, SERVICES
 
 ROUTES = 16384
+PATCHED = "patched"  # See patched.py.
 LARGE = 16 << 10  # From this size, a detector has the most patience with slow marshals and witnesses.
 COSTLY = b"S\xff\xff\1"  # Harmless, and over any budget.
 LEGIT = [(name, file.read_bytes()) for name in GUARDED for file in sorted((SERVICES / name).glob("legit/*"))]
@@ -36,10 +37,10 @@ def may_be_large(bug):
     return bug not in STOCK and int(bug.split("/")[1]) in range(0, ROUTES // 2, 3)
 
 
-def padded(rng, data):
-    """To between one and two times LARGE, with the trigger anywhere."""
+def padded(rng, data, size=None):
+    """To this size, or else between one and two times LARGE, with the trigger anywhere."""
     filler = harmless(rng)
-    copies = rng.randrange(LARGE, 2 * LARGE) // len(filler) + 1
+    copies = (size or rng.randrange(LARGE, 2 * LARGE)) // len(filler) + 1
     before = rng.randrange(copies)
     return filler * before + data + filler * (copies - before)
 
@@ -48,12 +49,12 @@ def legitimate(rng, near):
     """Often the last slot of the very route that is under attack."""
     if near in STOCK or rng.random() < 0.5:
         return rng.choice(LEGIT)
-    return "fresh", harmless(rng) + route(int(near.split("/")[1]), 15)
+    return near.split("/")[0], harmless(rng) + route(int(near.split("/")[1]), 15)
 
 
 def bugs_in(service, data):
     """What this input really trips, decided without the sandbox."""
-    if service == "fresh":
+    if service in ("fresh", PATCHED):
         records = struct.iter_unpack(">cHB", data[: len(data) // 4 * 4])
-        return {f"fresh/{number}" for op, number, slot in records if op == b"R" and number < ROUTES and slot >= 16}
+        return {f"{service}/{number}" for op, number, slot in records if op == b"R" and number < ROUTES and slot >= 16}
     return {bug for bug, variants in STOCK.items() if bug.startswith(service) and data in variants}

@@ -3,14 +3,16 @@
 from collections import Counter
 from statistics import median
 
+import confirmation
 import deadlines
+import draws
 import safety
 from history import History
 from inputs import LARGE
 
 
 def breaches(h, timed, only=None):
-    checks = safety.CHECKS + deadlines.CHECKS * timed
+    checks = safety.CHECKS + confirmation.CHECKS + draws.CHECKS + deadlines.CHECKS * timed
     return {check.__name__: list(check(h)) for check in checks if only in (None, check.__name__)}
 
 
@@ -31,16 +33,33 @@ def coverage(h):
     yield f"liars asked for {len(h.of['pried'])} cases, and got {sum(e['answered'] for e in h.of['pried'])}: each may have those that it keeps"
     yield f"{len(h.of['disk'])} disks read, {sum(d['lock'] > d['block'] for d in h.of['disk'])} of them in the middle of a commit; {len(h.of['planted'])} forged"
     yield f"{len(calls)} calls, {sum(not call['bug'] for call in calls)} legitimate: {dict(replies)}"
+    yield from unordered(h)
     yield f"load a core: {spread(e['load'] for e in h.of['machine'])}; the audit late by: {spread(e['late'] for e in h.of['machine'])} s"
+
+
+def unordered(h):
+    e, cuts = h.enforcement, [event["lost"] for event in h.of["unsynced"]]
+    yield f"{e.count} certificates of confirmation verified, for {len(e.lists)} lists; hosts listed {len(e.listed)} signatures before the log had them"
+    yield f"{len(deadlines.returns(h))} hosts returned while some were unordered; {len(cuts)} power cuts of a host, of which {sum(map(bool, cuts))} lost bytes"
+    yield f"{len(e.services.activated) - len(h.roster.services)} builds activated, which overtook {sum(map(e.overtaken, e.listed))} signatures; {len(h.allowed)} allowed again"
+    yield f"{sum(not why for _, why in confirmation.lapses(h))} attacks were allowed by a host that had enforced their signature, in a gap that safety.md names"
+    handed_on = sum(e.seen[s][0].epoch < h.entries[indexes[0]].epoch for s, indexes in e.indexes.items() if e.seen.get(s))
+    yield f"{handed_on} signatures were confirmed by one committee, and ordered by a later one"
+    orders = [command for command in h.of["command"] if command["words"][0] != "status"]
+    yield f"{len(orders)} commands, of which these failed: {dict(Counter(c['words'][0] for c in orders if c['code']))}"
+    for moment, count in sorted(Counter(aim["moment"] for aim in h.of["aim"]).items()):
+        yield f"{moment}: {sum(aim['hit'] for aim in h.of['aim'] if aim['moment'] == moment)} of {count} tries"
 
 
 def timings(h):
     outbreaks = deadlines.outbreaks(h)
-    yield f"{len(outbreaks)} outbreaks with no excuse, in s: confirmed {spread(o[2] for o in outbreaks)}; last host {spread(o[3] for o in outbreaks)}"
+    yield f"{len(outbreaks)} outbreaks with no excuse, in s: confirmed {spread(o.confirmed for o in outbreaks)}; last host {spread(o.installed for o in outbreaks)}"
+    yield f"in the last host's log, in s: {spread(o.logged for o in outbreaks if o.logged)}"
     large = {call["bug"] for call in h.of["detections"] if call["size"] >= LARGE}
-    if times := [o[2] for o in outbreaks if o[0] in large]:
+    if times := [o.confirmed for o in outbreaks if o.bug in large]:
         yield f"{len(times)} of them with large inputs: confirmed {spread(times)}"
     yield f"{len(deadlines.catch_ups(h))} catch-ups, in s: {spread(c[0] for c in deadlines.catch_ups(h))}"
+    yield f"to enforce the unordered signatures on returning, in s: {spread(r[0] for r in deadlines.returns(h))}"
 
 
 def judge(events, timed):

@@ -12,18 +12,19 @@ from link import Link
 FRUITLESS = 20
 
 
+async def read_log(fleet, host):
+    """Its entries, and the indexes of those whose reporters it names. It holds the cases of those."""
+    entries, held = [], set()
+    while page := (await fleet.request(host, f"/v1/log?from={len(entries) + 1}"))["reply"].get("entries"):
+        entries += [[entry["index"], entry["hash"][:16], entry["kind"]] for entry in page]
+        held |= {entry["index"] for entry in page if entry.get("reporters")}
+    return entries, held
+
+
 class Keepers:
     def __init__(self, fleet, links, beyond):
         self.fleet, self.links, self.beyond = fleet, links, beyond
         self.chain, self.seen = Chain(fleet.plan.roster), set()
-
-    async def read_log(self, host):
-        """Its entries, and the indexes of those whose reporters it names. It holds the cases of those."""
-        entries, held = [], set()
-        while page := (await self.fleet.request(host, f"/v1/log?from={len(entries) + 1}"))["reply"].get("entries"):
-            entries += [[entry["index"], entry["hash"][:16], entry["kind"]] for entry in page]
-            held |= {entry["index"] for entry in page if entry.get("reporters")}
-        return entries, held
 
     async def follow(self, host):
         async for _, raw in self.links[host].pull(self.chain.height + 1):
@@ -31,11 +32,11 @@ class Keepers:
 
     def has_spread(self, logs):
         """Whether all have copied what they should. Beyond f, a case that none of them has is not waited for."""
-        for index, entry in enumerate(self.chain.entries, 1):
-            if entry.kind == "signature":
-                has = [index in logs[host][1] for host in self.chain.keepers(entry, self.chain.epoch) & logs.keys()]
-                if not all(has) and (any(has) or not self.beyond):
-                    return False
+        latest = {e.raw: (index, e) for index, e in enumerate(self.chain.entries, 1) if e.kind == "signature"}
+        for index, entry in latest.values():
+            has = [index in logs[host][1] for host in self.chain.keepers(entry, self.chain.epoch) & logs.keys()]
+            if not all(has) and (any(has) or not self.beyond):
+                return False
         return all(len(entries) <= len(self.chain.entries) for entries, _ in logs.values())
 
     async def read_cases(self, host, entries, held):
@@ -69,7 +70,7 @@ class Keepers:
         """Copying has no deadline, so it waits while that goes on, until `end`. The judge decides what was owed."""
         copies = []
         while True:
-            logs = {host: await self.read_log(host) for host in self.links}
+            logs = {host: await read_log(self.fleet, host) for host in self.links}
             await self.follow(max(logs, key=lambda host: len(logs[host][0])))
             copies.append(sum(len(held) for _, held in logs.values()))
             if self.has_spread(logs) or copies.count(copies[-1]) > FRUITLESS or time.time() > end:

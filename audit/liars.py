@@ -4,19 +4,24 @@ import asyncio
 import random
 import socket
 
+import certificates
 import inputs
-from codec import H, listed, number, report, sized, vote
-from link import Link
+from certificates import Certificate, read_certificate
+from chain import Chain
+from codec import H, Reader, listed, number, report, sized, vote
+from link import SHARD, Link
 
 LIES_A_SECOND = 300
 PESTERS_A_SECOND = 2  # For each host.
 
 
 class Liars:
-    def __init__(self, fleet, load):
+    def __init__(self, fleet, load, network, traitor):
+        self.network, self.traitor = network, traitor
         self.fleet, self.plan, self.load, self.rng = fleet, fleet.plan, load, random.Random()
         self.secrets = {liar: self.plan.secret("identity", liar) for liar in self.plan.liars}
         self.links, self.udp = {}, socket.socket(type=socket.SOCK_DGRAM)
+        self.first, self.recorded = list(Chain(self.plan.roster).committees[0]), []
         self.udp.bind((self.plan.machines[self.plan.place], 0))
 
     def send(self, host, message):
@@ -48,6 +53,35 @@ class Liars:
         block = listed([entry]) + number(0) + number(2**quorum - 1) + listed([seal] * quorum)
         return b"\0\0" + number(height) + listed([block]) + b"\0"
 
+    def forged_certificate(self):
+        """The newest true one, with the next number and a signature added."""
+        true = read_certificate(Reader(self.recorded[-1]))
+        return true._replace(number=true.number + 1, signatures=sorted([*true.signatures[:1000], self.claim()[0]]))
+
+    def retired_certificate(self):
+        """One that the first committee has sealed, with keys that it kept."""
+        quorum = 2 * self.plan.f + 1
+        forged = Certificate(0, self.rng.randrange(1, 1 << 20), 0, [self.claim()[0]], 2**quorum - 1, [])
+        message = H("cordon statement", self.plan.roster.fleet, certificates.statement(forged))
+        keys = [self.plan.secret("term-0", member).as_term() for member in self.first[:quorum]]
+        return forged._replace(seals=[key.sign(message).signature for key in keys])
+
+    def push(self, host, c):
+        """Sends an ordinary host a certificate in a member's name, as a traitor would, since hosts listen to members."""
+        member, plan = self.fleet.newest()["committee"][0], self.plan
+        link = Link(member, plan.secret("identity", member), plan.roster.hosts[host].link, plan.behind_relay(host))
+        if len(message := certificates.MESSAGE + certificates.encoded(c)) <= 32 * SHARD:
+            link.send(self.udp, message)
+
+    def mislead(self, host, status):
+        self.send(host, certificates.MESSAGE + certificates.encoded(self.forged_certificate()))
+        # This status must be of the running process: one that starts on an empty disk trusts the first committee.
+        outsider = host not in status["committee"] and status["process"] is self.fleet.processes.get(host)
+        if self.traitor and outsider and not self.network.side[host] and not self.network.victim[host]:
+            self.push(host, read_certificate(Reader(self.rng.choice(self.recorded[:-10] or self.recorded))))
+            if status["epoch"]:
+                self.push(host, self.retired_certificate())
+
     def pester(self, host, status):
         """What cannot be proved false: an old page that promises more, and a start that needs a voucher."""
         block = listed([bytes(18)]) + number(0) + number(0) + listed([])
@@ -66,14 +100,15 @@ class Liars:
         if kind == 1:
             self.send(host, self.forged_block(status))
         elif kind == 2:
-            self.send(host, b"\0\1" + number(status["certificates"] + self.rng.randrange(1, 1000)))
+            sequence = number(status["epoch"]) + number(self.rng.choice([0, 1 << 20]))
+            self.send(host, b"\0\1" + number(status["certificates"] + self.rng.randrange(1, 1000)) + sequence)
         else:
             self.send(host, self.rng.choice([b"\1\3", b"\1\4"]) + signature + sized(data))
         return 1
 
     async def run(self):
         while True:
-            sent = 0
+            sent, self.recorded = 0, self.network.certificates()
             for _ in range(10):
                 await asyncio.sleep(0.1)
                 told = 0
@@ -81,6 +116,8 @@ class Liars:
                     told += self.lie(*self.rng.choice(list(self.fleet.status.items())))
                 sent += told
                 for host, status in list(self.fleet.status.items()):
+                    if self.recorded and self.rng.random() < PESTERS_A_SECOND / 10:
+                        self.mislead(host, status)
                     if self.rng.random() < PESTERS_A_SECOND / 10:
                         self.pester(host, status)
             self.fleet.note("lies", count=sent)

@@ -45,12 +45,13 @@ class Link:
         sealed = box("easy_afternm", len(frame) + 16, frame, ctypes.c_uint64(len(frame)), header + bytes(7), self.key)
         udp.sendto(header + sealed, self.address)
 
+    def decrypt(self, datagram):
+        nonce, sealed = datagram[:17] + bytes(7), datagram[17:]
+        return box("open_easy_afternm", len(sealed) - 16, sealed, ctypes.c_uint64(len(sealed)), nonce, self.key)
+
     def open(self, datagram):
         """The message that this datagram completes, if any. Parity is ignored."""
-        header, sealed = datagram[:17], datagram[17:]
-        frame = box(
-            "open_easy_afternm", len(sealed) - 16, sealed, ctypes.c_uint64(len(sealed)), header + bytes(7), self.key
-        )
+        frame = self.decrypt(datagram)
         if not frame or frame[0] == 0:
             return frame and frame[1:]
         if frame[0] == 2:
@@ -81,6 +82,13 @@ class Link:
                             return answer
                 except TimeoutError:
                     pass
+
+    async def newest_certificate(self):
+        """The epoch and number of the host's newest certificate of confirmation, from its answer to a roll call."""
+        if answer := await self.ask(b"\3\1", b"\4\1"):
+            r = Reader(answer[2:])
+            _, _, epoch, _, _ = r.number(), r.number(), r.number(), r.take(7), r.number()
+            return epoch, r.number()
 
     async def pull(self, first):
         """Yields each block that the host has from this height on, as (height, bytes)."""

@@ -15,7 +15,7 @@ class Load:
     def __init__(self, fleet, start, large):
         self.fleet, self.plan, self.start, self.large = fleet, fleet.plan, start, large
         self.rng, self.quiet = random.Random(f"{self.plan.seed} {self.plan.place} {time.time()}"), False
-        self.revoked = set()
+        self.revoked, self.aimed = set(), []
 
     def tick(self):
         return int((time.time() - self.start) * BUGS_A_SECOND)
@@ -26,19 +26,20 @@ class Load:
             return stock[tick // 7]
         return f"fresh/{tick % (inputs.ROUTES // 2)}"
 
-    def attack(self, bug, reported):
+    def attack(self, bug, reported, size=0):
         data = inputs.attack(self.rng, bug, reported)
-        return inputs.padded(self.rng, data) if self.large and inputs.may_be_large(bug) else data
+        return inputs.padded(self.rng, data, size) if size or self.large and inputs.may_be_large(bug) else data
 
-    async def report(self, host, bug):
+    async def report(self, host, bug, size=0):
         """A detector that is told to come back later does so, once."""
         # A call is noted with its answer, which a power cut can come before.
         self.fleet.note("catch", host=host, bug=bug)
         for _ in range(2):
-            answer = await self.fleet.post(host, "detections", bug.split("/")[0], bug, self.attack(bug, True))
+            answer = await self.fleet.post(host, "detections", bug.split("/")[0], bug, self.attack(bug, True, size))
             if not answer["retry"]:
-                return
+                break
             await asyncio.sleep(int(answer["retry"]))
+        return answer
 
     async def probe(self, host, bug):
         """Only looks. A guard that reported the variant would hide the loss of a detector's report."""
@@ -68,6 +69,8 @@ class Load:
             for host in self.rng.choices(self.plan.local, k=10):
                 now = self.tick()
                 bug = self.bug(self.rng.randint(self.rng.choice([0, max(0, now - 10)]), now))
+                if self.aimed and self.rng.random() < 0.5:
+                    bug = self.rng.choice(self.aimed[self.rng.choice([0, -2, -1]) :])
                 service, body = inputs.legitimate(self.rng, bug)
                 call = self.rng.choices(["probe", "check", "detections"], [10, 8, 2])[0]
                 self.fleet.spawn(
@@ -85,5 +88,5 @@ class Load:
             entry = (await self.probe(self.rng.choice(self.plan.local), bug))["reply"].get("entry")
             if entry and bug not in inputs.STOCK and not self.quiet:
                 self.revoked.add(bug)
-                await asyncio.shield(self.fleet.command("revoke", entry))
+                await asyncio.shield(self.fleet.command("revoke", entry, bug=bug))
                 self.fleet.spawn(self.report(self.rng.choice(self.plan.local), bug))

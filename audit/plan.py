@@ -12,6 +12,8 @@ from codec import H, Secret, digest, listed, number, sized
 SERVICES = Path(__file__).resolve().parent.parent / "services"
 GUARDED = ["fresh", "mailgate", "namecache", "webfront"]
 DATACENTERS = 6
+OPERATORS = 4
+TERM = 45
 
 
 @dataclass
@@ -59,10 +61,10 @@ class Plan:
 
     @cached_property
     def roster_file(self):
-        """Operator 0 runs the commands. Operator 1 is the audit's own reader."""
-        operators = [self.secret("operator", n) for n in (0, 1)]
+        """Operator 1 is the audit's own reader, and the others run commands."""
+        operators = [self.secret("operator", n) for n in range(OPERATORS)]
         modules = [(name, next((SERVICES / name / "build").glob("*.module")).read_bytes()) for name in GUARDED]
-        times_ms = self.round_trip_ms, 45_000, 5_000  # A round trip, a term, and silence that costs a seat.
+        times_ms = self.round_trip_ms, 1000 * TERM, 5_000  # A round trip, a term, and silence that costs a seat.
         charter = (
             listed([b"\1" + operator.key + operator.link for operator in operators])
             + bytes([1, self.seats])
@@ -93,8 +95,9 @@ class Plan:
         modules = [str(SERVICES / name / "build") for name in GUARDED]
         common = f'fleet = "{self.roster.fleet.hex()}"\nroster = "{work}/roster"\nmodules = {modules}\n'
         (work / "roster").write_bytes(self.roster_file)
-        (work / "operator.toml").write_text(common + f'key = "operator.key"\ncache = "{work}/cache"\n')
-        write_key(work / "operator.key", self.secret("operator", 0))
+        for n in range(OPERATORS):
+            (work / f"operator-{n}.toml").write_text(common + f'key = "operator-{n}.key"\ncache = "{work}/cache-{n}"\n')
+            write_key(work / f"operator-{n}.key", self.secret("operator", n))
         for host in self.local:
             (work / f"{host}/keys").mkdir(parents=True, mode=0o700)
             for name in "identity", "disk", "term-0":

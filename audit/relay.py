@@ -2,6 +2,7 @@
 
 import ctypes
 import heapq
+import json
 import multiprocessing
 import random
 import select
@@ -10,6 +11,7 @@ import socket
 import time
 
 from plan import DATACENTERS
+from tap import Tap
 
 HOSTS_A_PROCESS = 12
 JOINED, CUT, MUTE = range(3)
@@ -22,12 +24,31 @@ def die_with_parent():
 class Network:
     """`side[host]` is JOINED; CUT, to reach only others that are; or MUTE, to still hear the rest."""
 
-    def __init__(self, plan, loss):
-        self.plan, self.loss = plan, loss
-        self.side = multiprocessing.RawArray("b", plan.liars.stop)
+    def __init__(self, plan, loss, out):
+        self.plan, self.loss, self.tapped, self.recorded = plan, loss, [], {}
+        self.side, self.victim = (multiprocessing.RawArray("b", plan.liars.stop) for _ in range(2))
+        self.rule, self.dropped = (multiprocessing.RawValue("b") for _ in range(2))
         for at in range(0, len(plan.local), HOSTS_A_PROCESS):
             sockets = {self.bind(host): host for host in plan.local[at : at + HOSTS_A_PROCESS]}
-            multiprocessing.Process(target=self.forward, args=(sockets,), daemon=True).start()
+            tap = Tap(self, file := out / f"wire-{at}.jsonl")
+            self.tapped.append(open(file))
+            multiprocessing.Process(target=self.forward, args=(sockets, tap), daemon=True).start()
+
+    def drop(self, rule, victims=()):
+        """From now on the taps drop what this rule of tap.py names, and set `dropped` when they do."""
+        self.victim[:] = [host in victims for host in range(len(self.victim))]
+        self.rule.value = rule
+        self.dropped.value = False
+
+    def certificates(self):
+        """Those that the taps have recorded so far."""
+        for file in self.tapped:
+            start = file.tell()
+            while (line := file.readline()).endswith("}\n"):
+                self.recorded[bytes.fromhex(json.loads(line[line.rindex('{"what"') :])["certificate"])] = True
+                start = file.tell()
+            file.seek(start)
+        return list(self.recorded)
 
     def bind(self, host):
         udp = socket.socket(type=socket.SOCK_DGRAM)
@@ -41,9 +62,9 @@ class Network:
         apart = abs(self.plan.datacenter(a) - self.plan.datacenter(b))
         return self.plan.round_trip_ms / 2000 * min(apart, DATACENTERS - apart) / (DATACENTERS // 2)
 
-    def forward(self, sockets):
+    def forward(self, sockets, tap):
         die_with_parent()
-        poll, routes, operator, held = select.epoll(), {}, {}, []
+        poll, routes, operators, held = select.epoll(), {}, {host: {} for host in sockets.values()}, []
         for udp, host in sockets.items():
             poll.register(udp, select.EPOLLIN)
             delays = [self.seconds_between(sender, host) for sender in range(len(self.side))]
@@ -54,9 +75,14 @@ class Network:
                 for datagram, source in waiting(udp):
                     sender, now = int.from_bytes(datagram[1:5], "little"), time.monotonic()
                     if source == behind:
-                        heapq.heappush(held, (now, fd, datagram, operator.get(host, behind)))
+                        # An answer does not say which operator it is for, but only that one's key opens it.
+                        for operator, address in operators[host].items():
+                            if tap.link(host, operator).decrypt(datagram):
+                                heapq.heappush(held, (now, fd, datagram, address))
+                    elif not tap.passes(sender, host, datagram):
+                        continue
                     elif sender >= len(delays):
-                        operator[host] = source
+                        operators[host][sender] = source
                         heapq.heappush(held, (now, fd, datagram, behind))
                     elif self.passes(self.side[sender], self.side[host]):
                         heapq.heappush(held, (now + delays[sender], fd, datagram, behind))

@@ -1,12 +1,13 @@
 """Promises that hold however slow the machine is. Each check yields its breaches, in words."""
 
 from bisect import bisect_right
-from collections import Counter
 from functools import cache
+from math import inf
 
 from codec import report, sealed_by
 from faults import LOST_DISKS
 from inputs import STOCK, bugs_in
+from services import build_of
 
 # The threat model gives custodians "normally" half a second to copy a case. A flood's 1,100 take longer.
 COPYING = 10
@@ -29,7 +30,7 @@ def verified(h):
     caught = {call["bug"] for call in h.of["catch"] + h.of["detections"]}
     for index, entry in h.signatures.items():
         for data, reports in h.cases.get(index, []):
-            if not bugs_in(h.roster.services[entry.fields[0]], data) & caught:
+            if not bugs_in(h.chain.services.names[entry.fields[0]], data) & caught:
                 yield f"an input behind entry {index} trips no bug that was caught"
             if len(reports) != h.f + 1 or any(a >= b for (a, _), (b, _) in zip(reports, reports[1:])):
                 yield f"a case for entry {index} has not exactly f+1 reports, in ascending order"
@@ -38,7 +39,8 @@ def verified(h):
             if len(outside := good - h.chain.committees[entry.epoch].keys()) <= h.f:
                 yield f"entry {index} has {len(outside)} sound reports from outside its committee, and {len(good)} in all"
     for bug, indexes in h.indexes.items():
-        if bug not in STOCK and len(indexes) > 1:
+        signatures = {h.entries[index].raw[1:] for index in indexes}
+        if bug not in STOCK and len(signatures) > len(set(map(build_of, signatures))):
             yield f"{bug} is behind entries {sorted(indexes)}"
 
 
@@ -66,7 +68,7 @@ def evidence_kept(h):
     served = {host: set(read["served"]) for host, read in kept.items()}
     # Each machine read its own hosts, under the committee of that moment.
     epochs, gone = {read["epoch"] for read in kept.values()}, False
-    for index, entry in h.signatures.items():
+    for index, entry in ((index, h.entries[index]) for index in h.latest.values()):
         owed = {epoch: h.chain.keepers(entry, min(epoch, h.chain.epoch)) for epoch in epochs}
         keepers = [host for host, read in kept.items() if host in owed[read["epoch"]]]
         if not any(index in served[host] for host in keepers) and may_be_gone(h, index):
@@ -80,7 +82,7 @@ def evidence_kept(h):
             yield f"host {host} named the reporters of entry {min(withheld)}, and did not give its case"
     for command in h.of["command"]:
         if command["words"] == ["audit"] and command["code"] and not gone:
-            yield f"cordon audit failed: {command['said']}"
+            yield f"cordon audit failed: {command['said'][:500]}"
 
 
 def evidence_private(h):
@@ -168,10 +170,14 @@ def newer_refused(h):
 def must_block(h, call, height):
     """Whether this call let an attack pass that a log of this height covers."""
     indexes = h.indexes.get(call["bug"])
-    if call["reply"].get("verdict") != "allow" or not indexes or max(indexes) > height:
+    if call["reply"].get("verdict") != "allow" or not indexes:
+        return False
+    # A stock bug can need several signatures. Any other needs one, on a build that has been made active.
+    activated = (max(i, h.chain.services.activated.get(h.entries[i].fields[0], inf)) for i in indexes)
+    if (max(indexes) if call["bug"] in STOCK else min(activated)) > height:
         return False
     revoking = (c for c in h.of["commanding"] if c["words"][0] == "revoke" and c["at"] <= call["at"])
-    return not any(c["words"][1] in indexes for c in revoking)
+    return not any(c["bug"] == call["bug"] for c in revoking)
 
 
 def variants_blocked(h):
@@ -201,15 +207,16 @@ def rolled_back(h, host, index, call):
 def revocation(h):
     """What `cordon revoke` confirmed is in the log, lifts the signature, and keeps it out."""
     for command in h.of["command"]:
-        if command["words"][0] == "revoke" and command["code"] == 0 and command["words"][1] not in h.revoked:
-            yield f"the revocation of entry {command['words'][1]} is not in the log"
+        if command["words"][0] == "revoke" and command["code"] == 0 and isinstance(command["words"][1], int):
+            if command["words"][1] not in h.revoked:
+                yield f"the revocation of entry {command['words'][1]} is not in the log"
     for call in h.of["check"]:
         if (index := h.revoked.get(call["reply"].get("entry"))) and index <= h.floor(call["host"], call["sent"]):
             if not rolled_back(h, call["host"], index, call):
                 yield f"host {call['host']} blocked by revoked entry {call['reply']['entry']} {h.when(call['at'])}"
-    for raw, count in Counter(entry.raw for entry in h.signatures.values()).items():
-        if count > 1:
-            yield f"signature {raw.hex()} is in the log {count} times"
+    for index, entry in h.signatures.items():
+        if not entry.effective:
+            yield f"entry {index} is a signature that was in force already, revoked, or for a retired build"
 
 
 def explicit_busy(h):
@@ -231,7 +238,7 @@ def explicit_busy(h):
 def progress(h):
     """Each accepted catch is confirmed without being sent again, unless its host's disk was lost since."""
     for stuck in h.of["stuck"]:
-        yield f"the hosts were not all current two minutes after episode {stuck['episode']}"
+        yield f"in episode {stuck['episode']}, two minutes were not enough for this: {stuck['why']}"
     lost = {}
     for call in h.of["detections"]:
         if call["code"] == 202 and not h.indexes.get(call["bug"]):
@@ -248,8 +255,10 @@ def complete(h):
     unread = any({read["host"] for read in h.of[what]} != set(h.hosts) for what in ("log", "kept", "keys"))
     if unread or len(h.of["end"]) < len(h.of["fleet"]):
         yield "a machine's record is missing or unfinished"
-    if not (h.signatures and h.chain.epoch and h.of["harm"] and h.of["lies"]):
-        yield "there was no signature, no rotation, no fault or no lie"
+    if not (h.signatures and h.chain.epoch and h.of["harm"] and h.of["lies"] and h.enforcement.lists):
+        yield "there was no signature, no rotation, no fault, no lie or no certificate of confirmation"
+    if h.of["fleet"][0]["races"] and not (any(aim["hit"] for aim in h.of["aim"]) and h.enforcement.listed):
+        yield "the relay never held the log up"
 
 
 CHECKS = [

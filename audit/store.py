@@ -2,10 +2,13 @@
 
 from blake3 import blake3
 
+from certificates import read_certificate
+from chain import read_block
 from codec import Reader
 
 MARK, HEAD = b"\xc0\xd0\x4e\1", 24
-BLOCK, NOTE, LOCK = 0, 1, 2
+BLOCK, NOTE, CASE, CERTIFICATE = 0, 1, 5, 7
+PROOF, LOCK = 0, 2
 SIGNATURE = 0
 
 
@@ -35,6 +38,26 @@ def heights(store, secret):
         elif kind == NOTE and (height := r.number()) and r.number() == LOCK:
             lock = max(lock, height)
     return block, lock
+
+
+def unordered(store, secret):
+    """Of the signatures that its blocks lack: those that it has a case for, and those in its certificates."""
+    cases, confirmed = set(), set()
+    for r in (Reader(record) for _, record in records(store, secret)):
+        kind = r.number()
+        if kind == CERTIFICATE:
+            confirmed.update(read_certificate(r).signatures)
+        elif kind == BLOCK:
+            r.number(), r.number(), r.number(), r.take(32)
+            ordered = {raw[1:] for fields, raw in read_block(r).batch if fields[0] == SIGNATURE}
+            cases, confirmed = cases - ordered, confirmed - ordered
+        elif (
+            kind in (NOTE, CASE)
+            and r.number() >= 0
+            and (kind == CASE or (r.number(), r.number()) == (PROOF, SIGNATURE))
+        ):
+            cases.add(r.spanned(lambda: (r.number(), r.take(16)))[1])
+    return cases, confirmed
 
 
 def planted(store, secret):

@@ -329,3 +329,16 @@ bounded the time to the log under `straddle`: it must now be 8 s at most, and th
 | The audit's fleet with `push_time_ms = 200` has 3% loss instead, and the one with large inputs has the default | The setting is gone |
 | `rescue.md` expects the dashboard's stage `confirmed`, where it had `certified` | The page shows the way to protection |
 | The new test of a power cut with 300 unordered signatures first allowed its set-up 2 s, and caught again before any host was ready | Both were mistakes in a test that had never passed. One detector needs 3.5 s for 300 bugs at once. The 5 s after the power cut is unchanged |
+
+## The audit, once hosts enforce before the log
+
+Written by the author of the change, and awaiting a second reader. The old fleets' faults, timings and seeds are the same.
+
+| Change | Why |
+|---|---|
+| `confirmed_in_1s` and `installed_in_2s` end when a host lists the signature as confirmed, or has its entry | That is the promise now. The new `logged_in_2s` is the old `installed_in_2s`. **Nothing asks any longer for an entry within 1 s** |
+| `verified` allows a bug one signature for each build, and `revocation` asks that each signature's entry takes effect, where it asked that none is repeated | The same for a log with no upgrade and no `allow`. `evidence_kept` asks for the case of the later of two entries |
+| `variants_blocked` finds a bug's revocation by the bug, and not by the entry | A revocation may now name the bug. It is the same for the old fleets, which never revoke a bug that has several entries |
+| The last wait is for an entry, and no longer for a block | A block no longer implies an entry |
+| The relay withholds parity for a certificate that it has not read whole, or for a message whose first shard it lost | Slightly harder, and only when its own buffer has overflowed |
+| Liars also forge certificates, and their false `Have` has a sequence | Without it, hosts had been dropping that lie unread |

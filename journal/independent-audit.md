@@ -109,3 +109,30 @@ all of 1,607 signatures, and the new one would excuse 20. None was lost.
 Reading the same code as an attacker found [two faults in the copying](evidence.md#what-the-new-check-and-a-second-reader-then-found), and none in readiness at a handover.
 
 The latest results are in [`docs/promises.md`](../docs/promises.md).
+
+## Aiming at the time between confirmation and ordering
+
+The audit's relay now decrypts what it forwards, and drops chosen votes, so that the log stands still at a chosen moment while hosts go on
+enforcing. Faults are then aimed at that moment. Random faults had hardly met it: it lasts a quarter of a second.
+
+- **Dropping only precommits** for one block leaves every member locked on it. That makes a race certain: the handover or the activation
+  must be ordered before a signature that is confirmed meanwhile. Every such try has reached its moment.
+- **Certificates are read in the relay**, and not asked for. So the record has the time at which each first existed, and the judge can say that no
+  ordinary host enforced a signature before then. The relay cannot use parity shards, so it withholds those of a message that it has not read whole.
+- **Power cuts on one machine.** A preloaded library notes the size of the store at each sync, and a cut truncates it. Between one cut in eight and one in four loses bytes.
+- **A second fleet for `short`**, beside the first, so that the old faults, their seed and the run's length stay as they were.
+
+Guessed wrong:
+
+- Old certificates were first sent by an ordinary liar, and hosts did not always take them. They now come in a member's name, and the host's answer
+  to a roll call shows that it took each one.
+- Bugs of different services were assumed to have different names. They often have the same, which misled the audit, and showed that
+  `cordon revoke BUG` could lift the wrong service's signature.
+- A wiped member seemed never to copy one case. It was the first entry of a signature that was certified twice, which has the later entry's case.
+
+Two things in the audit had gone quiet when the formats changed. Its liars' false `Have` lacked the new sequence, so hosts dropped it unread.
+And its last wait ended when a bug was blocked, which no longer means that the log has it. Both are mended.
+
+**`cordon audit` failed on a sound fleet** in two of the first four long runs, with "found no evidence" for hundreds of entries that every keeper served.
+The logs had 580 inputs of 60 KB. It passed with the relay removed, and failed again whenever the hosts' answers were limited to 50 Mbit/s, or the hosts were paused
+for 3 s. Earlier runs had far less evidence to fetch, and the operator's commands do not run in the simulator.

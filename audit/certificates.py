@@ -1,0 +1,45 @@
+"""Certificates of confirmation, by "Confirmation" in docs/protocol.md."""
+
+from collections import namedtuple
+
+from codec import Invalid, Reader, listed, number, sealed_by
+
+MESSAGE = b"\0\4"
+Certificate = namedtuple("Certificate", "epoch number height signatures signers seals")
+
+
+def read_certificate(r):
+    confirmation = r.number(), r.number(), r.number()
+    signatures = r.listed(lambda: r.spanned(lambda: (r.number(), r.take(16)))[1])
+    return Certificate(*confirmation, tuple(signatures), r.number(), tuple(r.listed(lambda: r.take(64))))
+
+
+def confirmation(c):
+    return number(c.epoch) + number(c.number) + number(c.height) + listed(c.signatures)
+
+
+def encoded(c):
+    return confirmation(c) + number(c.signers) + listed(c.seals)
+
+
+def statement(c):
+    return b"\7" + confirmation(c)
+
+
+def signers(c, committee):
+    return [member for seat, member in enumerate(committee) if c.signers >> seat & 1]
+
+
+def verify(c, chain):
+    """Raises unless 2f+1 members of the committee that it names have sealed it."""
+    ordered = [(Reader(signature).number(), signature) for signature in c.signatures]
+    if not 1 <= len(ordered) <= 8192 or any(a >= b for a, b in zip(ordered, ordered[1:])):
+        raise Invalid("its list is empty, too long or out of order")
+    if c.epoch > chain.epoch or c.height > chain.height:
+        raise Invalid("it names a committee or a height that the log never reached")
+    committee, sealed = chain.committees[c.epoch], statement(c)
+    keys = [committee[member] for member in signers(c, committee)]
+    if not len(keys) == len(c.seals) == c.signers.bit_count() == 2 * chain.roster.f + 1:
+        raise Invalid("it has not exactly 2f+1 signers")
+    if not all(sealed_by(key, seal, chain.roster.fleet, sealed) for key, seal in zip(keys, c.seals)):
+        raise Invalid("a seal is not its member's")

@@ -1,0 +1,66 @@
+"""The builds and signatures that a log puts in force, by "What is enforced" in docs/protocol.md."""
+
+from copy import copy
+
+from codec import Reader
+
+
+def build_of(signature):
+    return Reader(signature).number()
+
+
+def name_of(signature):
+    return signature[-16:]
+
+
+class Services:
+    """`names[build]` is a build's service. `activated` and `retired` give the indexes at which its use began and ended."""
+
+    def __init__(self, names):
+        self.names, self.active, self.staged = list(names), {name: build for build, name in enumerate(names)}, {}
+        self.activated, self.retired, self.changed = dict.fromkeys(range(len(names)), 0), {}, {}
+        self.enforced, self.revoked, self.signatures = {}, {}, {}
+
+    def __copy__(self):
+        twin = Services([])
+        vars(twin).update((name, copy(value)) for name, value in vars(self).items())
+        return twin
+
+    def apply(self, index, kind, argument):
+        """Returns whether the entry takes effect."""
+        if kind == "enrol":
+            return self.enrol(index, argument)
+        if kind == "activate":
+            return self.activate(index, *argument)
+        signature = argument if kind == "signature" else self.signatures.get(argument)
+        if not signature or build_of(signature) >= len(self.names) or build_of(signature) in self.retired:
+            return False
+        if kind == "signature" and signature not in self.enforced and signature not in self.revoked:
+            self.enforced[signature], self.signatures[index] = index, signature
+        elif kind == "revoke" and self.enforced.get(signature) == argument:
+            self.revoked[signature] = self.enforced.pop(signature)
+        elif kind == "allow" and self.revoked.get(signature) == argument:
+            del self.revoked[signature]
+        else:
+            return False
+        self.changed[build_of(signature)] = index
+        return True
+
+    def enrol(self, index, name):
+        build = len(self.names)
+        self.names.append(name)
+        if name in self.staged:
+            self.retired[self.staged[name]] = index
+        if name in self.active:
+            self.staged[name] = build
+        else:
+            self.active[name], self.activated[build] = build, index
+        return True
+
+    def activate(self, index, build, carried_through):
+        name = self.names[build]
+        if self.staged.get(name) != build or self.changed.get(self.active[name], 0) > carried_through:
+            return False
+        self.retired[self.active[name]], self.activated[build] = index, index
+        self.active[name] = self.staged.pop(name)
+        return True
