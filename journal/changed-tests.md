@@ -218,6 +218,8 @@ the new test if tickets are not checked. Another reader found those two changes 
 
 ## Readiness and replays
 
+This table and those after it are by the authors of the changes. [The verdicts](#the-reading-since-f563271) follow them.
+
 | Change | Why |
 |---|---|
 | The lab reads a host's log if it has `ready_at_us`, where it asked for `ready` | `ready` used to mean just that. A host that is cut off now withdraws it, and the lab would have stopped reading such hosts |
@@ -226,7 +228,7 @@ the new test if tickets are not checked. Another reader found those two changes 
 
 ## Bounded substitutions
 
-Not yet read by a second person. No limit, timing or seed changed.
+No limit, timing or seed changed.
 
 | Change | Why |
 |---|---|
@@ -239,7 +241,7 @@ Not yet read by a second person. No limit, timing or seed changed.
 
 ## Holding a request
 
-Not yet read by anyone else. No limit or seed changed.
+No limit or seed changed.
 
 | Change | Why |
 |---|---|
@@ -254,8 +256,6 @@ Not yet read by anyone else. No limit or seed changed.
 
 ## The proxy as the last hop
 
-Not yet read by a second reader.
-
 | Change | Why |
 |---|---|
 | `front.md` puts HAProxy in front of the proxy, and no longer starts `cordon spoe` | That command is gone. The same requests go to the same four ports, with padded and smuggled attacks added |
@@ -266,7 +266,7 @@ Not yet read by a second reader.
 
 ## The lab's judge, once hosts enforce before the log
 
-Written by the author of the change, and awaiting a second reader. No existing scenario's workload, limit or seed changed.
+No existing scenario's workload, limit or seed changed.
 
 | Change | Why it is meant to be as strict |
 |---|---|
@@ -283,8 +283,6 @@ Written by the author of the change, and awaiting a second reader. No existing s
 
 ## Checkpoints
 
-Not yet read by a second reader.
-
 | Change | Why |
 |---|---|
 | `blocks_after_a_gap_are_not_served_until_the_gap_is_filled` counts the blocks in a served page, and no longer those that the store can read | A pruned store has gaps on purpose, and holds certificates beyond them. A page must still end at a gap, with the same counts |
@@ -293,7 +291,7 @@ Not yet read by a second reader.
 
 ## Joins and operators
 
-Not yet read by a second person. No limit or seed changed.
+No limit or seed changed.
 
 | Change | Why |
 |---|---|
@@ -329,6 +327,41 @@ bounded the time to the log under `straddle`: it must now be 8 s at most, and th
 | The audit's fleet with `push_time_ms = 200` has 3% loss instead, and the one with large inputs has the default | The setting is gone |
 | `rescue.md` expects the dashboard's stage `confirmed`, where it had `certified` | The page shows the way to protection |
 | The new test of a power cut with 300 unordered signatures first allowed its set-up 2 s, and caught again before any host was ready | Both were mistakes in a test that had never passed. One detector needs 3.5 s for 300 bugs at once. The 5 s after the power cut is unchanged |
+
+## The reading since f563271
+
+Someone who wrote none of them read every change to an existing test, scenario, simulator file or judge since that commit, and each later
+change to one that was added since. The sandbox's new tests and the new transcripts were not read for later changes.
+
+| Listed above | Verdict |
+|---|---|
+| Readiness and replays | Accepted. The lab reads the same hosts as before, and the link's test is stricter |
+| The simulator's judge of draws | Accepted. The new allowance is the protocol's, and both bounds are new. It also forgets who was unseated once nominees are given up, which is stricter |
+| `replacement_is_rate_limited...` with 13 seats; two replacements for four | Accepted, though the first was **changed after it failed**. Its old fleet went beyond f under the new rule. The assertions are the same, and the lost one, that replacements run out, is in the next test |
+| `cordon demo`; `untested` | Accepted. The demo is easier only where it used to judge nothing |
+| Probes with `?report=false`; the lab's treatment of a guard's reports | Accepted. Without it a probe would hide a lost report. `attacks` still go as a client's do |
+| `budget.md`, `variants.rs`, `signatures.rs`, `spills.rs` and `a_small_number...` | **Looser, and accepted**: it is stated, and follows from holding. The bugs that are now missed are pinned by name, so no more can join them unseen |
+| The proxy's transcripts | Accepted. Every old request is still sent, and the two changed answers are the defect and its cure |
+| The lab's `deadline` ends at enforcement | **Looser, and accepted**, as the interface now defines it. The simulator's random runs still ask for the entry within 1 s, and the audit for every log within 2 s |
+| The lab's 60 s wait for the log, and its other changes | Accepted. No time to the log is promised, and what is never ordered still breaks `durable` |
+| Checkpoints | Accepted. The store's test has the same counts, and the audit works out the next committee by itself |
+| Joins and operators; monitoring and the package | Accepted. The check that no input shows in a page, metric or log has successors, and the unit's threshold is the same |
+
+| Not listed | Verdict |
+|---|---|
+| `confirmations.rs` waited 2 s for every host to enforce, and *Confirm only what a sync has really covered* made that `PATIENCE` | **Rejected.** That is the promised deadline, and the slowest case takes 490 ms |
+| The test of straddling traitors no longer bounds the time to the log, and `pressure.rs` waits 120 s for 60 | **Rejected.** It used to ask for two in three within 1 s, and all within 5. Slower ordering is intended, but the threat model claims "several seconds" and nothing holds it to that. The worst of 16 seeds is 7.2 s |
+| The unit test that a member which catches up runs up no debt is gone | **Rejected.** The rule is still in `timing.rs` |
+| `patience.rs` was deleted, and then written again | Accepted. The hold has the same test. The second wave may now leave at 805 ms, for 750, but only after a replay of 80 ms or more |
+| The tests of spaced blocks run on the default pacing, and `is_paced` replaces "25 blocks at most" | Accepted. The gap is the same 450 ms, and the limits of 1 s and 900 ms are still on the time to the log. Blocks are now counted before the last wait, which allows one or two more |
+| The seeds from 1,000,000,000 have small limits in place of spacing, and wait for idle detectors before the timed outbreak | Accepted. Every seed is spaced now, and a full detector may rightly say that it is busy |
+| `Tactics::random` draws one more number | Accepted, but it **deals every seed anew**, as does the new protocol. Seed 123164 and the seven seeds of `a_leader_who_leaves_a_case_out...` are no longer known to reach the cases that they were kept for |
+| The simulator's judge lets a host be ready without a saved certificate whose signatures are all in its log | Accepted: it enforces the same |
+| `using_up_the_checks_before_the_second_guess_hides_nothing` asks only for `over_budget` | **Looser, and accepted.** That request was blocked, and is now `unchecked`, as signatures.md says. A proxy that fails open passes it, so the test's name claims too much |
+| `building.rs` refuses `parse` for `socket` | Accepted: a service may now refer to `socket` |
+| `all-at-once-straddled.toml` rotates at 24.2 s, for 25 | Accepted: the old time excused its outbreaks |
+| The audit's two spaced fleets lose `--push-time`, and one gains 3% loss | Accepted: that setting is gone |
+| The audit's false `Have` and its last wait were not changed when the protocol was | Both had become weaker. They are mended below |
 
 ## The audit, once hosts enforce before the log
 
