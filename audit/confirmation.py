@@ -9,7 +9,7 @@ from history import RESTARTS
 from inputs import STOCK
 from services import build_of, name_of
 
-UNORDERED = "in force, and not in the log yet"
+UNORDERED, MORE, UNKNOWN = "in force, and not in the log yet", "confirmed    and ", "nor a bug"
 
 
 def confirmed_soundly(h):
@@ -228,13 +228,16 @@ def commands_agree(h):
             expected = []
             if signatures and all(e.ordered(s) > h.longest(command["at"] + 1) for s in signatures):
                 expected = {
-                    "status": [f"{name_of(signatures[0]).hex()[:12]}: {UNORDERED}", "STALLED"],
+                    # It lists only the first few, and counts the rest.
+                    "status": [f"{name_of(signatures[0]).hex()[:12] * (MORE not in said)}: {UNORDERED}", "STALLED"],
                     "explain": [UNORDERED, "fault", "reporters", "signers"]
                     + ["verdict: block"] * (len(command["words"]) > 2),
                     "audit": ["not in the log yet", "The log and its evidence verify."],
                 }[verb]
             if command["code"] and verb != "status" or any(words not in said for words in expected):
                 yield f"cordon {verb} for {command['bug']} exited with {command['code']} {h.when(command['at'])}: {said[:300]}"
+        elif verb == "revoke" and UNKNOWN in said and not any(map(e.overtaken, e.signatures[command["bug"]])):
+            yield f"cordon revoke did not find {command['bug']}, which was in force, {h.when(command['at'])}"
 
 
 CHECKS = [

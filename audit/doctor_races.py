@@ -199,6 +199,11 @@ def an_audit_that_overlooks_the_signature(p):
     says(p, ["audit"], "The log and its evidence verify.")
 
 
+@breaks("commands_agree")
+def a_revocation_that_cannot_find_the_signature(p):
+    says(p, ["revoke", "0123456789ab"], "is neither an entry's index nor a bug that `cordon status` shows")
+
+
 @breaks("seats_bounded")
 def nominees_from_no_draw(p):
     p.status(nominees=[p.plan.liars[0]])
