@@ -87,7 +87,7 @@ class Races(Faults):
                 confirmed = time.time()
                 await self.harm(episode)
                 await self.everywhere(bug)
-                await fleet.command("explain", name, operator=SECOND, bug=bug)
+                await fleet.command("explain", f"{Patched.NAME}/{name}", operator=SECOND, bug=bug)
                 await fleet.command("explain", Patched.NAME, self.patched.request(bug), operator=SECOND, bug=bug)
                 await fleet.command("audit", operator=SECOND, bug=bug)
                 await asyncio.sleep(confirmed + STALLED_AFTER - time.time())
@@ -412,4 +412,5 @@ class Races(Faults):
     async def revoke(self, bug, word, operator, after=0):
         await asyncio.sleep(after)
         self.load.revoked.add(bug)
+        word = word if isinstance(word, int) else f"{Patched.NAME}/{word}"
         await self.fleet.command("revoke", word, operator=operator, bug=bug)

@@ -347,17 +347,18 @@ change to one that was added since. The sandbox's new tests and the new transcri
 | Checkpoints | Accepted. The store's test has the same counts, and the audit works out the next committee by itself |
 | Joins and operators; monitoring and the package | Accepted. The check that no input shows in a page, metric or log has successors, and the unit's threshold is the same |
 
-| Not listed | Verdict |
+| Under "Confirming first", or not listed | Verdict |
 |---|---|
-| `confirmations.rs` waited 2 s for every host to enforce, and *Confirm only what a sync has really covered* made that `PATIENCE` | **Rejected.** That is the promised deadline, and the slowest case takes 490 ms |
-| The test of straddling traitors no longer bounds the time to the log, and `pressure.rs` waits 120 s for 60 | **Rejected.** It used to ask for two in three within 1 s, and all within 5. Slower ordering is intended, but the threat model claims "several seconds" and nothing holds it to that. The worst of 16 seeds is 7.2 s |
-| The unit test that a member which catches up runs up no debt is gone | **Rejected.** The rule is still in `timing.rs` |
+| `confirmations.rs` waited 2 s for every host to enforce, and *Confirm only what a sync has really covered* made that `PATIENCE` | **Rejected, and since undone.** That is the promised deadline, and the slowest case takes 490 ms |
+| The test of straddling traitors no longer bounds the time to the log, and `pressure.rs` waits 120 s for 60 | **Rejected.** It used to ask for two in three within 1 s, and all within 5. Slower ordering is intended, but the threat model claims "several seconds". The worst of 16 seeds is 7.2 s. The bound of 8 s that it has since been given is looser than the old one, and accepted |
+| The unit test that a member which catches up runs up no debt is gone | **Rejected, and since undone.** The rule is still in `timing.rs` |
 | `patience.rs` was deleted, and then written again | Accepted. The hold has the same test. The second wave may now leave at 805 ms, for 750, but only after a replay of 80 ms or more |
 | The tests of spaced blocks run on the default pacing, and `is_paced` replaces "25 blocks at most" | Accepted. The gap is the same 450 ms, and the limits of 1 s and 900 ms are still on the time to the log. Blocks are now counted before the last wait, which allows one or two more |
 | The seeds from 1,000,000,000 have small limits in place of spacing, and wait for idle detectors before the timed outbreak | Accepted. Every seed is spaced now, and a full detector may rightly say that it is busy |
 | `Tactics::random` draws one more number | Accepted, but it **deals every seed anew**, as does the new protocol. Seed 123164 and the seven seeds of `a_leader_who_leaves_a_case_out...` are no longer known to reach the cases that they were kept for |
 | The simulator's judge lets a host be ready without a saved certificate whose signatures are all in its log | Accepted: it enforces the same |
 | `using_up_the_checks_before_the_second_guess_hides_nothing` asks only for `over_budget` | **Looser, and accepted.** That request was blocked, and is now `unchecked`, as signatures.md says. A proxy that fails open passes it, so the test's name claims too much |
+| `sessions.rs` allows ten whole replays for none, and five times the input in memory for four | **Looser, and accepted.** It bounds cost and no verdict, and now covers two more kinds of harness |
 | `building.rs` refuses `parse` for `socket` | Accepted: a service may now refer to `socket` |
 | `all-at-once-straddled.toml` rotates at 24.2 s, for 25 | Accepted: the old time excused its outbreaks |
 | The audit's two spaced fleets lose `--push-time`, and one gains 3% loss | Accepted: that setting is gone |
