@@ -12,8 +12,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use cordon_board::{Arrival, Arrivals, Packet};
-use cordon_host::{Action, Host, Input, Protocol};
-use cordon_ledger::{Signature, Time};
+use cordon_host::{Action, Host, Input, Message, Protocol, gossip};
+use cordon_ledger::{Sequence, Signature, Time};
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
 };
@@ -44,7 +44,7 @@ impl Trace {
     }
 
     pub fn wrap(self, inner: Box<dyn Protocol>) -> Box<dyn Protocol> {
-        Box::new(Traced { inner, trace: self })
+        Box::new(Traced { inner, trace: self, first_copy: FirstCopy::default() })
     }
 
     /// Reads a datagram, with the time at which the kernel received it.
@@ -83,17 +83,38 @@ impl Trace {
 struct Traced {
     inner: Box<dyn Protocol>,
     trace: Trace,
+    first_copy: FirstCopy,
+}
+
+/// The first packet that brought the newest certificate. A host reads its whole socket before it
+/// checks a certificate, so this is seldom the packet that it read last.
+#[derive(Default)]
+struct FirstCopy {
+    sequence: Sequence,
+    packet: Option<Packet>,
+}
+
+impl FirstCopy {
+    fn on_copy(&mut self, sequence: Sequence, packet: Option<Packet>) {
+        if sequence > self.sequence {
+            *self = Self { sequence, packet };
+        }
+    }
+
+    /// The host has accepted this certificate. Any higher number that came before was forged.
+    fn take(&mut self, sequence: Sequence) -> Option<Packet> {
+        let first = std::mem::take(self);
+        first.packet.filter(|_| sequence == first.sequence)
+    }
 }
 
 impl Traced {
-    fn note(&self, signature: Signature, from_packet: bool) -> Option<()> {
+    fn note(&self, signature: Signature, packet: Option<Packet>) -> Option<()> {
         let notes = &mut *self.trace.0.lock();
         let build = self.host().chain().services().build(signature.build)?;
         let column = notes.table.column(&build.module.name, &signature.bug)?;
-        let arrival = Arrival {
-            packet: notes.last_packet.filter(|_| from_packet),
-            core_wait_us: notes.schedstat.as_ref().and_then(core_wait_us),
-        };
+        let arrival =
+            Arrival { packet, core_wait_us: notes.schedstat.as_ref().and_then(core_wait_us) };
         notes.unwritten.push((column, arrival));
         Some(())
     }
@@ -101,13 +122,27 @@ impl Traced {
 
 impl Protocol for Traced {
     fn step(&mut self, now: Time, input: Input, out: &mut Vec<Action>) {
-        let (from_packet, before) = (matches!(input, Input::Message { .. }), out.len());
+        let mut packet = None;
+        if let Input::Message { from, message } = &input {
+            packet = self.trace.0.lock().last_packet;
+            if let Message::Gossip(gossip::Message::Certificate(certificate)) = message
+                && self.host().is_news(*from, message)
+            {
+                self.first_copy.on_copy(certificate.sequence(), packet);
+            }
+        }
+        let before = out.len();
         self.inner.step(now, input, out);
         for action in &out[before..] {
-            let note = |signature| _ = self.note(signature, from_packet);
             match action {
-                Action::Enforce(signatures) => signatures.iter().copied().for_each(note),
-                Action::Install(installed) => installed.block.batch.signatures().for_each(note),
+                Action::Enforce(signatures) => {
+                    let sequence = self.host().context().sequence();
+                    let packet = self.first_copy.take(sequence);
+                    signatures.iter().for_each(|&signature| _ = self.note(signature, packet));
+                }
+                Action::Install(installed) => {
+                    installed.block.batch.signatures().for_each(|it| _ = self.note(it, packet));
+                }
                 _ => {}
             }
         }
@@ -128,4 +163,20 @@ pub fn core_wait_us(schedstat: &File) -> Option<u64> {
     let length = schedstat.read_at(&mut text, 0).ok()?;
     let nanoseconds = std::str::from_utf8(&text[..length]).ok()?.split_whitespace().nth(1)?;
     Some(nanoseconds.parse::<u64>().ok()? / 1000)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_dated_by_its_first_copy() {
+        let packet = |at| Some(Packet { received_us: at, read_us: 10 });
+        let (older, mut first_copy) = (Sequence::default().next(), FirstCopy::default());
+        for (sequence, at) in [(older, 1), (older.next(), 2), (older, 3), (older.next(), 4)] {
+            first_copy.on_copy(sequence, packet(at));
+        }
+        assert_eq!(first_copy.take(older.next()), packet(2));
+        assert_eq!(first_copy.take(older.next().next()), None, "a member made that one itself");
+    }
 }
