@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `start`, `config`, `setup`, `keys`, `predecessor` | putting an agent together |
 //! | `engine`, `net`, `sockets`, `disk`, `visitors` | doing what the protocol asks |
-//! | `discovery`, `peers` | answering new hosts, and finding a fleet whose founders are gone |
+//! | `discovery`, `peers`, `catch_up` | answering new hosts, and finding a fleet whose founders are gone |
 //! | `verifier`, `members_keys`, `warming` | keeping its cryptography cheap |
 //! | `api`, `api_threads`, `body`, `views`, `timeline` | HTTP, and what it shows |
 //! | `guard`, `holding`, `sessions`, `detection`, `programs`, `overrides` | running inputs in the sandbox |
@@ -20,6 +20,7 @@ mod agent;
 mod api;
 mod api_threads;
 mod body;
+mod catch_up;
 mod config;
 mod detection;
 mod discovery;
@@ -48,11 +49,12 @@ mod views;
 mod visitors;
 mod warming;
 
+pub use catch_up::catch_up;
 pub use config::Config;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use keys::KeyFolder;
 pub use overrides::Overrides;
 pub use programs::chunk_of;
-pub use start::{catch_up, run, start_logging};
+pub use start::{run, start_logging};
 pub use timeline::wall_clock;
 pub use verifier::Parallel;

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_host::{Host, Protocol, Setup};
@@ -49,25 +49,9 @@ fn start_serving(agent: &Arc<Agent>, listener: &UnixListener) -> Result<Handle> 
     Ok(workers)
 }
 
-/// Runs a new host, without its API, until its own log shows that it is enrolled. Returns whether
-/// that happened within `patience`. What it has fetched stays in its data folder.
-pub fn catch_up(config: &Config, patience: Duration) -> Result<bool> {
-    let identity = KeyFolder::at(&config.keys).identity()?.signing().public();
-    let (runtime, deadline) = (api_threads::runtime()?, Instant::now() + patience);
-    let mut is_enrolled = false;
-    let engine = assemble(config, Hooks::default(), Some(runtime.handle().clone()))?;
-    engine.run(|host| {
-        is_enrolled =
-            host.chain().fleet().get(host.id()).is_some_and(|it| it.identity() == identity);
-        is_enrolled || deadline < Instant::now()
-    })?;
-    runtime.shutdown_background();
-    Ok(is_enrolled)
-}
-
 /// The term keys that are read here end with it, and live on only in the host, which erases them.
 /// Given `workers` to borrow threads from, it serves no API.
-fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
+pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
     let secret = keys.identity()?;
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);

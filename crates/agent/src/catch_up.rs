@@ -1,0 +1,49 @@
+//! The last step of `cordon join`: the agent's own engine fetches and checks the log, and stops.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use cordon_host::{Action, Host, Input, Protocol};
+use cordon_ledger::Time;
+
+use crate::start::assemble;
+use crate::{Config, Hooks, KeyFolder, api_threads};
+
+/// A host that never loads a module. Compiling one would be cut short, and wasted. Without its
+/// modules the host is also never ready, so it cannot accept a seat that it is about to abandon.
+struct WithoutModules(Host);
+
+impl Protocol for WithoutModules {
+    fn step(&mut self, now: Time, input: Input, out: &mut Vec<Action>) {
+        self.0.step(now, input, out);
+        out.retain(|action| !matches!(action, Action::LoadModule { .. }));
+    }
+
+    fn next_tick(&self) -> Time {
+        self.0.next_tick()
+    }
+
+    fn host(&self) -> &Host {
+        &self.0
+    }
+}
+
+/// Runs a new host, without its API, until its own log shows that it is enrolled. Returns whether
+/// that happened within `patience`. What it has fetched stays in its data folder.
+pub fn catch_up(config: &Config, patience: Duration) -> Result<bool> {
+    let identity = KeyFolder::at(&config.keys).identity()?.signing().public();
+    let (runtime, deadline) = (api_threads::runtime()?, Instant::now() + patience);
+    let mut is_enrolled = false;
+    let hooks = Hooks {
+        protocol: Some(Box::new(|host, _| Box::new(WithoutModules(host)))),
+        ..Hooks::default()
+    };
+    let engine = assemble(config, hooks, Some(runtime.handle().clone()))?;
+    engine.run(|host| {
+        is_enrolled =
+            host.chain().fleet().get(host.id()).is_some_and(|it| it.identity() == identity);
+        is_enrolled || deadline < Instant::now()
+    })?;
+    runtime.shutdown_background();
+    Ok(is_enrolled)
+}
