@@ -26,6 +26,9 @@ async fn run_all(commands: Vec<Vec<String>>) -> Result<Vec<String>> {
         Ok(String::from_utf8(output.stdout)?)
     };
     let run = move || {
+        // The lab's threads run at a raised priority. Hundreds of commands that inherited it would
+        // keep the hosts from their cores, which they cannot do from machines of their own.
+        rustix::process::setpriority_process(None, 0).ok();
         let children: Vec<_> = commands.into_iter().map(spawn).collect();
         let outcomes: Vec<_> = children.into_iter().map(|child| finish(child?)).collect();
         outcomes.into_iter().collect()
