@@ -37,12 +37,16 @@ impl PeersFile {
         self.hosts.values().copied()
     }
 
-    /// Chooses hosts afresh if one has left or moved, or if the fleet has outgrown the list.
+    /// Chooses hosts afresh if one has left or moved, or if an eighth of the fleet is newer than all of
+    /// them: old hosts may be switched off without being removed.
     /// Returns whether it did. `chain` must be current.
     pub fn refresh(&mut self, chain: &Chain) -> bool {
         let fleet = chain.fleet();
         let is_there = |(&host, &at)| fleet.get(host).is_some_and(|record| record.address() == at);
-        let is_enough = 2 * self.hosts.len() > fleet.count().min(SAVED);
+        let newest = self.hosts.keys().next_back().map_or(0, |host| host.0 + 1);
+        let newer = fleet.hosts().filter(|host| host.0 >= newest).count();
+        let is_enough =
+            2 * self.hosts.len() > fleet.count().min(SAVED) && 8 * newer < fleet.count();
         if fleet.changes() == 0 || (is_enough && self.hosts.iter().all(is_there)) {
             return false;
         }
