@@ -43,3 +43,6 @@ choose the count at the moment of the draw, and each count was a fresh committee
 | **Save the count, and take up what f+1 members say** | Chosen. The disk covers a restart of all at once, and the others cover a lost disk |
 
 Time during which the whole committee is down is not counted, and a run loses what it had not saved: half at most, and at most a 32nd of a term.
+
+**Afterwards.** The audit's two scripts pass on real processes, one run each. Its attacker got 2 of 7 seats, where an undisturbed draw gave it 1, and a fleet with 10 s terms
+had six handovers in 60 s of rolling restarts, where it had had none.

@@ -45,3 +45,23 @@ never became ready. One random run in 2,400 found it. The host now keeps each me
 
 **What stays unbounded.** Reports bear no keys, so checking old evidence takes the identity of every host that has left: 48 bytes each. Forgetting them would let a traitor
 pass off a true input with false reports to each new keeper. We kept them.
+
+**On real processes.** `cordon lab turnover` replaced 200 hosts three times over, with 80 ms between datacenters and ten traitors in the committee, and then had 500 more join at once.
+It ran on 12 cores of a machine that other builds kept at a load of 150 to 280, so the times are only a guide. In all three runs every join succeeded, and no promise of safety broke.
+
+| Worst case, in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Confirmed, of 72 outbreaks during the replacements | 629 | 433 | 349 |
+| On the last healthy host | 1,965 | 1,385 | 613 |
+| A new host is ready, of 600 | 691 | 490 | 253 |
+| A crashed or wiped host is ready, of 252 | 801 | 917 | 766 |
+| All of the 500 have joined | 35,872 | 47,953 | 28,988 |
+| The outbreak among them: confirmed, and on the last host | 460, **3,275** | **1,203**, **4,668** | 78, 218 |
+| One of the 500 is ready, when all are started at once | **6,145** (37 over 5 s) | **8,137** (79) | **7,073** (41) |
+
+Two mistakes of ours were in the first runs. In run 1 each `cordon join` began to compile the modules and then exited; leaving that out cut the CPU time of 500 joins from 51 s to
+between 17 and 23. In runs 1 and 2 the joins inherited the lab's raised priority, and kept the hosts from their cores. **The last row is still a miss.** We take it for 700 processes
+on shared cores, since the same start took 253 ms at most in groups of 17, but we had no quiet machine to show that. On a young fleet of 100, the 500 joins took eight blocks and 12 to 23 s.
+
+**In the simulator,** 17,500 further seeds broke nothing to do with joins or operators, and each of the three planted bugs for joins, tokens and draws was caught within the first 250.
+Discovery is the agent's, so only the tests on real processes cover it.
