@@ -52,3 +52,8 @@ Three things were wrong at first, and the build's message pointed to each. `sysc
 
 This also gave direct calls of the wrong type, as in old C with no prototypes, and let a stand-in have no parameters at all. Variadic arguments had a
 related flaw that nobody had reported: they were packed at 4 bytes, so passing a `long` for `%d` shifted all the later ones. They now fill 8.
+
+## The earlier trials
+
+Two blind sets were run again at full size after these changes. Neither `first` nor `e` let a variant through, together or alone. Of 1,020,000 legitimate requests each, `e` blocked none and `first` blocked 10
+mutated ones, where earlier runs blocked 8 to 10 ([far overruns](far-overruns.md)).

@@ -24,7 +24,7 @@ Two bugs for each server, written by the author of the examples, so these runs o
 | Redis | 10 of 10 | 0 of 10,000 | 0 of 100,000 | 4 |
 | OpenSSL | 10 of 10 | 0 of 2,000 | 0 of 20,000 | 2 |
 
-Redis's two further signatures came from its guards, which reported faults that the two detections had not covered and held those sessions.
+Redis got four signatures for its two bugs. We did not trace where the other two came from.
 
 ## Against ModSecurity
 
@@ -39,6 +39,14 @@ Redis's two further signatures came from its guards, which reported faults that 
 
 The guard keeps all of the throughput, because the proxy's one thread is the limit and the agent has [other cores](proxy-throughput.md). It serves **6.6 to 6.9 times** as many
 requests a core as ModSecurity, which misses the aim of 10. These runs were made before the guard could use its quick copy for nginx.
+
+Two later runs had the quick copy and cheaper checks, but **a shared machine with a load of 40 to 110, so they are only a guide**. The agent took about 80 µs. The guard kept 86% and 104% of the
+throughput, and served 6,600 and 6,800 requests a core against ModSecurity's 680 and 490, which is 9.8 and 14 times. Against ModSecurity's best figure on the idle machine it is 9.4 to 9.7 times, so the aim is close and not shown to be met.
+
+## OpenSSL is slow to check
+
+A replay of one ClientHello with the thorough copy took 15 to 17 ms of CPU. WebAssembly has no 128-bit product, so each one was a call to the host, and we guessed that this was most of the cost.
+Working it out inside the module gave 13 ms (two runs each, on the shared machine). We did not profile the rest. That is too slow for a busy TLS server, and the example only shows that the verdicts are right.
 
 ## What went wrong
 
