@@ -80,3 +80,36 @@ Its fault is now certified instead.
   that came along with an attack became a signature. An upgrade now leaves it alone too. `cordon import`, and a detection that an upgrade overtakes, still carry everything.
 - **That a check and an upgrade do not meet.** A request that ran on the old build was judged after that build's signatures had gone. The race was older than holding,
   and is the likeliest cause of one failure of `upgrade.md` that we could not repeat. Such a request is now run again.
+
+## Short over-reads, again
+
+**The 16 bytes are now a setting of the service, `short_read_bytes`.** We found no rule that stops every short variant and spares every harmless read. The default stays, and so it still misses the bar of no variants.
+
+An independent author planted an over-read in Redis's `GETRANGE`, and 6 and then 10 of 10,002 variants reached the server. Each read 1 to 11 bytes past a string that another command had made,
+so it had another name. Our own trials missed this because each of their bugs over-reads few objects, or reads far. We knew the shape from our awkward bugs, and had guessed that it was rare.
+
+We tried two rules that use the *access*, which is the line of the service that reads or that calls the C library. We did not put them in the guard. We recorded every request's faults with `cordon service replay`, with their
+names and accesses, and worked out each rule's verdicts from those. Each variant in turn was the detection, and each other one was judged as the first request after it, which is harsher than the trials.
+The trials' 25 services had 17,391 variants (seeds 7 and 24), after leaving out 215 whose faults belong only to other bugs. Legitimate requests were judged as if `benign/` were empty and every variant had been certified.
+
+| | As it is | Report a short read at a certified bug's access | Name an over-read after its access |
+|---|---|---|---|
+| Redis: variants allowed of 484, for the average detection | 129 | 27 | 36 |
+| ... and for the worst | 175 | 156 | 156 |
+| Trials: variants allowed, for each bug's worst detection | 0 | 0 | **79** |
+| Trials: names | 516 | 516 | 656 |
+| Trials: legitimate requests blocked, of 23,920 | 724 | 724 | 507 |
+| Of the four awkward bugs, those still missed | 4 | 2 | 2 |
+| A hash that reads by words: legitimate requests blocked, of 1,000 | 0 | **879** | **879** |
+
+All but three of the 724 over-read a buffer that also has a true bug, and their real `benign/` folders excuse them. The last row is a service that we wrote for this question. One caller gives its hash function an unchecked length,
+and another gives it ordinary keys, whose last word it reads whole and masks. Counting the caller that is to blame as part of the access changed none of the middle column.
+
+- **We guessed that a bug has one access.** Redis copies a reply on one of three lines, according to how full the client's buffer is, and the attacker chooses which.
+- **An access is shared, just as an allocator is.** One true bug would turn a harmless read on the same line into a block, and never blocking a legitimate request ranks first.
+  The first rule would also need every signature to carry its access, since most hosts never see the input.
+- **Reporting every short over-read by `memcpy`** would cover all three lines in Redis. But 241 of 1,000 legitimate requests to `hidden` copy one byte too many.
+
+What does tell the two apart is whether real traffic over-reads, and only the owner can know that. With `short_read_bytes = 0`, on a fleet of eight real processes, one detection stopped 3,435 of 3,435 variants of the
+Redis bug. The guard held 15 requests, and the bug took 7 entries. Of 20,000 sessions from the author's legitimate generator none over-read, and 19,907 were allowed. The other 93 overflow the buffer of another planted bug by writing,
+which is reported under any setting. These went to `check`, with the sandbox's replay to label them and no native server. We changed the Redis example's setting after seeing the miss, so **this is not a blind result**.

@@ -8,6 +8,8 @@ SANITIZER_FLAGS = "-DREDIS_ADDRESS_SANITIZER"
 SETTINGS = {
     "max_request_bytes": 262144,
     "session": True,
+    # No legitimate session that we have replayed makes Redis read outside an object, so the guard may report every such read.
+    "short_read_bytes": 0,
     "include": [f"redis/{folder}" for folder in "src deps/hiredis deps/lua/src deps/hdr_histogram".split()],
 }
 REQUEST = "session"

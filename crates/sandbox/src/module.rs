@@ -10,7 +10,7 @@ use crate::sites::Sites;
 
 /// Starts the file. A verdict depends on the module and on how `replay` and `bug` treat it, so any
 /// change there that could alter a verdict needs a new number.
-pub const FORMAT: &[u8] = b"cordon module 24\n";
+pub const FORMAT: &[u8] = b"cordon module 25\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
@@ -36,6 +36,7 @@ pub struct Manifest {
     pub name: String,
     pub max_request_bytes: usize,
     pub blocks_unchecked: bool,
+    pub short_read_bytes: u64,
     pub session: bool,
     pub budget: Budget,
     pub tolerated: Vec<Tolerated>,
@@ -126,6 +127,7 @@ mod tests {
                 name: String::new(),
                 max_request_bytes: 1,
                 blocks_unchecked: false,
+                short_read_bytes: 16,
                 session: false,
                 budget: Budget { steps: 1, steps_per_byte: 1 },
                 tolerated: Vec::new(),

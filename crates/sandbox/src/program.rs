@@ -37,10 +37,11 @@ impl Outcome {
         Outcome { over_budget: !run.finished, ..Outcome::default() }
     }
 
-    fn judged(run: &Run, judge: &Judge) -> Outcome {
+    fn judged(run: &Run, judge: &Judge, manifest: &Manifest) -> Outcome {
         let real = || run.trips.iter().filter(|trip| !judge.tolerates(trip));
         let (name, mut seen) = (|trip: &Trip| judge.name(trip), BTreeSet::new());
-        let serious = real().filter(|trip| !trip.is_short_read()).map(name);
+        let serious =
+            real().filter(|trip| !trip.is_short_read(manifest.short_read_bytes)).map(name);
         Outcome {
             bugs: distinct(real().map(name)),
             reportable: serious.filter(|bug| seen.insert(*bug)).collect(),
@@ -146,7 +147,7 @@ impl Program {
         let run = self.replay(input)?;
         match run.trips.is_empty() {
             true => Ok(Outcome::faultless(&run)),
-            false => Ok(Outcome::judged(&run, &self.judge()?)),
+            false => Ok(Outcome::judged(&run, &self.judge()?, &self.manifest)),
         }
     }
 
@@ -155,7 +156,7 @@ impl Program {
     pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
         let start = self.runner.attempt(input, self.budget(input.len())?, Attempt::Brief)?;
-        let found = Outcome::judged(&start, &self.judge()?).bugs.contains(&bug);
+        let found = Outcome::judged(&start, &self.judge()?, &self.manifest).bugs.contains(&bug);
         Ok(found || (start.checks_left == 0 && self.run(input)?.bugs.contains(&bug)))
     }
 
@@ -184,14 +185,14 @@ impl Program {
             return Ok(Outcome::faultless(run));
         }
         let judge = self.judge()?;
-        let mut outcome = Outcome::judged(run, &judge);
+        let mut outcome = Outcome::judged(run, &judge, &self.manifest);
         // Nobody knows what lies beside an object on a server. If a zero there ends the parse, a
         // request could hide a certified bug behind a stray read, so the other answer is tried too.
         if run.guessed && run.finished && !outcome.bugs.is_empty() {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, steps, attempt)?;
             outcome.over_budget = second.checks_left == 0;
-            outcome.guesses = Outcome::judged(&second, &judge).aliases;
+            outcome.guesses = Outcome::judged(&second, &judge, &self.manifest).aliases;
         }
         Ok(outcome)
     }

@@ -50,3 +50,17 @@ fn a_stray_read_that_ends_the_parse_hides_nothing_unless_its_bug_is_lifted() {
     }
     assert!(!common::blocks(&PROGRAM, &request('z', 0), &hidden[..9]));
 }
+
+#[test]
+fn a_service_that_allows_no_short_reads_has_no_exceptions() {
+    let tolerated = request('y', 1);
+    let service = common::folder(include_str!("cases/shapes.c"), &[&tolerated]);
+    common::configure(service.path(), "short_read_bytes = 0");
+    let program = common::load(service.path());
+    for variant in [request('i', 0), request('i', 1), request('j', 0), request('y', 0)] {
+        let outcome = common::outcome(&program, &variant);
+        assert!(!outcome.bugs.is_empty() && outcome.reportable == outcome.bugs);
+        assert!(common::outcome(&PROGRAM, &variant).reportable.is_empty());
+    }
+    assert!(common::outcome(&program, &tolerated).reportable.is_empty());
+}

@@ -34,8 +34,16 @@ pub struct Config {
     /// Whether to block requests that are too large or over budget.
     #[serde(default)]
     pub block_unchecked: bool,
+    /// The guard does not report a read that strays no farther than this outside its object.
+    #[serde(default = "default_short_read_bytes")]
+    pub(crate) short_read_bytes: u64,
     /// Replaces the budget that is worked out from the benign requests.
     pub(crate) budget: Option<Budget>,
+}
+
+/// A look ahead, or a loop that reads a word or a block at a time, strays no farther than this.
+fn default_short_read_bytes() -> u64 {
+    16
 }
 
 impl Config {

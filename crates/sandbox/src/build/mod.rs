@@ -141,6 +141,7 @@ fn assemble(
         name: config.name.clone(),
         max_request_bytes: config.max_request_bytes,
         blocks_unchecked: config.block_unchecked,
+        short_read_bytes: config.short_read_bytes,
         session: config.session,
         budget: config.budget.unwrap_or_else(|| budget_for(benign, &runs)),
         tolerated,

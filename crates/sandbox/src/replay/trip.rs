@@ -6,8 +6,6 @@ use crate::layout::label;
 
 /// Reads give zero this many times, which ends strings. Then they count up, which ends any search.
 pub const ZERO_READS: u64 = 32;
-/// A look ahead, or a loop that reads a word or a block at a time, strays no farther than this.
-const SHORT_READ_BYTES: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -58,9 +56,9 @@ impl Trip {
     }
 
     /// Whether it is the sort of over-read that working programs make and discard.
-    pub fn is_short_read(&self) -> bool {
+    pub fn is_short_read(&self, bytes_max: u64) -> bool {
         let Place { kind, write, .. } = self.place;
-        matches!(kind, Kind::Overrun | Kind::Underrun) && !write && self.extent <= SHORT_READ_BYTES
+        matches!(kind, Kind::Overrun | Kind::Underrun) && !write && self.extent <= bytes_max
     }
 
     /// Takes in an overrun, and says how far a search has got with it. Scattered reads are no
