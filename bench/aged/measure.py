@@ -82,6 +82,22 @@ class Fleet:
             (self.home(host) / "keys/anchors").unlink()
         return self.timed_start(host)
 
+    def crowd(self, hosts, store=None):
+        """Starts `hosts` all at once, from their own data or from `store`. Each is timed by its own clock."""
+        list(map(self.kill, hosts))
+        for host in hosts if store else []:
+            (self.home(host) / "data/snapshot").unlink(missing_ok=True)
+            (self.home(host) / "keys/anchors").unlink(missing_ok=True)
+            shutil.copy(store, self.home(host) / "data/store")
+        began = {host: (time.time(), self.start(host))[0] for host in hosts}
+        for host in hosts:
+            self.await_current(host, every_s=0.25)
+        took = {host: status(self.home(host))["ready_at_us"] / 1000 - 1000 * began[host] for host in hosts}
+        runs = [{"current, ms": took[host], "CPU, ms": self.kill(host)} for host in hosts]
+        for step in self.start, self.await_current:
+            list(map(step, hosts))
+        return runs
+
     def join(self, token):
         name, began = f"new-{time.time_ns()}", time.monotonic()
         with socket.socket(type=socket.SOCK_DGRAM) as probe:
@@ -112,7 +128,7 @@ def main():
     parser.add_argument("folder", type=pathlib.Path)
     parser.add_argument("--build", type=pathlib.Path, default=ROOT / "target/release")
     parser.add_argument("--runs", type=int, default=7)
-    parser.add_argument("--only", default="restart,wipe,unanchored,join", help="which of these to measure")
+    parser.add_argument("--only", default="restart,wipe,unanchored,join", help="what to measure; also: blackout, behind")
     args, history = parser.parse_known_args()
     if not (args.folder / "aged.json").exists():
         subprocess.run([args.build / "examples/aged", args.folder, "--service", ROOT / "services/mailgate", *history], check=True)
@@ -130,6 +146,10 @@ def main():
             report("a wiped host", list(map(fleet.wipe, some[1])))
         if "unanchored" in only:
             report("a wiped host with no anchor", [fleet.wipe(host, anchors=True) for host in some[2][:3]])
+        if "blackout" in only:
+            report("every host restarts", fleet.crowd(hosts))
+        if "behind" in only:
+            report("the ordinary hosts start with no signature", fleet.crowd(fleet.aged["ordinary"], fleet.folder / "young-store"))
         if "join" in only:
             tokens = [fleet.token() for _ in range(2)]
             report("an operator with an empty cache", [tokens[0][1]])
