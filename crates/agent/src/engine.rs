@@ -8,11 +8,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::Result;
-use cordon_host::{Action, Host, Input, Message, NotReady, Protocol, Query, Record, Reply, Ticket};
+use cordon_host::{
+    Action, Host, Input, Message, NotReady, Page, Protocol, Query, Record, Reply, Ticket,
+};
 use cordon_ledger::{Context, Epoch, Installed, LogIndex, Time};
 use cordon_sandbox::Program;
 use cordon_store::Flushed;
 use mio::{Events, Poll};
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::sync::oneshot;
 
 use crate::KeyFolder;
@@ -34,6 +37,8 @@ const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 const CLOCK_STEP: Time = Time::from_millis(250);
 
 const URGENT_PRIORITY: i32 = 15;
+/// A thread that is this much nicer still gets a sixth of a core that the server wants too.
+const PAGE_NICENESS: i32 = 7;
 
 pub(crate) struct Engine {
     pub agent: Arc<Agent>,
@@ -182,14 +187,10 @@ impl Engine {
     /// the newest block. So they go ahead of their machines' other work where the system allows it.
     /// The threads that they borrow inherit that.
     fn set_urgent(&mut self, urgent: bool) {
-        use rustix::process::{getpriority_process, setpriority_process};
         if std::mem::replace(&mut self.state.urgent, urgent) == urgent {
             return;
         }
-        let usual = *self
-            .state
-            .usual_niceness
-            .get_or_insert_with(|| getpriority_process(None).unwrap_or(0));
+        let usual = self.usual_niceness();
         setpriority_process(None, if urgent { usual - URGENT_PRIORITY } else { usual }).ok();
     }
 
@@ -265,6 +266,9 @@ impl Engine {
                 lock(&agent.store).prune(prune);
                 self.state.flusher.on_append(self.now(), 0);
             }
+            Action::Check(page) => {
+                return self.check(page.into(), chain.committee().has(host.id()));
+            }
             Action::Sync => {
                 self.state.flusher.on_sync(self.now());
                 self.flush();
@@ -336,6 +340,24 @@ impl Engine {
         None
     }
 
+    /// It takes a thread of its own, since one that has lowered its priority may not raise it again.
+    fn check(&mut self, page: Arc<Page>, is_member: bool) -> Option<Input> {
+        let niceness = (!is_member).then(|| self.usual_niceness() + PAGE_NICENESS);
+        let (agent, lent) = (self.agent.clone(), page.clone());
+        let thread = std::thread::Builder::new().spawn(move || {
+            niceness.map(|niceness| setpriority_process(None, niceness));
+            let checked = lent.check();
+            // Or the chain would have to copy its tables to install these blocks.
+            drop(lent);
+            agent.post(Event::Input(Input::Checked(checked)));
+        });
+        thread.is_err().then(|| Input::Checked(page.check()))
+    }
+
+    fn usual_niceness(&mut self) -> i32 {
+        *self.state.usual_niceness.get_or_insert_with(|| getpriority_process(None).unwrap_or(0))
+    }
+
     fn offload(&self, work: impl FnOnce(&Agent) -> Option<Input> + Send + 'static) {
         let agent = self.agent.clone();
         self.workers
@@ -375,7 +397,11 @@ impl Engine {
             let (agent, flush) = (self.agent.clone(), lock(&self.agent.store).flush());
             let unlogged = self.state.unlogged.take();
             self.workers.spawn_blocking(move || {
+                let has_snapshot = flush.has_snapshot();
                 let outcome = flush.run(sync).map(Box::new);
+                if has_snapshot {
+                    release_free_memory();
+                }
                 let has_room = outcome.is_ok();
                 agent.post(Event::Flushed(outcome));
                 if has_room {
@@ -403,6 +429,16 @@ impl Engine {
         }
         syncs
     }
+}
+
+/// A snapshot passes through buffers of megabytes, which the GNU allocator would keep for good.
+fn release_free_memory() {
+    // SAFETY: it takes no pointer, and holds the allocator's own locks.
+    #[cfg(target_env = "gnu")]
+    #[allow(unsafe_code)]
+    unsafe {
+        libc::malloc_trim(0)
+    };
 }
 
 fn complain<T, E: std::fmt::Display>(what: &str, outcome: Result<T, E>) -> Option<T> {

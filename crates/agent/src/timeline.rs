@@ -46,9 +46,11 @@ impl Timeline {
             let since = self.enforced_at_us.remove(&signature).unwrap_or(logged.logged_at_us);
             logged.enforced_before_us.push(logged.logged_at_us.saturating_sub(since));
         }
-        for (index, _, entry) in installed.entries() {
-            if let Some((_, at)) = entry.signature().and_then(|it| self.stages.get_mut(&it)) {
-                at.get_or_insert(index);
+        for (index, signature) in
+            (installed.previous.0.0 + 1..).zip(installed.block.batch.signatures())
+        {
+            if let Some((_, at)) = self.stages.get_mut(&signature) {
+                at.get_or_insert(LogIndex(index));
             }
         }
         // A revoked signature may be certified again, and its stages then have new times.

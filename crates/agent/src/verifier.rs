@@ -9,8 +9,8 @@ use cordon_ledger::{Claim, Ed25519, Verifier};
 const CLAIMS_BEFORE_THREADS: usize = 4200;
 /// Large checks that are further apart than this are of different catch-ups.
 const CATCH_UP_GAP: Duration = Duration::from_secs(5);
-/// A larger batch is hardly faster, and has to ask the system for memory.
-const CLAIMS_PER_BATCH: usize = 256;
+/// A page of blocks. The members' keys are unpacked and multiplied once for each batch.
+const CLAIMS_PER_BATCH: usize = 1024;
 const CLAIMS_PER_THREAD_MIN: usize = 240;
 const THREADS_MAX: usize = 4;
 

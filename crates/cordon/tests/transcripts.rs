@@ -67,6 +67,11 @@ fn hosts_join_and_find_a_fleet_whose_founders_are_gone() {
 }
 
 #[test]
+fn an_old_fleet_prunes_its_log_and_hosts_start_from_checkpoints() {
+    run("crates/cordon/tests/transcripts/checkpoints.md");
+}
+
+#[test]
 fn the_proxy_and_haproxy_guard_a_native_server() {
     run("crates/cordon/tests/transcripts/front.md");
 }

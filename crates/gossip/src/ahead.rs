@@ -58,7 +58,7 @@ impl Ahead {
     /// The log has grown by something other than such a page.
     pub fn on_other(&mut self, cx: Context) {
         if cx.chain.height().next() >= self.frontier {
-            *self = Self::default();
+            *self = Self { early: std::mem::take(&mut self.early), ..Self::default() };
         }
     }
 
@@ -68,9 +68,16 @@ impl Ahead {
     }
 
     pub fn keep(&mut self, from: HostId, first: Height, blocks: Vec<Block>) {
+        if first < self.frontier {
+            self.keep_next(from, first, blocks);
+        }
+    }
+
+    /// As [`Ahead::keep`], for a page that the log has reached.
+    pub fn keep_next(&mut self, from: HostId, first: Height, blocks: Vec<Block>) {
         let bytes: usize = blocks.iter().map(|block| size_of::<Block>() + block.bytes()).sum();
         let has_room = (self.early.len() as u64) < WINDOW_MAX && bytes <= 2 * STRIDE_BYTES;
-        if first < self.frontier && has_room {
+        if has_room {
             self.early.push(Early { from, first, blocks });
         }
     }

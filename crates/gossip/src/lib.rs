@@ -189,7 +189,31 @@ impl Gossip {
 
     /// Blocks that came before their turn, and who sent them. As for [`Gossip::on_message`].
     pub fn take_early(&mut self, cx: Context) -> Option<(HostId, Vec<Block>)> {
-        self.puller.ahead.take(cx)
+        if self.puller.is_checking { None } else { self.puller.ahead.take(cx) }
+    }
+
+    /// The host wants to check a page of `blocks` that come next, which will take a while. Returns
+    /// them, unless it is checking another. They then wait, in case that one turns out to be false.
+    pub fn begin_check(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        blocks: Vec<Block>,
+    ) -> Option<Vec<Block>> {
+        if !std::mem::replace(&mut self.puller.is_checking, true) {
+            return Some(blocks);
+        }
+        self.puller.ahead.keep_next(from, cx.chain.height().next(), blocks);
+        None
+    }
+
+    pub fn end_check(&mut self) {
+        self.puller.is_checking = false;
+    }
+
+    /// Makes the pulls that waited for a check.
+    pub fn resume(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.puller.pull(cx, out);
     }
 
     /// Whether `message` is a certificate, or a push of the next block, that this host will check.

@@ -59,6 +59,8 @@ fn is_far(cx: Context, peer: HostId) -> bool {
 #[derive(Default)]
 pub(crate) struct Puller {
     pub ahead: Ahead,
+    /// While the host checks a page, it has no use for another copy of it.
+    pub is_checking: bool,
     claims: VecDeque<Claim>,
     /// The recent pulls for the next block, oldest first.
     racing: Vec<Racer>,
@@ -137,6 +139,9 @@ impl Puller {
 
     pub fn pull(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.racing.retain(|racer| racer.again > cx.now);
+        if self.is_checking {
+            return self.due = None;
+        }
         while let Some(at) = self.claims.iter().position(|claim| self.turn(cx, claim) <= cx.now)
             && let Some(Claim { peer, height, .. }) = self.claims.remove(at)
         {

@@ -148,7 +148,7 @@ impl Host {
         self.modules.follow_log(cx, &mut self.out.actions);
         // The source is likely to have more, and is asked at once.
         self.gossip.on_answer(cx, source, (Height(u64::MAX), cx.sequence()), &mut self.out.gossip);
-        self.extend(Some(source), &[block]);
+        self.extend_by(Some(source), block);
         self.intake.on_handover(cx!(self), &mut self.out.intake);
         cases.into_iter().for_each(|case| self.resubmit(case));
     }

@@ -288,6 +288,7 @@ impl Host {
                 let members = self.chain.committee().hosts().collect();
                 self.out.send(members, Message::Submit(Entry::Join(join)));
             }
+            Input::Checked(checked) => self.on_checked(checked),
             Input::Synced => self.on_synced(),
             Input::Served { to, message } => self.answer(to, message),
             Input::Signers { signature, signers } => {

@@ -1,48 +1,44 @@
 //! What a host does with new blocks.
 
-use cordon_ledger::{Block, HostId, Installed, Order};
+use cordon_ledger::{Block, Certified, HostId, Installed, Order};
 
 use crate::Action;
 use crate::host::{AfterSync, Host, SYNCS_MAX, cx};
 
 impl Host {
-    /// Checks `blocks` and installs them. `from` is `None` for this member's own decision.
-    pub(crate) fn extend(&mut self, from: Option<HostId>, blocks: &[Block]) {
+    /// Installs a block whose certificate this host has put together or has checked already.
+    pub(crate) fn extend_by(&mut self, from: Option<HostId>, block: Block) {
+        self.extend(from, self.chain.certify(&[block]).expect("each of its seals was checked"));
+    }
+
+    /// `certified` must follow the log. `from` is `None` for this member's own decision.
+    pub(crate) fn extend(&mut self, from: Option<HostId>, certified: Vec<Certified>) {
         let before = self.chain.committee().clone();
-        let (mut done, mut reporters_changed) = (0, false);
-        while done < blocks.len() && self.transfer.allows_next_block(&self.chain) {
-            // The first goes alone, so that a forged page costs one certificate and not hundreds.
-            let end = if done == 0 { 1 } else { blocks.len() };
-            let Ok(run) = self.chain.certify(&blocks[done..end]) else {
-                let from = from.expect("a member checks each seal of its own certificate");
-                self.forged_blocks += 1;
-                self.gossip.on_forged(cx!(self), from, &mut self.out.gossip);
+        let (mut blocks, mut reporters_changed) = (Vec::new(), false);
+        for certified in certified {
+            if !self.transfer.allows_next_block(&self.chain) {
                 break;
-            };
-            for certified in run {
-                if !self.transfer.allows_next_block(&self.chain) {
-                    break;
-                }
-                let installed = self.install(certified);
-                self.term_clock.follow_log(cx!(self));
-                reporters_changed |= self.on_installed(installed);
-                done += 1;
             }
+            blocks.push(certified.block().clone());
+            let installed = self.install(certified);
+            self.term_clock.follow_log(cx!(self));
+            reporters_changed |= self.on_installed(installed);
         }
-        if done == 0 {
+        if blocks.is_empty() {
             return;
         }
+        let has_orders = blocks.iter().any(|block| block.batch.order().is_some());
         self.waiting_since = None;
         for (signature, input) in self.intake.on_installed(cx!(self)) {
             self.carry_over(signature, input);
         }
         let cx = cx!(self);
-        self.gossip.on_installed(cx, from, blocks[..done].to_vec(), &mut self.out.gossip);
+        self.gossip.on_installed(cx, from, blocks, &mut self.out.gossip);
         self.roll.on_installed(cx, self.keys.succession(cx, &before));
         if reporters_changed {
             self.intake.on_handover(cx, &mut self.out.intake);
         }
-        if blocks.iter().any(|block| block.batch.order().is_some()) {
+        if has_orders {
             self.modules.follow_log(cx, &mut self.out.actions);
         }
         self.answer_detectors();

@@ -8,7 +8,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Catch, Host, Keep, Message, Prune, Record};
+use crate::{Catch, Checked, Host, Keep, Message, Page, Prune, Record};
 
 /// What a shell runs. [`Host`] is the honest one; the lab's liars wrap a host to make others.
 pub trait Protocol: Send {
@@ -51,6 +51,8 @@ pub enum Input {
         job: Job,
         bugs: Option<Vec<BugId>>,
     },
+    /// Answers [`Action::Check`].
+    Checked(Checked),
     /// Answers the oldest unanswered [`Action::Sync`].
     Synced,
     /// Answers [`Action::Serve`].
@@ -101,6 +103,8 @@ pub enum Action {
         /// If this is given, the answer need not name any other bug.
         claim: Option<BugId>,
     },
+    /// Check this, at a low priority if that is possible. There is one at a time.
+    Check(Box<Page>),
     /// Append to the store. It need not be durable until the next sync.
     Save(Record),
     /// Give this checkpoint to the store.

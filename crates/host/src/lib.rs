@@ -6,7 +6,7 @@
 //! | Modules | Their part |
 //! |---|---|
 //! | `io`, `message`, `record` | what goes in and out: of the shell, the wire and the disk |
-//! | `host`, `route`, `install` | one step: who gets each message, and what a new block changes |
+//! | `host`, `route`, `pages`, `install` | one step: who gets each message, and what a new block changes |
 //! | `confirmed`, `unordered`, `upgrades` | signatures that are confirmed and not yet in the log |
 //! | `recovery`, `roll`, `standing`, `status` | from a start to being ready, and seated |
 //! | `calls`, `answers`, `search`, `vouch` | the roll call's parts: whom it asks, and what counts |
@@ -31,6 +31,7 @@ mod install;
 mod io;
 mod message;
 mod modules;
+mod pages;
 mod pruning;
 mod record;
 mod recovery;
@@ -57,6 +58,7 @@ pub use host::{Host, Setup};
 pub use io::{Action, Input, Job, Protocol, Query, Reply, Stage, Ticket};
 pub use message::{Activity, Message, Presence, Tally, Timeline};
 pub use modules::CHUNK_BYTES;
+pub use pages::{Checked, Page};
 pub use pruning::Prune;
 pub use record::{Catch, LoggedBlock, Record};
 pub use recovery::Recovery;

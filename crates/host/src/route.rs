@@ -28,10 +28,7 @@ impl Host {
         match message {
             Message::Gossip(message) => {
                 let blocks = self.gossip.on_message(cx, from, message, &mut self.out.gossip);
-                self.extend(Some(from), &blocks);
-                while let Some((from, blocks)) = self.gossip.take_early(cx!(self)) {
-                    self.extend(Some(from), &blocks);
-                }
+                self.on_blocks(Some((from, blocks)));
             }
             Message::Intake(message) => {
                 if operator && let intake::Message::Handoff { signature, .. } = message {
@@ -308,7 +305,7 @@ impl Host {
                 }
                 committee::Output::Decided(block) => {
                     self.reached(&block.batch, Stage::Certified);
-                    self.extend(None, &[block]);
+                    self.extend_by(None, block);
                 }
             }
         }

@@ -14,7 +14,7 @@ impl Archivists {
         Self(first.hosts().collect())
     }
 
-    /// Called at the end of each block.
+    /// Called after each block in which a host may have left or taken a seat.
     pub fn fill(&mut self, fleet: &Fleet, committee: &Committee) {
         self.0.retain(|&host| fleet.get(host).is_some());
         for host in committee.hosts() {

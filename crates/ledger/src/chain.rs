@@ -4,6 +4,7 @@ mod orders;
 mod snapshot;
 mod unproved;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
@@ -32,13 +33,24 @@ pub enum Standing {
 }
 
 /// A block whose certificate this host has checked. Only [`Chain::certify`] gives one out.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Certified {
     pub(crate) block: Block,
     pub(crate) previous: Digest,
+    /// The hash of its last entry.
+    pub(crate) hash: Digest,
 }
 
 impl Certified {
+    pub fn block(&self) -> &Block {
+        &self.block
+    }
+
+    /// Whether it is the next block of `chain`.
+    pub fn follows(&self, chain: &Chain) -> bool {
+        self.previous == chain.last.1
+    }
+
     pub fn has_checkpoint(&self) -> bool {
         self.block.batch.checkpoint().is_some()
     }
@@ -280,14 +292,27 @@ impl Chain {
         let (mut height, mut last) = (self.height, self.last);
         let (mut claims, mut certified) = (Vec::new(), Vec::new());
         for block in blocks {
-            certified.push(Certified { block: block.clone(), previous: last.1 });
+            let previous = last.1;
             (height, last) = (height.next(), block.batch.after(last));
+            certified.push(Certified { block: block.clone(), previous, hash: last.1 });
             claims.extend(self.claims(block, height, last.1)?);
             if block.batch.entries().iter().any(|entry| entry.signature().is_none()) {
                 break;
             }
         }
         if self.verify(&claims) { Ok(certified) } else { Err(Rejection::BadSeal) }
+    }
+
+    /// As [`Chain::certify`], for as many of `blocks` as are sound, whatever they change.
+    pub fn certify_all(&self, blocks: &[Block]) -> Vec<Certified> {
+        let (mut chain, mut all, mut applied) = (Cow::Borrowed(self), Vec::new(), 0);
+        while all.len() < blocks.len() {
+            all[applied..].iter().cloned().for_each(|block| drop(chain.to_mut().install(block)));
+            applied = all.len();
+            let Ok(run) = chain.certify(&blocks[applied..]) else { break };
+            all.extend(run);
+        }
+        all
     }
 
     /// What must be true for `block` to be certified at `height`, with `hash` as its last hash.
@@ -314,15 +339,17 @@ impl Chain {
             committee: self.committee().clone(),
             successor: None,
         };
-        for (index, hash, entry) in installed.entries() {
-            self.last = (index, hash);
+        for entry in installed.block.batch.entries() {
+            self.last = (self.last.0.next(), certified.hash);
             self.take(entry);
         }
         // Hosts may hold different certificates for one block, so only the seals' number counts.
         let bytes = encode(&installed.block.batch).len() + 64 * self.committee().quorum();
         self.checkpoints.log_bytes += bytes as u64;
         installed.successor = self.hand_over();
-        self.archivists.fill(&self.fleet, &self.rotation.committee);
+        if installed.successor.is_some() || installed.block.batch.order().is_some() {
+            self.archivists.fill(&self.fleet, &self.rotation.committee);
+        }
         installed
     }
 

@@ -4,6 +4,7 @@
 
 mod admission;
 mod positions;
+mod retired;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,9 +46,7 @@ pub(crate) struct FleetState {
     last_to_leave: (LogIndex, Vec<HostId>),
     /// Members that have been ordered to leave, and will when their seats have been filled.
     pub leaving: BTreeSet<HostId>,
-    /// Every identity that was given up, oldest first. This is the one table that only grows:
-    /// evidence is kept for good, and its reports are checked against these keys.
-    retired: Vec<(LogIndex, HostId, PublicKey)>,
+    retired: retired::Retired,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,7 +89,7 @@ impl Fleet {
             former: BTreeMap::new(),
             last_to_leave: Default::default(),
             leaving: BTreeSet::new(),
-            retired: Vec::new(),
+            retired: Default::default(),
         };
         Self { roster, state }
     }
@@ -188,9 +187,7 @@ impl Fleet {
 
     /// The identity that `host` had when the entry at `index` was certified.
     pub fn identity_at(&self, host: HostId, index: LogIndex) -> Option<PublicKey> {
-        let retired = &self.state.retired;
-        let since = &retired[retired.partition_point(|retired| retired.0 < index)..];
-        let given_up = since.iter().find(|retired| retired.1 == host).map(|retired| retired.2);
+        let given_up = self.state.retired.since(index, host);
         given_up.or_else(|| self.get(host).map(HostRecord::identity))
     }
 
@@ -278,7 +275,7 @@ impl Fleet {
         let state = &mut self.state;
         state.changes += 1;
         if identity != Some(record.identity()) {
-            state.retired.push((at, host, record.identity()));
+            state.retired.push(at, host, record.identity());
         }
         state.former.insert((host, at), record);
         if let Some((&oldest, _)) = state.former.range(all_of(host)).nth_back(FORMER_RECORDS_MAX) {

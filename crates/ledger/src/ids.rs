@@ -86,7 +86,11 @@ impl Digest {
 
     /// Hashes a value under a label, so that hashes made for different ends never meet.
     pub fn of<T: Serialize>(label: &str, value: &T) -> Self {
-        Self::of_bytes(&crate::encode(&(label, value)))
+        // Most are an entry or a statement, of which a catch-up hashes tens of thousands.
+        match postcard::to_slice(&(label, value), &mut [0; 192]) {
+            Ok(encoded) => Self::of_bytes(encoded),
+            Err(_) => Self::of_bytes(&crate::encode(&(label, value))),
+        }
     }
 
     /// One of the four independent numbers that a hash holds.

@@ -102,8 +102,13 @@ pub enum Rejection {
 
 /// The one encoding of everything that is hashed, signed, sent or stored.
 pub fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
-    // Room for a statement or an entry, which are most of what is encoded.
-    let bytes = postcard::to_extend(value, Vec::with_capacity(256));
+    // Measuring first is quick, and saves a check for room at each byte and the copies of growing.
+    let size = postcard::experimental::serialized_size(value);
+    let bytes = size.and_then(|size| {
+        let mut bytes = vec![0; size];
+        postcard::to_slice(value, &mut bytes)?;
+        Ok::<_, postcard::Error>(bytes)
+    });
     bytes.expect("our types hold nothing that postcard cannot encode")
 }
 

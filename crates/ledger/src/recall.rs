@@ -31,9 +31,10 @@ impl Recall {
     /// Takes the block that was written after the entry `previous`. Returns whether it fits there.
     pub fn add(&mut self, block: Block, previous: (LogIndex, Digest)) -> bool {
         let (epoch, height) = (self.chain.committee().epoch(), self.chain.height().next());
-        let claims = self.chain.claims(&block, height, block.batch.after(previous).1).ok();
+        let hash = block.batch.after(previous).1;
+        let claims = self.chain.claims(&block, height, hash).ok();
         let Some(claims) = claims.filter(|_| previous == self.chain.last()) else { return false };
-        self.chain.install(Certified { block, previous: previous.1 });
+        self.chain.install(Certified { block, previous: previous.1, hash });
         self.last = claims;
         if epoch != self.chain.committee().epoch() {
             self.owed.extend(self.last.drain(..self.chain.committee().plurality()));

@@ -4,6 +4,7 @@
 //! every 32, fewer than one in 10,000 needs sending again, and none waits for a round trip.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::OnceLock;
 
 use cordon_ledger::HostId;
 use reed_solomon_erasure::galois_8::ReedSolomon;
@@ -96,8 +97,12 @@ fn spares(data: usize) -> usize {
     1 + data.div_ceil(12)
 }
 
-fn code(data: usize) -> ReedSolomon {
-    ReedSolomon::new(data, spares(data)).expect("a group has from 1 to 32 data shards")
+/// Making a code inverts a matrix, which costs more than encoding a page does.
+fn code(data: usize) -> &'static ReedSolomon {
+    static CODES: [OnceLock<ReedSolomon>; GROUP_SHARDS] = [const { OnceLock::new() }; GROUP_SHARDS];
+    let make =
+        || ReedSolomon::new(data, spares(data)).expect("a group has from 1 to 32 data shards");
+    CODES[data - 1].get_or_init(make)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

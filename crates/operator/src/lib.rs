@@ -14,6 +14,7 @@
 //! | `orders`, `services`, `exploits`, `drill` | changing it |
 
 mod activity;
+mod archivists;
 mod audit;
 pub mod cli;
 mod config;

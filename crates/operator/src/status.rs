@@ -9,6 +9,7 @@ use cordon_ledger::{Epoch, HostId, LogIndex};
 use serde::Serialize;
 
 use crate::Session;
+use crate::archivists::Archive;
 use crate::health::{LAGGING, OVERRIDDEN, Unprotected, why_behind};
 use crate::hosts::{LISTED_MAX, Names};
 use crate::unordered::Unordered;
@@ -47,6 +48,9 @@ pub struct Status {
     pub substitutes: usize,
     /// The committee is sitting beyond its term, because a draw could not fill its seats.
     pub rotation_stalled: bool,
+    /// Once ordinary hosts may prune the log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Archive>,
     pub datacenters: Vec<Datacenter>,
     pub services: Vec<Service>,
     /// Of every host in the lists above.
@@ -94,6 +98,7 @@ impl Session {
             std::thread::sleep(2 * self.patience());
             answers.extend(self.roll(&lagging, 1));
         }
+        let archive = self.archive();
         let (chain, fleet) = (self.chain(), self.chain().fleet());
         let is_current = |host| why_behind(answers.get(&host), height, certificate).is_none();
         let unprotected = |&host: &HostId| {
@@ -132,6 +137,7 @@ impl Session {
             substitutes: chain.substitutes().count(),
             rotation_stalled: chain.is_rotation_stalled(),
             datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
+            archive,
             services: self.services(),
             unordered,
             unprotected: hosts.iter().filter_map(unprotected).collect(),
@@ -233,6 +239,14 @@ impl fmt::Display for Status {
             writeln!(
                 f,
                 "rotation     STALLED: too few drawn hosts answered, so the committee stays"
+            )?;
+        }
+        if let Some(Archive { archivists, complete }) = &self.archive {
+            writeln!(
+                f,
+                "archivists   {} of {} have the whole log",
+                complete.len(),
+                archivists.len()
             )?;
         }
         for Datacenter { name, hosts, current } in &self.datacenters {

@@ -19,6 +19,7 @@ use crate::trace::{self, note};
 use crate::{FakeDisk, Promise, Verdict, World, ms, sandbox};
 
 pub(crate) const SYNC_TAKES: Time = ms(4);
+const CHECK_TAKES: Time = ms(10);
 const REPLAY_TAKES: Time = ms(2);
 const LAZY_WRITE_MS: std::ops::Range<u64> = 700..1500;
 const FLUSH_AGAIN: Time = ms(250);
@@ -334,6 +335,10 @@ impl World {
                 self.check_archived(at, prune.through)?;
                 self.machines[at].process().store.prune(prune);
                 self.flush_lazily(at);
+            }
+            Action::Check(page) => {
+                let takes = up_to(CHECK_TAKES, &mut self.dice);
+                self.post(at, takes, Input::Checked(page.check()));
             }
             Action::Sync => {
                 self.machines[at].process().syncs += 1;

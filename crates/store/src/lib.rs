@@ -96,6 +96,10 @@ pub struct Flushed<D> {
 }
 
 impl<D: Disk> Flush<D> {
+    pub fn has_snapshot(&self) -> bool {
+        self.keep.is_some()
+    }
+
     pub fn run(self, sync: bool) -> io::Result<Flushed<D>> {
         self.disk.write_at(self.offset, &self.bytes)?;
         if sync {

@@ -88,8 +88,8 @@ pub(crate) struct Transferred {
 pub(crate) struct Transfer {
     /// The latest checkpoint that this host knew of when it started.
     pub anchor: Anchor,
-    /// Peers who said that the next block is pruned, since the last call.
-    hints: Vec<HostId>,
+    /// Peers who said that the next block is pruned, since the last call. They were asked at once.
+    hinters: BTreeSet<HostId>,
     /// Those whom the last two calls went to, newest last. Only they may offer, and once each.
     called: [BTreeSet<HostId>; 2],
     call_at: Time,
@@ -103,7 +103,7 @@ impl Transfer {
     pub fn new(anchor: Anchor) -> Self {
         Self {
             anchor,
-            hints: Vec::new(),
+            hinters: BTreeSet::new(),
             called: Default::default(),
             call_at: Time::ZERO,
             sources: Sources::default(),
@@ -128,8 +128,8 @@ impl Transfer {
         out: &mut Vec<Action>,
     ) {
         let outcome = match message {
-            Message::Pruned if self.hints.len() < HINTS_MAX && !self.hints.contains(&from) => {
-                return self.hints.push(from);
+            Message::Pruned if self.hinters.len() < HINTS_MAX && self.hinters.insert(from) => {
+                return self.ask_for_offers(cx, BTreeSet::from([from]), out);
             }
             Message::Offer(manifest) if self.called.iter_mut().any(|all| all.remove(&from)) => {
                 return self.on_offer(cx, from, manifest);
@@ -223,7 +223,7 @@ impl Transfer {
 
     /// It goes on calling during a transfer, since sources fail or move on to a later checkpoint.
     fn wants_offers(&self, cx: Context) -> bool {
-        !self.hints.is_empty()
+        !self.hinters.is_empty()
             || self.lineage.is_some()
             || self.anchor.pruned_through > cx.chain.height()
     }
@@ -236,15 +236,21 @@ impl Transfer {
         out: &mut Vec<Action>,
     ) {
         let members: Vec<HostId> = cx.chain.committee().hosts().collect();
-        let mut to: BTreeSet<HostId> = self.hints.drain(..).collect();
+        let mut to = BTreeSet::new();
         to.extend(neighbours.sample(rng, NEIGHBOURS_PER_CALL));
         to.extend(members.sample(rng, NEIGHBOURS_PER_CALL / 2));
         to.extend(cx.chain.archivists().sample(rng, NEIGHBOURS_PER_CALL / 2));
         to.remove(&cx.me);
+        self.called = [std::mem::take(&mut self.called[1]), BTreeSet::new()];
+        self.hinters.clear();
+        self.ask_for_offers(cx, to, out);
+        self.call_at = cx.now + cx.chain.fleet().charter().round_trip + CALL_EVERY;
+    }
+
+    fn ask_for_offers(&mut self, cx: Context, to: BTreeSet<HostId>, out: &mut Vec<Action>) {
         let message = crate::Message::Transfer(Message::WantOffer(cx.chain.height()));
         out.push(Action::Send { to: to.iter().copied().collect(), message });
-        self.called = [std::mem::take(&mut self.called[1]), to];
-        self.call_at = cx.now + cx.chain.fleet().charter().round_trip + CALL_EVERY;
+        self.called[1].extend(to);
     }
 
     pub fn next_tick(&self, cx: Context) -> Option<Time> {

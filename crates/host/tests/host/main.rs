@@ -165,6 +165,11 @@ fn start_with(chain: Chain, setup: Setup) -> Host {
 fn step(host: &mut Host, now: Time, input: Input) -> Vec<Action> {
     let mut actions = Vec::new();
     host.step(now, input, &mut actions);
+    while let Some(at) = actions.iter().position(|action| matches!(action, Action::Check(_)))
+        && let Action::Check(page) = actions.remove(at)
+    {
+        host.step(now, Input::Checked(page.check()), &mut actions);
+    }
     actions
 }
 
