@@ -13,11 +13,11 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 PATIENCE_S = 120
 
 
-def status(home):
+def status(api):
     connection = http.client.HTTPConnection("host")
     try:
         connection.sock = socket.socket(socket.AF_UNIX)
-        connection.sock.connect(str(home / "api.sock"))
+        connection.sock.connect(str(api))
         connection.request("GET", "/v1/status")
         return json.load(connection.getresponse())
     except OSError:
@@ -42,7 +42,7 @@ class Fleet:
     def await_current(self, host, every_s=0.02):
         """Returns once the host is ready, with at least the generated log."""
         end = time.monotonic() + PATIENCE_S
-        while not ((said := status(self.home(host))) and said["ready"] and said["height"] >= self.aged["entries"]):
+        while not ((said := status(self.home(host) / "api.sock")) and said["ready"] and said["height"] >= self.aged["entries"]):
             assert time.monotonic() < end, f"host {host} is not current: {said}"
             time.sleep(every_s)
         assert said["height"] > self.aged["entries"] or said["head"] == self.aged["head"]
@@ -92,7 +92,7 @@ class Fleet:
         began = {host: (time.time(), self.start(host))[0] for host in hosts}
         for host in hosts:
             self.await_current(host, every_s=0.25)
-        took = {host: status(self.home(host))["ready_at_us"] / 1000 - 1000 * began[host] for host in hosts}
+        took = {host: status(self.home(host) / "api.sock")["ready_at_us"] / 1000 - 1000 * began[host] for host in hosts}
         runs = [{"current, ms": took[host], "CPU, ms": self.kill(host)} for host in hosts]
         for step in self.start, self.await_current:
             list(map(step, hosts))

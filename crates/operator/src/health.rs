@@ -4,6 +4,7 @@ use cordon_host::Presence;
 use cordon_ledger::{Height, HostId, Sequence};
 use serde::Serialize;
 
+use crate::archivists::Archive;
 use crate::Status;
 
 #[derive(Debug, Serialize)]
@@ -41,11 +42,14 @@ impl Status {
         let unprotected = self.unprotected.len();
         let verb = if unprotected == 1 { "is" } else { "are" };
         let hosts = format!("{unprotected} of {} hosts {verb} not protected", self.hosts);
+        // The archivists are as many as the seats, so this is fewer than 2f+1.
+        let is_thin = |it: &Archive| 3 * it.complete.len() < 2 * it.archivists.len();
         let problems = [
             (unprotected > tolerated, hosts.as_str()),
             (self.paused, "too few members can vote, so no new exploit can be confirmed"),
             (self.stalled, "the log is not moving, so no operator's command can take effect"),
             (self.rotation_stalled, "the committee is overdue to be replaced"),
+            (self.archive.as_ref().is_some_and(is_thin), "too few archivists have the whole log, so no host can prune it"),
         ];
         self.problems = problems.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()).collect();
         Self { healthy: self.problems.is_empty(), ..self }

@@ -168,7 +168,10 @@ fn step(host: &mut Host, now: Time, input: Input) -> Vec<Action> {
     while let Some(at) = actions.iter().position(|action| matches!(action, Action::Check(_)))
         && let Action::Check(page) = actions.remove(at)
     {
-        host.step(now, Input::Checked(page.check()), &mut actions);
+        // As in the agent, the page lets go of its copy of the chain first.
+        let checked = page.check();
+        drop(page);
+        host.step(now, Input::Checked(checked), &mut actions);
     }
     actions
 }
