@@ -218,7 +218,7 @@ impl Archive {
 /// Whether `host` keeps the case for good, with or without a seat. Even a signer may have to copy
 /// it: a power cut can tear the case and keep the precommit that was written after it.
 pub(crate) fn is_keeper(cx: Context, host: HostId, signature: Signature) -> bool {
-    certifiers(cx, signature).contains(&host) || cx.chain.custodians(signature).contains(&host)
+    certifiers(cx, signature).contains(&host) || cx.chain.is_custodian(host, signature)
 }
 
 fn certifiers(cx: Context<'_>, signature: Signature) -> &[HostId] {

@@ -189,6 +189,13 @@ impl Chain {
         })
     }
 
+    /// Every host asks this of every signature at a start, and most can skip the work.
+    pub fn is_custodian(&self, host: HostId, signature: Signature) -> bool {
+        let is_founder = (host.0 as usize) < self.fleet.roster().hosts().len();
+        (is_founder || self.archivists().contains(&host))
+            && self.custodians(signature).contains(&host)
+    }
+
     /// The next committee, while a handover is under way.
     pub fn nominees(&self) -> &[Nominee] {
         &self.rotation.nominees
@@ -332,6 +339,7 @@ impl Chain {
     pub fn install(&mut self, certified: Certified) -> Installed {
         assert_eq!(certified.previous, self.last.1, "blocks are installed in log order");
         (self.height, self.digest) = (self.height.next(), OnceLock::new());
+        let changes = self.fleet.changes();
         let mut installed = Installed {
             block: certified.block,
             height: self.height,
@@ -347,7 +355,7 @@ impl Chain {
         let bytes = encode(&installed.block.batch).len() + 64 * self.committee().quorum();
         self.checkpoints.log_bytes += bytes as u64;
         installed.successor = self.hand_over();
-        if installed.successor.is_some() || installed.block.batch.order().is_some() {
+        if installed.successor.is_some() || self.fleet.changes() != changes {
             self.archivists.fill(&self.fleet, &self.rotation.committee);
         }
         installed

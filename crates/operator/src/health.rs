@@ -4,8 +4,8 @@ use cordon_host::Presence;
 use cordon_ledger::{Height, HostId, Sequence};
 use serde::Serialize;
 
-use crate::archivists::Archive;
 use crate::Status;
+use crate::archivists::Archive;
 
 #[derive(Debug, Serialize)]
 pub struct Unprotected {
@@ -49,7 +49,10 @@ impl Status {
             (self.paused, "too few members can vote, so no new exploit can be confirmed"),
             (self.stalled, "the log is not moving, so no operator's command can take effect"),
             (self.rotation_stalled, "the committee is overdue to be replaced"),
-            (self.archive.as_ref().is_some_and(is_thin), "too few archivists have the whole log, so no host can prune it"),
+            (
+                self.archive.as_ref().is_some_and(is_thin),
+                "too few archivists have the whole log, so no host can prune it",
+            ),
         ];
         self.problems = problems.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()).collect();
         Self { healthy: self.problems.is_empty(), ..self }
