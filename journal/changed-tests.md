@@ -288,6 +288,7 @@ No existing scenario's workload, limit or seed changed.
 | `blocks_after_a_gap_are_not_served_until_the_gap_is_filled` counts the blocks in a served page, and no longer those that the store can read | A pruned store has gaps on purpose, and holds certificates beyond them. A page must still end at a gap, with the same counts |
 | The audit's Python verifies a handover's votes over the next committee too, and reads `Checkpoint` entries | The format changed. It computes that committee by its own rules |
 | The simulator's `mark_too` also loses the anchors, and its disk faults also harm the snapshot | New files. Seeds below 2,000,000,000 never reach a checkpoint, and draw the same faults as before |
+| The host tests' `step` checks a long page at once and hands the result back, and the simulator does so after up to 10 ms | Pages are now checked by the shell. No assertion changed |
 
 ## Joins and operators
 

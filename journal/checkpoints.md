@@ -48,3 +48,43 @@ Archivists by rendezvous hashing would all be displaced at once when a fleet gro
 **What we got wrong.** At first a host pruned whatever the checkpoint allowed, since we took it that 31 archivists would not all be away for weeks. With a checkpoint
 every two blocks the simulator needed only a partition: in 7 seeds of 40,000 the archivists were all cut off, the rest pruned, the archivists came back by state transfer, and
 saved blocks were gone. Now a host asks the archivists first, and one that lacks blocks also asks their signers.
+
+## What it costs
+
+`bench/aged/measure.py` generates 10,000 signatures, 10,000 rotations and 100,000 hosts that joined and left (131,449 blocks, 255 MB), and ends just before
+a checkpoint. Every founder is gone. It runs 66 real hosts with 31 seats and no network delay. These are medians of seven, and the worst in brackets, on 8 of 32 EPYC
+cores while two other benchmarks kept the other 24 busy.
+
+| | Signatures in 250 blocks | Each in a block and a term of its own |
+|---|---|---|
+| A wiped host is current, ms | 443 (472); again 429 (494) | 3,216 (3,607) |
+| ... with no anchor, so that it checks 10,000 handovers (three hosts) | 3,733 (4,326) | |
+| A new host, from `cordon join` to current | 1,661 (1,783) | |
+| A restart's CPU, ms (aim 30) | 66 (85); again 58 (127) | 132 (135) |
+| Own memory after a restart and after a wipe, MB (aim 10) | 6.9 and 9.0 | 10.0 and 17.7 |
+| Disk, MB (aim 20) | 17.5, and about 20 just before pruning | 49 |
+| An archivist's restart, CPU in ms | 473 (552) | 620 (678) |
+
+The restart misses its aim. It took 80 ms at first, on a busier machine. We then packed the table of retired keys, stopped hashing each entry twice, and spared most hosts the search for
+their custodians' evidence. In the first profile a quarter went to authenticating the 13 MB of the store, which we kept because it is how damage is found, and a sixth to the seals since the snapshot.
+
+**The operator's commands still read the whole log.** `cordon token create` took 102 s with an empty cache, and 8 s with a full one.
+
+## Many hosts catch up at once
+
+A profile of one host that was 250 blocks behind had the seals at over half of its time. They cannot be skipped, and they ran on the engine's thread, so a certificate of confirmation
+waited behind every page. A page is now checked on a thread of lower priority, in larger batches, and the host asks for no other copy of it meanwhile.
+
+`bench/backlog/crowded.py` ran the two scenarios with 500 hosts, three times each. Its pinning failed in these runs, so **the hosts had 12 cores, which is 42 to a core and not 83.**
+The lab made 179 to 222 blocks of the 10,000 signatures. For the datacenter, 400 of the 500 hosts were cut off, since on many machines a datacenter fills whole ones.
+
+| | Before | After |
+|---|---|---|
+| A power cut: the slowest host is current, s | 3.1 to 3.2 | 2.9 to 3.1 |
+| ... the worst time to immunity meanwhile | 0.9 to 1.0 | 0.5 to 1.0 |
+| A datacenter: the slowest host is current | some never, within the run | **12.1 to 13.9** |
+| ... immunity for the outbreak that begins 0.5 s after the cut ends | 3.0 to 11.8 | 0.4 to 0.9 |
+| ... and for the two after it | 10.5 to 17.0 | **3.3 to 7.7** |
+
+So the power cut keeps its promises, and **the datacenter does not.** Twelve seconds is several times what the seals account for, and we have not found the rest. Our guess is the evidence:
+among 500 hosts each is a custodian of 120 signatures, which it fetches and replays as it catches up, where among 40,000 it has one or two. That is not tested.

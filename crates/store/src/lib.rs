@@ -48,7 +48,7 @@ pub trait Disk: Sized {
     fn blank(&self) -> io::Result<Self>;
     /// Puts `copy` in this file's place. The change is durable by the end of the next sync.
     fn adopt(&self, copy: Self) -> io::Result<()>;
-    /// Frees the space of a copy that could not be finished.
+    /// Frees the space of a copy that could not be finished, or is no longer wanted.
     fn discard(&self, copy: Self) {
         drop(copy);
     }
@@ -71,6 +71,8 @@ pub struct Store<D> {
     owes_snapshot: bool,
     /// The next flush tries it once, and only if the snapshot on the disk is as late as its state.
     unpruned: Option<Box<Prune>>,
+    /// Whether a pruned copy that a flush is making may still take the store's place.
+    may_prune: bool,
 }
 
 /// A write that needs no access to the store, so that nobody waits while the disk does.
@@ -165,6 +167,7 @@ impl<D: Disk> Store<D> {
             unkept,
             owes_snapshot,
             unpruned,
+            may_prune: false,
         };
         Ok((store, Records(records)))
     }
@@ -196,6 +199,8 @@ impl<D: Disk> Store<D> {
             && logged.height <= held.manifest.height()
             && self.index.blocks.contains_key(&logged.height)
         {
+            // It may have become one just after it chose to prune, and now relies on this copy.
+            (self.unpruned, self.may_prune) = (None, false);
             return;
         }
         let (offset, body) = (self.written + self.unflushed.len() as u64, encode(record));
@@ -211,7 +216,7 @@ impl<D: Disk> Store<D> {
 
     /// The next flush does it, if enough of the store would go.
     pub fn prune(&mut self, prune: Box<Prune>) {
-        self.unpruned = Some(prune);
+        (self.unpruned, self.may_prune) = (Some(prune), true);
     }
 
     pub fn unflushed_bytes(&self) -> usize {
@@ -245,9 +250,11 @@ impl<D: Disk> Store<D> {
         if let Some(held) = held {
             (self.anchor, self.held) = (held.manifest.anchor(), Some(held));
         }
-        if let Some(Pruned { disk, index, size }) = pruned
-            && self.disk.adopt(disk).is_ok()
-        {
+        let Some(Pruned { disk, index, size }) = pruned else { return };
+        if !self.may_prune {
+            return self.disk.discard(disk);
+        }
+        if self.disk.adopt(disk).is_ok() {
             (self.index, self.written) = (index, size);
             let mut at = 0;
             while let Frame::Sound(body, bytes) = self.key.read(&self.unflushed[at..]) {

@@ -31,6 +31,12 @@ fn no_seed_breaks_a_promise_where_checkpoints_are_frequent() {
     }
 }
 
+/// A host becomes an archivist between its choice to prune and the flush that does it.
+#[test]
+fn a_new_archivist_does_not_prune_what_it_has_just_found_on_its_disk() {
+    Chaos::new(4, FIRST_CHECKPOINT_SEED + 17_231).run().unwrap();
+}
+
 /// Two members that lost their disks in turn are convicted, so nobody fetches a case that only
 /// they hold. They must follow a leader who lacks it.
 #[test]
