@@ -22,7 +22,7 @@ def pin(pid, cores):
 
 
 def longest_log(out):
-    configs = [path.read_text() for path in sorted(out.glob("hosts/*/agent.toml"))[::10]]
+    configs = [path.read_text() for path in sorted(out.glob("fleet/hosts/*/agent.toml"))[::10]]
     answers = (status(pathlib.Path(api)) for text in configs for api in re.findall(r'(?m)^api = "(.*)"', text))
     return max((answer["height"] for answer in answers if answer), default=0)
 
@@ -44,6 +44,7 @@ def main():
         while lab.poll() is None and longest_log(out) < entries:
             time.sleep(0.5)
         hosts = subprocess.run(["pgrep", "-f", f"agent --config {out}/"], capture_output=True, text=True).stdout.split()
+        assert hosts, "the lab ended before its backlog was in the log"
         for pid in [lab.pid, *hosts]:
             pin(pid, sorted(os.sched_getaffinity(0))[: args.cores])
         assert lab.wait() in (0, 1), "the run could not be made"
