@@ -289,6 +289,7 @@ No existing scenario's workload, limit or seed changed.
 | The audit's Python verifies a handover's votes over the next committee too, and reads `Checkpoint` entries | The format changed. It computes that committee by its own rules |
 | The simulator's `mark_too` also loses the anchors, and its disk faults also harm the snapshot | New files. Seeds below 2,000,000,000 never reach a checkpoint, and draw the same faults as before |
 | The host tests' `step` checks a long page at once and hands the result back, and the simulator does so after up to 10 ms | Pages are now checked by the shell. No assertion changed |
+| `a_case_that_an_outgoing_member_passes_on_is_trusted` picks its reporters after the rotation | A change to the roster's format had the draw seat one of them, which rightly voids the case. The sender is still a former member whose witnesses they are not |
 
 ## Joins and operators
 

@@ -50,8 +50,9 @@ fn a_case_that_was_witnessed_before_a_draw_keeps_its_rank() {
 #[test]
 fn a_case_that_an_outgoing_member_passes_on_is_trusted() {
     let mut chain = fleet();
-    let (reporters, heir) = (honest_pair(&chain), chain.committee().members()[1].host);
+    let heir = chain.committee().members()[1].host;
     rotate(&mut chain, |host| term_key(Epoch(1), host).public());
+    let reporters = honest_pair(&chain);
     let (mut host, now) = busy_with_junk(&chain);
     assert!(replays(&mut host, now, heir, 3, reporters));
 }
