@@ -117,10 +117,11 @@ def run(example):
     shutil.rmtree(example.work / "results", ignore_errors=True)
     (example.work / "results").mkdir()
     with fleet(example) as apis:
-        counts, _ = send(example, apis[1], next(iter(bugs)), "control", CONTROLS)
-        print(f"with no signature, {counts['wrong']} of {CONTROLS} variants reached the bug")
-        if counts["wrong"] < CONTROLS:
-            print("the proxy refused the others by itself, so a count of 0 below says less")
+        for bug in bugs:
+            counts, _ = send(example, apis[1], bug, "control", CONTROLS)
+            print(f"{bug}: with no signature, {counts['wrong']} of {CONTROLS} variants reached the bug")
+            if counts["wrong"] < CONTROLS:
+                print("the proxy refused the others by itself, so a count of 0 below says less")
         for bug in bugs:
             print(f"{bug}: the detection was {detect(example, apis, bug)}", flush=True)
             row = rows[bug] = send_all(example, apis, bug, -(-options.variants // len(bugs)))
