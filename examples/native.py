@@ -13,6 +13,9 @@ SANITIZER_OPTIONS = (f"exitcode={REPORTED}:detect_leaks=0:symbolize=0:print_lege
 # A message that gets no reply may be half of a command, so the client soon sends the next.
 REPLY_WAIT_S = 0.003
 TIMEOUT_S = 30
+# Redis writes this much at a time, and drops the rest of its replies if it then finds that the client has closed its side.
+LONG_REPLY_BYTES = 1 << 16
+LONG_REPLY_WAIT_S = 1
 
 
 class Exchange(NamedTuple):
@@ -26,8 +29,11 @@ def free_port():
         return probe.getsockname()[1]
 
 
-def talk(port, messages):
-    """Sends the messages on one connection, closes its side, and returns all that came back."""
+def talk(port, messages, patient=False):
+    """Sends the messages on one connection, closes its side, and returns all that came back.
+
+    A patient client closes its side only once the replies have stopped.
+    """
     reply = b""
     with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as client:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -36,6 +42,8 @@ def talk(port, messages):
                 if index and select.select([client], [], [], REPLY_WAIT_S)[0]:
                     reply += client.recv(1 << 16)
                 client.sendall(message)
+            while patient and select.select([client], [], [], LONG_REPLY_WAIT_S)[0] and (more := client.recv(1 << 16)):
+                reply += more
             client.shutdown(socket.SHUT_WR)
         except OSError:
             pass  # The other side has closed, but its reply may still be there to read.
@@ -82,13 +90,14 @@ class Server:
                                             stderr=output, env=os.environ | {"ASAN_OPTIONS": SANITIZER_OPTIONS})
         wait_for(self.port, self.process)
 
-    def exchange(self, messages, port=None):
+    def exchange(self, messages, port=None, patient=False):
         """Sends an input to the server, or to the proxy on `port`, and sees whether the server survives it."""
-        reply = talk(port or self.port, messages)
+        reply = talk(port or self.port, messages, patient)
         try:
             # The server has one thread, so it has finished with the input by the time it answers this.
             if talk(self.port, [self.recipe.PROBE]):
-                return Exchange(reply, False)
+                may_be_cut = len(reply) >= LONG_REPLY_BYTES and not patient
+                return self.exchange(messages, port, patient=True) if may_be_cut else Exchange(reply, False)
         except ConnectionError:
             pass
         faulted = self.process.wait(TIMEOUT_S) == REPORTED

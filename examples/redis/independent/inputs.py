@@ -58,7 +58,7 @@ def fill(rng, template, key):
 
 
 def ordinary(rng):
-    """A few commands on one key, none of which comes near a planted bug."""
+    """A few everyday commands on one key."""
     key, family = f"{word(rng)}:{rng.randrange(99)}", rng.choice(FAMILIES).split("|")
     templates = family[:1] + [rng.choice(family if rng.random() < .8 else ANYWHERE.split("|"))
                               for _ in range(rng.choice([0, 1, 2, 4, 9]))]
