@@ -378,3 +378,10 @@ Written by the author of the change, and awaiting a second reader. The old fleet
 | The last wait is for an entry, and no longer for a block | A block no longer implies an entry |
 | The relay withholds parity for a certificate that it has not read whole, or for a message whose first shard it lost | Slightly harder, and only when its own buffer has overflowed |
 | Liars also forge certificates, and their false `Have` has a sequence | Without it, hosts had been dropping that lie unread |
+
+## The real servers' trial waits for long replies
+
+`examples/native.py` now sends an input again if its reply reached 64 KB, with a client that closes its side only after a second of silence, and judges that
+reply. Redis drops its remaining replies when a client closes its side, so the trial had counted 32 of 100,000 legitimate sessions as blocked whose replies
+varied even with no proxy. A blocked input still has fewer replies than the direct one, and is still counted. The trial also runs its control for every bug,
+and not only the first. This change has not had its second reader.
