@@ -385,3 +385,16 @@ Written by the author of the change, and awaiting a second reader. The old fleet
 reply. Redis drops its remaining replies when a client closes its side, so the trial had counted 32 of 100,000 legitimate sessions as blocked whose replies
 varied even with no proxy. A blocked input still has fewer replies than the direct one, and is still counted. The trial also runs its control for every bug,
 and not only the first. This change has not had its second reader.
+
+## When the simulator may take another disk
+
+Written by the author of the change, and awaiting a second reader.
+
+Seed 11,625 at four seats (f = 1) confirmed a signature at 0.16 s, and took the four members' disks at 0.26, 0.58, 0.69 and 0.75 s,
+behind partitions. Two of them were its detectors. None had the case again when the next lost its disk, so four members counted among
+the f at once by section 9 of `docs/safety.md`, and no host had the input. The judge counted only forgotten blocks and votes, and there were none.
+
+| Change | Why |
+|---|---|
+| `Judge::is_faulty` also counts a host that sealed a signature which can be certified and is not ordered, until the case is on its disk again | That is the documented assumption. A disk loss that would exceed it becomes a power cut, as for forgotten votes, so such seeds are dealt anew from there. No promise is excused: all that was enforced must still reach the log |
+| New: `a_member_that_lost_its_disk_says_that_it_lacks_the_case_until_it_has_synced_it` | A member that never copied the case would now spare the others their disks in a random run. This script takes all seven in turn, each within a millisecond of the last member's saying that it lacks nothing, and checks that the judge stops counting it by then |

@@ -90,3 +90,4 @@ The simulator's judge now checks that every confirmation was synced and replayed
 | 2,950 | A case was given up and admitted again while a sync was under way, and was confirmed on the strength of that sync |
 | 1,000,000,049 | Operators' commands crowded accepted cases out of a full pool |
 | 222 | A traitor vouched for a certificate that it then hid, and a restarted host waited for it for ever |
+| 11,625 | All four members lost their disks in half a second, behind partitions, and a confirmed signature never reached the log. That is beyond f, since none had copied the case again. But the simulator took each to have recovered, and so would an operator: `cordon_cases_missing`, and the wait in `cordon host leave`, counted only ordered signatures. Both definitions were older than confirmation. The scripted test missed it because it looked at the disk, and not at what the member said |

@@ -79,6 +79,10 @@ impl Confirmer {
         }
     }
 
+    pub fn has_synced(&self, signature: Signature) -> bool {
+        self.held.contains(&signature)
+    }
+
     /// The pool has a new case.
     pub fn on_replayed(&mut self, signature: Signature) {
         self.unsynced.push(signature);

@@ -135,6 +135,11 @@ impl Member {
         self.pool.holds(signature)
     }
 
+    /// Whether it holds the signature, and the case is on its disk.
+    pub fn has_synced(&self, signature: Signature) -> bool {
+        self.confirmer.has_synced(signature)
+    }
+
     /// The case for a signature that it holds.
     pub fn case(&self, signature: Signature) -> Option<&Case> {
         let proof = self.pool.proof(&Entry::Signature(signature))?;

@@ -50,6 +50,16 @@ impl Host {
         self.out.actions.extend(replies.map(|ticket| Action::Reply(ticket, Reply::Reported)));
     }
 
+    /// How many confirmed signatures this member could not bring to the log after a power cut.
+    /// Until they are ordered only members keep their cases, so another lost disk could be the last copy.
+    pub(crate) fn unordered_cases_missing(&self) -> usize {
+        if !self.chain.committee().has(self.me) {
+            return 0;
+        }
+        let is_synced = |signature| self.member.as_ref().is_some_and(|it| it.has_synced(signature));
+        self.confirmed.iter(&self.chain).filter(|&(signature, _)| !is_synced(signature)).count()
+    }
+
     /// This host has replayed `case` as a member, and may have confirmed it, but cannot propose it
     /// now. It submits the case until the log has it, whether or not it still has a seat.
     pub(crate) fn resubmit(&mut self, case: Case) {

@@ -25,7 +25,8 @@ pub struct Status {
     pub pending: usize,
     pub queued: usize,
     pub pursuing: usize,
-    /// Cases that it should keep, and has yet to copy.
+    /// Cases that it should keep, and has yet to copy. For a member, that includes the cases of
+    /// signatures that are confirmed and not yet ordered.
     pub cases_missing: usize,
     pub counts: intake::Counts,
     /// Signatures that it enforces, and that are not in its log yet.
@@ -64,6 +65,7 @@ impl Host {
             None if self.may_sit => self.roll.waiting(cx).or(Some(Waiting::NoKey)),
             None => self.roll.waiting(cx).or(Some(Waiting::NoModule)),
         };
+        let cases_missing = self.archive.missing() + self.unordered_cases_missing();
         let presence = Presence {
             height: self.chain.height(),
             entries: self.chain.last().0,
@@ -79,7 +81,7 @@ impl Host {
             run: self.roll.run,
             certificate: cx.sequence().number,
             stalled: self.waiting_since.is_some_and(|since| self.now >= since + STALLED_AFTER),
-            copying: self.archive.missing() > 0 || self.backfill.next_tick(cx).is_some(),
+            copying: cases_missing > 0 || self.backfill.next_tick(cx).is_some(),
         };
         Status {
             presence,
@@ -90,7 +92,7 @@ impl Host {
             pending: self.member.as_ref().map_or(0, Member::pending),
             queued: self.intake.queued(),
             pursuing: self.intake.pursuing(),
-            cases_missing: self.archive.missing(),
+            cases_missing,
             counts: self.intake.counts(),
             unordered: self.confirmed.iter(&self.chain).count(),
             certificates_checked: self.certificates_checked,

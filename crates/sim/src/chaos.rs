@@ -298,7 +298,7 @@ impl Chaos {
     fn strike(&mut self, host: HostId, fault: Fault) {
         let (world, dice) = (&mut self.world, &mut self.dice);
         match fault {
-            Fault::LostDisk if world.faults_to_spare() > 0 || world.judge.is_faulty(host) => {
+            Fault::LostDisk if world.faults_to_spare() > 0 || world.is_faulty(host) => {
                 let loss = *[Loss::Empty, Loss::Old, Loss::Corrupt].choose(dice).expect("three");
                 world.lose_disk(host, loss, dice.random());
             }

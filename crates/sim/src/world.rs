@@ -314,12 +314,15 @@ impl World {
     /// How many more hosts may lose a disk, if liars and the forgetful are to number f at most.
     pub fn faults_to_spare(&self) -> usize {
         let faulty = |&host: &HostId| {
-            (self.is_eligible(host) || self.chain().committee().has(host))
-                && self.judge.is_faulty(host)
+            (self.is_eligible(host) || self.chain().committee().has(host)) && self.is_faulty(host)
         };
         self.plan
             .f()
             .saturating_sub((0..self.homes.len() as u32).map(HostId).filter(faulty).count())
+    }
+
+    pub(crate) fn is_faulty(&self, host: HostId) -> bool {
+        self.judge.is_faulty(host, &self.machine(host).disk)
     }
 
     pub(crate) fn home(&self, host: HostId) -> usize {

@@ -51,6 +51,12 @@ pub(super) struct Evidence {
     synced: BTreeSet<Signature>,
 }
 
+impl Evidence {
+    fn is_on(&self, disk: &FakeDisk, signature: Signature) -> bool {
+        self.written.get(&signature).into_iter().flatten().any(|case| disk.holds(&encode(case)))
+    }
+}
+
 impl Judge {
     pub(super) fn on_save_case(&mut self, host: HostId, record: &Record) {
         if let Record::Note(height, Note::Proof(_, Proof::Case(case))) = record
@@ -110,11 +116,23 @@ impl Judge {
         let how = |lack| format!("h{host} confirmed bug {} {lack}", sandbox::number(signature));
         Promise::Verified
             .holds(watched.replayed.contains(&signature), || how("without a replay"))?;
-        let cases = watched.evidence.written.get(&signature);
-        Promise::Verified.holds(cases.is_some(), || how("without f+1 reports"))?;
-        let durable = cases.into_iter().flatten().any(|case| disk.holds(&encode(case)));
+        let is_backed = watched.evidence.written.contains_key(&signature);
+        Promise::Verified.holds(is_backed, || how("without f+1 reports"))?;
+        let durable = watched.evidence.is_on(disk, signature);
         watched.evidence.synced.insert(signature);
+        watched.confirmed.insert(signature);
         Promise::Durable.holds(durable, || how("before its case was on its disk"))
+    }
+
+    /// Whether the host helped to confirm a signature that the log does not have yet, and has not
+    /// synced the case again since it lost its disk.
+    pub(super) fn has_lost_a_case(&self, host: HostId, disk: &FakeDisk) -> bool {
+        let watched = &self.hosts[host.0 as usize];
+        watched.confirmed.difference(&watched.evidence.synced).any(|signature| {
+            self.confirmations.certifiable.contains_key(signature)
+                && self.chain.is_open(*signature)
+                && !watched.evidence.is_on(disk, *signature)
+        })
     }
 
     /// A certificate must have all that earlier ones of its committee had, unless the log has it.

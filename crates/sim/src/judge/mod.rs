@@ -18,6 +18,7 @@ use cordon_ledger::{
     SignedOrder, Time,
 };
 
+use crate::FakeDisk;
 use confirmations::{Confirmations, Evidence};
 pub(crate) use votes::Tally;
 use votes::Voter;
@@ -98,6 +99,8 @@ struct Watched {
     /// The newest certificate on its disk.
     certificate: Sequence,
     evidence: Evidence,
+    /// The signatures in every list that it has sealed, on this disk or an earlier one.
+    confirmed: BTreeSet<Signature>,
     /// The handovers that were open then.
     may_finish: BTreeSet<Height>,
     /// How often each host has answered its roll call since, and the shortest log that it showed.
@@ -177,9 +180,9 @@ impl Judge {
         self.hosts.get(host.0 as usize).is_some_and(|host| host.lies)
     }
 
-    pub fn is_faulty(&self, host: HostId) -> bool {
+    pub fn is_faulty(&self, host: HostId, disk: &FakeDisk) -> bool {
         let watched = &self.hosts[host.0 as usize];
-        watched.lies || watched.synced < watched.forgot_through
+        watched.lies || watched.synced < watched.forgot_through || self.has_lost_a_case(host, disk)
     }
 
     pub fn has_lost_a_disk(&self, host: HostId) -> bool {

@@ -1,7 +1,7 @@
 //! Signatures that are confirmed and not yet ordered, across all that can happen before their block.
 
 use cordon_ledger::{BuildId, LogIndex, Order, Standing};
-use cordon_sim::{Loss, Weather, sandbox};
+use cordon_sim::{Ailment, Loss, Weather, sandbox};
 use rayon::prelude::*;
 
 use super::*;
@@ -87,6 +87,33 @@ fn it_reaches_the_log_though_every_member_loses_its_disk_in_turn() -> Verdict {
         }
         world.hosts().into_iter().for_each(|host| world.crash(host));
         world.start_all()?;
+        resume_ordering(&mut world)
+    })
+}
+
+/// The operator follows the manual, and takes the next disk as soon as the last member says that
+/// it is ready and lacks no case. The power fails at that moment, so only what was synced counts.
+#[test]
+fn a_member_that_lost_its_disk_says_that_it_lacks_the_case_until_it_has_synced_it() -> Verdict {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        let mut world = unordered(seed, 3)?;
+        world.run_for(ms(500))?;
+        for member in world.members() {
+            world.lose_disk(member, Loss::Empty, false);
+            world.set_disk(member, Ailment::None, ms(50));
+            world.start(member)?;
+            world.expect("it is ready", ms(5000), |world| world.is_ready(member))?;
+            let status = |world: &World| world.host(member).unwrap().status();
+            assert_eq!(status(&world).cases_missing, 3, "seed {seed}");
+            assert!(status(&world).presence.copying, "seed {seed}");
+            assert_eq!(world.faults_to_spare(), 1, "seed {seed}: it counts among the f");
+
+            world.expect("it lacks none", ms(5000), |world| status(world).cases_missing == 0)?;
+            assert_eq!(world.faults_to_spare(), 2, "seed {seed}: it has recovered");
+            world.cut_power(member);
+            world.start(member)?;
+            assert!((1..=3).all(|bug| world.has_a_case(member, bug)), "seed {seed}");
+        }
         resume_ordering(&mut world)
     })
 }
