@@ -86,5 +86,8 @@ The lab made 179 to 222 blocks of the 10,000 signatures. For the datacenter, 400
 | ... immunity for the outbreak that begins 0.5 s after the cut ends | 3.0 to 11.8 | 0.4 to 0.9 |
 | ... and for the two after it | 10.5 to 17.0 | **3.3 to 7.7** |
 
-So the power cut keeps its promises, and **the datacenter does not.** Twelve seconds is several times what the seals account for, and we have not found the rest. Our guess is the evidence:
+One later run of the power cut was pinned, at 83 hosts to a core, but on cores that other work was using too (a load of about 150 on 32). The slowest host took 7.3 s
+and all three outbreaks were late, at 2.2 to 3.7 s. That says little either way, so 83 to a core is not shown.
+
+So at 42 to a core the power cut keeps its promises, and **the datacenter does not.** Twelve seconds is several times what the seals account for, and we have not found the rest. Our guess is the evidence:
 among 500 hosts each is a custodian of 120 signatures, which it fetches and replays as it catches up, where among 40,000 it has one or two. That is not tested.
