@@ -435,17 +435,14 @@ impl Chaos {
     fn outbreak(&mut self) -> Result<(Time, Height), crate::Broken> {
         let world = &mut self.world;
         // With small limits, a detector that is still at work would rightly answer that it is busy.
+        // A host takes up its saved detections when it becomes ready, so both must hold at once.
         let is_free = |world: &World, host| world.host(host).is_none_or(|it| !it.is_pursuing());
-        if self.is_crowded {
-            let all_free =
-                |world: &World| world.ordinary().into_iter().all(|it| is_free(world, it));
-            world.expect("every detector has room", RECOVERY, all_free)?;
-        }
-        world.expect("every host catches up", RECOVERY, |world| {
+        world.expect("every host catches up, and every detector has room", RECOVERY, |world| {
             let idle = |host| world.host(host).is_none_or(|host| host.status().waiting.is_none());
             world.all_have(world.chain().height())
                 && world.chain().committee().hosts().all(|m| !world.is_honest(m) || idle(m))
                 && world.machines.iter().all(|machine| machine.paused_until <= world.now())
+                && (!self.is_crowded || world.ordinary().into_iter().all(|it| is_free(world, it)))
         })?;
         self.bugs += 1;
         let (bug, began) = (self.bugs, world.now());
