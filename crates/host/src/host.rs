@@ -356,9 +356,11 @@ impl Host {
                 member.on_synced(cx!(self), &mut self.out.committee);
             }
             (Some(AfterSync::Reply(tickets)), _) => {
-                actions.extend(
-                    tickets.into_iter().map(|ticket| Action::Reply(ticket, Reply::Reported)),
-                );
+                // A copy on this disk is not safe if the host is about to be shut out of the fleet.
+                let fleet = self.chain.fleet();
+                let stays = fleet.get(self.me).is_some() && !fleet.is_leaving(self.me);
+                let reply = if stays { Reply::Reported } else { Reply::Busy };
+                actions.extend(tickets.into_iter().map(|ticket| Action::Reply(ticket, reply)));
             }
             (Some(AfterSync::HighWater(height)), _) => actions.push(Action::HighWater(height)),
             (Some(AfterSync::Archived(height)), _) => self.backfill.synced_through = height,

@@ -106,6 +106,24 @@ fn correct_members_can_leave_while_f_others_are_silent() -> Verdict {
     outbreak(&mut world, 1)
 }
 
+/// Its disk is about to go, so a copy there is not safe.
+#[test]
+fn a_member_that_is_leaving_pursues_a_detection_but_does_not_call_it_safe() -> Verdict {
+    let mut world = fleet(Plan::new(7, 0))?;
+    let leaver = world.members()[0];
+    world.spare_leavers();
+    world.order(Order::Leave(leaver));
+    let knows = |world: &World| world.host(leaver).unwrap().chain().fleet().is_leaving(leaver);
+    world.expect("it knows", PATIENCE, knows)?;
+    world.stop_ordering();
+    world.isolate(&[leaver]);
+    world.catch(leaver, 1);
+    world.run_for(ms(2000))?;
+    assert!(world.owes_nothing(), "it answered that the detection was safe");
+    world.heal();
+    world.expect("enforced", ms(2000), |world| world.all_enforce(1))
+}
+
 #[test]
 fn evidence_gets_new_custodians_when_the_founders_have_left() -> Verdict {
     let mut world = fleet(Plan::new(4, 8))?;
