@@ -386,7 +386,7 @@ reply. Redis drops its remaining replies when a client closes its side, so the t
 varied even with no proxy. A blocked input still has fewer replies than the direct one, and is still counted. The trial also runs its control for every bug,
 and not only the first. This change has not had its second reader.
 
-## When the simulator may take another disk, and start another outbreak
+## What sweeps of fresh seeds changed in the simulator
 
 Written by the author of the change, and awaiting a second reader.
 
@@ -399,3 +399,4 @@ the f at once by section 9 of `docs/safety.md`, and no host had the input. The j
 | `Judge::is_faulty` also counts a host that sealed a signature which can be certified and is not ordered, until the case is on its disk again | That is the documented assumption. A disk loss that would exceed it becomes a power cut, as for forgotten votes, so such seeds are dealt anew from there. No promise is excused: all that was enforced must still reach the log |
 | New: `a_member_that_lost_its_disk_says_that_it_lacks_the_case_until_it_has_synced_it` | A member that never copied the case would now spare the others their disks in a random run. This script takes all seven in turn, each within a millisecond of the last member's saying that it lacks nothing, and checks that the judge stops counting it by then |
 | With small limits, the waits for idle detectors and for every host to catch up are one wait | Seeds 1,000,102,170 and 1,000,102,714 passed the first while a host was not yet ready. It then took up the detections on its disk, was chosen for the next outbreak, and rightly answered that it was busy. The one wait asks for both at once, in 60 s where there were 120 |
+| The judge remembers every identity key that the log has given a host | It meant to accept a report under "any key that it ever had", but knew only the founding roster's and the latest. In seed 1,000,101,928 at seven seats a host joined, reported, and was given a new key. A member that did not have that block yet rightly confirmed the case |

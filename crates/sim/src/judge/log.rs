@@ -95,6 +95,10 @@ impl Judge {
         let run = self.chain.certify(std::slice::from_ref(&new.block));
         let run = run.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)));
         let draws = self.chain.draws();
+        for (host, watched) in (0..).map(HostId).zip(&mut self.hosts) {
+            let identity = self.chain.fleet().get(host).map(|record| record.identity());
+            watched.identities.extend(identity.filter(|key| !watched.identities.contains(key)));
+        }
         self.chain.install(run?.remove(0));
         self.membership.on_block(new, self.chain.fleet())?;
         self.check_draws(new, self.chain.draws() - draws)?;

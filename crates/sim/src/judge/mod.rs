@@ -14,8 +14,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use cordon_ledger::{
-    BugId, BuildId, Chain, Committee, Context, Height, HostId, Installed, Sequence, Signature,
-    SignedOrder, Time,
+    BugId, BuildId, Chain, Committee, Context, Height, HostId, Installed, PublicKey, Sequence,
+    Signature, SignedOrder, Time,
 };
 
 use crate::FakeDisk;
@@ -109,6 +109,8 @@ struct Watched {
     forgot_through: Height,
     has_lost_a_disk: bool,
     replayed: BTreeSet<Signature>,
+    /// The identity keys that the log gave it before its latest block.
+    identities: Vec<PublicKey>,
     /// The blocks whose certificates it has checked and saved, since it last lost its disk or before.
     checked: BTreeSet<Height>,
     voter: Voter,

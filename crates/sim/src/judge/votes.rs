@@ -63,11 +63,12 @@ impl Judge {
         let statement = Statement::Report { signature: case.signature, input };
         let fleet = self.chain.fleet();
         let sound = case.reports.iter().filter(|report| {
-            let records =
-                [fleet.get(report.host), fleet.roster().hosts().get(report.host.0 as usize)];
+            let current = fleet.get(report.host).map(|record| record.identity());
+            let watched = self.hosts.get(report.host.0 as usize);
+            let earlier = watched.into_iter().flat_map(|it| it.identities.iter().copied());
             let sealed = |key| self.chain.verify_seal(key, &statement, report.seal);
             !self.committee(height).has(report.host)
-                && records.into_iter().flatten().any(|record| sealed(record.identity()))
+                && current.into_iter().chain(earlier).any(sealed)
         });
         sound.map(|report| report.host).collect::<BTreeSet<_>>().len() > self.f()
     }
