@@ -214,7 +214,7 @@ impl Member {
 
     /// The members that it knows to have lied.
     pub fn convicts(&self, committee: &Committee) -> Vec<HostId> {
-        let seats = committee.seats().filter(|&seat| self.peers.lies(seat));
+        let seats = committee.seats().filter(|&seat| self.peers.has_lied(seat));
         seats.map(|seat| committee.host_of(seat)).collect()
     }
 
@@ -222,6 +222,12 @@ impl Member {
     /// [`Member::advance`].
     pub fn set_clocks(&mut self, term_age: Time, date: Time) {
         (self.motions.term_age, self.motions.date) = (term_age, date);
+    }
+
+    /// Those whom the last committee caught. They are to be replaced, and are heard until then.
+    pub fn inherit_convicts(&mut self, cx: Context, hosts: Vec<HostId>) {
+        hosts.into_iter().for_each(|host| self.convict(cx, host));
+        self.peers.on_new_height();
     }
 
     pub fn convict(&mut self, cx: Context, host: HostId) {
@@ -345,10 +351,12 @@ impl Member {
         }
     }
 
+    /// An old proof counts only once, or traitors could repeat it to silence a seat at every height.
     fn is_news(&self, cx: Context, proof: &Equivocation) -> bool {
         proof.seat.index() < cx.chain.committee().size()
             && proof.seat != self.seat
             && !self.peers.lies(proof.seat)
+            && (proof.height > cx.chain.height() || !self.peers.has_lied(proof.seat))
     }
 
     fn accuse(&mut self, cx: Context, proof: Equivocation, out: &mut Vec<Output>) {
@@ -377,6 +385,7 @@ impl Member {
         out: &mut Vec<Output>,
     ) {
         let batch = &installed.block.batch;
+        self.peers.on_new_height();
         self.pool.on_installed(cx, batch, out);
         self.confirmer.on_installed(cx, &mut self.pool, out);
         let last = std::mem::replace(&mut self.agreement, Agreement::new(cx, self.seat));

@@ -19,14 +19,19 @@ const EVICT_AFTER: Time = Time::from_secs(2);
 /// What this member has seen of each seat.
 pub(crate) struct Peers {
     heard: Vec<Time>,
-    /// Since when each is known to lie.
+    /// When each was first caught lying, which is a reason to replace it.
     lying: Vec<Option<Time>>,
+    /// Whether each has been caught at this height, which is a reason not to wait for it. That must
+    /// not last: once a term has no substitutes left, more than f seats may have lied at some time,
+    /// and the committee needs those that have been repaired.
+    lying_now: Vec<bool>,
     motions: Vec<Vec<(Entry, Seal)>>,
 }
 
 impl Peers {
     pub fn new(seats: usize, now: Time) -> Self {
-        Self { heard: vec![now; seats], lying: vec![None; seats], motions: vec![Vec::new(); seats] }
+        let (lying, lying_now) = (vec![None; seats], vec![false; seats]);
+        Self { heard: vec![now; seats], lying, lying_now, motions: vec![Vec::new(); seats] }
     }
 
     pub fn on_beat(&mut self, now: Time, seat: Seat, mut motions: Vec<(Entry, Seal)>) {
@@ -37,9 +42,18 @@ impl Peers {
 
     pub fn convict(&mut self, now: Time, seat: Seat) {
         self.lying[seat.index()].get_or_insert(now);
+        self.lying_now[seat.index()] = true;
+    }
+
+    pub fn on_new_height(&mut self) {
+        self.lying_now.fill(false);
     }
 
     pub fn lies(&self, seat: Seat) -> bool {
+        self.lying_now[seat.index()]
+    }
+
+    pub fn has_lied(&self, seat: Seat) -> bool {
         self.lying[seat.index()].is_some()
     }
 
@@ -164,5 +178,19 @@ impl Motions {
         };
         self.sealed = entries.into_iter().map(seal).collect();
         &self.sealed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_is_heard_again_at_the_next_height_and_is_still_to_be_replaced() {
+        let (mut peers, seat) = (Peers::new(4, Time::ZERO), Seat(1));
+        peers.convict(Time::ZERO, seat);
+        assert!(peers.lies(seat));
+        peers.on_new_height();
+        assert!(!peers.lies(seat) && peers.has_lied(seat));
     }
 }

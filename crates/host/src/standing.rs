@@ -80,7 +80,7 @@ impl Host {
             let term = Term { seat, key, forgetful_through, limits: self.member_limits };
             let mut member = Member::new(cx, term, notes, &mut self.out.committee);
             // Or a liar would be pardoned whenever some other seat changed hands first.
-            convicts.into_iter().for_each(|host| member.convict(cx, host));
+            member.inherit_convicts(cx, convicts);
             member
         });
         self.recall_cases();
