@@ -92,3 +92,5 @@ The simulator's judge now checks that every confirmation was synced and replayed
 | 222 | A traitor vouched for a certificate that it then hid, and a restarted host waited for it for ever |
 | 11,625 | All four members lost their disks in half a second, behind partitions, and a confirmed signature never reached the log. That is beyond f, since none had copied the case again. But the simulator took each to have recovered, and so would an operator: `cordon_cases_missing`, and the wait in `cordon host leave`, counted only ordered signatures. Both definitions were older than confirmation. The scripted test missed it because it looked at the disk, and not at what the member said |
 | 1,000,105,821, and three more | A member that had been ordered to leave answered `reported`, on the strength of its own disk. The others were too busy to take the case before the handover shut it out. It now answers `busy`, and pursues the detection all the same |
+| 2,000,023,856 | We first took it for a detector that retried for ever, but that host was a liar. The cause was that of 11,625: the three signers of a confirmed signature all lost their disks before any had copied the case again |
+| 2,000,000,786 | The simulator saw that every ordinary host was idle, and then waited for a handover. A member lost its seat in it, resubmitted two cases, which was its limit, and rightly refused the next outbreak as busy. The [two waits are now one](changed-tests.md) |
