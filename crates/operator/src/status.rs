@@ -63,6 +63,8 @@ pub struct Member {
     pub name: String,
     pub datacenter: String,
     pub state: &'static str,
+    /// It has yet to copy some evidence or old blocks, even if it is current and voting.
+    pub copying: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -178,6 +180,7 @@ impl Session {
                 name: self.history.name(host),
                 datacenter: fleet.datacenter_name_of(host).unwrap_or_default().to_owned(),
                 state,
+                copying: answers.get(&host).is_some_and(|answer| answer.copying),
             }
         };
         self.members().into_iter().map(member).collect()
@@ -233,6 +236,12 @@ impl fmt::Display for Status {
             if !hosts.is_empty() {
                 writeln!(f, "  {state:11} {}", self.names.all(&hosts))?;
             }
+        }
+        let copying = self.members.iter().filter(|member| member.copying);
+        let copying: Vec<HostId> = copying.map(|member| member.host).collect();
+        if !copying.is_empty() {
+            let names = self.names.all(&copying);
+            writeln!(f, "  copying     {names}: do not empty another member's disk yet")?;
         }
         writeln!(f, "  substitutes {} left", self.substitutes)?;
         if self.rotation_stalled {
