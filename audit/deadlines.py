@@ -8,8 +8,8 @@ from confirmation import lapses
 from history import CATCH_UP, RESTARTS
 
 CONFIRM, INSTALL, ANSWER = 1, 2, 10
-# In seconds from `start`: the first host to enforce it, the last healthy one, and the last to have its entry.
-Outbreak = namedtuple("Outbreak", "bug start confirmed installed host logged")
+# In seconds from `start`: the first host to enforce it and the last healthy one, and then the same two for its entry.
+Outbreak = namedtuple("Outbreak", "bug start confirmed installed host ordered logged")
 
 
 @cache
@@ -33,8 +33,10 @@ def outbreaks(h):
         signatures = h.enforcement.signatures.get(bug, [])
         enforced = {host: min((h.enforcement.shown(host, s) for s in signatures), default=inf) for host in h.hosts}
         logged = {host: h.reached(host, index, ready=False) for host in h.hosts}
-        to_the_log = 0 if h.held_up(start, start + INSTALL) else last(h, start, logged)[0]
-        found.append(Outbreak(bug, start, min(enforced.values()) - start, *last(h, start, enforced), to_the_log))
+        to_the_log = min(logged.values()) - start, last(h, start, logged)[0]
+        if h.held_up(start, start + INSTALL):
+            to_the_log = 0, 0
+        found.append(Outbreak(bug, start, min(enforced.values()) - start, *last(h, start, enforced), *to_the_log))
     return found
 
 
@@ -71,19 +73,25 @@ def returns(h):
 
 
 def confirmed_in_1s(h):
-    for bug, start, took, _, _, _ in outbreaks(h):
+    for bug, start, took, *_ in outbreaks(h):
         if took > CONFIRM:
             yield f"{bug}, reported {h.when(start)}, took {took:.2f} s"
 
 
 def installed_in_2s(h):
-    for bug, start, _, took, host, _ in outbreaks(h):
+    for bug, start, _, took, host, *_ in outbreaks(h):
         if took > INSTALL:
             yield f"{bug}, reported {h.when(start)}, took {took:.2f} s to reach host {host}"
 
 
+def ordered_in_1s(h):
+    for bug, start, *_, took, _ in outbreaks(h):
+        if took > CONFIRM:
+            yield f"{bug}, reported {h.when(start)}, took {took:.2f} s to get its entry"
+
+
 def logged_in_2s(h):
-    for bug, start, _, _, _, took in outbreaks(h):
+    for bug, start, *_, took in outbreaks(h):
         if took > INSTALL:
             yield f"{bug}, reported {h.when(start)}, took {took:.2f} s to reach every log"
 
@@ -118,4 +126,13 @@ def answered_in_10s(h):
             yield f"host {call['host']} took {call['at'] - call['sent']:.1f} s to answer {h.when(call['at'])}"
 
 
-CHECKS = [confirmed_in_1s, installed_in_2s, logged_in_2s, enforced_in_5s, gaps_close, caught_up_in_5s, answered_in_10s]
+CHECKS = [
+    confirmed_in_1s,
+    installed_in_2s,
+    ordered_in_1s,
+    logged_in_2s,
+    enforced_in_5s,
+    gaps_close,
+    caught_up_in_5s,
+    answered_in_10s,
+]

@@ -276,6 +276,11 @@ def a_host_that_never_installs(p):
     p.drop(lambda event: event["what"] == "status" and event["host"] == 0)
 
 
+@breaks("ordered_in_1s")
+def a_late_block(p):
+    p.report_early(1.01)
+
+
 @breaks("logged_in_2s")
 def a_late_entry(p):
     p.report_early(2.01)

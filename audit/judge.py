@@ -54,6 +54,7 @@ def unordered(h):
 def timings(h):
     outbreaks = deadlines.outbreaks(h)
     yield f"{len(outbreaks)} outbreaks with no excuse, in s: confirmed {spread(o.confirmed for o in outbreaks)}; last host {spread(o.installed for o in outbreaks)}"
+    yield f"in the first host's log, in s: {spread(o.ordered for o in outbreaks if o.ordered)}"
     yield f"in the last host's log, in s: {spread(o.logged for o in outbreaks if o.logged)}"
     large = {call["bug"] for call in h.of["detections"] if call["size"] >= LARGE}
     if times := [o.confirmed for o in outbreaks if o.bug in large]:

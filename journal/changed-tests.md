@@ -368,7 +368,7 @@ change to one that was added since. The sandbox's new tests and the new transcri
 
 ## The audit, once hosts enforce before the log
 
-Written by the author of the change, and awaiting a second reader. The old fleets' faults, timings and seeds are the same.
+Written by the author of the change. [The verdicts](#the-reading-of-the-audit-the-trial-and-lost-disks) are below. The old fleets' faults, timings and seeds are the same.
 
 | Change | Why |
 |---|---|
@@ -384,11 +384,11 @@ Written by the author of the change, and awaiting a second reader. The old fleet
 `examples/native.py` now sends an input again if its reply reached 64 KB, with a client that closes its side only after a second of silence, and judges that
 reply. Redis drops its remaining replies when a client closes its side, so the trial had counted 32 of 100,000 legitimate sessions as blocked whose replies
 varied even with no proxy. A blocked input still has fewer replies than the direct one, and is still counted. The trial also runs its control for every bug,
-and not only the first. This change has not had its second reader.
+and not only the first. [The verdict](#the-reading-of-the-audit-the-trial-and-lost-disks) is below.
 
 ## What sweeps of fresh seeds changed in the simulator
 
-Written by the author of the change, and awaiting a second reader.
+Written by the author of the change. [The verdicts](#the-reading-of-the-audit-the-trial-and-lost-disks) are below.
 
 Seed 11,625 at four seats (f = 1) confirmed a signature at 0.16 s, and took the four members' disks at 0.26, 0.58, 0.69 and 0.75 s,
 behind partitions. Two of them were its detectors. None had the case again when the next lost its disk, so four members counted among
@@ -400,3 +400,32 @@ the f at once by section 9 of `docs/safety.md`, and no host had the input. The j
 | New: `a_member_that_lost_its_disk_says_that_it_lacks_the_case_until_it_has_synced_it` | A member that never copied the case would now spare the others their disks in a random run. This script takes all seven in turn, each within a millisecond of the last member's saying that it lacks nothing, and checks that the judge stops counting it by then |
 | With small limits, the waits for idle detectors and for every host to catch up are one wait | Seeds 1,000,102,170 and 1,000,102,714 passed the first while a host was not yet ready. It then took up the detections on its disk, was chosen for the next outbreak, and rightly answered that it was busy. The one wait asks for both at once, in 60 s where there were 120 |
 | The judge remembers every identity key that the log has given a host | It meant to accept a report under "any key that it ever had", but knew only the founding roster's and the latest. In seed 1,000,101,928 at seven seats a host joined, reported, and was given a new key. A member that did not have that block yet rightly confirmed the case |
+
+## The reading of the audit, the trial and lost disks
+
+Someone who wrote none of them read the diffs behind the three sections above, and the two rows that were added to "Checkpoints" after the last reading.
+
+| Change | Verdict |
+|---|---|
+| The audit no longer asked for an entry within 1 s | **Rejected, and restored** as `ordered_in_1s`, with a planted breach. The old check was not wrong: only traitors who spend true bugs may make the log late, and the audit has none. A record of 20 hosts on an overloaded machine was judged again. Of its 219 outbreaks 3 were confirmed late and 4 were ordered late, so the check had been missing one |
+| The audit's other deadlines end at enforcement | Accepted: that is the promise, and the log now has both of its old limits. The fleets with `--races` hold the log up so often that they say little about the time to the log |
+| `verified`, `revocation`, `evidence_kept` and `variants_blocked` | Accepted. They ask the same of a log with no upgrade and no `allow`, which is all that the old fleets make |
+| The audit's last wait, its parity and its new lies | Accepted: stricter, within the same time |
+| `commands_agree` no longer looks for a bug's name once `cordon status` abridges its list (not listed above) | Accepted, though **looser**: the command does abridge. The same commit adds a check that `revoke` finds the bug |
+| The trial sends an input again if its reply reached 64 KB | Accepted, though it was **changed after a run had failed**. The old comparison was wrong, since Redis cut those replies with no proxy. A variant that reaches its bug on either try is counted, and a signature that blocks the first try blocks the second. It could hide a passing fault of the proxy after 64 KB of reply. The blind run's 32 stay published, and only 30 of them were examined |
+| The simulator takes no further disk while f hosts lack a case that they confirmed | Accepted, though it is **gentler, and was changed after a seed had failed**. The old test was wrong: it took every copy of the input while partitions kept the members from copying it, which no design survives. `docs/safety.md` already counted such a member among the f. In a sample of random runs it turns 22 of 534 disk losses into power cuts at four seats, and 1 of 201 at seven. A member that never copied would be spared, which the new script and the older one both catch |
+| The simulator's two waits are one | Accepted: stricter, and the outbreak's deadlines are the same |
+| The judge remembers every identity key of a host | Accepted, though it is **looser, and was changed after a seed had failed**. A member that lacks the block with a new key cannot know of it, and a founder's first key was always accepted. The judge does not ask whether the member had that block, so it would not notice one that went on trusting a replaced key |
+| `a_case_that_an_outgoing_member_passes_on_is_trusted`; long pages are checked by the shell | Accepted: the same assertions. The second draws a number for each long page, so it deals such seeds anew |
+
+**A member with an empty disk is ready, and votes, before it has the cases again.** The new script asserts just that. By then it has the log and the newest
+certificate, so its guard answers rightly, and it seals no signature whose input it has not replayed. But it has not caught up on the evidence, which cannot be recomputed, and
+until it has it counts among the f. That falls short of a strict reading of "catches up before it votes". We left it so, because a member that waited for a case which nobody has would
+never vote again, and the log would stop.
+
+**An operator was not well told when to go on.** `cordon status` called that member current and voting, and the fleet healthy. The only sign was `cordon_cases_missing`, which is
+also 0 just after a start on an empty disk. `cordon status` now lists the members that are `copying`, and the guide says to wait for that. `--wait` waits until nothing is unordered, but not for the copies. Two gaps remain.
+Just after a handover a wiped member may not know of the last committee's unordered signatures, and so says that it lacks none. And a signer that has lost its seat is not listed.
+
+**The lab still judges nothing on the time to the log.** An earlier reading accepted that because no such time is promised. But the log too must keep to 1 s and 2 s under storms, stragglers
+and a bad leader. So a lab run that passes does not show this: read its `ordered_ms` and `logged_ms`.
