@@ -56,13 +56,20 @@ def ahead_of_the_log(h):
             yield call, call["bug"], h.enforcement.signatures.get(call["bug"], [])
 
 
+def within_reach(h, event, signatures):
+    """The certificates that the host can have had by then, with their signatures. A member can assemble its own."""
+    for signature in signatures:
+        for c in h.enforcement.seen.get(signature, []):
+            if c.at <= event["at"] or event["host"] in h.chain.committees[c.epoch]:
+                yield signature, c
+
+
 def confirmed_first(h):
-    """A host enforces a signature only once a certificate for it has crossed the relay. A signer can assemble its own."""
+    """A host enforces a signature only once a certificate for it has crossed the relay."""
     for event, what, signatures in ahead_of_the_log(h):
-        host, seen = event["host"], [seen for signature in signatures for seen in h.enforcement.seen.get(signature, [])]
-        if not any(c.at <= event["at"] or host in h.chain.committees[c.epoch] for c in seen):
-            if not killed_with_its_certificate(h, host, event["at"]):
-                yield f"host {host} enforced {what} with no certificate {h.when(event['at'])}"
+        host = event["host"]
+        if not any(within_reach(h, event, signatures)) and not killed_with_its_certificate(h, host, event["at"]):
+            yield f"host {host} enforced {what} with no certificate {h.when(event['at'])}"
 
 
 def killed_with_its_certificate(h, host, at):
@@ -79,11 +86,8 @@ def nothing_returns(h):
     e = h.enforcement
     for event, what, signatures in ahead_of_the_log(h):
         host, height = event["host"], e.height(event["host"], event["sent"])
-        seen = [(signature, c) for signature in signatures for c in e.seen.get(signature, [])]
-        timely = [(signature, c) for signature, c in seen if c.at <= event["at"] or host in h.chain.committees[c.epoch]]
-        if timely and all(
-            min(e.ordered(signature, c.entries), e.retired(signature)) <= height for signature, c in timely
-        ):
+        ends = (min(e.ordered(s, c.entries), e.retired(s)) for s, c in within_reach(h, event, signatures))
+        if any(within_reach(h, event, signatures)) and all(end <= height for end in ends):
             yield f"host {host} enforced {what} on a certificate that its log had superseded {h.when(event['at'])}"
 
 

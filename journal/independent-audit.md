@@ -116,10 +116,10 @@ The audit's relay now decrypts what it forwards, and drops chosen votes, so that
 enforcing. Faults are then aimed at that moment. Random faults had hardly met it: it lasts a quarter of a second.
 
 - **Dropping only precommits** for one block leaves every member locked on it. That makes a race certain: the handover or the activation
-  must be ordered before a signature that is confirmed meanwhile. Every such try has reached its moment.
+  must be ordered before a signature that is confirmed meanwhile. Nearly every try has reached its moment.
 - **Certificates are read in the relay**, and not asked for. So the record has the time at which each first existed, and the judge can say that no
   ordinary host enforced a signature before then. The relay cannot use parity shards, so it withholds those of a message that it has not read whole.
-- **Power cuts on one machine.** A preloaded library notes the size of the store at each sync, and a cut truncates it. Between one cut in eight and one in four loses bytes.
+- **Power cuts on one machine.** A preloaded library notes the size of the store at each sync, and a cut truncates it. In long runs, between one cut in twenty-five and one in four lost bytes.
 - **A second fleet for `short`**, beside the first, so that the old faults, their seed and the run's length stay as they were.
 
 Guessed wrong:
@@ -136,3 +136,8 @@ And its last wait ended when a bug was blocked, which no longer means that the l
 **`cordon audit` failed on a sound fleet** in two of the first four long runs, with "found no evidence" for hundreds of entries that every keeper served.
 The logs had 580 inputs of 60 KB. It passed with the relay removed, and failed again whenever the hosts' answers were limited to 50 Mbit/s, or the hosts were paused
 for 3 s. Earlier runs had far less evidence to fetch, and the operator's commands do not run in the simulator.
+*Operator: fetch evidence over a congested link, and refuse a bug's name that two services share* mends that and the shared name. With 200 large inputs the command then passed at
+20 Mbit/s, and across the pause.
+
+Seven planted bugs were built into the real agent, to see whether the new checks can fail on more than a doctored record. Six were found at once. A host that
+is ready without the newest certificate was not, because gossip brings the certificate within milliseconds. The relay now keeps it from some wiped hosts for two seconds.
