@@ -18,7 +18,7 @@ const ASK_AGAIN: Time = Time::from_millis(100);
 const WAITING_MAX: usize = 8;
 
 /// This many near neighbours are sent a new certificate at once.
-const PROMPT_COPIES: usize = 4;
+const PROMPT_COPIES: usize = 0;
 /// The others are sent it this much later, unless they have sent it here meanwhile. They need it
 /// only if relays have failed.
 const SPARE_COPIES_AFTER: Time = Time::from_millis(50);
