@@ -17,12 +17,6 @@ const ASK_AGAIN: Time = Time::from_millis(100);
 /// Certificates that wait until the host has read its socket. Past this, they are checked at once.
 const WAITING_MAX: usize = 8;
 
-/// This many near neighbours are sent a new certificate at once.
-const PROMPT_COPIES: usize = 0;
-/// The others are sent it this much later, unless they have sent it here meanwhile. They need it
-/// only if relays have failed.
-const SPARE_COPIES_AFTER: Time = Time::from_millis(50);
-
 /// A peer has said that it has this certificate. It may be lying.
 struct Claim {
     peer: HostId,
@@ -37,7 +31,6 @@ pub(crate) struct Certificates {
     /// The newest has yet to go to the near neighbours. Like a check, that is done at once, but
     /// after the host has read all that is in its socket.
     is_unsent: bool,
-    spare_copies_due: Option<Time>,
     claims: VecDeque<Claim>,
     /// Unchecked, each with its sender.
     waiting: Vec<(HostId, Certificate)>,
@@ -88,7 +81,6 @@ impl Certificates {
     /// The host has taken a newer certificate.
     pub fn on_taken(&mut self, cx: Context, overlay: &Overlay) {
         self.is_unsent = true;
-        self.spare_copies_due.get_or_insert(cx.now + SPARE_COPIES_AFTER);
         let copies =
             self.waiting.extract_if(.., |(_, waiting)| waiting.sequence() <= cx.sequence());
         for (peer, copy) in copies.collect::<Vec<_>>() {
@@ -129,18 +121,15 @@ impl Certificates {
     }
 
     pub fn flood(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
-        let to_all = self.spare_copies_due.take_if(|due| *due <= cx.now).is_some();
-        if (std::mem::take(&mut self.is_unsent) || to_all)
+        if std::mem::take(&mut self.is_unsent)
             && let Some(newest) = cx.confirmed.newest(cx.chain)
         {
-            let near = overlay.near();
-            let count = if to_all { near.len() } else { near.len().min(PROMPT_COPIES) };
-            let to = self.tell(cx, &near[..count]);
+            let to = self.tell(cx, overlay.near());
             out.push(Output::Send(to, Message::Certificate(newest.clone())));
         }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        (self.is_unsent || !self.waiting.is_empty()).then_some(Time::ZERO).or(self.spare_copies_due)
+        (self.is_unsent || !self.waiting.is_empty()).then_some(Time::ZERO)
     }
 }

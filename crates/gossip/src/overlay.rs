@@ -13,7 +13,7 @@ const NEAR_RINGS: u32 = 8;
 const NEAR: u32 = 128;
 /// Of the other two rings, one spans the datacenter and one the fleet.
 const RINGS: u32 = NEAR_RINGS + 2;
-/// Every host is in the tree, and each has this many children.
+/// One host in this many is in the tree, and each has this many children.
 const FAN_OUT: u32 = 16;
 /// Besides the members of its own datacenter, this many seed each root.
 const SEEDERS: usize = 3;
@@ -42,7 +42,7 @@ struct Tree {
 impl Tree {
     fn new(chain: &Chain, datacenter: u8) -> Self {
         let (len, seed) = (chain.fleet().positions(datacenter), seed(chain, RINGS, datacenter));
-        let size = len;
+        let size = len.div_ceil(FAN_OUT).max(len.min(FAN_OUT));
         let len = u64::from(len.max(1));
         Self { len, size, start: seed.word(2) % len, ranks: Shuffle::new(seed, size) }
     }
