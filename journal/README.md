@@ -4,6 +4,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The protocol**
 - [Confirm first, and order afterwards](confirm-first.md): taking agreement off the worm's clock
+- [Confirming first, measured](confirm-first-measured.md): against ordering first, a wait, the floor and gossipsub
 - [A host's own work](own-work.md) is never dropped by a limit: the power cut that stopped the log
 - [View changes](view-changes.md): why the first rounds have no leader
 - [Leaders by lot](leaders.md), and why the later ones do
