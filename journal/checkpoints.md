@@ -91,3 +91,7 @@ and all three outbreaks were late, at 2.2 to 3.7 s. That says little either way,
 
 So at 42 to a core the power cut keeps its promises, and **the datacenter does not.** Twelve seconds is several times what the seals account for, and we have not found the rest. Our guess is the evidence:
 among 500 hosts each is a custodian of 120 signatures, which it fetches and replays as it catches up, where among 40,000 it has one or two. That is not tested.
+
+**At 40,000 hosts both scenarios broke,** so that guess is at most a part of it. With 83 hosts to a core, the datacenter's hosts took 12 to 15 s, and after the power cut hosts took 9 to 17 s.
+One core shared by 83 hosts gives each 60 ms of CPU in 5 s. An outside run measured 83 ms for a host to take such a log, and our own restart takes about 60, so
+no tuning of the present design will do. A host must check fewer seals for the same signatures, and a restart must read less. Neither is built.

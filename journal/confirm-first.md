@@ -76,6 +76,40 @@ The longer gap has a price in the simulator, where hosts have a core each. With 
 On an overloaded machine `costly-storms` took 24 s. Each wait is now longer by three of the host's own replays, and at most 250 ms. In turn, twice, on
 4,000 processes, the last host took 465, 674 and 505, 660 ms with that, and 515, 877 and 549, 963 without.
 
+## At once, or only after a wait
+
+Confirming at once sends every host two things to check for each outbreak. The alternative is to order at once, and confirm only if that has not ended within 400 ms.
+*Try ordering at once, and confirming only after a wait of 400 ms* has it, and the next commit removes it. Confirming at once [was faster](confirm-first-measured.md)
+by 28% with no faults, and by 23% in the worst outbreak under `straddle`.
+
+## The last host still waits for a core
+
+A host raises its priority by 15 while it checks something new. On 4,000 processes, single hosts sometimes waited 4 to 5 s for a core, and our theory was that they
+starved behind the others after dropping back. So we tried raising it by 5 and holding that for 1.5 s, which was the best of four settings there (780 ms at worst, against 998 to 1,076).
+
+| 40,000 processes: the worst time to immunity, ms | By 15, briefly | By 5, for 1.5 s |
+|---|---|---|
+| `thirty-bugs`, in turn, twice | 1,167 and 1,928 | 1,715 and **2,054** |
+| `all-at-once-straddled`, once | 1,004 | 732 |
+
+That is no clear result, and the variant broke a promise, so *Go back to a higher priority for a shorter time* removes it. In the worst outbreaks, the slowest host had still spent most of the time waiting for a core.
+
+## The log slowed down after sixty outbreaks
+
+In the first full run of `all-at-once`, protection was on time throughout. But from the 59th outbreak ordering took more and more rounds, and from the 81st it always waited until the traitors stopped.
+
+Two sound rules had met. A member ignored a proven liar until it lost its seat, and a term now has [only so many substitutes](capture.md). The scenario corrupts a different ten in each outbreak and
+then repairs them. Once the substitutes ran out, members were ignoring more and more correct seats, until no quorum was left without the traitors. The simulator's traitors never change, so it could not see this.
+
+A liar is now ignored only at the height where it lied, and is still replaced when that is possible. Two shorter scenarios failed to show the bug, because it takes some seventy outbreaks
+to catch enough liars. These did. The last two ran side by side on a busy machine.
+
+| Outbreaks of 100 that took over 1 s to order, and the worst | Before | After |
+|---|---|---|
+| `all-at-once`, 40,000 hosts, on the rig at different times | 23; 3,545 ms | 0; 506 ms |
+| `all-at-once`, 250 hosts | 25; 3,719 ms | 0; 871 ms |
+| `traitors/in-turn`, 130 hosts | 4; 1,765 ms | 0; 885 ms |
+
 ## What went
 
 The lottery for leaders is deleted, and with it the unaudited VRF library that held the voting key. Leaders follow a public shuffle for each height.
