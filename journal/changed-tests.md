@@ -412,6 +412,7 @@ Someone who wrote none of them read the diffs behind the three sections above, a
 | `verified`, `revocation`, `evidence_kept` and `variants_blocked` | Accepted. They ask the same of a log with no upgrade and no `allow`, which is all that the old fleets make |
 | The audit's last wait, its parity and its new lies | Accepted: stricter, within the same time |
 | `commands_agree` no longer looks for a bug's name once `cordon status` abridges its list (not listed above) | Accepted, though **looser**: the command does abridge. The same commit adds a check that `revoke` finds the bug |
+| `confirmed_first` and `nothing_returns` share `within_reach` (not listed above) | Accepted: the same conditions |
 | The trial sends an input again if its reply reached 64 KB | Accepted, though it was **changed after a run had failed**. The old comparison was wrong, since Redis cut those replies with no proxy. A variant that reaches its bug on either try is counted, and a signature that blocks the first try blocks the second. It could hide a passing fault of the proxy after 64 KB of reply. The blind run's 32 stay published, and only 30 of them were examined |
 | The simulator takes no further disk while f hosts lack a case that they confirmed | Accepted, though it is **gentler, and was changed after a seed had failed**. The old test was wrong: it took every copy of the input while partitions kept the members from copying it, which no design survives. `docs/safety.md` already counted such a member among the f. In a sample of random runs it turns 22 of 534 disk losses into power cuts at four seats, and 1 of 201 at seven. A member that never copied would be spared, which the new script and the older one both catch |
 | The simulator's two waits are one | Accepted: stricter, and the outbreak's deadlines are the same |
