@@ -40,6 +40,14 @@ Redis got four signatures for its two bugs. We did not trace where the other two
 The guard keeps all of the throughput, because the proxy's one thread is the limit and the agent has [other cores](proxy-throughput.md). It serves **6.6 to 6.9 times** as many
 requests a core as ModSecurity, which misses the aim of 10. These runs were made before the guard could use its quick copy for nginx.
 
+One later run of three rounds, with the quick copy and on another idle machine of 32 cores, gave 26,061 requests a second guarded and 26,140 with no signature. The agent took 74 µs a request,
+and the whole served 7,463 requests a core against ModSecurity's 668. That is **11.2 times**, which meets the aim.
+
+## nginx on 2,000 hosts
+
+We ran `cordon lab up --hosts 2000 --wan-rtt 80ms` with nginx and 300 sites on that machine, once, and handed each of our two bugs to one host. The first host enforced them after
+58 and 47 ms, and the last after 127 and 112 ms. Every host then blocked the input. The hosts shared one cache of compiled code, so this does not time 2,000 fetches of the module.
+
 Two later runs had the quick copy and cheaper checks, but **a shared machine with a load of 40 to 110, so they are only a guide**. The agent took about 80 µs. The guard kept 86% and 104% of the
 throughput, and served 6,600 and 6,800 requests a core against ModSecurity's 680 and 490, which is 9.8 and 14 times. Against ModSecurity's best figure on the idle machine it is 9.4 to 9.7 times, so the aim is close and not shown to be met.
 
