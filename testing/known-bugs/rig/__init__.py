@@ -1,0 +1,1 @@
+"""What the cases share. README.md says what each file is for."""

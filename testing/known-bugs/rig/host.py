@@ -1,0 +1,106 @@
+"""One agent: its process, its folders and its API."""
+
+import http.client
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+from contextlib import closing, suppress
+from pathlib import Path
+
+from rig.program import CORDON, PATIENCE, wait_for
+
+
+class Host:
+    """A request is for `service`, unless the call names another."""
+
+    def __init__(self, home, api, name, address, service, pid=None):
+        self.home, self.api, self.name, self.address, self.service = home, str(api), name, address, service
+        self.config, self.data, self.keys = home / "agent.toml", home / "data", home / "keys"
+        self.id = int(re.search(r"(?m)^host = (\d+)", self.config.read_text())[1])
+        self.pid = pid
+
+    def call(self, path, body=None, timeout=PATIENCE):
+        """The status code and the reply, or (0, {}) if there is no answer. A call with a body is a POST."""
+        with closing(http.client.HTTPConnection("host")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.settimeout(timeout)
+            try:
+                connection.sock.connect(self.api)
+                connection.request("GET" if body is None else "POST", path, body)
+                response = connection.getresponse()
+                text = response.read().decode()
+            except (OSError, http.client.HTTPException):
+                return 0, {}
+        return response.status, text if path == "/metrics" else json.loads(text or "{}")
+
+    def status(self, **options):
+        return self.call("/v1/status", **options)[1]
+
+    def is_ready(self):
+        return self.status().get("ready", False)
+
+    def height(self):
+        return self.status().get("height", 0)
+
+    def log(self):
+        entries = []
+        while page := self.call(f"/v1/log?from={len(entries) + 1}")[1].get("entries"):
+            entries += page
+        return entries
+
+    def detect(self, request, service=None):
+        return self.call(f"/v1/services/{service or self.service}/detections", request)
+
+    def check(self, request, service=None, report=False, **options):
+        """The guard's reply. With `report`, the guard may report a new fault, as it does for the proxy."""
+        query = "" if report else "?report=false"
+        return self.call(f"/v1/services/{service or self.service}/check{query}", request, **options)[1]
+
+    def verdict(self, request, service=None, report=False):
+        """Like `check`, but waits until the host can give a verdict."""
+        return wait_for(lambda: "verdict" in (reply := self.check(request, service, report)) and reply)
+
+    def blocks(self, request, service=None):
+        return self.check(request, service).get("verdict") == "block"
+
+    def start(self, prefix=(), **options):
+        """`prefix` is a command that runs the agent. The options are those of `subprocess.Popen`."""
+        with open(self.home / "agent.log", "a") as log:
+            command = [*prefix, CORDON, "agent", "--config", self.config]
+            self.pid = subprocess.Popen(command, **{"stdout": log, "stderr": log, **options}).pid
+
+    def said(self):
+        return (self.home / "agent.log").read_text()
+
+    def signal(self, number):
+        if self.pid:
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+    def is_alive(self):
+        """A process keeps its sockets and its locks until its last thread has gone."""
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return False
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        wait_for(lambda: not self.is_alive(), every=0.002)
+        self.pid = None
+
+    def restart(self, **settings):
+        """Restarts the agent with these values in its agent.toml, and waits until it is ready."""
+        self.kill()
+        kept = [line for line in self.config.read_text().splitlines() if line.split(" = ")[0] not in settings]
+        changed = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
+        self.config.write_text("\n".join(changed + kept) + "\n")
+        self.start()
+        wait_for(self.is_ready)
+
+    def memory_megabytes(self, field="VmRSS"):
+        return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{self.pid}/status").read_text())[1]) / 1024

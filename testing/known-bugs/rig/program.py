@@ -1,0 +1,81 @@
+"""Running `cordon`, and waiting for things. Nothing here cleans up, since all of a case ends with its namespaces."""
+
+import os
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[3]
+WORK = Path.cwd()
+CORDON = os.environ.get("CORDON")
+# How long to wait for what must happen. It is no deadline, and only keeps a broken case from waiting for ever.
+PATIENCE = 120
+
+
+def attempt(*words, **options):
+    """Runs `cordon` to its end, and returns the finished process, whatever its exit code."""
+    return subprocess.run([CORDON, *map(str, words)], capture_output=True, text=True, **options)
+
+
+def cordon(*words, **options):
+    """Runs a command that must succeed, and returns what it printed."""
+    done = attempt(*words, **options)
+    assert done.returncode == 0, f"cordon {words}: {summary(done)}"
+    return done.stdout
+
+
+def summary(done):
+    return f"exit {done.returncode}: " + " | ".join((done.stdout + done.stderr).strip().splitlines())
+
+
+def spawn(*words, **options):
+    """Starts `cordon` in the background. The process's `said()` gives all that it has printed."""
+    descriptor, log = tempfile.mkstemp()
+    process = subprocess.Popen([CORDON, *map(str, words)], stdout=descriptor, stderr=descriptor, **options)
+    os.close(descriptor)
+    process.said = Path(log).read_text
+    return process
+
+
+def within(seconds, condition, every=0.05):
+    """The condition's first true value, or None if it has none in time."""
+    end = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > end:
+            return None
+        time.sleep(every)
+    return value
+
+
+def wait_for(condition, every=0.05):
+    """The condition's first true value. If none comes, the case cannot run."""
+    value = within(PATIENCE, condition, every)
+    assert value, "what the case waited for did not happen"
+    return value
+
+
+def timed(action):
+    """How many seconds the action takes."""
+    began = time.monotonic()
+    action()
+    return time.monotonic() - began
+
+
+def each(action, items, threads=16):
+    with ThreadPoolExecutor(threads) as pool:
+        return list(pool.map(action, items))
+
+
+def background(action, *arguments):
+    thread = threading.Thread(target=action, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def wrong_clock(offset):
+    """The environment of a process whose wall clock is off by, say, "+1h". The case needs `faketime`."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
+    return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}

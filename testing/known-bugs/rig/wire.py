@@ -1,0 +1,50 @@
+"""Speaks for a host, with its keys and the audit's codecs. A case that uses this must follow docs/protocol.md."""
+
+import asyncio
+import os
+import socket
+import struct
+import time
+
+from codec import Secret, listed, number, report, sized
+from link import SHARD, Link
+
+
+def secret(file):
+    return Secret(bytes.fromhex(file.read_text()))
+
+
+def identity(host):
+    return secret(host.keys / "identity.key")
+
+
+def link_between(sender, receiver, key=None):
+    return Link(sender.id, key or identity(sender), identity(receiver).link, receiver.address)
+
+
+def bound(address, timeout=0.1):
+    udp = socket.socket(type=socket.SOCK_DGRAM)
+    udp.bind(address)
+    udp.settimeout(timeout)
+    return udp
+
+
+def ask_as(sender, receiver, message, wanted, key=None):
+    """The receiver's answer that starts with `wanted`, or nothing. The sender's agent must be down."""
+    return asyncio.run(link_between(sender, receiver, key).ask(message, wanted, tries=3, at=sender.address)) or b""
+
+
+def send_whole(link, udp, message):
+    """Sends a message of any size, with no parity, and slowly enough that a socket's buffer loses little of it."""
+    name = os.urandom(4)
+    for index, at in enumerate(range(0, len(message), SHARD)):
+        head = b"\1" + name + struct.pack("<IHB", len(message), index // 32, index % 32)
+        link.send_frame(udp, head + message[at : at + SHARD].ljust(SHARD, b"\0"))
+        if index % 64 == 63:
+            time.sleep(0.001)
+
+
+def candidate(fleet, reporters, signature, data):
+    """A candidate in which these hosts report that `data` trips the signature's bug."""
+    seals = [number(host.id) + identity(host).seal(fleet.id(), report(signature, data)) for host in reporters]
+    return signature + sized(data) + listed(seals)
