@@ -164,14 +164,22 @@ pub const FULL_PAGE_BYTES: usize = 32_000;
 pub const PER_ANSWER_MAX: usize = 48;
 /// The margin between two requests for offers. They go on throughout a transfer, to replace sources.
 pub const OFFERS_MARGIN: Time = Time::from_millis(250);
+/// A host asks for offers for this long after the last proof that it is behind. An offer that cannot
+/// be proved does not count, so no liar can keep it asking in that way.
+pub const OFFERS_WANTED_FOR: Time = Time::from_secs(2);
 /// Each request for offers goes to this many neighbours. It goes to half as many members and half
 /// as many archivists, because those are few and the whole fleet may be asking.
 pub const OFFER_NEIGHBOURS: usize = 4;
 /// Between two such requests, this many peers that say "pruned" are asked for an offer at once.
-/// Further notices are ignored, and come again when those peers are next asked for blocks.
+/// Further notices are ignored, and come again when those peers are next asked for blocks. No more
+/// such peers are sources at once, since any number of liars can say it.
 pub const PRUNED_NOTICES_MAX: usize = 4;
-/// Bounds the manifests that are kept. A further offer replaces an idle source, or is ignored.
-pub const SOURCES_MAX: usize = 32;
+/// Bounds the manifests that are kept. There is room for every neighbour, 31 members and 31
+/// archivists, so liars cannot fill it. A further offer is ignored.
+pub const SOURCES_MAX: usize = 96;
+/// A state whose sources have all failed is kept in case they offer it again. This many are, and
+/// those with the fewest chunks are dropped.
+pub const UNOFFERED_STATES_MAX: usize = 2;
 /// Bounds the list of sources that have lied. When it is full, the oldest is forgotten.
 pub const BANNED_SOURCES_MAX: usize = 128;
 /// The requests in flight to all sources. Their answers are about 500 KB of chunks, which the

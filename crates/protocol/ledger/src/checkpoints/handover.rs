@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockCommittee, Chain, Digest, Epoch, Excerpt, Height, Quorum, Rejection, Round};
+use crate::{
+    BlockCommittee, Chain, Committee, Digest, Epoch, Excerpt, Height, Quorum, Rejection, Round,
+};
 
 /// The certificate of a handover block, without the batch. It proves which committee came next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,26 @@ pub struct TrustedCommittees {
 impl TrustedCommittees {
     pub fn new(epoch: Epoch, committee: Digest) -> Self {
         Self { first: epoch, committees: vec![committee] }
+    }
+
+    /// Forgets the committees before `own`, which the host's log has reached. Returns `false` if the
+    /// handovers that were followed led to another committee, and so were false.
+    pub fn start_from(&mut self, own: &Committee) -> bool {
+        if own.epoch() <= self.first {
+            return true;
+        }
+        let (known, digest) = (self.committee(own.epoch()), own.digest());
+        if known == Some(digest) {
+            self.committees.drain(..(own.epoch().0 - self.first.0) as usize);
+        } else {
+            self.committees = vec![digest];
+        }
+        self.first = own.epoch();
+        known.is_none_or(|known| known == digest)
+    }
+
+    pub fn first(&self) -> Epoch {
+        self.first
     }
 
     pub fn last_epoch(&self) -> Epoch {

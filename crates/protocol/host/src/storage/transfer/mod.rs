@@ -6,12 +6,13 @@
 //! 4. It fetches and checks the certificate of each signature that the state enforces.
 //!
 //! Every answer can be checked as it arrives, so a peer that lies wastes one request and is not
-//! asked again. `docs/safety.md` says what is trusted.
+//! asked again. An offer that is never made good holds up no other, and changes nothing that the
+//! host trusts. `docs/safety.md` says what is trusted.
 
 mod download;
 mod sources;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
     Anchor, Chain, Context, Excerpt, Handover, Height, HostId, Manifest, Rejection, Time,
@@ -22,8 +23,10 @@ use rand::seq::IndexedRandom;
 
 use crate::interface::Action;
 use crate::interface::transfer::Message;
-use crate::limits::{OFFER_NEIGHBOURS, OFFERS_MARGIN, PER_ANSWER_MAX, PRUNED_NOTICES_MAX};
-use download::Download;
+use crate::limits::{
+    OFFER_NEIGHBOURS, OFFERS_MARGIN, OFFERS_WANTED_FOR, PER_ANSWER_MAX, PRUNED_NOTICES_MAX,
+};
+use download::Downloads;
 use sources::{Request, Sources};
 
 /// A checked state, and a peer that has the blocks after it.
@@ -41,13 +44,15 @@ pub(crate) struct Transfer {
     /// Each was asked for an offer at once.
     said_pruned: BTreeSet<HostId>,
     /// The peers that the last two requests for offers went to, newest last. Only they may offer,
-    /// and only once each.
-    asked: [BTreeSet<HostId>; 2],
+    /// and only once each. Each is marked with whether this host chose it.
+    asked: [BTreeMap<HostId, bool>; 2],
     ask_at: Time,
+    /// The host has lately had proof that it is behind, and asks for offers until this time.
+    behind_until: Time,
     sources: Sources,
-    /// Present from the first offer until the transfer is done or has no source left.
-    trusted_committees: Option<TrustedCommittees>,
-    download: Option<Download>,
+    /// These start from the later of the anchor's committee and the one in which the log ends.
+    trusted_committees: TrustedCommittees,
+    downloads: Downloads,
 }
 
 impl Transfer {
@@ -57,9 +62,10 @@ impl Transfer {
             said_pruned: BTreeSet::new(),
             asked: Default::default(),
             ask_at: Time::ZERO,
+            behind_until: Time::ZERO,
             sources: Sources::default(),
-            trusted_committees: None,
-            download: None,
+            trusted_committees: TrustedCommittees::new(anchor.epoch, anchor.committee),
+            downloads: Downloads::default(),
         }
     }
 
@@ -78,30 +84,23 @@ impl Transfer {
             Message::Pruned
                 if self.said_pruned.len() < PRUNED_NOTICES_MAX && self.said_pruned.insert(from) =>
             {
-                return self.ask_for_offers(cx, BTreeSet::from([from]), out);
+                return self.ask_for_offers(cx, BTreeSet::from([from]), false, out);
             }
-            Message::Offer(manifest) if self.asked.iter_mut().any(|all| all.remove(&from)) => {
-                return self.on_offer(cx, from, manifest);
-            }
+            Message::Offer(manifest) => return self.on_offer(from, manifest),
             Message::Handovers(handovers) => self.on_handovers(cx, from, &handovers),
-            Message::Chunk(height, number, bytes) => match &mut self.download {
-                Some(download) if download.height() == height => {
-                    let is_answered = |asked: &Request| *asked == Request::Chunk(number);
-                    let asked = self.sources.on_answer(from, is_answered);
-                    asked.map_or(Ok(()), |_| download.on_chunk(number, bytes))
-                }
-                _ => Ok(()),
-            },
+            Message::Chunk(height, number, bytes) => {
+                let asked =
+                    self.sources.on_answer(from, |it| *it == Request::Chunk(height, number));
+                asked.map_or(Ok(()), |_| self.downloads.on_chunk(height, number, bytes))
+            }
             Message::Certificates(excerpts) => {
                 let first = excerpts.first().map(|excerpt| excerpt.height);
                 let is_answered = |asked: &Request| match (asked, first) {
                     (Request::Certificates(heights), Some(first)) => heights.contains(&first),
                     _ => false,
                 };
-                match (self.sources.on_answer(from, is_answered), &mut self.download) {
-                    (Some(_), Some(download)) => download.on_certificates(excerpts, out),
-                    _ => Ok(()),
-                }
+                let asked = self.sources.on_answer(from, is_answered);
+                asked.map_or(Ok(()), |_| self.downloads.on_certificates(excerpts, out))
             }
             _ => Ok(()),
         };
@@ -110,18 +109,14 @@ impl Transfer {
         }
     }
 
-    fn on_offer(&mut self, cx: Context, from: HostId, manifest: Manifest) {
-        // The handovers are followed from the later of the two committees that this host trusts.
-        let (own, anchor) = (cx.chain.committee(), self.anchor);
-        self.trusted_committees.get_or_insert_with(|| match cx.chain.height() > anchor.height {
-            true => TrustedCommittees::new(own.epoch(), own.digest()),
-            false => TrustedCommittees::new(anchor.epoch, anchor.committee),
-        });
+    fn on_offer(&mut self, from: HostId, manifest: Manifest) {
+        let Some(chosen) = self.asked.iter_mut().find_map(|all| all.remove(&from)) else { return };
+        let anchor = self.anchor;
         // While every host keeps the whole log, no peer may persuade this host to skip a part of
         // it.
         let is_usable = |it: &Anchor| it.height >= anchor.height && it.pruned_through > Height(0);
         if let Some(offered) = manifest.anchor().filter(is_usable) {
-            self.sources.add(from, offered, manifest);
+            self.sources.add(from, chosen, offered, manifest);
         }
     }
 
@@ -132,13 +127,12 @@ impl Transfer {
         all: &[Handover],
     ) -> Result<(), Rejection> {
         let asked = self.sources.on_answer(from, |asked| matches!(asked, Request::Handovers(_)));
-        if let (Some(Request::Handovers(epoch)), Some(trusted_committees)) =
-            (asked, &mut self.trusted_committees)
-        {
-            trusted_committees.extend(cx.chain, &all[..all.len().min(PER_ANSWER_MAX)])?;
-            if trusted_committees.last_epoch() == epoch {
-                self.sources.on_lacks_handover(from, epoch);
-            }
+        let Some(Request::Handovers(epoch)) = asked else { return Ok(()) };
+        self.trusted_committees.extend(cx.chain, &all[..all.len().min(PER_ANSWER_MAX)])?;
+        if self.trusted_committees.last_epoch() == epoch {
+            self.sources.on_lacks_handover(from, epoch);
+        } else {
+            self.behind_until = cx.now + OFFERS_WANTED_FOR;
         }
         Ok(())
     }
@@ -151,36 +145,47 @@ impl Transfer {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) -> Option<Transferred> {
-        self.sources.expire(cx);
-        self.download.take_if(|download| download.height() <= cx.chain.height());
-        if self.download.is_none() && self.sources.is_empty() {
-            self.trusted_committees = None;
+        self.follow_log(cx);
+        self.sources.prove(cx, &self.trusted_committees);
+        if self.sources.proved().next().is_some() {
+            self.behind_until = cx.now + OFFERS_WANTED_FOR;
         }
+        if let Some((chain, excerpt)) = self.downloads.advance(cx, &mut self.sources, out) {
+            // A newer state that is on its way is kept, or liars could replace it by one old
+            // checkpoint after another.
+            self.said_pruned.clear();
+            self.behind_until = Time::ZERO;
+            let source = self.sources.any().unwrap_or(cx.me);
+            return Some(Transferred { chain, excerpt, source });
+        }
+        self.sources.ask_for_handovers(cx, self.trusted_committees.last_epoch(), out);
+        self.sources.clear_if_idle();
         if self.wants_offers(cx) && self.ask_at <= cx.now {
             self.ask_new_peers(cx, neighbours, rng, out);
         }
-        let trusted_committees = self.trusted_committees.as_ref()?;
-        // The newest checkpoint is the one that most peers still have.
-        if let Some((manifest, committee)) = self.sources.newest_proved(cx, trusted_committees)
-            && self.download.as_ref().is_none_or(|old| old.height() < manifest.height())
+        None
+    }
+
+    /// Stops trusting the committees that the log has left behind, since their keys may leak. Drops
+    /// what they sealed, and whatever else the log has overtaken.
+    fn follow_log(&mut self, cx: Context) {
+        if cx.chain.height() > self.anchor.height
+            && !self.trusted_committees.start_from(cx.chain.committee())
         {
-            self.download = Some(Download::new(manifest, committee, self.download.take()));
-            self.sources.cancel_chunks();
+            (self.sources, self.downloads) = Default::default();
         }
-        self.sources.ask_for_handovers(cx, trusted_committees.last_epoch(), out);
-        let download = self.download.as_mut()?;
-        let chain = download.advance(cx, &mut self.sources, out)?;
-        let excerpt = download.manifest.excerpt.clone();
-        let source = self.sources.any().unwrap_or(cx.me);
-        *self = Self::new(self.anchor);
-        Some(Transferred { chain, excerpt, source })
+        let is_wanted = |offered: &Anchor| {
+            offered.height > cx.chain.height() && offered.epoch >= self.trusted_committees.first()
+        };
+        self.sources.expire(cx, is_wanted);
+        self.downloads.retain(is_wanted);
     }
 
     /// A host goes on asking for offers during a transfer, since sources fail or move on to a later
     /// checkpoint.
     fn wants_offers(&self, cx: Context) -> bool {
         !self.said_pruned.is_empty()
-            || self.trusted_committees.is_some()
+            || self.ask_at < self.behind_until
             || self.anchor.pruned_through > cx.chain.height()
     }
 
@@ -197,15 +202,21 @@ impl Transfer {
         to.extend(members.sample(rng, OFFER_NEIGHBOURS / 2));
         to.extend(cx.chain.archivists().sample(rng, OFFER_NEIGHBOURS / 2));
         to.remove(&cx.me);
-        self.asked = [std::mem::take(&mut self.asked[1]), BTreeSet::new()];
+        self.asked = [std::mem::take(&mut self.asked[1]), BTreeMap::new()];
         self.said_pruned.clear();
-        self.ask_for_offers(cx, to, out);
+        self.ask_for_offers(cx, to, true, out);
         self.ask_at = cx.now + cx.chain.fleet().genesis().round_trip + OFFERS_MARGIN;
     }
 
-    fn ask_for_offers(&mut self, cx: Context, to: BTreeSet<HostId>, out: &mut Vec<Action>) {
+    fn ask_for_offers(
+        &mut self,
+        cx: Context,
+        to: BTreeSet<HostId>,
+        chosen: bool,
+        out: &mut Vec<Action>,
+    ) {
         out.push(Action::send(to.iter().copied(), Message::WantOffer(cx.chain.height())));
-        self.asked[1].extend(to);
+        to.into_iter().for_each(|host| *self.asked[1].entry(host).or_default() |= chosen);
     }
 
     pub fn next_tick(&self, cx: Context) -> Option<Time> {

@@ -1,25 +1,24 @@
 //! The peers that have offered a checkpoint, and the requests that each has yet to answer.
 //!
 //! Requests go to these sources in turn, a few to each, so that a slow or silent source holds up
-//! only its own few. A source that lets a request expire is dropped until it offers again.
+//! only its own few. A source that lets a request expire is dropped until it offers again, and
+//! then goes to the back of the queue. No source can make another lose its place.
 
 use std::collections::VecDeque;
 
-use cordon_ledger::{
-    Anchor, Context, Digest, Epoch, Height, HostId, Manifest, Time, TrustedCommittees,
-};
+use cordon_ledger::{Anchor, Context, Epoch, Height, HostId, Manifest, Time, TrustedCommittees};
 
 use crate::interface::Action;
 use crate::interface::transfer::Message;
 use crate::limits::{
-    BANNED_SOURCES_MAX, REQUESTS_PER_SOURCE_MAX, SOURCES_MAX, SOURCES_PER_HANDOVER_PAGE,
-    TRANSFER_MARGIN, TRANSFER_REQUESTS_MAX,
+    BANNED_SOURCES_MAX, PRUNED_NOTICES_MAX, REQUESTS_PER_SOURCE_MAX, SOURCES_MAX,
+    SOURCES_PER_HANDOVER_PAGE, TRANSFER_MARGIN, TRANSFER_REQUESTS_MAX,
 };
 
 #[derive(PartialEq)]
 pub(super) enum Request {
     Handovers(Epoch),
-    Chunk(u32),
+    Chunk(Height, u32),
     Certificates(Vec<Height>),
 }
 
@@ -27,6 +26,8 @@ struct Source {
     host: HostId,
     offered: Anchor,
     manifest: Manifest,
+    /// Whether this host chose to ask the source, which otherwise put itself forward.
+    chosen: bool,
     /// Whether the manifest's certificate has been checked against a trusted committee.
     proved: bool,
     /// The epoch whose handover the source has failed to give, since its last offer.
@@ -44,36 +45,28 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
-    }
-
     pub fn any(&self) -> Option<HostId> {
         self.all.iter().rev().find(|source| source.proved).map(|source| source.host)
     }
 
-    pub fn add(&mut self, host: HostId, offered: Anchor, manifest: Manifest) {
+    /// `chosen` says whether this host chose to ask `host`. Any number of liars can put themselves
+    /// forward, so such sources get only a few places.
+    pub fn add(&mut self, host: HostId, chosen: bool, offered: Anchor, manifest: Manifest) {
         if let Some(source) = self.all.iter_mut().find(|source| source.host == host) {
             source.proved &= source.manifest == manifest;
+            source.chosen |= chosen;
             (source.offered, source.manifest, source.lacks) = (offered, manifest, None);
+            // A source serves only its newest state, so it will not answer for an older one.
+            source.requests.retain(
+                |(request, _)| !matches!(request, Request::Chunk(at, _) if *at < offered.height),
+            );
             return;
         }
-        // Sources that have nothing to give must not keep out a peer that has something.
-        if self.all.len() == SOURCES_MAX
-            && let Some(idle) = self.all.iter().position(|source| source.requests.is_empty())
-        {
-            self.all.remove(idle);
-        }
-        if self.all.len() < SOURCES_MAX && !self.banned.contains(&host) {
-            let requests = Vec::new();
-            self.all.push_back(Source {
-                host,
-                offered,
-                manifest,
-                proved: false,
-                lacks: None,
-                requests,
-            });
+        let has_room = self.all.len() < SOURCES_MAX
+            && (chosen || self.all.iter().filter(|it| !it.chosen).count() < PRUNED_NOTICES_MAX);
+        if has_room && !self.banned.contains(&host) {
+            let (proved, lacks, requests) = (false, None, Vec::new());
+            self.all.push_back(Source { host, offered, manifest, chosen, proved, lacks, requests });
         }
     }
 
@@ -83,21 +76,24 @@ impl Sources {
         self.banned.push_front(host);
     }
 
-    /// Drops the sources that have let a request expire, or whose offer the log has overtaken.
-    pub fn expire(&mut self, cx: Context) {
+    /// Drops the sources that have let a request expire, or whose offer is not `is_wanted`.
+    pub fn expire(&mut self, cx: Context, is_wanted: impl Fn(&Anchor) -> bool) {
         self.all.retain(|source| {
-            source.offered.height > cx.chain.height()
+            is_wanted(&source.offered)
                 && source.requests.iter().all(|&(_, expires)| cx.now < expires)
         });
     }
 
+    /// Call this when all that can be asked has been. If that is nothing, no source is of any use.
+    pub fn clear_if_idle(&mut self) {
+        if self.requests().next().is_none() {
+            self.all.clear();
+        }
+    }
+
     /// Checks the offers of the epochs that `trusted_committees` has reached, and bans the senders
-    /// of false ones. Returns the newest true offer, and its committee.
-    pub fn newest_proved(
-        &mut self,
-        cx: Context,
-        trusted_committees: &TrustedCommittees,
-    ) -> Option<(&Manifest, Digest)> {
+    /// of false ones.
+    pub fn prove(&mut self, cx: Context, trusted_committees: &TrustedCommittees) {
         let mut liars = Vec::new();
         for at in 0..self.all.len() {
             let Source { host, offered, manifest, proved, .. } = &self.all[at];
@@ -115,9 +111,11 @@ impl Sources {
             }
         }
         liars.into_iter().for_each(|host| self.ban(host));
-        let proved = self.all.iter().filter(|source| source.proved);
-        let newest = proved.max_by_key(|source| source.offered.height)?;
-        Some((&newest.manifest, newest.offered.committee))
+    }
+
+    /// The offers that have been proved true.
+    pub fn proved(&self) -> impl Iterator<Item = (Anchor, &Manifest)> {
+        self.all.iter().filter(|it| it.proved).map(|it| (it.offered, &it.manifest))
     }
 
     /// Removes and returns the request to `from` that `is_answered` picks, if there is one.
@@ -135,19 +133,8 @@ impl Sources {
         self.all.iter_mut().filter(|it| it.host == from).for_each(|it| it.lacks = Some(epoch));
     }
 
-    /// Forgets the requests for chunks, because their checkpoint has been given up.
-    pub fn cancel_chunks(&mut self) {
-        for source in &mut self.all {
-            source.requests.retain(|(request, _)| !matches!(request, Request::Chunk(_)));
-        }
-    }
-
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
         self.all.iter().flat_map(|source| &source.requests).map(|(request, _)| request)
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.requests().count() < TRANSFER_REQUESTS_MAX
     }
 
     /// Asks for the handovers that follow `epoch`, which is the last epoch whose committee is
@@ -161,40 +148,36 @@ impl Sources {
                 && source.requests.is_empty()
         };
         for _ in self.requests().filter(is_for_epoch).count()..SOURCES_PER_HANDOVER_PAGE {
-            self.send(cx, can_answer, Request::Handovers(epoch), out);
+            if let Some(at) = self.all.iter().position(can_answer) {
+                self.send(cx, at, Request::Handovers(epoch), out);
+            }
         }
     }
 
-    /// Asks the next peer that has the checkpoint at `height`. Returns whether any had room.
+    /// Asks the proved sources in turn, for as long as there is room. `next` says what to ask of a
+    /// source, given the height that it offers.
     pub fn ask(
         &mut self,
         cx: Context,
-        height: Height,
-        request: Request,
+        next: impl Fn(Height, &Self) -> Option<Request>,
         out: &mut Vec<Action>,
-    ) -> bool {
-        // A peer that has moved on to a later checkpoint still has the certificates.
-        let needs_state = matches!(request, Request::Chunk(_));
-        let can_answer = |source: &Source| {
-            source.proved
-                && (source.offered.height == height || !needs_state)
-                && source.requests.len() < REQUESTS_PER_SOURCE_MAX
-        };
-        self.send(cx, can_answer, request, out)
+    ) {
+        let has_room = |it: &Source| it.proved && it.requests.len() < REQUESTS_PER_SOURCE_MAX;
+        while self.requests().count() < TRANSFER_REQUESTS_MAX {
+            let mut able = self.all.iter().enumerate().filter(|(_, source)| has_room(source));
+            match able.find_map(|(at, source)| Some((at, next(source.offered.height, self)?))) {
+                Some((at, request)) => self.send(cx, at, request, out),
+                None => break,
+            }
+        }
     }
 
-    fn send(
-        &mut self,
-        cx: Context,
-        can_answer: impl Fn(&Source) -> bool,
-        request: Request,
-        out: &mut Vec<Action>,
-    ) -> bool {
-        let at = self.all.iter().position(can_answer);
-        let Some(mut source) = at.and_then(|at| self.all.remove(at)) else { return false };
+    /// Sends `request` to the source at this place in the queue, and moves it to the back.
+    fn send(&mut self, cx: Context, at: usize, request: Request, out: &mut Vec<Action>) {
+        let Some(mut source) = self.all.remove(at) else { return };
         let message = match &request {
             Request::Handovers(epoch) => Message::WantHandovers(*epoch),
-            Request::Chunk(number) => Message::WantChunk(source.offered.height, *number),
+            Request::Chunk(height, number) => Message::WantChunk(*height, *number),
             Request::Certificates(heights) => Message::WantCertificates(heights.clone()),
         };
         out.push(Action::send([source.host], message));
@@ -202,7 +185,6 @@ impl Sources {
             .requests
             .push((request, cx.now + cx.chain.fleet().genesis().round_trip + TRANSFER_MARGIN));
         self.all.push_back(source);
-        true
     }
 
     pub fn next_tick(&self) -> Option<Time> {
