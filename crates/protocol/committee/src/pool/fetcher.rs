@@ -19,9 +19,29 @@ struct Wanted {
     /// When the wait for its proof began.
     since: Time,
     ask_at: Time,
+    /// How often it has been asked for, which decides how many sources are asked at once.
     asks: u32,
+    /// How often it has been asked for since it last gained a source, which decides the wait.
+    repeats: u32,
     /// Whether the next request goes to every source.
     urgent: bool,
+}
+
+impl Wanted {
+    /// A source that comes after the first request is asked next, and without the wait that the
+    /// silence of the others has built up. Traitors could otherwise name an entry early and never
+    /// prove it, so that a correct member that later proposes it is not asked for a second or more.
+    fn add_source(&mut self, cx: Context, seat: Seat) {
+        if self.asks == 0 {
+            return self.sources.push(seat);
+        }
+        self.sources.insert(0, seat);
+        if self.repeats > 0 {
+            let wait = |repeats| proof_resend_wait(cx.chain.fleet().genesis().round_trip, repeats);
+            let soonest = self.ask_at.saturating_sub(wait(self.repeats)) + wait(1);
+            (self.ask_at, self.repeats) = (self.ask_at.min(soonest.max(cx.now + ASK_AFTER)), 0);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -46,7 +66,8 @@ impl Fetcher {
     pub(super) fn want(&mut self, cx: Context, seat: Seat, entry: &Entry, limit: usize) {
         if let Some(wanted) = self.wanted.get_mut(entry) {
             if !wanted.sources.contains(&seat) {
-                wanted.sources.push(seat);
+                wanted.add_source(cx, seat);
+                self.ask_at = self.ask_at.min(Some(wanted.ask_at));
             }
         } else if let count = self.wanted_by.entry(seat).or_default()
             && *count < limit
@@ -55,7 +76,8 @@ impl Fetcher {
             *count += 1;
             let (sources, since, ask_at) = (vec![seat], cx.now, cx.now + ASK_AFTER);
             self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
-            let wanted = Wanted { first: seat, sources, since, ask_at, asks: 0, urgent: false };
+            let wanted =
+                Wanted { first: seat, sources, since, ask_at, asks: 0, repeats: 0, urgent: false };
             self.wanted.insert(entry.clone(), wanted);
         }
     }
@@ -74,7 +96,8 @@ impl Fetcher {
         for entry in batch.entries() {
             if let Some(wanted) = self.wanted.get_mut(entry) {
                 wanted.sources.sort_by_key(|&seat| seat != leader);
-                (wanted.since, wanted.ask_at, wanted.asks) = (cx.now + grace, cx.now, 0);
+                (wanted.since, wanted.ask_at) = (cx.now + grace, cx.now);
+                (wanted.asks, wanted.repeats) = (0, 0);
                 self.ask_at = Some(cx.now);
             }
         }
@@ -144,8 +167,8 @@ impl Fetcher {
             chosen.iter().for_each(|&seat| asks.entry(seat).or_default().push(entry.clone()));
             // The sources that have just been asked go to the back.
             wanted.sources.sort_by_key(|seat| chosen.contains(seat));
-            wanted.asks += 1;
-            wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.asks);
+            (wanted.asks, wanted.repeats) = (wanted.asks + 1, wanted.repeats + 1);
+            wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.repeats);
         }
         self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
         for (seat, entries) in asks {
