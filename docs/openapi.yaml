@@ -17,7 +17,7 @@ paths:
       summary: Ask whether a request may reach the service
       description: >
         Once the service has a signature, a request that trips an undecided fault (other than a
-        short over-read) is reported, and the reply waits for the outcome for at most 1 s.
+        read, by default) is reported, and the reply waits for the outcome for at most 1 s.
       parameters:
         - { $ref: "#/components/parameters/Name" }
         - name: report
@@ -41,7 +41,10 @@ paths:
                     description: The log index of the signature that would have blocked the request without observe-only mode or an override, or `confirmed` if that signature is not yet in the log
                   unchecked:
                     type: boolean
-                    description: The guard could not decide. The request is over 16 MiB or over budget, or it trips a fault that the committee did not decide in time, or it trips a fault and is too large to report. The verdict is then `block` if the service has `block_unchecked`, and otherwise `allow`, which should be treated as no verdict
+                    description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked`, and otherwise `allow`, which should be treated as no verdict
+                  reason:
+                    enum: [too_large, over_budget, undecided, faulting_read, unknown_bytes]
+                    description: Why the request is unchecked. See "Unchecked requests" in signatures.md
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }

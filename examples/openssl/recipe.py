@@ -9,7 +9,13 @@ bear -- make -j$JOBS libcrypto.a libssl.a
 make -j$JOBS apps/openssl
 """
 SANITIZER_FLAGS = ""
-SETTINGS = {"max_request_bytes": 65536, "session": True, "include": ["openssl/include"]}
+SETTINGS = {
+    "max_request_bytes": 65536,
+    "session": True,
+    # The guard may report long reads, so that their variants are blocked even by a proxy that fails open.
+    "short_read_bytes": 16,
+    "include": ["openssl/include"],
+}
 REQUEST = "session"
 PORT = 4433
 # A ClientHello that is too short, which the server answers with an alert.

@@ -81,9 +81,10 @@ class Service:
         for patch in self.patches(build):
             subprocess.run(["patch", "-sp1"], input=patch, text=True, cwd=folder / self.collection["patch_folder"], check=True)
 
-    def write_folder(self, benign):
+    def write_folder(self, benign, more_settings):
         """Writes the folder that `cordon service build` reads."""
         self.lay_out(self.folder, ALL_BUGS)
+        (self.folder / "service.toml").write_text(more_settings + self.settings_text())
         (self.folder / "benign").mkdir()
         for index, request in enumerate(benign):
             (self.folder / "benign" / str(index)).write_bytes(request)

@@ -114,7 +114,9 @@ pub mod access {
     /// The access is a load that the compiler assumes to be aligned, so AddressSanitizer checks
     /// only where it starts.
     pub const ALIGNED_LOAD: u32 = 32;
-    pub const SITE_SHIFT: u32 = 6;
+    /// The access is a call through a pointer, and so neither a read nor a write.
+    pub const CALL: u32 = 64;
+    pub const SITE_SHIFT: u32 = 7;
 }
 
 /// The codes that the runtime passes to `cordon_misuse`, for faults that are not memory accesses.
@@ -143,7 +145,7 @@ pub fn defines() -> Vec<String> {
     );
     let narrow = define!("u":
         DEAD HUGE_BLOCK REQUEST NAME_FINAL CONSTANT_SIZE SITE_MASK WRITE IN_HELPER RANGE SITE_SHIFT
-        BAD_FREE OVERLAP STACK_OVERFLOW DIVISION
+        CALL BAD_FREE OVERLAP STACK_OVERFLOW DIVISION
     );
     wide.into_iter().chain(narrow).collect()
 }

@@ -12,9 +12,6 @@ pub const REQUEST_BYTES_MAX: usize = 16 << 20;
 /// The total size of a service's `files`. Every host fetches the module, which holds each file
 /// twice.
 pub const FILES_BYTES_MAX: usize = 16 << 20;
-/// The default for a service's `short_read_bytes`. A look-ahead, or a loop that reads a word or a
-/// vector at a time, goes no farther than this outside its object.
-pub const DEFAULT_SHORT_READ_BYTES: u64 = 16;
 
 // ---- Steps: a call, an iteration of a loop, or a part of a copy ----
 

@@ -11,7 +11,7 @@ use crate::sites::Sites;
 
 /// The first bytes of the file. A verdict depends on the module and on how `replay` and `bug` treat
 /// it, so the number must be raised for any change to them that could alter a verdict.
-pub const FORMAT: &[u8] = b"cordon module 26\n";
+pub const FORMAT: &[u8] = b"cordon module 27\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
@@ -37,7 +37,7 @@ pub struct Manifest {
     pub name: String,
     pub max_request_bytes: usize,
     pub blocks_unchecked: bool,
-    pub short_read_bytes: u64,
+    pub short_read_bytes: Option<u64>,
     pub session: bool,
     pub budget: Budget,
     pub tolerated: Vec<Tolerated>,
@@ -130,7 +130,7 @@ mod tests {
                 name: String::new(),
                 max_request_bytes: 1,
                 blocks_unchecked: false,
-                short_read_bytes: 16,
+                short_read_bytes: None,
                 session: false,
                 budget: Budget { steps: 1, steps_per_byte: 1 },
                 tolerated: Vec::new(),

@@ -1,6 +1,5 @@
 //! A loaded module, and the ways to run a request against it.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -10,58 +9,8 @@ use crate::Error;
 use crate::bug::{BugId, Classifier, Fault};
 use crate::limits::REQUEST_BYTES_MAX;
 use crate::module::{Manifest, Module};
+use crate::outcome::Outcome;
 use crate::replay::{self, Attempt, Image, Run, Runner, Violation};
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Outcome {
-    /// Every distinct bug that the request tripped and that is not tolerated, in sorted order.
-    pub bugs: Vec<BugId>,
-    /// The bugs that the guard may report without a detector, in the order in which they were
-    /// tripped. These are all of `bugs` except the short over-reads.
-    pub reportable: Vec<BugId>,
-    /// `bugs`, together with the names that they could have in other variants. A signature for any
-    /// of these blocks the request.
-    pub aliases: Vec<BugId>,
-    /// The sandbox cannot know what an out-of-bounds read would return on a real server, so it
-    /// guesses 0. [`Program::screen`] then runs the request again with 1, and these are the bugs that
-    /// the second attempt trips.
-    pub guesses: Vec<BugId>,
-    /// The replay could not be finished. That alone is never an exploit, but any `bugs` that were
-    /// found before it stopped still count.
-    pub over_budget: bool,
-}
-
-impl Outcome {
-    fn faultless(run: &Run) -> Outcome {
-        Outcome { over_budget: !run.finished, ..Outcome::default() }
-    }
-
-    fn classified(run: &Run, classifier: &Classifier, manifest: &Manifest) -> Outcome {
-        let real = || run.violations.iter().filter(|violation| !classifier.tolerates(violation));
-        let (name, mut seen) =
-            (|violation: &Violation| classifier.name(violation), BTreeSet::new());
-        let serious = real()
-            .filter(|violation| !violation.is_short_read(manifest.short_read_bytes))
-            .map(name);
-        Outcome {
-            bugs: distinct(real().map(name)),
-            reportable: serious.filter(|bug| seen.insert(*bug)).collect(),
-            aliases: distinct(real().flat_map(|violation| classifier.names(violation))),
-            ..Outcome::faultless(run)
-        }
-    }
-
-    /// Returns the bugs whose signatures block the request. A bug `is_decided` if its signature is
-    /// confirmed, ordered or revoked.
-    ///
-    /// The guesses are left out if every bug that the request certainly trips is decided. Either one
-    /// of those bugs then blocks the request anyway, or operators have revoked or overridden them
-    /// all, and a guess must not undo that.
-    pub fn names(&self, is_decided: impl Fn(&BugId) -> bool) -> impl Iterator<Item = BugId> {
-        let guesses = if self.bugs.iter().all(is_decided) { &[][..] } else { &self.guesses };
-        self.aliases.iter().chain(guesses).copied()
-    }
-}
 
 /// A loaded module. It uses little more than a mapped file until its first request, and threads may
 /// share it.
@@ -114,7 +63,7 @@ impl Program {
         self.manifest.max_request_bytes
     }
 
-    /// Whether the owner wants requests that are too large or over budget to be blocked.
+    /// Whether the owner wants the requests that the guard cannot vouch for to be blocked.
     pub fn blocks_unchecked(&self) -> bool {
         self.manifest.blocks_unchecked
     }
@@ -192,14 +141,41 @@ impl Program {
         let mut outcome = Outcome::classified(&run, &classifier, &self.manifest);
         // The sandbox cannot know what lies beside an object on a server. If reading a zero there
         // ends the parse, a request could hide a confirmed bug behind an out-of-bounds read. So the
-        // request is run again with a different value.
-        if run.guessed && run.finished && !outcome.bugs.is_empty() {
+        // request is run again with other values.
+        if !run.finished {
+            return Ok((outcome, None));
+        } else if outcome.bugs.is_empty() {
+            outcome.depends_on_guess = self.depends_on_guess(request, &run, &classifier)?;
+        } else if run.guessed {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, steps, attempt)?;
-            outcome.over_budget = second.checks_left == 0;
-            outcome.guesses = Outcome::classified(&second, &classifier, &self.manifest).aliases;
+            outcome.over_budget = !second.finished;
+            outcome.guesses =
+                Outcome::classified(&second, &classifier, &self.manifest).aliases.concat();
         }
         Ok((outcome, None))
+    }
+
+    /// Returns whether a request whose faults are all tolerated does anything else when its reads
+    /// return other values. A harmless over-read is masked or discarded, so the program then takes
+    /// the same number of steps, and trips no other fault.
+    fn depends_on_guess(
+        &self,
+        request: &[u8],
+        first: &Run,
+        classifier: &Classifier,
+    ) -> Result<bool, Error> {
+        if !first.violations.iter().any(Violation::is_read) {
+            return Ok(false);
+        }
+        let differs = |attempt| {
+            let run = self.runner.attempt(request, self.budget(request.len())?, attempt)?;
+            let is_harmless = run.violations.iter().all(|it| classifier.tolerates(it));
+            Ok::<_, Error>(!run.finished || run.steps != first.steps || !is_harmless)
+        };
+        let checks_left = first.checks_left / 2;
+        Ok((first.guessed && differs(Attempt::Second { checks_left })?)
+            || differs(Attempt::Third { checks_left })?)
     }
 
     pub(crate) fn image(&self) -> Option<&Image> {
@@ -239,10 +215,6 @@ impl Program {
         let sites = Module::decode_sites(&self.bytes).map_err(Error::bad_module(&self.path))?;
         Ok(Classifier { sites, tolerated: &self.manifest.tolerated })
     }
-}
-
-fn distinct(bugs: impl Iterator<Item = BugId>) -> Vec<BugId> {
-    bugs.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 fn fits(size: usize, limit: usize) -> Result<(), Error> {

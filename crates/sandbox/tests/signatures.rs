@@ -13,7 +13,7 @@ const SOURCE: &str = include_str!("cases/bugs.c");
 const ONE_BYTE_TOO_MANY: &[u8] = b"t\0\x02\x08\0";
 
 static PROGRAM: LazyLock<Program> =
-    LazyLock::new(|| common::load(common::folder(SOURCE, &[ONE_BYTE_TOO_MANY]).path()));
+    LazyLock::new(|| common::load_with(SOURCE, &[ONE_BYTE_TOO_MANY], "short_read_bytes = 16"));
 
 fn record(letter: char, data: impl AsRef<[u8]>) -> Vec<u8> {
     let data = data.as_ref();

@@ -8,8 +8,9 @@ use std::sync::LazyLock;
 
 use cordon_sandbox::Program;
 
-static PROGRAM: LazyLock<Program> =
-    LazyLock::new(|| common::load(common::folder(include_str!("cases/shapes.c"), &[]).path()));
+static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
+    common::load_with(include_str!("cases/shapes.c"), &[], "short_read_bytes = 16")
+});
 
 fn request(letter: char, way: u8) -> Vec<u8> {
     let text = match letter {

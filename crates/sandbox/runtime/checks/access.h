@@ -48,7 +48,7 @@ INLINE void cordon_stored(char *redirected) {
 
 INLINE void cordon_check_callee(void *function, u32 access) {
     if (LIKELY((u64)function - FIRST_CALLEE < cordon_callees)) return;
-    cordon_fault((u64)function, (u64)function, 1, access);
+    cordon_fault((u64)function, (u64)function, 1, access | CALL);
     cordon_exit();
 }
 

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use crate::Error;
 use crate::instrument::Allocator;
-use crate::limits::{DEFAULT_SHORT_READ_BYTES, REQUEST_BYTES_MAX};
+use crate::limits::REQUEST_BYTES_MAX;
 use crate::module::Budget;
 
 const CPP_ENDINGS: [&str; 7] = [".cc", ".cpp", ".cxx", ".c++", ".cp", ".C", ".CPP"];
@@ -33,18 +33,14 @@ pub struct Config {
     /// Whether an input is all that a client has sent so far on one connection.
     #[serde(default)]
     pub session: bool,
-    /// Whether to block requests that are too large or over budget.
+    /// Whether to block the requests that the guard cannot vouch for.
     #[serde(default)]
     pub block_unchecked: bool,
-    /// The guard does not report a read that goes no farther than this outside its object.
-    #[serde(default = "default_short_read_bytes")]
-    pub(crate) short_read_bytes: u64,
+    /// If this is set, the guard reports faulting reads, except those that go no farther than this
+    /// outside their object. Otherwise it reports no read.
+    pub(crate) short_read_bytes: Option<u64>,
     /// A budget to use instead of the one that is derived from the benign requests.
     pub(crate) budget: Option<Budget>,
-}
-
-fn default_short_read_bytes() -> u64 {
-    DEFAULT_SHORT_READ_BYTES
 }
 
 impl Config {

@@ -12,11 +12,17 @@ pub struct Access {
 
 impl Access {
     /// Returns on which side, and by how many bytes, the access leaves an object of size `room`.
+    /// An access that starts before the object may also go [`beyond`](Self::beyond) it.
     pub fn reach(&self, room: u64) -> (Kind, u64) {
         match u64::try_from(self.offset) {
-            Ok(offset) => (Kind::Overrun, offset.saturating_add(self.size).saturating_sub(room)),
+            Ok(_) => (Kind::Overrun, self.beyond(room)),
             Err(_) => (Kind::Underrun, self.offset.unsigned_abs()),
         }
+    }
+
+    /// Returns by how many bytes the access ends after an object of size `room`.
+    pub fn beyond(&self, room: u64) -> u64 {
+        self.size.saturating_add_signed(self.offset).saturating_sub(room)
     }
 
     pub fn writes(&self) -> bool {

@@ -29,8 +29,9 @@ const PIECE_BYTES: usize = 1024;
 /// The object that an access refers to and the offset in it, or `None` for a wild pointer.
 pub type Location = Option<(Region, i64)>;
 
-/// Which replay of a request this is. An out-of-bounds read gets 0 in the first. In the second it
-/// gets 1, and only the failed checks that the first left over are allowed.
+/// Which replay of a request this is. An out-of-bounds load gets 0 in the first, and 1 in the second.
+/// In the third, every byte outside an object is 0xff, for the C library too. The later attempts
+/// share the failed checks that the first left over.
 #[derive(Clone, Copy)]
 pub enum Attempt {
     First,
@@ -39,14 +40,19 @@ pub enum Attempt {
     Second {
         checks_left: u64,
     },
+    Third {
+        checks_left: u64,
+    },
 }
 
 /// The value that is manufactured for a load of bytes that were never written.
 #[derive(Clone, Copy)]
 pub enum Manufactured {
     Zeros,
-    /// 0 or 1, according to the [`Attempt`].
+    /// 0, 1 or all ones, according to the [`Attempt`].
     Guess,
+    /// Zeros, or all ones in the third attempt.
+    Filler,
     Bytes(u8),
     /// A pointer with [`MANUFACTURED_SLOT`], whose use does not count as a second bug.
     Pointer,
@@ -57,6 +63,8 @@ pub struct FailureOblivious {
     out_of_bounds: OutOfBoundsStore,
     pub checks_left: u64,
     guess: u8,
+    /// The value of the other bytes outside an object that were never written.
+    filler: u8,
     pub guessed: bool,
     /// Whether any load has been given a manufactured pointer. Until then, a pointer with that slot
     /// is a forgery.
@@ -70,12 +78,13 @@ pub struct FailureOblivious {
 
 impl FailureOblivious {
     pub fn new(request_bytes: u64, attempt: Attempt) -> FailureOblivious {
-        let (checks_left, guess) = match attempt {
-            Attempt::First => (FAILED_CHECKS_MIN + FAILED_CHECKS_PER_BYTE * request_bytes, 0),
-            Attempt::Brief => (BRIEF_CHECKS, 0),
-            Attempt::Second { checks_left } => (checks_left, 1),
+        let (checks_left, guess, filler) = match attempt {
+            Attempt::First => (FAILED_CHECKS_MIN + FAILED_CHECKS_PER_BYTE * request_bytes, 0, 0),
+            Attempt::Brief => (BRIEF_CHECKS, 0, 0),
+            Attempt::Second { checks_left } => (checks_left, 1, 0),
+            Attempt::Third { checks_left } => (checks_left, 0xff, 0xff),
         };
-        FailureOblivious { checks_left, guess, ..FailureOblivious::default() }
+        FailureOblivious { checks_left, guess, filler, ..FailureOblivious::default() }
     }
 
     pub fn spend(&mut self, checks: u64) -> Result<(), Stop> {
@@ -120,7 +129,12 @@ impl FailureOblivious {
         let start = if stores { STORES } else { SCRATCH.start + self.next_load };
         let bytes = &mut self.buffer;
         bytes.clear();
-        bytes.resize(size, if let Manufactured::Bytes(byte) = manufactured { byte } else { 0 });
+        let byte = match manufactured {
+            Manufactured::Bytes(byte) => byte,
+            Manufactured::Guess | Manufactured::Filler => self.filler,
+            Manufactured::Zeros | Manufactured::Pointer => 0,
+        };
+        bytes.resize(size, byte);
         match (manufactured, bytes.first_chunk_mut()) {
             (Manufactured::Pointer, Some(pointer)) => {
                 (*pointer, self.made_pointer) =
@@ -176,13 +190,23 @@ impl FailureOblivious {
         for piece in (0..pieces).map(|piece| if backwards { pieces - 1 - piece } else { piece }) {
             let done = piece as i64 * PIECE_BYTES as i64;
             let bytes = &mut [byte; PIECE_BYTES][..PIECE_BYTES.min((size - done) as usize)];
-            let read = from
-                .as_ref()
-                .map(|(from, at)| self.out_of_bounds.read(memory, from, at + done, bytes));
+            let read = from.as_ref().map(|(from, at)| {
+                self.fill_outside(from, at + done, bytes);
+                self.out_of_bounds.read(memory, from, at + done, bytes)
+            });
             let written = self.out_of_bounds.write(memory, &to, offset + done, bytes)?;
             self.spend(1 + read.unwrap_or(0) + written)?;
         }
         Ok(())
+    }
+
+    /// Gives the filler's value to those of `bytes`, which start at `offset`, that are outside the
+    /// object.
+    fn fill_outside(&self, region: &Region, offset: i64, bytes: &mut [u8]) {
+        let [start, end] =
+            [0, region.size].map(|edge| (edge - offset).clamp(0, bytes.len() as i64) as usize);
+        bytes[..start].fill(self.filler);
+        bytes[end..].fill(self.filler);
     }
 
     /// Returns a range that the program has already read with checks, so this records no fault.
@@ -193,9 +217,11 @@ impl FailureOblivious {
         bytes
     }
 
+    /// The C library takes the bytes after these for zeros. So if the filler is not zero, one more
+    /// byte counts, and a string with no terminator grows by that byte.
     pub fn valued_bytes(&self, memory: &Memory, pointer: u64) -> u64 {
-        let location = Region::find(memory, pointer, pointer);
-        location.map_or(0, |(region, offset)| self.out_of_bounds.valued_bytes(&region, offset))
+        let Some((region, offset)) = Region::find(memory, pointer, pointer) else { return 0 };
+        self.out_of_bounds.valued_bytes(&region, offset) + u64::from(self.filler != 0)
     }
 
     pub fn reallocated(&mut self, memory: &mut Memory, old: u64, new: u64) -> Result<(), Stop> {

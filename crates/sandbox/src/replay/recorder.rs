@@ -19,7 +19,8 @@ fn attribute(state: &State, flags: u32, kind: Kind, label: u32) -> Violation {
     let site = if own_site != 0 { own_site } else { state.call_site };
     let accessor = if flags & access::IN_HELPER != 0 { state.responsible_site } else { site };
     let place = Place { site, kind, write: flags & access::WRITE != 0 };
-    Violation { place, label, responsible: accessor, accessor, extent: 0, checks: 0, advances: 0 }
+    let (responsible, is_call) = (accessor, flags & access::CALL != 0);
+    Violation { place, label, responsible, accessor, is_call, extent: 0, checks: 0, advances: 0 }
 }
 
 /// Like [`attribute`], for an overrun. If a caller or a field declared a bound beyond the end of
@@ -131,13 +132,20 @@ impl Recorder {
         let (state, (kind, extent)) = (memory.state(), access.reach(object.size));
         if extent == 0 || (state.suppressed && !access.writes()) {
             self.oblivious.spend(1)?;
-            return self.oblivious.redirect(memory, location, &access, Manufactured::Zeros);
+            let value = if extent == 0 { Manufactured::Zeros } else { Manufactured::Filler };
+            return self.oblivious.redirect(memory, location, &access, value);
         } else if access.escapes_sanitizer(object.size) {
             return self.ignore(memory, location, &access);
         }
 
         let key = base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label);
         let index = self.note(attribute_overrun(&state, &access, kind, object.label))?;
+        if kind == Kind::Underrun && access.beyond(object.size) > 0 {
+            let after =
+                self.note(attribute_overrun(&state, &access, Kind::Overrun, object.label))?;
+            let after = &mut self.violations[after].extent;
+            *after = access.beyond(object.size).max(*after);
+        }
         let last = self.last_offsets.insert(key, access.offset);
         let walks = last.is_some_and(|last| last.abs_diff(access.offset) == access.size);
         if self.last_offsets.len() > VIOLATIONS_MAX {

@@ -37,6 +37,8 @@ pub struct Violation {
     pub responsible: u32,
     /// The site that would be held responsible if no bad bound had been declared.
     pub accessor: u32,
+    /// Whether the access was a call through a pointer.
+    pub is_call: bool,
     pub extent: u64,
     /// The number of failed checks.
     pub checks: u64,
@@ -54,11 +56,21 @@ impl Violation {
         self.label & label::REQUEST != 0 && !self.place.write
     }
 
-    /// Returns whether this is a short over-read, of the sort that working programs make and
-    /// discard.
-    pub fn is_short_read(&self, bytes_max: u64) -> bool {
-        let Place { kind, write, .. } = self.place;
-        matches!(kind, Kind::Overrun | Kind::Underrun) && !write && self.extent <= bytes_max
+    /// Returns whether the program only read memory that it may not. Working programs do that, and
+    /// discard what they get.
+    pub fn is_read(&self) -> bool {
+        use Kind::{Overrun, StaleVariable, Underrun, UseAfterFree, WildPointer};
+        matches!(self.place.kind, Overrun | Underrun | UseAfterFree | StaleVariable | WildPointer)
+            && !self.place.write
+            && !self.is_call
+    }
+
+    /// Returns whether the guard may report this without a detector, given the service's
+    /// `short_read_bytes`. No replay can tell a harmless read from an attack, so a read is reported
+    /// only if the service's owner has asked for that.
+    pub fn is_reportable(&self, short_read_bytes: Option<u64>) -> bool {
+        let leaves_object = matches!(self.place.kind, Kind::Overrun | Kind::Underrun);
+        !self.is_read() || short_read_bytes.is_some_and(|max| !leaves_object || self.extent > max)
     }
 
     /// Records an overrun of this extent, and returns how far a search has got, or 0 if the reads

@@ -36,6 +36,13 @@ pub fn configure(service: &Path, line: &str) {
     fs::write(&path, format!("{}{line}\n", fs::read_to_string(&path).unwrap())).unwrap();
 }
 
+/// Loads a service that has one line of `settings` besides the usual ones.
+pub fn load_with(source: &str, benign: &[&[u8]], settings: &str) -> Program {
+    let service = folder(source, benign);
+    configure(service.path(), settings);
+    load(service.path())
+}
+
 pub fn load(service: &Path) -> Program {
     let built = cordon_sandbox::build(service).unwrap_or_else(|error| panic!("{error}"));
     Program::load(&built.path, tempfile::tempdir().unwrap().path()).unwrap()
@@ -70,7 +77,8 @@ pub fn stops(program: &Program, detected: &[u8], request: &[u8]) -> bool {
 /// Returns a request's outcome, after asserting that the guard and a full replay agree on it.
 pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
     let outcome = program.run(request).unwrap();
-    let screened = Outcome { guesses: Vec::new(), ..program.screen(request).unwrap() };
+    let screened = program.screen(request).unwrap();
+    let screened = Outcome { guesses: Vec::new(), depends_on_guess: false, ..screened };
     assert_eq!(screened, outcome, "{}", request.escape_ascii());
     outcome
 }

@@ -9,7 +9,8 @@ mod common;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
-use std::process::{Command, Stdio};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use common::{LabFleet, signal};
@@ -39,6 +40,10 @@ fn over_read(bytes: u8) -> [u8; 3] {
     [0, 8, bytes]
 }
 
+fn unchecked(reason: &str) -> Value {
+    json!({"verdict": "allow", "unchecked": true, "reason": reason})
+}
+
 /// A fleet of eight in which buffer 0's overflow has been detected and confirmed.
 struct Fleet {
     lab_fleet: LabFleet,
@@ -49,9 +54,16 @@ struct Fleet {
 
 impl Fleet {
     fn new() -> Self {
+        Self::with("")
+    }
+
+    /// `settings` are further lines of `service.toml`.
+    fn with(settings: &str) -> Self {
+        let service = format!("{SERVICE}\n{settings}");
         let dir = tempfile::tempdir().unwrap();
         fs::create_dir_all(dir.path().join("store/benign")).unwrap();
-        for (name, text) in [("service.toml", SERVICE), ("harness.c", HARNESS), ("benign/a", "")] {
+        for (name, text) in [("service.toml", &*service), ("harness.c", HARNESS), ("benign/a", "")]
+        {
             fs::write(dir.path().join("store").join(name), text).unwrap();
         }
         let lab_fleet = LabFleet::up(dir, "--hosts 8 --service store");
@@ -73,6 +85,16 @@ impl Fleet {
         let command = self.lab_fleet.command(self.host);
         let mut arguments = command.get_args().skip_while(|argument| *argument != "--config");
         arguments.nth(1).unwrap().to_str().unwrap().to_owned()
+    }
+
+    /// Stops the host that gets the requests, and starts it again.
+    fn restart(&self) -> Child {
+        let api = self.lab_fleet.api(self.host);
+        signal("TERM", &self.lab_fleet.host(self.host)["pid"]);
+        eventually(|| !api.exists());
+        let again = self.lab_fleet.command(self.host).stderr(Stdio::null()).spawn().unwrap();
+        eventually(|| UnixStream::connect(&api).is_ok());
+        again
     }
 
     fn send(&self, call: &str, body: &[u8]) -> UnixStream {
@@ -126,15 +148,16 @@ fn eventually(mut done: impl FnMut() -> bool) {
 
 #[test]
 fn a_variant_with_another_name_is_confirmed_and_a_short_over_read_is_left_alone() {
-    let (fleet, allow) = (Fleet::new(), json!({"verdict": "allow"}));
+    let (fleet, allow) = (Fleet::with("short_read_bytes = 16"), json!({"verdict": "allow"}));
+    let read = unchecked("faulting_read");
     assert_eq!(fleet.check_without_reporting(&overflow(1)), allow);
-    assert_eq!([1, 16].map(|bytes| fleet.check(&over_read(bytes))), [allow.clone(), allow.clone()]);
+    assert_eq!([1, 16].map(|bytes| fleet.check(&over_read(bytes))), [read.clone(), read.clone()]);
     // An attacker cannot get the over-read confirmed by sending it along with a real bug.
     fleet.is_held_and_blocked(&[2, 9, 1]);
     assert!((3..64).any(|buffer| fleet.is_held_and_blocked(&overflow(buffer))));
     assert_eq!(
         [fleet.check_without_reporting(&overflow(1)), fleet.check(&over_read(1))],
-        [allow.clone(), allow]
+        [allow, read.clone()]
     );
     // An upgrade does not certify the over-read either, when it replays that request on the new
     // build.
@@ -142,9 +165,48 @@ fn a_variant_with_another_name_is_confirmed_and_a_short_over_read_is_left_alone(
     fleet.operate("upgrade store");
     fleet.operate("status --wait");
     assert_eq!(fleet.check_without_reporting(&overflow(2))["verdict"], "block");
-    assert_eq!(fleet.check(&over_read(1)), json!({"verdict": "allow"}));
+    assert_eq!(fleet.check(&over_read(1)), read);
     fleet.is_held_and_blocked(&over_read(17));
     fleet.operate("audit");
+}
+
+#[test]
+fn by_default_a_faulting_read_is_unchecked_and_logged_until_a_detector_reports_it() {
+    let fleet = Fleet::new();
+    for bytes in [1, 16, 17, 200] {
+        assert_eq!(fleet.check(&over_read(bytes)), unchecked("faulting_read"));
+        assert_eq!(fleet.check_without_reporting(&over_read(bytes)), unchecked("faulting_read"));
+    }
+    let log = Path::new(&fleet.config()).with_file_name("agent.log");
+    let names_the_read =
+        |line: &str| line.contains("faulting_read") && line.contains("harness.c:10");
+    eventually(|| fs::read_to_string(&log).unwrap().lines().any(names_the_read));
+    assert_eq!(fleet.status()["height"], 1);
+    fleet.post("detections", &over_read(200));
+    eventually(|| fleet.check(&over_read(1))["verdict"] == "block");
+}
+
+#[test]
+fn a_request_whose_signature_is_overridden_gets_no_other() {
+    let fleet = Fleet::with("short_read_bytes = 0");
+    fleet.lab_fleet.run(&format!("override --config {} --entry 1", fleet.config()));
+    assert_eq!(fleet.check(&[0, 9, 1]), unchecked("undecided"));
+    fleet.is_held_and_blocked(&over_read(1));
+}
+
+#[test]
+fn a_host_with_an_override_allows_requests_before_it_has_caught_up() {
+    let fleet = Fleet::new();
+    fleet.members[..2].iter().for_each(|id| signal("KILL", &fleet.lab_fleet.host(*id)["pid"]));
+    let mut again = fleet.restart();
+    assert_eq!(fleet.check(&over_read(0))["status"], "catching_up");
+    fleet.lab_fleet.run(&format!("override --config {} --everything", fleet.config()));
+    let answers = [fleet.check(&over_read(0)), fleet.check(&overflow(0))];
+    again.kill().and_then(|()| again.wait()).unwrap();
+    assert_eq!(
+        answers,
+        [json!({"verdict": "allow"}), json!({"verdict": "allow", "would_block": 1})]
+    );
 }
 
 #[test]
@@ -168,14 +230,11 @@ fn what_an_operator_lets_pass_is_neither_reported_nor_held() {
     fleet.is_held_and_blocked(&overflow(3));
 
     fs::write(&config, format!("hold = false\n{}", fs::read_to_string(&config).unwrap())).unwrap();
-    let api = fleet.lab_fleet.api(fleet.host);
-    signal("TERM", &fleet.lab_fleet.host(fleet.host)["pid"]);
-    eventually(|| !api.exists());
-    let mut again = fleet.lab_fleet.command(fleet.host).stderr(Stdio::null()).spawn().unwrap();
-    eventually(|| UnixStream::connect(&api).is_ok() && fleet.status()["ready"] == true);
+    let mut again = fleet.restart();
+    eventually(|| fleet.status()["ready"] == true);
     assert_eq!(
         [fleet.check(&overflow(2)), fleet.check_without_reporting(&overflow(2))],
-        [allow.clone(), allow]
+        [unchecked("undecided"), allow]
     );
     again.kill().and_then(|()| again.wait()).unwrap();
 }
@@ -193,8 +252,11 @@ fn with_no_quorum_a_bounded_number_wait_and_all_are_unchecked() {
     assert_eq!(fleet.check(&over_read(0)), json!({"verdict": "allow"}));
     let mut held = 0;
     for reply in waiting.into_iter().map(receive) {
-        if reply != r#"{"unchecked":true,"verdict":"allow"}"# {
-            assert_eq!(reply, r#"{"held":true,"unchecked":true,"verdict":"allow"}"#);
+        if reply != r#"{"reason":"undecided","unchecked":true,"verdict":"allow"}"# {
+            assert_eq!(
+                reply,
+                r#"{"held":true,"reason":"undecided","unchecked":true,"verdict":"allow"}"#
+            );
             held += 1;
         }
     }

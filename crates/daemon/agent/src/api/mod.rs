@@ -31,6 +31,7 @@ use crate::api::responses::{
 use crate::api::threads::ApiThreads;
 use crate::guard::body::Body;
 use crate::guard::sessions::{SessionId, SessionOffset};
+use crate::guard::verdict::{Reason, Verdict};
 use crate::limits::{
     ACCEPT_RETRY, API_CONNECTIONS_MAX, DESCRIPTORS_RESERVED, KEEP_ALIVE_THIRDS,
     SINGLE_REQUEST_TIMEOUT,
@@ -196,12 +197,16 @@ async fn check(
             checked
         }
     };
-    let (verdict, held) = match undecided.filter(|_| report && agent.config.hold.unwrap_or(true)) {
-        Some(replay) => match agent.hold(service, &replay).await {
+    let (verdict, held) = match (verdict, undecided.filter(|_| report)) {
+        (_, Some(replay)) => match agent.hold(service, &replay).await {
             Some(verdict) => (verdict, true),
-            None => (replay.unchecked(), false),
+            None => (replay.unchecked(Reason::Undecided), false),
         },
-        None => (verdict, false),
+        // A caller that only looks is not told `block` for a fault that has no signature.
+        (Verdict::Unchecked { reason: reason @ Reason::FaultingRead, .. }, _) if !report => {
+            (Verdict::Unchecked { block: false, reason }, false)
+        }
+        (verdict, None) => (verdict, false),
     };
     agent.metrics.on_check(agent.label(service), verdict.name(), began.elapsed());
     if report && position.is_none() {

@@ -23,8 +23,9 @@ pub(super) fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
         Verdict::Observed(Basis::Confirmed) => {
             json!({"verdict": "allow", "would_block": "confirmed"})
         }
-        Verdict::Unchecked { block } => {
-            json!({"verdict": if block { "block" } else { "allow" }, "unchecked": true})
+        Verdict::Unchecked { block, reason } => {
+            let verdict = if block { "block" } else { "allow" };
+            json!({"verdict": verdict, "unchecked": true, "reason": reason})
         }
         Verdict::CatchingUp => return catching_up(),
         Verdict::UnknownService => return unknown_service(service),

@@ -25,6 +25,21 @@ impl Basis {
     }
 }
 
+/// Why the guard cannot vouch for a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Reason {
+    TooLarge,
+    /// The replay could not be finished.
+    OverBudget,
+    /// The request trips a fault that the guard would report, and the committee has not decided.
+    Undecided,
+    /// The request makes a faulting read that is not tolerated and has no signature.
+    FaultingRead,
+    /// The request's faults are excused, but its path depends on bytes that only the server has.
+    UnknownBytes,
+}
+
 /// The guard's answer about one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -33,10 +48,10 @@ pub(crate) enum Verdict {
     /// The request would be blocked on this basis, but observe-only mode or an override lets it
     /// pass.
     Observed(Basis),
-    /// The request is too large or over budget, or trips a fault on which the committee has not
-    /// decided. `block` is the service's policy for such requests.
+    /// The guard cannot vouch for the request. `block` is the service's policy for such requests.
     Unchecked {
         block: bool,
+        reason: Reason,
     },
     /// This host cannot give a verdict now: it may not know every signature yet, or its sandbox
     /// has failed. In both cases the client should ask again.
@@ -53,8 +68,8 @@ impl Verdict {
             Self::Allow => "allow",
             Self::Block(_) => "block",
             Self::Observed(_) => "observed",
-            Self::Unchecked { block: false } => "unchecked_allow",
-            Self::Unchecked { block: true } => "unchecked_block",
+            Self::Unchecked { block: false, .. } => "unchecked_allow",
+            Self::Unchecked { block: true, .. } => "unchecked_block",
             Self::CatchingUp => "catching_up",
             Self::UnknownService => "unknown_service",
             Self::UnknownSession => "unknown_session",
@@ -82,8 +97,8 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// The verdict if this request cannot be decided, by its service's policy.
-    pub fn unchecked(&self) -> Verdict {
-        Verdict::Unchecked { block: self.program.blocks_unchecked() }
+    pub fn unchecked(&self, reason: Reason) -> Verdict {
+        Verdict::Unchecked { block: self.program.blocks_unchecked(), reason }
     }
 }
 

@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use cordon_ledger::Signature;
 use cordon_sandbox::Program;
 
 use crate::guard::body::Body;
 use crate::guard::sessions::SessionOffset;
-use crate::guard::verdict::{NotRun, Replay, RunInput, Verdict};
+use crate::guard::verdict::{NotRun, Reason, Replay, RunInput, Verdict};
 use crate::monitoring::event_log::{EventKind, InputSource};
 use crate::shared::Agent;
 
@@ -67,40 +68,52 @@ impl Agent {
         let build = || self.guard.active_build(service).map(|active| active.build);
         let before = build();
         let replay = self.guard.replay(&self.programs, service, run);
-        // This is read before the verdict. If the bug's signature arrives between the two, the
-        // verdict sees it. In the other order, the request would be neither blocked nor held.
-        let must_report = ready
-            && replay
-                .as_ref()
-                .is_ok_and(|replay| self.guard.bug_to_report(service, replay).is_some());
+        // This is asked before the verdict and after it. A signature may arrive or be revoked in
+        // between, and the request must not end up neither blocked nor held.
+        let has_bug_to_report = || {
+            let bug = replay.as_ref().ok().and_then(|it| self.guard.bug_to_report(service, it));
+            ready && bug.is_some()
+        };
+        let must_report = has_bug_to_report();
         let verdict = match &replay {
             Ok(replay) => self.guard.verdict(service, replay),
             Err(verdict_without_replay) => *verdict_without_replay,
         };
+        let must_report = must_report || has_bug_to_report();
         if build() != before {
             // The service was upgraded during the replay, and the old build's signatures are gone,
             // so the request is checked again on the new build.
             return self.check_with(service, run);
         }
         let verdict = match verdict {
-            Verdict::Block(_) | Verdict::Unchecked { block: true } | Verdict::UnknownSession => {
-                verdict
-            }
+            Verdict::Block(_)
+            | Verdict::Unchecked { block: true, .. }
+            | Verdict::UnknownSession => verdict,
+            Verdict::Observed(_) if self.guard.is_switched_off(service) => verdict,
             _ if ready => verdict,
             _ => Verdict::CatchingUp,
+        };
+        // No log could change the answer of a host with a local override, so it need not catch up.
+        let verdict = match verdict {
+            Verdict::CatchingUp if self.guard.is_switched_off(service) => Verdict::Allow,
+            verdict => verdict,
         };
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
         CheckOutcome { verdict, undecided: replay.ok().filter(|_| must_report) }
     }
 
-    /// Records in the event log which signature blocked the request, if one did.
+    /// Records in the event log which signature blocked the request, or which read left it
+    /// unchecked.
     pub fn record_verdict(&self, replay: &Replay, verdict: Verdict) {
-        if let Some(signature) = self.guard.blocked_by(replay, verdict) {
-            self.event_log.record(
-                EventKind::BlockedRequest,
-                signature,
-                InputSource::Input(replay.request.clone()),
-            );
+        let (kind, signature) = match verdict {
+            Verdict::Unchecked { reason: Reason::FaultingRead, .. } => {
+                let bug = self.guard.unreported_read(replay);
+                (EventKind::FaultingRead, bug.map(|bug| Signature { build: replay.build, bug }))
+            }
+            _ => (EventKind::BlockedRequest, self.guard.blocked_by(replay, verdict)),
+        };
+        if let Some(signature) = signature {
+            self.event_log.record(kind, signature, InputSource::Input(replay.request.clone()));
         }
     }
 }

@@ -47,6 +47,10 @@ pub(crate) fn write_waiting(agent: &Agent) {
             EventKind::Confirmation => ("confirmation", "the committee confirmed a signature"),
             EventKind::BlockedRequest => ("block", "blocked a request"),
             EventKind::Revocation => ("revocation", "an operator revoked a signature"),
+            EventKind::FaultingRead => (
+                "faulting_read",
+                "a read left a request unchecked; report it as a detection, or add it to benign/",
+            ),
         };
         tracing::info!(
             event,

@@ -7,15 +7,18 @@
 use cordon_host::Detection;
 use tokio::sync::oneshot;
 
-use crate::guard::verdict::{Replay, Verdict};
+use crate::guard::verdict::{Reason, Replay, Verdict};
 use crate::limits::HOLD_TIMEOUT;
 use crate::shared::{Agent, EngineEvent};
 
 impl Agent {
     /// Reports the request's first undecided bug, and returns the verdict once the committee has
     /// decided. If that takes too long, the request is unchecked. If too many requests are held
-    /// already, this reports nothing and returns `None`.
+    /// already, or holding is switched off, this reports nothing and returns `None`.
     pub async fn hold(&self, service: &str, replay: &Replay) -> Option<Verdict> {
+        if self.config.hold == Some(false) {
+            return None;
+        }
         let Ok(_slot) = self.held_requests.try_acquire() else {
             self.metrics.on_hold("full");
             return None;
@@ -42,7 +45,7 @@ impl Agent {
             }
             Err(_) => {
                 self.metrics.on_hold("timed_out");
-                Some(replay.unchecked())
+                Some(replay.unchecked(Reason::Undecided))
             }
         }
     }

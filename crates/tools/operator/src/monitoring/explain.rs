@@ -19,7 +19,7 @@ use crate::monitoring::log::{EntryRow, entry_row};
 #[derive(Serialize)]
 pub(crate) struct Explanation {
     /// For a request, what a current host with no override does. `hold` means that the host would
-    /// report the request, and wait for the outcome.
+    /// report the request, and wait for the outcome, and `unchecked` that it cannot vouch for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     verdict: Option<&'static str>,
     entries: Vec<Explained<EntryRow>>,
@@ -91,15 +91,20 @@ pub(crate) fn explain_request(
             unordered.push(Explained { faults, ..explained_unordered(session, row)? });
         }
     }
-    let unchecked = outcome.over_budget && program.blocks_unchecked();
     let enforces = !build.ordered.is_empty() && !service.observe_only;
+    let unchecked = enforces
+        && (outcome.over_budget
+            || outcome.depends_on_guess
+            || outcome.guesses.iter().any(|bug| build.ordered.contains_key(bug))
+            || outcome.unreported_read(|bug| entry(*bug).is_some()).is_some());
     let blocks = entries.iter().any(|entry| entry.row.state == Some("in_force"))
         || (!unordered.is_empty() && !service.observe_only)
-        || (unchecked && enforces);
+        || (unchecked && program.blocks_unchecked());
     let holds = outcome.reportable.iter().any(|bug| entry(*bug).is_none()) && enforces;
     let verdict = Some(match (blocks, holds) {
         (true, _) => "block",
         (false, true) => "hold",
+        (false, false) if unchecked => "unchecked",
         (false, false) => "allow",
     });
     Ok(Explanation { verdict, entries, unordered, uncertified: faults })

@@ -1,0 +1,63 @@
+//! Tests what the guard learns about a faulting read, and about the bugs that may lie behind one.
+
+mod common;
+
+use std::sync::LazyLock;
+
+use cordon_sandbox::{Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/reads.c");
+
+static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &[], ""));
+
+/// Tolerates each read of one byte, and reports every other read.
+static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
+    let mut benign = b"mlwcs".map(|letter| request(letter, 0, 0)).to_vec();
+    benign.push(request(b'r', -1, 4));
+    let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
+    common::load_with(SOURCE, &benign, "short_read_bytes = 0")
+});
+
+fn request(letter: u8, first: i64, second: i64) -> Vec<u8> {
+    [&[letter][..], &first.to_le_bytes(), &second.to_le_bytes()].concat()
+}
+
+#[test]
+fn no_read_is_reported_unless_the_service_asks_and_none_is_hidden() {
+    let reads = [(b'r', 0, 65), (b'r', 0, 60_000), (b'r', -99, 1), (b'f', 0, 0), (b'n', 0, 0)];
+    for read in reads.map(|(letter, first, second)| request(letter, first, second)) {
+        let outcome = PROGRAM.screen(&read).unwrap();
+        assert!(outcome.reportable.is_empty());
+        assert_eq!(outcome.unreported_read(|_| false), Some(outcome.bugs[0]));
+        assert_eq!(outcome.unreported_read(|_| true), None);
+        assert_eq!(TOLERANT.screen(&read).unwrap().reportable.len(), 1);
+    }
+    let write = PROGRAM.screen(&request(b'o', 0, 9)).unwrap();
+    assert!(write.reportable.len() == 1 && write.unreported_read(|_| false).is_none());
+}
+
+#[test]
+fn a_tolerated_read_before_an_object_does_not_excuse_reading_past_its_end() {
+    assert_eq!(TOLERANT.screen(&request(b'r', -1, 65)).unwrap(), Outcome::default());
+    for size in [66, 60_000] {
+        assert_eq!(TOLERANT.screen(&request(b'r', -1, size)).unwrap().reportable.len(), 1);
+        let faults = TOLERANT.explain(&request(b'r', -1, size)).unwrap();
+        assert_eq!(Vec::from_iter(faults.iter().map(|it| it.extent)), [1, size as u64 - 65]);
+    }
+}
+
+#[test]
+fn a_bug_behind_a_tolerated_read_is_not_taken_for_a_clean_request() {
+    assert_eq!(TOLERANT.screen(&request(b'm', 0, 8)).unwrap(), Outcome::default());
+    for (letter, above) in [(b'l', 0), (b'l', 1), (b'l', 254), (b'w', 0), (b'c', 0), (b's', 0)] {
+        let outcome = TOLERANT.screen(&request(letter, above, 400)).unwrap();
+        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
+    }
+}
+
+#[test]
+fn a_second_attempt_that_cannot_finish_leaves_the_replay_unfinished() {
+    assert!(common::blocks(&PROGRAM, &request(b'o', 0, 9), &request(b'b', 0, 9)));
+    assert!(!PROGRAM.screen(&request(b'b', 0, 9)).unwrap().over_budget);
+    assert!(PROGRAM.screen(&request(b'b', 9_000_000, 9)).unwrap().over_budget);
+}
