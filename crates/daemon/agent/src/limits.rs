@@ -252,7 +252,8 @@ pub const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 pub const HELD_REQUESTS_MAX: usize = 256;
 
 /// The guard can check a larger input, but a candidate must fit in one message with its reports.
-pub const REPORTABLE_BYTES_MAX: usize = cordon_link::MESSAGE_BYTES_MAX - (64 << 10);
+pub const REPORTABLE_BYTES_MAX: usize = cordon_ledger::INPUT_BYTES_MAX;
+const _: () = assert!(cordon_host::Message::BYTES_MAX <= cordon_link::MESSAGE_BYTES_MAX);
 
 /// This many detections may wait for their first replay. A further one is answered as busy.
 pub const DETECTIONS_WAITING_MAX: usize = 64;

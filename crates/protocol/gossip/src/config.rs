@@ -99,12 +99,12 @@ pub const SHORT_GAP_MAX: u64 = 4;
 /// This many peers are asked at once for a short gap, so that one silent peer costs no time.
 pub const ACTIVE_PULLS: usize = 2;
 
-/// The length of the queue of peers that claim a greater height, which has room for all of a host's
-/// neighbours and polled peers. When the queue is full, a new claim is dropped.
+/// The places for known peers in the queue of those that claim a greater height, which is room for all
+/// of a host's neighbours and polled peers. When they are taken, a new claim is dropped.
 pub const HEIGHT_CLAIMS_MAX: usize = 32;
 
-/// A stranger's claim is dropped if the queue already holds this many claims, so that strangers
-/// cannot crowd out the peers that this host knows.
+/// The places for strangers in that queue. They are few, so that strangers cannot hold up the peers that
+/// this host knows.
 pub const STRANGERS_CLAIMS_MAX: usize = 4;
 
 /// When a peer has not answered for this long, the next peer is asked too. A late reply is still

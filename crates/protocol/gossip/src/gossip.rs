@@ -14,7 +14,7 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
 use crate::poll::Poller;
-use crate::pull::{HeightClaim, Puller, is_long};
+use crate::pull::{HeightClaim, PeerKind, Puller, is_long};
 
 /// One host's part in gossip. It routes each event to the flood, the announcer, the poller and the
 /// puller.
@@ -104,8 +104,11 @@ impl Gossip {
                     self.puller.pull(cx, out);
                     return Vec::new();
                 }
-                self.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, true);
-                if first <= height.next() && last > height.0 {
+                // Any stranger can get itself asked, so an answer counts for more only if it is of use.
+                let comes_next = first <= height.next() && last > height.0;
+                let known = comes_next || self.is_known(cx, from);
+                self.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, known);
+                if comes_next {
                     return blocks.split_off((height.next().0 - first.0) as usize);
                 }
                 self.puller.prefetcher.keep(from, first, blocks);
@@ -171,6 +174,11 @@ impl Gossip {
         self.is_near(peer) || cx.chain.committee().has(peer)
     }
 
+    /// Whether the overlay or this host chose `peer`. Any other peer chose to speak to this host.
+    fn is_known(&self, cx: Context, peer: HostId) -> bool {
+        self.is_source(cx, peer) || self.overlay.far().contains(&peer) || self.poller.has(peer)
+    }
+
     fn is_near(&self, peer: HostId) -> bool {
         self.overlay.near().contains(&peer) || self.overlay.parent == Some(peer)
     }
@@ -189,8 +197,7 @@ impl Gossip {
         if height <= cx.chain.height() && sequence <= cx.sequence() {
             return;
         }
-        let known =
-            self.is_source(cx, peer) || self.overlay.far().contains(&peer) || self.poller.has(peer);
+        let known = self.is_known(cx, peer);
         if known && !self.puller.shuns(cx, peer) {
             self.certificates.ask_if_newer(cx, peer, sequence, out);
         }
@@ -235,7 +242,8 @@ impl Gossip {
             long_from +=
                 most.mul_f64(f64::from(self.rng.random_range(1..=hosts)).log(f64::from(hosts + 1)));
         }
-        self.puller.on_claim(cx, HeightClaim { peer, height, long_from }, known);
+        let kind = PeerKind::of(cx, peer, known);
+        self.puller.on_claim(cx, HeightClaim { peer, kind, height, long_from });
     }
 
     /// Passes on `blocks`, which now end the log. `from` is their sender, or `None` if this host

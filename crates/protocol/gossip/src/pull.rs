@@ -1,7 +1,8 @@
 //! Fetches missing blocks from the peers that claim to have them, any of which may be lying.
 //!
 //! A claim to a greater height earns a peer a place in a short queue and nothing else, so no claim
-//! can make a host wait. How the host then pulls depends on the gap:
+//! can make a host wait. Every other peer may be a liar, so a member always finds a place, and members take
+//! turns with the other peers. How the host pulls depends on the gap:
 //!
 //! - A *short* gap of a few blocks is cheap to fill, so two peers are asked at once.
 //! - A *long* gap takes a large page, which a whole datacenter may want at the same time. Only one
@@ -12,7 +13,7 @@
 
 use std::collections::VecDeque;
 
-use cordon_ledger::{Block, Context, Height, HostId, Time};
+use cordon_ledger::{Block, Context, Height, HostId, SEATS_MAX, Time};
 
 use crate::config::{
     ACTIVE_PULLS, ASK_AGAIN, ASK_IN_VAIN_AGAIN, ASKED_MAX, HEDGE_AFTER, HEIGHT_CLAIMS_MAX,
@@ -23,9 +24,38 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::prefetch::Prefetcher;
 
+/// The kinds of peer. Each kind has its own places in the queue, so that no kind crowds out another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PeerKind {
+    /// A member of the committee. These are the only peers of which most are sure to be correct.
+    Member,
+    /// A neighbour, a peer that this host chose to ask, or one that has sent something that it lacked.
+    Known,
+    Stranger,
+}
+
+impl PeerKind {
+    pub fn of(cx: Context, peer: HostId, is_known: bool) -> Self {
+        match is_known {
+            _ if cx.chain.committee().has(peer) => Self::Member,
+            true => Self::Known,
+            false => Self::Stranger,
+        }
+    }
+
+    fn places(self) -> usize {
+        match self {
+            Self::Member => SEATS_MAX,
+            Self::Known => HEIGHT_CLAIMS_MAX,
+            Self::Stranger => STRANGERS_CLAIMS_MAX,
+        }
+    }
+}
+
 /// A peer's claim that its log has this height.
 pub(crate) struct HeightClaim {
     pub peer: HostId,
+    pub kind: PeerKind,
     pub height: Height,
     /// This peer is not asked to fill a long gap before this time, in case a nearer peer can do so.
     pub long_from: Time,
@@ -82,15 +112,15 @@ impl Puller {
         }
     }
 
-    pub fn on_claim(&mut self, cx: Context, claim: HeightClaim, known: bool) {
-        let peer = claim.peer;
+    pub fn on_claim(&mut self, cx: Context, claim: HeightClaim) {
+        let (peer, kind) = (claim.peer, claim.kind);
         if claim.height <= cx.chain.height() || self.shuns(cx, peer) || peer.as_operator().is_some()
         {
             return;
         }
         if let Some(earlier) = self.claims.iter_mut().find(|earlier| earlier.peer == peer) {
             earlier.height = claim.height;
-        } else if self.claims.len() < if known { HEIGHT_CLAIMS_MAX } else { STRANGERS_CLAIMS_MAX } {
+        } else if self.claims.iter().filter(|other| other.kind == kind).count() < kind.places() {
             // A peer that still owes a reply is queued behind all the peers that do not.
             let owes = |peer: &HostId| self.asked.contains(peer);
             let first_owing = self.claims.iter().position(|claim| owes(&claim.peer));
@@ -159,7 +189,7 @@ impl Puller {
         if self.checking_since.is_some() {
             return self.due = None;
         }
-        while let Some(at) = self.claims.iter().position(|claim| self.turn(cx, claim) <= cx.now)
+        while let Some(at) = self.next_claim(cx)
             && let Some(HeightClaim { peer, height, .. }) = self.claims.remove(at)
         {
             if self.active.iter().all(|pull| pull.peer != peer) {
@@ -179,6 +209,19 @@ impl Puller {
             }
         }
         self.due = self.claims.iter().map(|claim| self.turn(cx, claim)).min();
+    }
+
+    /// The place of the claim to act on now. That is the first whose turn has come, except that a member
+    /// goes first if the last peer to be asked for such a gap was not one.
+    fn next_claim(&self, cx: Context) -> Option<usize> {
+        let is_due = |claim: &HeightClaim| self.turn(cx, claim) <= cx.now;
+        let is_members_turn = |claim: &HeightClaim| {
+            let last = self.active.iter().rfind(|pull| pull.long == is_long(cx, claim.height));
+            claim.kind == PeerKind::Member
+                && last.is_some_and(|pull| !cx.chain.committee().has(pull.peer))
+        };
+        let member = self.claims.iter().position(|claim| is_members_turn(claim) && is_due(claim));
+        member.or_else(|| self.claims.iter().position(is_due))
     }
 
     /// When the peer that made `claim` may be asked. Long and short pulls take their turns

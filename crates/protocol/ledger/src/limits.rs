@@ -16,6 +16,10 @@ pub const BATCH_JOINS_MAX: usize = 64;
 /// that a host can always pass on a run that it has accepted.
 pub const PAGE_BYTES_MAX: usize = 64_000;
 
+/// The largest captured input that can be reported. Every host must be able to pass on what any other
+/// has accepted, so a message with a larger one is refused where it is decoded.
+pub const INPUT_BYTES_MAX: usize = 4 << 20;
+
 /// The most signatures in one confirmation, which is twice what a member accepts from submitters. If
 /// more than this are waiting for the log, confirmation pauses until ordering has caught up.
 pub const CONFIRMATION_SIGNATURES_MAX: usize = 8192;

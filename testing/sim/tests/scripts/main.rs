@@ -8,6 +8,7 @@ mod disks;
 mod evidence;
 mod lookahead;
 mod membership;
+mod new_keys;
 mod partitions;
 mod planted;
 mod rotation;

@@ -79,13 +79,13 @@ impl Detections {
         // New submissions will say whether a sync is needed, once their aggregators answer. One that
         // is already under way may be past that point, so the input is synced at once.
         if new.len() == needed.len() {
-            self.waiting.insert(request_id, needed);
+            self.waiting.insert(request_id, needed.clone());
             self.sync_at.get_or_insert(cx.now + DETECTION_SYNC_AFTER);
         } else {
             out.sync(AfterSync::Reply(vec![request_id]));
         }
-        for signature in new {
-            out.actions.push(Action::Reached(signature, Stage::Detected));
+        out.actions.extend(new.into_iter().map(|it| Action::Reached(it, Stage::Detected)));
+        for signature in needed {
             intake.on_detected(cx, signature, detection.input.clone(), took, &mut out.intake);
         }
     }

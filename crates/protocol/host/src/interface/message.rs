@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cordon_ledger::{
-    Candidate, Committee, Digest, Entry, Epoch, Handover, Height, HostId, LogIndex, Sequence,
-    Signature, Time,
+    Candidate, Committee, Digest, Entry, Epoch, Handover, Height, HostId, INPUT_BYTES_MAX,
+    LogIndex, SEATS_MAX, Sequence, Signature, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -127,7 +127,11 @@ impl Message {
     /// The most blocks in one [`Message::Times`].
     pub const TIMES_MAX: usize = 512;
 
-    /// Decodes what a peer sent.
+    /// The largest message that a correct host sends, which the link must be able to carry. It has the
+    /// largest input, the f+1 reports of the largest committee at 69 bytes each, and some small fields.
+    pub const BYTES_MAX: usize = INPUT_BYTES_MAX + 69 * (SEATS_MAX / 3 + 1) + 64;
+
+    /// Decodes what a peer sent, and refuses an input that is too large to pass on.
     ///
     /// A list of empty items takes 50 times as much memory as it took on the wire. So only the
     /// kinds of message that carry a captured input may be large.
@@ -135,7 +139,24 @@ impl Message {
         // These bytes begin `Intake`, `Evidence`, and a `Committee` message with a signature's
         // proof.
         let carries_input = matches!(bytes, [1 | 7, ..] | [2, 3, 0, ..]);
-        (carries_input || bytes.len() <= LISTS_BYTES_MAX).then(|| cordon_ledger::decode(bytes))?
+        let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
+        let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
+        message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)
+    }
+
+    /// The captured input that this message carries, if it carries one.
+    fn input(&self) -> Option<&Bytes> {
+        use cordon_committee::{Message::Proof, Proof::Candidate};
+        use cordon_intake::Message as Intake;
+        match self {
+            Self::Intake(Intake::Handoff { input, .. } | Intake::Check { input, .. }) => {
+                Some(input)
+            }
+            Self::Intake(Intake::Candidate(candidate))
+            | Self::Committee(Proof(_, Candidate(candidate)))
+            | Self::Evidence(candidate) => Some(&candidate.input),
+            _ => None,
+        }
     }
 }
 
@@ -178,9 +199,20 @@ impl Presence {
 #[cfg(test)]
 mod tests {
     use cordon_committee::{self as committee, Ballot, Proof};
-    use cordon_ledger::{Batch, BuildId, encode};
+    use cordon_ledger::{Batch, BuildId, Report, SecretKey, Statement, encode};
 
     use super::*;
+
+    #[test]
+    fn the_largest_proof_is_within_the_bound() {
+        let signature = Signature { build: BuildId(u32::MAX), bug: [0; 16] };
+        let seal = SecretKey::from_seed([0; 32]).seal(Digest::default(), &Statement::Roster);
+        let reports = vec![Report { host: HostId(u32::MAX), seal }; SEATS_MAX / 3 + 1];
+        let candidate = Candidate { signature, input: vec![0; INPUT_BYTES_MAX].into(), reports };
+        let proof =
+            committee::Message::Proof(Entry::Signature(signature), Proof::Candidate(candidate));
+        assert!(encode(&Message::Committee(proof)).len() <= Message::BYTES_MAX);
+    }
 
     #[test]
     fn only_a_captured_input_makes_a_message_large() {

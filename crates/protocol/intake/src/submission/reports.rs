@@ -14,6 +14,8 @@ pub(super) struct Reports {
     digest: Digest,
     /// These are not checked as they are added, so some may be forged.
     seals: BTreeMap<HostId, Seal>,
+    /// The count of the fleet's changes, and the reporters, when a candidate's seals were last found valid.
+    checked: Option<(u64, Vec<HostId>)>,
 }
 
 impl Reports {
@@ -22,7 +24,7 @@ impl Reports {
         let fleet = cx.chain.fleet().id();
         let report = Statement::Report { signature, input: Digest::of_bytes(&input) };
         let seals = BTreeMap::from([(cx.me, identity.seal(fleet, &report))]);
-        Self { signature, input, digest: report.digest(fleet), seals }
+        Self { signature, input, digest: report.digest(fleet), seals, checked: None }
     }
 
     pub fn len(&self) -> usize {
@@ -35,10 +37,25 @@ impl Reports {
 
     pub fn add(&mut self, host: HostId, seal: Seal) {
         self.seals.insert(host, seal);
+        self.checked = None;
     }
 
-    /// The candidate, if f+1 of the reports are from enrolled hosts outside the current committee.
-    pub fn candidate(&self, cx: Context) -> Option<Candidate> {
+    /// The candidate, if there are f+1 valid reports from enrolled hosts outside the current committee.
+    ///
+    /// Seals are checked only once there are f+1 of them, because one batch is cheaper. They are checked
+    /// again after any change to the fleet, which may have given a reporter new keys.
+    pub fn candidate(&mut self, cx: Context) -> Option<Candidate> {
+        let candidate = self.unchecked_candidate(cx)?;
+        let current = Some((cx.chain.fleet().changes(), candidate.reporters().collect()));
+        if self.checked == current || candidate.is_sealed(cx.chain) {
+            self.checked = current;
+            return Some(candidate);
+        }
+        self.drop_invalid(cx);
+        self.unchecked_candidate(cx)
+    }
+
+    fn unchecked_candidate(&self, cx: Context) -> Option<Candidate> {
         let committee = cx.chain.committee();
         let counts = |host: HostId| !committee.has(host) && cx.chain.fleet().get(host).is_some();
         let reports = self.seals.iter().map(|(&host, &seal)| Report { host, seal });
@@ -52,7 +69,7 @@ impl Reports {
     }
 
     /// Drops each report that is forged, or whose host has left the fleet or changed its key.
-    pub fn drop_invalid(&mut self, cx: Context) {
+    fn drop_invalid(&mut self, cx: Context) {
         self.seals.retain(|&host, &mut seal| {
             cx.chain.fleet().get(host).is_some_and(|record| {
                 cx.chain.verify(&[SealClaim { key: record.identity(), digest: self.digest, seal }])
