@@ -92,8 +92,11 @@ impl Shell {
                 answers.push_back(Input::Replayed { job, bugs: Some(bugs(&input)) });
             }
             Action::Serve { to, query } => {
-                answers
-                    .extend(self.store.serve(query).map(|message| Input::Served { to, message }));
+                answers.extend(self.store.serve(query).map(|message| Input::Served {
+                    to,
+                    message: Some(message),
+                    took: Time::ZERO,
+                }));
             }
             Action::MakeTermKey(epoch) => {
                 let key = SETUPS[0].identity.clone();

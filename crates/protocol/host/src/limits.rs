@@ -200,6 +200,11 @@ pub const REPLY_BURST: Time = Time::from_millis(250);
 pub const MEMBER_REPLY_BYTES_PER_US: u64 = 4;
 /// Each operator has an account of 16 MB/s, or 250 pages a second. All other hosts share one more.
 pub const REPLY_BYTES_PER_US: u64 = 16;
+/// A member charges this many times the time that an answer took to read. It then spends at most an
+/// eighth of its time on reading for ordinary hosts, and another on all members and operators together.
+pub const MEMBER_READING_FACTOR: u32 = 8;
+/// The same for a host with no seat. It has no votes to cast, and hosts that catch up rely on it.
+pub const READING_FACTOR: u32 = 3;
 /// How many hosts can have a share of the reserve at once. Others wait for a share to be paid off.
 pub const RESERVE_SHARES_MAX: usize = 64;
 /// One host may run this far ahead of its share, which is too little to crowd out the others.

@@ -12,8 +12,9 @@ use std::time::Duration;
 use common::LabFleet;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_agent::{Config, KeyFolder, wall_clock};
-use cordon_host::Message;
-use cordon_ledger::{HostId, LinkKey, Roster, Time, encode};
+use cordon_host::{Message, gossip, transfer};
+use cordon_ledger::{Epoch, Height, HostId, LinkKey, Roster, Sequence, Time, encode};
+use cordon_link::discovery::{Answer, Question, is_discovery};
 use cordon_link::{Dropped, Frame, Link};
 
 const TARGET: HostId = HostId(0);
@@ -82,6 +83,9 @@ impl Attack {
         while !answers.last().is_some_and(awaited) {
             let length = self.socket.recv(&mut buffer).unwrap();
             self.received_bytes += length;
+            if is_discovery(&buffer[..length]) {
+                continue;
+            }
             let (_, bytes) = link.open(&mut buffer[..length], |_| Some(self.target().1)).unwrap();
             answers.extend(bytes.map(|bytes| Message::decode(&bytes).unwrap()));
         }
@@ -191,4 +195,44 @@ fn a_host_cannot_be_made_to_flood_a_third_party() {
     // The real operator receives the challenge at its own address, and then gets what it asked for.
     attack.ask(&mut operator, Message::Echo(cookie), |m| matches!(m, Message::Module { .. }));
     assert!(attack.received_bytes > 10 * attack.sent_bytes);
+}
+
+/// A host that has restarted alone searches for the fleet, and asks whoever sends to it.
+#[test]
+fn a_stranger_that_answers_a_search_is_served_nothing() {
+    let mut attack = Attack::new();
+    (0..6).for_each(|host| common::signal("KILL", &attack.fleet.host(host)["pid"]));
+    let mut again = attack.fleet.command(0).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(again.stderr.take().unwrap()).lines();
+    log.find(|line| line.as_ref().unwrap().contains("started")).unwrap().unwrap();
+
+    // The search begins in the engine's first turn, and the metrics are read only between two turns.
+    let (mut operator, mut buffer) = (attack.as_operator(), [0; 2048]);
+    attack.send_recovery_query(&mut operator);
+    attack.dropped("stranger");
+    let (id, secret) = (HostId(123_456), Secret([7; 32]).link());
+    let link = secret.public();
+    let mut stranger = Link::new(id, secret, 8, Time::ZERO);
+    attack.send(&attack.seal(&mut stranger, b"junk"));
+    let length = attack.socket.recv(&mut buffer).unwrap();
+    let (nonce, _) = Question::from_datagram(attack.roster.id(), &buffer[..length]).unwrap();
+    let answer = Answer { id, link, addresses: Vec::new(), state: None };
+    attack.send(&answer.to_datagram(nonce).unwrap());
+
+    // The host asks for the blocks that the stranger claims, after any answer to its requests.
+    let nothing = Sequence::default();
+    for message in [
+        Message::Gossip(gossip::Message::Pull { first: Height(1) }),
+        Message::Gossip(gossip::Message::Poll(Height(0), nothing)),
+        Message::Transfer(transfer::Message::WantHandovers(Epoch(0))),
+    ] {
+        attack.send(&attack.seal(&mut stranger, &encode(&message)));
+    }
+    let claim = Message::Gossip(gossip::Message::Have(Height(1), nothing));
+    let is_pull = |it: &Message| matches!(it, Message::Gossip(gossip::Message::Pull { .. }));
+    let mut heard = attack.ask(&mut stranger, claim, is_pull);
+    again.kill().unwrap();
+    again.wait().unwrap();
+    heard.retain(|it| !is_pull(it) && !matches!(it, Message::Gossip(gossip::Message::Poll(..))));
+    assert_eq!(heard, []);
 }

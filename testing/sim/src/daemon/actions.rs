@@ -5,7 +5,7 @@ use crate::network::up_to;
 use crate::trace::{self, note};
 use crate::{Promise, Verdict, World, sandbox};
 use cordon_host::{Action, Input, LoggedBlock, Message, Record, Reply, committee};
-use cordon_ledger::{Context, Height, HostId, decode, encode};
+use cordon_ledger::{Context, Height, HostId, Time, decode, encode};
 use std::rc::Rc;
 
 impl World {
@@ -69,7 +69,7 @@ impl World {
             }
             Action::Serve { to, query } => {
                 let message = self.machines[at].process().store.serve(query);
-                return Ok(message.map(|message| Input::Served { to, message }));
+                return Ok(Some(Input::Served { to, message, took: Time::ZERO }));
             }
             Action::FindSigners { signature, height } => {
                 let block = self.machines[at].process().store.block(height);

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
 
-use cordon_host::{Host, Input, Message, NotReady, gossip};
+use cordon_host::{Host, Input, Message, NotReady, gossip, transfer};
 use cordon_ledger::{Chain, Entry, HostId, Join, LinkKey, RateLimiter, Rejection, Time};
 use cordon_link::Bootstrap;
 use cordon_link::discovery::{ADDRESSES_MAX, Answer, EnrolmentState, Question};
@@ -162,8 +162,14 @@ fn enrolment_state(chain: &Chain, join: &Join) -> EnrolmentState {
     }
 }
 
-/// Whether `message` is of a kind by which a host catches up. Their contents are checked against
-/// certificates, so they are the only messages accepted from a peer that is not in this host's log.
+/// Whether `message` is an answer by which a host catches up. These are checked against certificates, and
+/// ask for nothing, so they are the only messages accepted from a peer that is not in this host's log.
 pub(crate) fn is_catch_up(message: &Message) -> bool {
-    matches!(message, Message::Gossip(_) | Message::Transfer(_))
+    use gossip::Message::{Blocks, Certificate, Have};
+    use transfer::Message::{Certificates, Chunk, Handovers, Offer, Pruned};
+    matches!(
+        message,
+        Message::Gossip(Blocks { .. } | Have(..) | Certificate(_))
+            | Message::Transfer(Pruned | Offer(_) | Handovers(_) | Chunk(..) | Certificates(_))
+    )
 }

@@ -47,7 +47,9 @@ impl Host {
             }
             Input::PageChecked(checked) => self.on_page_checked(checked),
             Input::Synced => self.on_synced(),
-            Input::Served { to, message } => self.server.answer(cx, to, message, out),
+            Input::Served { to, message, took } => {
+                self.server.on_served(cx, to, message, took, out)
+            }
             Input::Signers { signature, signers } => {
                 let evidence = &self.storage.evidence;
                 evidence.on_signers(cx, signature, &signers, &mut self.rng, &mut out.actions);

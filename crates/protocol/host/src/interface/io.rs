@@ -54,10 +54,12 @@ pub enum Input {
     PageChecked(CheckedPage),
     /// Answers the oldest unanswered [`Action::Sync`].
     Synced,
-    /// Answers [`Action::Serve`].
+    /// Answers [`Action::Serve`]. `message` is `None` if the shell does not have the answer.
     Served {
         to: HostId,
-        message: Message,
+        message: Option<Message>,
+        /// The processor time that the shell spent on it, which is charged to the peer.
+        took: Time,
     },
     /// Answers [`Action::FindSigners`]. `signers` is empty if the block has been pruned.
     Signers {

@@ -1,14 +1,14 @@
 //! Answers peers' requests for data, at a bounded rate.
 //!
-//! A request is a few bytes and its answer may be megabytes. Each answer is therefore charged to
-//! the peer's account, and a request from a peer that is over its rate is dropped: the peer asks
+//! A request is a few bytes, and its answer may take megabytes to send or to read. Each answer is therefore
+//! charged to the peer's account, and a request from a peer that is over its rate is dropped: the peer asks
 //! again, or asks another host. Most answers come from the disk, by way of [`Action::Serve`].
 
 mod reply_limiter;
 
 use cordon_committee::{self as committee, Proof};
 use cordon_gossip as gossip;
-use cordon_ledger::{Block, Context, Handover, HostId};
+use cordon_ledger::{Block, Context, Handover, HostId, Time};
 
 use crate::interface::{Action, Message, Query};
 use crate::limits::SMALL_CERTIFICATE_SIGNATURES_MAX;
@@ -21,7 +21,7 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    /// Has the shell read the answer to `query`, which comes back to [`Server::answer`].
+    /// Has the shell read the answer to `query`, which comes back to [`Server::on_served`].
     pub fn serve(&self, cx: Context, to: HostId, query: Query, out: &mut Outbox) {
         // The newest block is small and urgent, and a flood of catch-ups must not hold it back.
         let urgent = matches!(query, Query::Blocks { first, last } if first == last);
@@ -47,8 +47,20 @@ impl Server {
 
     /// Sends an answer that has been allowed, and charges the peer for it.
     pub fn answer(&mut self, cx: Context, to: HostId, message: Message, out: &mut Outbox) {
-        self.limiter.charge(cx, to, charged_bytes(&message));
-        out.send(vec![to], message);
+        self.on_served(cx, to, Some(message), Time::ZERO, out);
+    }
+
+    /// As [`Server::answer`], after a read that `took` this long. A read that found nothing is charged too.
+    pub fn on_served(
+        &mut self,
+        cx: Context,
+        to: HostId,
+        message: Option<Message>,
+        took: Time,
+        out: &mut Outbox,
+    ) {
+        self.limiter.charge(cx, to, message.as_ref().map_or(0, charged_bytes), took);
+        message.into_iter().for_each(|message| out.send(vec![to], message));
     }
 }
 

@@ -1,7 +1,8 @@
-//! Bounds the bytes that peers can draw from a host with small requests.
+//! Bounds the bytes and the processor time that peers can draw from a host with small requests.
 //!
-//! Each answer puts an account in debt for the time that its bytes take at the account's rate, and
-//! the account is refused while its debt exceeds a burst. Each member and operator has an account
+//! Each answer puts an account in debt for the time that its bytes take at the account's rate, or for a
+//! multiple of the time that it took to read if that is more.
+//! The account is refused while its debt exceeds a burst. Each member and operator has an account
 //! of its own, and all other hosts share one. A greedy host could use that one up, so it has a
 //! *reserve* of a second burst, of which each host gets only an equal share.
 
@@ -10,8 +11,8 @@ use std::collections::BTreeMap;
 use cordon_ledger::{Context, HostId, Time};
 
 use crate::limits::{
-    MEMBER_REPLY_BYTES_PER_US, REPLY_BURST, REPLY_BYTES_PER_US, RESERVE_SHARE_BURST,
-    RESERVE_SHARES_MAX,
+    MEMBER_READING_FACTOR, MEMBER_REPLY_BYTES_PER_US, READING_FACTOR, REPLY_BURST,
+    REPLY_BYTES_PER_US, RESERVE_SHARE_BURST, RESERVE_SHARES_MAX,
 };
 
 #[derive(Default)]
@@ -34,7 +35,7 @@ impl ReplyRateLimiter {
             <= if account.is_none() && has_share { 2 * REPLY_BURST } else { REPLY_BURST }
     }
 
-    pub fn charge(&mut self, cx: Context, peer: HostId, bytes: usize) {
+    pub fn charge(&mut self, cx: Context, peer: HostId, bytes: usize, took: Time) {
         self.paid_at.retain(|_, paid| *paid > cx.now);
         self.reserve_shares.retain(|_, paid| *paid > cx.now);
         // An urgent answer goes out regardless, and a flood of them must not run up a debt.
@@ -44,13 +45,23 @@ impl ReplyRateLimiter {
         let account = account(cx, peer);
         let is_member = account.is_some_and(|peer| peer.as_operator().is_none());
         let rate = if is_member { MEMBER_REPLY_BYTES_PER_US } else { REPLY_BYTES_PER_US };
-        let cost = Time::from_micros(bytes as u64 / rate);
+        let cost = Time::from_micros(bytes as u64 / rate).max(self.reading_cost(cx, account, took));
         if self.debt(cx, account) > REPLY_BURST {
             let hosts =
                 self.reserve_shares.len() + usize::from(!self.reserve_shares.contains_key(&peer));
             *self.reserve_shares.entry(peer).or_insert(cx.now) += cost * 2 * hosts as u32;
         }
         *self.paid_at.entry(account).or_insert(cx.now) += cost;
+    }
+
+    /// The accounts of members and operators divide one share of the processor between those that are in
+    /// debt, so f traitors get no more of it than one does. The shared account has another such share.
+    fn reading_cost(&self, cx: Context, account: Option<HostId>, took: Time) -> Time {
+        let is_seated = cx.chain.committee().has(cx.me);
+        let factor = if is_seated { MEMBER_READING_FACTOR } else { READING_FACTOR };
+        let is_rival =
+            |other: &&Option<HostId>| account.is_some() && other.is_some() && **other != account;
+        took.saturating_mul(factor * (1 + self.paid_at.keys().filter(is_rival).count() as u32))
     }
 
     fn debt(&self, cx: Context, account: Option<HostId>) -> Time {

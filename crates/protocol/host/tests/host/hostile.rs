@@ -77,13 +77,18 @@ fn a_traitor_gets_one_try_at_proving_a_reconfiguration_vote() {
 
 /// Whether the host answers a pull from `first`. The answer weighs as much as a full page.
 fn is_served(host: &mut Host, now: Time, from: HostId, first: u64) -> bool {
+    is_served_in(host, now, from, first, Time::ZERO)
+}
+
+/// As `is_served`, for an answer that `took` this long to read.
+fn is_served_in(host: &mut Host, now: Time, from: HostId, first: u64, took: Time) -> bool {
     let message = Message::Gossip(gossip::Message::Pull { first: Height(first) });
     let actions = step(host, now, Input::Message { from, message });
     let served = actions.iter().any(|action| matches!(action, Action::Serve { .. }));
     if served {
         let bytes = vec![0; 64_000].into();
         let message = Message::Module { digest: Digest::default(), offset: 0, bytes };
-        step(host, now, Input::Served { to: from, message });
+        step(host, now, Input::Served { to: from, message: Some(message), took });
     }
     served
 }
@@ -115,6 +120,24 @@ fn one_greedy_peer_gets_its_share_of_the_pages_and_no_more() {
     // 16 MB/s is 250 pages a second. Each of two shares of the reserve is a quarter of that, and
     // the burst comes on top.
     assert!(pages[1] >= 250 && pages[0] + pages[1] <= 1125, "{pages:?}");
+}
+
+#[test]
+fn pulls_for_pages_that_are_slow_to_read_leave_a_member_most_of_its_time() {
+    let ([me, traitors @ ..], [liar, straggler]) = (members::<4>(), ordinary());
+    let (mut host, mut now, took) = (with_two_blocks(me), Time::ZERO, Time::from_millis(9));
+    let (mut reading, mut stragglers_pages) = (Time::ZERO, 0);
+    while now < Time::from_secs(20) {
+        for from in traitors.into_iter().chain([liar, straggler]) {
+            if is_served_in(&mut host, now, from, 1, took) {
+                (now, reading) = (now + took, reading + took);
+                stragglers_pages += u32::from(from == straggler);
+            }
+        }
+        now += Time::from_millis(1);
+    }
+    assert!(reading < now * 3 / 10, "it spent {reading:?} of {now:?} on reading");
+    assert!(stragglers_pages >= 60, "the straggler got {stragglers_pages} pages");
 }
 
 #[test]
