@@ -116,7 +116,7 @@ paths:
                   entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
         "400": { $ref: "#/components/responses/Refused" }
         "410":
-          description: This host has pruned the entry at `from`. It has every entry from `first` on, and the archivists have the whole log
+          description: This host has pruned the entry at `from`. It has every entry from `first` on, and the members and the archivists have the whole log
           content:
             application/json:
               schema:
@@ -261,7 +261,7 @@ components:
         committee: { $ref: "#/components/schemas/Hosts" }
         nominees: { $ref: "#/components/schemas/Hosts", description: "The next committee, during a handover" }
         rotation_stalled: { type: boolean, description: "Whether the committee is serving beyond its term, because a draw could not fill the next one's seats" }
-        archivists: { $ref: "#/components/schemas/Hosts", description: The hosts that keep the whole log }
+        archivists: { $ref: "#/components/schemas/Hosts", description: Well-known hosts that keep the whole log. So does every eligible host }
         whole_log: { type: boolean, description: Whether this host has every block from the first }
         services: { type: array, items: { type: string } }
         overrides: { $ref: "#/components/schemas/Overrides" }

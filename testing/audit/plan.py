@@ -14,7 +14,7 @@ GUARDED = ["fresh", "mailgate", "namecache", "webfront"]
 DATACENTERS = 6
 OPERATORS = 4
 TERM = 45
-PRUNING = {"checkpoint_every": 6, "history_bytes": 4000}
+PRUNING = {"checkpoint_every": 6, "history_bytes": 4000, "ineligible": 5}
 
 
 @dataclass
@@ -30,6 +30,7 @@ class Plan:
     replace_after: int = 5  # Seconds of silence that cost a member its seat.
     checkpoint_every: int = 128
     history_bytes: int = 1 << 30  # More than any run makes, so that no host prunes.
+    ineligible: int = 0  # How many honest hosts cannot be drawn. Only those prune.
     relayed: bool = True
 
     @property
@@ -39,6 +40,10 @@ class Plan:
     @property
     def honest(self):
         return range(self.size)
+
+    @property
+    def eligible(self):
+        return range(self.size - self.ineligible)
 
     @property
     def liars(self):
@@ -94,7 +99,7 @@ class Plan:
         identity, (ip, port) = self.secret("identity", host), self.address(host)
         keys = identity.key + identity.link + bytes(self.secret("term-0", host).as_term().verify_key)
         address = bytes(10) + b"\xff\xff" + socket.inet_aton(ip) + port.to_bytes(2, "big")
-        return keys + address + bytes([self.datacenter(host), host in self.honest])
+        return keys + address + bytes([self.datacenter(host), host in self.eligible])
 
     def found(self, work):
         """Writes what `cordon keygen` and `cordon roster create` would, for this machine's hosts."""

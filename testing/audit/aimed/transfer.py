@@ -11,11 +11,12 @@ from faults import Episode
 from aimed.enrolment import add_host, token
 from aimed.trial import FIXED_FLEET
 
-FLEET, CHECKS = {"hosts": 9, "round_trip_ms": 20, "checkpoint_every": 4, "history_bytes": 1500}, FIXED_FLEET
+FLEET = {"hosts": 11, "ineligible": 5, "round_trip_ms": 20, "checkpoint_every": 4, "history_bytes": 1500}
+CHECKS = FIXED_FLEET
 
 
-def non_archivists(t):
-    return [host for host in t.plan.honest if host not in t.chain.committees[0]]
+def pruners(t):
+    return [host for host in t.plan.honest if host not in t.plan.eligible]
 
 
 async def prune_past_now(t, hosts, command=("rotate",)):
@@ -33,7 +34,7 @@ async def prune_past_now(t, hosts, command=("rotate",)):
 
 async def prunes_any_blocks(t):
     """Hosts also prune a log that has no handovers."""
-    await prune_past_now(t, non_archivists(t), ("observe", "namecache", "off"))
+    await prune_past_now(t, pruners(t), ("observe", "namecache", "off"))
 
 
 async def history(t):
@@ -60,7 +61,7 @@ async def agrees(t, host, verdicts, after):
 
 async def damaged_disks(t):
     """A host that has pruned loses one file after another, and must come back with the same verdicts."""
-    verdicts, host = await history(t), non_archivists(t)[0]
+    verdicts, host = await history(t), pruners(t)[0]
     await prune_past_now(t, [host])
     shutil.copytree(t.work / f"{host}/data", old := t.work / "old")
     verdicts |= await history(t)
@@ -89,8 +90,8 @@ async def damaged_disks(t):
 
 async def power_cuts_in_a_transfer(t):
     """A wiped host loses its power at random moments of its transfer, and so does the whole fleet as it prunes."""
-    verdicts, host = await history(t), non_archivists(t)[0]
-    await prune_past_now(t, non_archivists(t))
+    verdicts, host = await history(t), pruners(t)[0]
+    await prune_past_now(t, pruners(t))
     for _ in range(2 if t.quick else 15):
         await t.restart([host], "empty")
         for _ in range(3):
@@ -106,7 +107,7 @@ async def power_cuts_in_a_transfer(t):
 
 async def asleep_through_pruning(t):
     """A host sleeps with a detection and a signature, while that is revoked and the blocks are pruned."""
-    (bug, index), (host, *others) = await t.certify(), non_archivists(t)
+    (bug, index), (host, *others) = await t.certify(), pruners(t)
     async with t.harming(Episode("pause", "f+1"), [member for member in t.members() if member != host][:2]):
         await t.report(host, detected := t.new_bug())
         await t.fleet.kill([host])
@@ -131,7 +132,7 @@ async def archivists_wiped(t):
 async def joining_late(t):
     """A host joins with a token that is older than all that its peers still hold."""
     early, verdicts = await token(t), await history(t)
-    await prune_past_now(t, non_archivists(t))
+    await prune_past_now(t, pruners(t))
     await agrees(t, await add_host(t, early), verdicts, "joining")
 
 

@@ -1,11 +1,17 @@
 //! The checks at the end of a run: who must have each signature's candidate, and who the whole log.
 
-use cordon_ledger::{HostId, Installed, Signature, Time};
+use cordon_ledger::{Chain, HostId, Installed, Signature, Time};
 
 use crate::{Promise, Verdict, World, ms, sandbox};
 
 /// The stores are read only this often, because reading them all is slow.
 const LOOK_EVERY: Time = ms(250);
+
+pub(crate) fn must_keep_log(chain: &Chain, host: HostId) -> bool {
+    chain.fleet().get(host).is_some_and(|record| record.eligible())
+        || chain.committee().has(host)
+        || chain.archivists().contains(&host)
+}
 
 impl World {
     /// No honest host may offer a candidate that the log does not bear out. An honest signer that never
@@ -25,18 +31,19 @@ impl World {
         }
     }
 
-    /// If an honest archivist has the whole log, every one must have it `within` this long.
+    /// Every honest member, archivist and eligible host must have the whole log `within` this long.
     pub fn expect_history(&mut self, within: Time) -> Verdict {
         let limit = self.now + within;
         loop {
-            let honest = self.chain().archivists().iter().filter(|&&host| self.is_honest(host));
-            let (whole, lacking): (Vec<HostId>, Vec<_>) =
-                honest.partition(|&&h| self.has_whole_log(h));
-            let is_excused = |host: &HostId| self.checker.has_lost_a_disk(*host);
-            let kept = lacking.is_empty() || (whole.is_empty() && lacking.iter().all(is_excused));
+            let mut lacking = self.hosts();
+            lacking.retain(|&host| {
+                self.is_honest(host)
+                    && must_keep_log(self.chain(), host)
+                    && !self.has_whole_log(host)
+            });
+            let kept = lacking.is_empty();
             if kept || self.now >= limit {
-                return Promise::Checkpoints
-                    .holds(kept, || format!("archivists {lacking:?} lack blocks"));
+                return Promise::Checkpoints.holds(kept, || format!("{lacking:?} lack blocks"));
             }
             self.run_for(LOOK_EVERY)?;
         }

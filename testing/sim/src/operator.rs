@@ -86,6 +86,12 @@ impl World {
         self.command(Command::Update { host, record });
     }
 
+    pub fn command_eligibility(&mut self, host: HostId, eligible: bool) {
+        let machine = &self.machines[self.home(host)];
+        let record = record(host, machine.key_changes, machine.datacenter, eligible);
+        self.command(Command::Update { host, record });
+    }
+
     pub fn command(&mut self, command: Command) {
         self.operator.waiting.push_back(command);
         if !std::mem::replace(&mut self.operator.awake, true) {

@@ -139,7 +139,7 @@ pub const EVIDENCE_FIRST_RETRY_AFTER: Time = Time::from_millis(300);
 /// The pause after any other pass. It is long because each later request goes to up to five hosts.
 pub const EVIDENCE_RETRY_AFTER: Time = Time::from_secs(2);
 
-// Pruning, and the archivists' copy of the whole log.
+// Pruning, and copying the whole log.
 
 /// The whole fleet asks the archivists after the same checkpoint. Each host therefore waits a random
 /// time of up to this much for each host of the fleet, and an archivist gets 500 questions a second.
@@ -152,7 +152,7 @@ pub const PRUNE_QUESTIONS: u32 = 3;
 pub const PRUNE_MARGIN: Time = Time::from_secs(1);
 /// The pause between two pages. Checking a page takes about 15 ms, so copying uses under half a core.
 pub const BACKFILL_PAUSE: Time = Time::from_millis(20);
-/// The margin before another peer is asked for a page. Nothing waits for the copy, so it is generous.
+/// The margin before another peer is asked for a page. Only a seat waits for the copy, so it is generous.
 pub const BACKFILL_MARGIN: Time = Time::from_millis(250);
 /// A peer that sends less than this in a page is not asked for the next, so that a liar cannot slow
 /// the copy with short pages.

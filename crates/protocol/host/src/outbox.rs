@@ -15,7 +15,7 @@ pub(crate) enum AfterSync {
     Reply(Vec<RequestId>),
     /// Note beside the host's keys that its log has reached this height.
     HighWater(Height),
-    /// Tell hosts that want to prune that this archivist holds every block up to this height.
+    /// Note that this host holds every block up to this height, for hosts that want to prune.
     Archived(Height),
     /// Erase these keys, whose terms are over.
     Erase(Vec<PublicKey>),

@@ -41,7 +41,7 @@ pub enum Promise {
     /// A host that is ready has all that was saved before it started.
     CaughtUp,
     /// A checkpoint is of the state that the log builds. A host that starts from one has checked
-    /// the certificate of each signature that it enforces, and archivists keep the whole log.
+    /// the certificate of each signature that it enforces, and whoever can be seated keeps the whole log.
     Checkpoints,
     /// Seats go to distinct, eligible hosts, and a replacement changes only the failed ones.
     /// At most 4f+2 hosts sit under one draw, and failed seats lead to one draw in a term at most.

@@ -3,9 +3,9 @@
 use super::{CHECK_TAKES, Event, Machine, REPLAY_TAKES, Task};
 use crate::network::up_to;
 use crate::trace::{self, note};
-use crate::{Promise, Verdict, World, sandbox};
+use crate::{Verdict, World, sandbox};
 use cordon_host::{Action, Input, LoggedBlock, Message, Record, Reply, committee};
-use cordon_ledger::{Context, Height, HostId, Time, decode, encode};
+use cordon_ledger::{Context, HostId, Time, decode, encode};
 use std::rc::Rc;
 
 impl World {
@@ -98,28 +98,8 @@ impl World {
         Ok(None)
     }
 
-    /// 2f+1 of the archivists that this host knows must have had the blocks that it prunes.
-    fn check_archived(&mut self, at: usize, through: Height) -> Verdict {
-        let archivists = self.machines[at].process().protocol.host().chain().archivists().to_vec();
-        let has_them = |&&host: &&HostId| {
-            let process = self.machines[self.home(host)].process.as_ref();
-            self.checker.lies(host)
-                || self.checker.has_lost_a_disk(host)
-                || process
-                    .is_none_or(|it| (1..=through.0).all(|h| it.store.block(Height(h)).is_some()))
-        };
-        Promise::Checkpoints.holds(
-            archivists.iter().filter(has_them).count() > 2 * self.plan.f(),
-            || {
-                format!(
-                    "h{} prunes #{through}, which too few archivists have",
-                    self.machines[at].host
-                )
-            },
-        )
-    }
-
     fn send(&mut self, at: usize, to: &[HostId], message: Message) -> Verdict {
+        self.check_claim_of_history(at, &message)?;
         let Machine { host, disk, .. } = &self.machines[at];
         let news = self.checker.on_send(*host, &message, disk)?;
         if self.checker.lies(*host) {

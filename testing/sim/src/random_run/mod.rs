@@ -100,6 +100,8 @@ impl RandomRun {
             plan.retention.checkpoint_every = rng.random_range(2..=4);
             plan.retention.history_bytes = rng.random_range(0..=200 * u64::from(seats));
             is_crowded = rng.random_ratio(1, 4);
+            // Only a host that is not eligible prunes, so there is one more, which stays honest.
+            plan.others += 1;
         }
         if is_crowded {
             plan.limits = small_limits(&mut rng);
@@ -152,13 +154,18 @@ impl RandomRun {
         self.world.expect_evidence(RECOVERY)
     }
 
-    /// Corrupts up to f eligible hosts, members first, and every host that is not eligible.
+    /// Corrupts up to f eligible hosts, members first, and every host that is not eligible,
+    /// except the one that is there to prune.
     fn choose_liars(&mut self) {
         let (world, rng) = (&mut self.world, &mut self.rng);
         let f = world.plan.f();
         let mut hosts = world.hosts();
         hosts.shuffle(rng);
         hosts.sort_by_key(|&host| !world.chain().committee().has(host));
+        if world.plan.seed >= FIRST_CHECKPOINT_SEED {
+            let pruner = hosts.iter().position(|&host| !world.is_eligible(host));
+            hosts.remove(pruner.expect("the plan has one"));
+        }
         let traitors = *[0, f - 1, f, f].choose(rng).expect("four");
         let (twins, lab) = (rng.random_ratio(1, 4), rng.random_ratio(1, 4));
         for (nth, host) in hosts.into_iter().enumerate() {

@@ -132,3 +132,53 @@ fn a_wiped_host_takes_no_checkpoint_from_a_committee_before_its_anchor() -> Verd
     world.heal();
     catch_up(world, ms(5000))
 }
+
+/// Replaces the first committee by one that shares no host with it, and ages the fleet until it prunes.
+fn unseat_the_archivists(world: &mut World) -> Verdict {
+    outbreak(world, 1)?;
+    for host in world.chain().archivists().to_vec() {
+        world.command_eligibility(host, false);
+    }
+    world.expect("the commands are saved", PATIENCE, |world| !world.has_commands())?;
+    (0..6).try_for_each(|_| age(world, 4))?;
+    assert!(world.chain().archivists().iter().all(|host| !world.members().contains(host)));
+    Ok(())
+}
+
+#[test]
+fn the_whole_log_outlives_the_disks_of_all_hosts_but_the_members() -> Verdict {
+    let world = &mut pruning_fleet(6)?;
+    let pruner = never_seated(world);
+    unseat_the_archivists(world)?;
+    assert!(!world.has_whole_log(pruner));
+    let ordinary = world.ordinary();
+    ordinary.iter().for_each(|&host| world.lose_disk(host, Loss::Empty, false));
+    assert!(world.members().into_iter().all(|member| world.has_whole_log(member)));
+    ordinary.iter().try_for_each(|&host| world.start(host))?;
+    catch_up(world, ms(5000))?;
+    world.expect_history(PATIENCE)
+}
+
+/// The only hosts that can be drawn have pruned the log, and lose power at the moment of the handover.
+#[test]
+fn a_committee_has_the_whole_log_from_the_moment_that_it_is_seated() -> Verdict {
+    let world = &mut pruning_fleet(7)?;
+    outbreak(world, 1)?;
+    (0..6).try_for_each(|_| age(world, 4))?;
+    let (old, new): (Vec<_>, Vec<_>) =
+        world.hosts().into_iter().partition(|&host| world.is_eligible(host));
+    assert!(new.iter().all(|&host| !world.has_whole_log(host)));
+    new.iter().for_each(|&host| world.crash(host));
+    new.iter().for_each(|&host| world.command_eligibility(host, true));
+    old.iter().for_each(|&host| world.command_eligibility(host, false));
+    world.expect("the commands are saved", PATIENCE, |world| !world.has_commands())?;
+    new.iter().for_each(|&host| world.crash(host));
+    world.command_rotation();
+    world.expect("a draw", PATIENCE, |world| !world.chain().nominees().is_empty())?;
+    new.iter().try_for_each(|&host| world.start(host))?;
+    world.expect("a handover", PATIENCE, |world| new.contains(&world.members()[0]))?;
+    new.iter().for_each(|&host| world.cut_power(host));
+    new.iter().try_for_each(|&host| world.start(host))?;
+    assert!(new.iter().all(|&host| world.has_whole_log(host)));
+    Ok(())
+}

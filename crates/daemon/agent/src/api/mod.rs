@@ -226,8 +226,7 @@ fn log(agent: &Agent, query: &str) -> Response {
     match views::log(agent, LogIndex(from)) {
         Ok(page) => reply(StatusCode::OK, &page),
         Err(views::Missing::Pruned { first, archivists }) => {
-            let advice =
-                "this host keeps only the newest entries; ask an archivist, or use `cordon log`";
+            let advice = "this host keeps only the newest entries; ask a member or an archivist, or use `cordon log`";
             let body = json!({"status": "pruned", "first": first, "archivists": archivists, "error": advice});
             reply(StatusCode::GONE, &body)
         }

@@ -183,7 +183,7 @@ pub enum Query {
     },
     /// These blocks, each with the committee that certified it.
     Certificates(Vec<Height>),
-    /// The same as `Blocks`, for an archivist that is copying the whole log.
+    /// The same as `Blocks`, for a host that is copying the whole log.
     History {
         first: Height,
         last: Height,

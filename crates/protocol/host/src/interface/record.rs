@@ -74,7 +74,7 @@ pub struct LoggedBlock {
     /// Who sealed its certificate, or the cumulative one that covers it.
     pub signers: Vec<HostId>,
     /// When this host installed the block, by its wall clock since 1970. Zero for a block that it
-    /// fetched only for a state transfer or as an archivist.
+    /// fetched only for a state transfer or to have the whole log.
     pub logged_at_us: u64,
     /// For each signature in turn, how long before that this host had begun to enforce it.
     pub enforced_before_us: Vec<u64>,

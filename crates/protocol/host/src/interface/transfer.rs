@@ -1,4 +1,4 @@
-//! The messages of state transfer, of pruning and of the archivists' copy of the log. The `storage`
+//! The messages of state transfer, of pruning and of copying the whole log. The `storage`
 //! module says how they are used.
 
 use bytes::Bytes;
@@ -23,7 +23,7 @@ pub enum Message {
     Chunk(Height, u32, Bytes),
     WantCertificates(Vec<Height>),
     Certificates(Vec<Excerpt>),
-    /// An archivist that is copying the whole log asks for a page of blocks from this height.
+    /// A host that is copying the whole log asks for a page of blocks from this height.
     WantHistory(Height),
     History(Height, Vec<Block>),
     /// A host that wants to prune asks an archivist how much of the log it holds.

@@ -124,6 +124,11 @@ impl TermKeys {
         }
     }
 
+    /// The host is not fit for a seat now, so it stops repeating its acceptance.
+    pub fn put_off_acceptance(&mut self) {
+        self.accept_at = None;
+    }
+
     pub fn next_tick(&self) -> Option<Time> {
         self.accept_at
     }

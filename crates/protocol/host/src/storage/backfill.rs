@@ -1,12 +1,15 @@
-//! An archivist copies the blocks that its disk lacks.
+//! A host that keeps the whole log copies the blocks that its disk lacks.
 //!
-//! It checks every certificate, on a second chain that starts from the roster. Nothing waits for
-//! this copy, so the archivist asks for one page at a time and pauses in between.
+//! It checks every certificate, on a second chain that starts from the roster. That is not enough,
+//! because the keys of old committees may have leaked. So it saves the blocks only when they reach a
+//! checkpoint, and have there the hash that the host's own log records.
+//!
+//! Only a seat waits for this copy, so the host asks for one page at a time and pauses in between.
 
 use cordon_ledger::{Block, Chain, Context, Height, HostId, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 
 use crate::interface::{Action, LoggedBlock, Record, transfer};
 use crate::limits::{BACKFILL_MARGIN, BACKFILL_PAUSE, FULL_PAGE_BYTES};
@@ -16,15 +19,26 @@ pub(crate) struct Backfill {
     /// The disk has every block above this height.
     missing_through: Height,
     /// How far the copy has come, while one is under way.
-    copy: Option<Chain>,
+    copy: Option<LogCopy>,
     asked: Option<HostId>,
     /// Who sent the last page, if that was a full one.
     source: Option<HostId>,
     /// The disk has synced every block up to this height.
-    pub synced_through: Height,
+    synced_through: Height,
     /// What `synced_through` will be once the syncs under way are done.
     syncing_through: Height,
+    /// How many of the syncs under way began before blocks went missing, and so show nothing.
+    stale_syncs: usize,
+    syncs: usize,
     due: Time,
+}
+
+struct LogCopy {
+    /// The copy as far as it is known to be this host's own log.
+    matched: Chain,
+    /// The blocks after that, and the chain that they lead to.
+    unmatched: Vec<LoggedBlock>,
+    chain: Chain,
 }
 
 impl Backfill {
@@ -37,6 +51,8 @@ impl Backfill {
             source: None,
             synced_through: Height(0),
             syncing_through: Height(0),
+            stale_syncs: 0,
+            syncs: 0,
             due: Time::ZERO,
         }
     }
@@ -45,24 +61,53 @@ impl Backfill {
         self.missing_through
     }
 
-    /// The host has skipped the blocks up to `height`, or may prune them.
-    pub fn on_missing(&mut self, height: Height) {
-        self.missing_through = self.missing_through.max(height);
+    pub fn synced_through(&self) -> Height {
+        self.synced_through
     }
 
-    /// If this archivist holds blocks that other hosts wait to prune, and has not asked for their
-    /// sync, returns the height that a sync now would cover.
+    /// The host has skipped the blocks up to `height`.
+    pub fn on_skipped(&mut self, height: Height) {
+        self.missing_through = self.missing_through.max(height);
+        (self.synced_through, self.syncing_through) = (Height(0), Height(0));
+        self.stale_syncs = self.syncs;
+    }
+
+    /// The host may drop the blocks up to `height`, including those that it has copied.
+    pub fn on_pruned(&mut self, height: Height) {
+        self.on_skipped(height);
+        self.copy = None;
+    }
+
+    /// If this host keeps blocks that other hosts may prune, and has not asked for their sync,
+    /// returns the height that a sync now would cover. The caller must ask for that sync.
     pub fn take_unsynced(&mut self, cx: Context) -> Option<Height> {
         let through = cx.chain.anchor().pruned_through;
         let is_due = through > self.syncing_through
             && self.missing_through == Height(0)
-            && cx.chain.archivists().contains(&cx.me);
-        is_due.then(|| self.syncing_through = through).map(|()| through)
+            && cx.chain.keeps_whole_log(cx.me);
+        is_due.then(|| {
+            (self.syncing_through, self.syncs) = (through, self.syncs + 1);
+            through
+        })
+    }
+
+    /// The oldest sync that [`Backfill::take_unsynced`] asked for is done.
+    pub fn on_synced(&mut self, through: Height) {
+        self.syncs -= 1;
+        match self.stale_syncs.checked_sub(1) {
+            Some(left) => self.stale_syncs = left,
+            None => self.synced_through = through,
+        }
+    }
+
+    /// Whether the disk has the whole log, and has synced whatever had to be copied.
+    pub fn is_durable(&self, cx: Context) -> bool {
+        self.missing_through == Height(0)
+            && (self.synced_through > Height(0) || cx.chain.anchor().pruned_through == Height(0))
     }
 
     pub fn next_tick(&self, cx: Context) -> Option<Time> {
-        (self.missing_through > Height(0) && cx.chain.archivists().contains(&cx.me))
-            .then_some(self.due)
+        (self.missing_through > Height(0) && cx.chain.keeps_whole_log(cx.me)).then_some(self.due)
     }
 
     pub fn on_tick(
@@ -76,18 +121,22 @@ impl Backfill {
             return;
         }
         self.due = cx.now + cx.chain.fleet().genesis().round_trip + BACKFILL_MARGIN;
-        let copy = self.copy.get_or_insert_with(|| self.genesis_chain.clone());
-        // If too few archivists have a block, no host has pruned it. So after a failed request, its
-        // signers and this host's neighbours are tried too.
-        let signers: Vec<HostId> = copy.committee().hosts().collect();
-        let peers = match rng.random_range(0..4) {
-            0 if self.asked.is_some() => &signers,
-            1 if self.asked.is_some() => neighbours,
-            _ => cx.chain.archivists(),
+        let copy = self.copy.get_or_insert_with(|| LogCopy::new(self.genesis_chain.clone()));
+        // Members are sure to have the log, but are few and have other work. So they are asked only
+        // after a request has failed, as are the hosts that may happen not to have pruned it.
+        let peers: Vec<HostId> = match rng.random_range(0..8) {
+            0..3 if self.asked.is_some() => cx.chain.committee().hosts().collect(),
+            3 if self.asked.is_some() => copy.chain.committee().hosts().collect(),
+            4 if self.asked.is_some() => neighbours.into(),
+            _ => {
+                let near = neighbours.iter().filter(|&&host| cx.chain.keeps_whole_log(host));
+                near.chain(cx.chain.archivists()).copied().collect()
+            }
         };
-        self.asked =
-            self.source.take().or_else(|| peers.sample(rng, 2).copied().find(|&it| it != cx.me));
-        out.push(Action::send(self.asked, transfer::Message::WantHistory(copy.height().next())));
+        let others = peers.into_iter().filter(|&host| host != cx.me);
+        self.asked = self.source.take().or_else(|| others.choose(rng));
+        let first = copy.chain.height().next();
+        out.push(Action::send(self.asked, transfer::Message::WantHistory(first)));
     }
 
     pub fn on_page(
@@ -98,28 +147,65 @@ impl Backfill {
         mut blocks: &[Block],
         out: &mut Vec<Action>,
     ) {
-        let Some(copy) = self.copy.as_mut().filter(|copy| copy.height().next() == first) else {
+        let Some(copy) = self.copy.as_mut().filter(|it| it.chain.height().next() == first) else {
             return;
         };
-        if self.asked.take_if(|asked| *asked == from).is_none() {
+        if self.asked != Some(from) || blocks.is_empty() {
             return;
         }
-        self.due = cx.now + BACKFILL_PAUSE;
-        // The last block that is missing may be covered, and then the rest of its run is needed too.
-        let missing = (self.missing_through.0 - copy.height().0) as usize;
-        let last = blocks.iter().skip(missing - 1).position(|block| !block.is_covered());
-        blocks = &blocks[..last.map_or(blocks.len(), |last| missing + last)];
         let is_full = blocks.iter().map(Block::bytes).sum::<usize>() >= FULL_PAGE_BYTES;
-        while !blocks.is_empty()
-            && let Ok(run) = copy.certify(blocks)
-        {
-            blocks = &blocks[run.len()..];
-            let logged = run.into_iter().map(|it| LoggedBlock::new(&copy.install(it), 0));
-            out.extend(logged.map(|logged| Action::Save(Record::Block(logged))));
+        while !blocks.is_empty() && copy.matched.height() < self.missing_through {
+            let Some(taken) = copy.add(cx, blocks, self.missing_through, out) else {
+                // Either this page or an earlier one was false. The request counts as failed.
+                *copy = LogCopy::new(copy.matched.clone());
+                self.due = cx.now + BACKFILL_PAUSE;
+                return;
+            };
+            blocks = &blocks[taken..];
         }
-        self.source = (is_full && blocks.is_empty()).then_some(from);
-        if copy.height() >= self.missing_through {
+        (self.asked, self.source) = (None, is_full.then_some(from));
+        self.due = cx.now + BACKFILL_PAUSE;
+        if copy.matched.height() >= self.missing_through {
             (self.copy, self.missing_through) = (None, Height(0));
         }
+    }
+}
+
+impl LogCopy {
+    fn new(matched: Chain) -> Self {
+        Self { chain: matched.clone(), matched, unmatched: Vec::new() }
+    }
+
+    /// Takes some of `blocks`, and returns how many, or `None` if the copy has gone wrong.
+    /// At a checkpoint this saves the blocks since the last one, up to `missing_through`.
+    fn add(
+        &mut self,
+        cx: Context,
+        blocks: &[Block],
+        missing_through: Height,
+        out: &mut Vec<Action>,
+    ) -> Option<usize> {
+        let (height, hash) = cx.chain.checkpoint_block_after(self.matched.height())?;
+        let until_checkpoint = blocks.len().min((height.0 - self.chain.height().0) as usize);
+        let run = self.chain.certify(&blocks[..until_checkpoint]).ok()?;
+        let taken = run.len();
+        self.unmatched
+            .extend(run.into_iter().map(|it| LoggedBlock::new(&self.chain.install(it), 0)));
+        if self.chain.height() < height {
+            return Some(taken);
+        }
+        if self.chain.last().1 != hash {
+            return None;
+        }
+        self.matched = self.chain.clone();
+        // The last block that is missing may be covered, and then the rest of its run is needed too.
+        let mut lacks_cover = false;
+        for logged in self.unmatched.drain(..) {
+            if logged.height <= missing_through || lacks_cover {
+                lacks_cover = logged.block.is_covered();
+                out.push(Action::Save(Record::Block(logged)));
+            }
+        }
+        Some(taken)
     }
 }

@@ -1,7 +1,8 @@
 //! Decides what the disk keeps, copies and drops. The `cordon-store` crate does the writing.
 //!
 //! - At each checkpoint a host keeps a snapshot, and may then drop old blocks ([`pruning`]).
-//! - An archivist drops none, and copies those that it lacks ([`backfill`]).
+//! - A host that can be seated, or is an archivist, drops none and copies those that it lacks
+//!   ([`backfill`]).
 //! - A host whose peers have dropped the blocks that it needs starts from a checkpoint ([`transfer`]).
 //! - Members and evidence replicas copy the candidates behind the log's signatures ([`evidence`]).
 //! - Every host fetches the module of each build that the log names ([`modules`]).
@@ -80,6 +81,11 @@ impl Storage {
         self.backfill.missing_through() == Height(0)
     }
 
+    /// Whether the disk holds all that a committee must be able to rely on its members for.
+    pub fn is_fit_for_seat(&self, cx: Context) -> bool {
+        self.backfill.is_durable(cx)
+    }
+
     /// Whether the block at `height` is too old to be served to other hosts.
     pub fn is_pruned(&self, cx: Context, height: Height) -> bool {
         let through = cx.chain.anchor().pruned_through.max(self.backfill.missing_through());
@@ -105,8 +111,7 @@ impl Storage {
         }
         let through = cx.chain.anchor().pruned_through;
         // An earlier pruning keeps its turn, or frequent checkpoints would put it off for ever.
-        if through > Height(0) && self.pruning.is_none() && !cx.chain.archivists().contains(&cx.me)
-        {
+        if through > Height(0) && self.pruning.is_none() && may_prune(cx) {
             self.pruning = Some(Pruning::new(cx, Prune { state: state.clone(), through }, rng));
         }
         let checkpoint = KeptCheckpoint { state, excerpt, skipped: false };
@@ -117,14 +122,14 @@ impl Storage {
     pub fn on_skipped(&mut self, cx: Context, excerpt: Excerpt, out: &mut Vec<Action>) {
         let checkpoint = KeptCheckpoint { state: cx.chain.clone(), excerpt, skipped: true };
         out.push(Action::KeepCheckpoint(Box::new(checkpoint)));
-        self.backfill.on_missing(cx.chain.height());
+        self.backfill.on_skipped(cx.chain.height());
         self.evidence.want_own(cx);
         self.modules.follow_log(cx, out);
     }
 
-    /// A sync has made this archivist's blocks durable, up to `height`.
+    /// A sync has made this host's blocks durable, up to `height`.
     pub fn on_archived(&mut self, height: Height) {
-        self.backfill.synced_through = height;
+        self.backfill.on_synced(height);
     }
 
     /// Returns what to read from the disk, if `message` is a request that must be answered from it.
@@ -148,7 +153,7 @@ impl Storage {
                 return Some(Query::History { first, last: cx.chain.height() });
             }
             Message::WantExtent => {
-                out.push(Action::send([from], Message::Extent(self.backfill.synced_through)))
+                out.push(Action::send([from], Message::Extent(self.backfill.synced_through())))
             }
             // The other messages are answers, and a host asks an operator nothing.
             _ if from.as_operator().is_some() => {}
@@ -163,12 +168,9 @@ impl Storage {
         let Some(pruning) = self.pruning.take_if(|it| it.on_extent(cx, from, extent)) else {
             return;
         };
-        // Pruning rewrites the store, and a vote would have to wait for that.
-        let may_vote = cx.chain.committee().has(cx.me)
-            || cx.chain.nominees().iter().any(|nominee| nominee.host == cx.me);
-        if !may_vote && !cx.chain.archivists().contains(&cx.me) {
+        if may_prune(cx) {
             let prune = pruning.into_prune();
-            self.backfill.on_missing(prune.through);
+            self.backfill.on_pruned(prune.through);
             out.push(Action::Prune(prune));
         }
     }
@@ -210,4 +212,9 @@ impl Storage {
         ];
         ticks.into_iter().flatten().min()
     }
+}
+
+/// A new host whose log has yet to reach its own enrolment does not know whether it is eligible.
+fn may_prune(cx: Context) -> bool {
+    cx.chain.fleet().get(cx.me).is_some() && !cx.chain.keeps_whole_log(cx.me)
 }

@@ -1,4 +1,5 @@
-//! A host drops old blocks only once 2f+1 archivists have told it that they hold those blocks.
+//! Only a host that cannot be seated drops old blocks, and only once 2f+1 archivists have told it
+//! that they hold those blocks.
 //!
 //! A checkpoint says which blocks may be dropped, but the committee that sealed it does not know
 //! whether the archivists are keeping up. If they are not, disks grow and nothing is lost.

@@ -48,7 +48,8 @@ impl Chain {
                 }
             }
             Entry::Checkpoint(checkpoint) => {
-                self.checkpoints.add(*checkpoint, &self.rotation.committee)
+                let block = (self.height, self.last.1);
+                self.checkpoints.add(*checkpoint, block, &self.rotation.committee)
             }
             Entry::Accept(accept) => self.rotation.accept(accept),
             Entry::Expire { token, .. } => self.fleet.state.tokens.remove(*token),

@@ -1,4 +1,4 @@
-//! The hosts that keep the whole log, after ordinary hosts have pruned its older blocks.
+//! Well-known hosts that keep the whole log, as every host that can be seated also does.
 
 use serde::{Deserialize, Serialize};
 

@@ -14,7 +14,7 @@ use crate::{Committee, Digest, Epoch, Height};
 pub struct Checkpoint {
     pub height: Height,
     pub state: Digest,
-    /// From now on, ordinary hosts need not keep the blocks up to this height.
+    /// From now on, hosts that cannot be seated need not keep the blocks up to this height.
     pub pruned_through: Height,
 }
 
@@ -63,13 +63,16 @@ pub(crate) struct Checkpoints {
     pub log_bytes: u64,
     /// The height of each checkpoint after `anchor.pruned_through`, and the log's size then.
     unpruned: Vec<(Height, u64)>,
+    /// The height and the hash of each block that holds a checkpoint, by which a host that has only
+    /// this state can check a copy of the earlier log piece by piece.
+    pub blocks: Vec<(Height, Digest)>,
 }
 
 impl Checkpoints {
     pub fn new(first: &Committee) -> Self {
         let (height, epoch, committee) = (Height(0), first.epoch(), first.digest());
         let anchor = Anchor { height, epoch, committee, pruned_through: height };
-        Self { anchor, log_bytes: 0, unpruned: Vec::new() }
+        Self { anchor, log_bytes: 0, unpruned: Vec::new(), blocks: Vec::new() }
     }
 
     /// The height of the last checkpoint that is followed by at least `history_bytes` of blocks.
@@ -79,7 +82,9 @@ impl Checkpoints {
         self.unpruned.iter().rfind(is_old).map_or(self.anchor.pruned_through, |old| old.0)
     }
 
-    pub fn add(&mut self, checkpoint: Checkpoint, committee: &Committee) {
+    /// `block` is the height and the hash of the block that holds `checkpoint`.
+    pub fn add(&mut self, checkpoint: Checkpoint, block: (Height, Digest), committee: &Committee) {
+        self.blocks.push(block);
         self.unpruned.retain(|&(height, _)| height > checkpoint.pruned_through);
         self.unpruned.push((checkpoint.height, self.log_bytes));
         self.anchor = Anchor::new(checkpoint, committee);

@@ -121,9 +121,9 @@ impl Session {
     /// the sources that did not deliver.
     fn download(&mut self, mut sources: Vec<(HostId, Height)>) -> Vec<HostId> {
         let (mut width, mut failed) = (limits::PULL_SOURCES, Vec::new());
-        // Archivists go first. Other hosts may have pruned the first blocks, and each would cost a
-        // timeout.
-        sources.sort_by_key(|(host, _)| !self.chain().archivists().contains(host));
+        // Hosts that keep the whole log go first. Others may have pruned the first blocks, and each
+        // would cost a timeout.
+        sources.sort_by_key(|&(host, _)| !self.chain().keeps_whole_log(host));
         while !sources.is_empty() {
             let (height, asked) = (self.chain().height(), width.min(sources.len()));
             self.pull(sources[..asked].iter().map(|&(host, _)| host));
