@@ -86,6 +86,7 @@ COMMANDS = [
     ("withdraw", lambda r: r.take(32)),
     ("operator", lambda r: (r.text(), read_operator(r) if r.byte() else None)),
     ("threshold", Reader.byte),
+    ("expel", Reader.number),
 ]
 
 

@@ -135,7 +135,7 @@ class Chain:
         elif kind == "observe":
             effective = argument[0] in self.services.active
         else:
-            effective = getattr(self.seats if kind in ("rotate", "leave") else self.registry, kind)(argument)
+            effective = getattr(self.seats if kind in ("rotate", "leave", "expel") else self.registry, kind)(argument)
         if effective:
             self.serial = serial
         return effective

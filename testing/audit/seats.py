@@ -63,13 +63,16 @@ class Seats(Copyable):
             kept = dict(holder if seat[0] == old else seat for seat, holder in zip(seats.items(), committee.items()))
             self.nominees = {} if kept == committee else kept
 
-    def leave(self, host):
+    def expel(self, host):
+        return self.leave(host, at_once=True)
+
+    def leave(self, host, at_once=False):
         hosts, leaving, committee = self.registry.hosts, self.registry.leaving, self.committees[-1]
         if host not in hosts or len(hosts.keys() - (leaving - {host})) <= 4 * self.f + 2:
             return False
-        if host in leaving and len(hosts.keys() & committee.keys() - {host}) <= 2 * self.f:
+        if at_once and len(hosts.keys() & committee.keys() - {host}) <= 2 * self.f:
             return False
-        if host in committee and host not in leaving:
+        if host in committee and not at_once:
             leaving.add(host)
         else:
             leaving.discard(host)

@@ -61,6 +61,7 @@ fn entries() -> Vec<Entry> {
         Command::Join { first: HostId(10), hosts: vec![("new".into(), record)] },
         Command::Update { host: HostId(8), record },
         Command::Leave(HostId(7)),
+        Command::Expel(HostId(7)),
         Command::Token(token),
         Command::Operator { name: "bob".into(), keys: Some(Operator { key: None, link: [1; 32] }) },
         Command::Threshold(1),

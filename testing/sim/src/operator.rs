@@ -166,7 +166,7 @@ impl World {
                 self.start(host)
             }
             // It is stopped at once, though a member is enrolled until its seat is filled.
-            Command::Leave(host) if !self.operator.spares_leavers => {
+            Command::Leave(host) | Command::Expel(host) if !self.operator.spares_leavers => {
                 self.crash(host);
                 self.checker.excuse(host);
                 Ok(())

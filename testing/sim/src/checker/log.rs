@@ -128,8 +128,10 @@ impl Checker {
             };
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
             self.note_unseated(entry);
-            if matches!(new.block.batch.command(), Some(Command::Leave(_) | Command::Update { .. }))
-            {
+            if matches!(
+                new.block.batch.command(),
+                Some(Command::Leave(_) | Command::Expel(_) | Command::Update { .. })
+            ) {
                 self.confirmations.included_from = None;
             }
         }
@@ -170,7 +172,8 @@ impl Checker {
         let command = if let Entry::Command(signed) = entry { Some(&signed.command) } else { None };
         match (entry, command) {
             (Entry::Draw { .. }, _) | (_, Some(Command::Rotate { .. })) => self.unseated = None,
-            (Entry::Replace { host, .. }, _) | (_, Some(Command::Leave(host))) => {
+            (Entry::Replace { host, .. }, _)
+            | (_, Some(Command::Leave(host) | Command::Expel(host))) => {
                 self.unseated.iter_mut().for_each(|unseated| unseated.extend([*host]));
             }
             _ => {}
@@ -185,7 +188,10 @@ impl Checker {
         self.unseated = None;
         let (entries, command) = (new.block.batch.entries(), new.block.batch.command());
         let begins_term = entries.iter().any(|entry| matches!(entry, Entry::Draw { .. }))
-            || matches!(command, Some(Command::Rotate { .. } | Command::Leave(_)));
+            || matches!(
+                command,
+                Some(Command::Rotate { .. } | Command::Leave(_) | Command::Expel(_))
+            );
         let a_seat_failed = entries.iter().any(|entry| matches!(entry, Entry::Replace { .. }));
         let again = std::mem::replace(&mut self.redrawn, !begins_term);
         Promise::Seats.holds(begins_term || (a_seat_failed && draws == 1 && !again), || {

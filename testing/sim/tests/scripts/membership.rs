@@ -88,9 +88,21 @@ fn members_cannot_be_removed_faster_than_their_seats_are_filled() -> Verdict {
     let mut world = fleet(Plan { eligible: 7, others: 9, ..Plan::new(7, 5) })?;
     world.spare_leavers();
     // Nobody can take their seats, and the second command for each would shut it out at once.
-    world.members().repeat(2).into_iter().for_each(|host| world.command(Command::Leave(host)));
+    world.members().into_iter().for_each(|host| world.command(Command::Leave(host)));
+    world.members().into_iter().for_each(|host| world.command(Command::Expel(host)));
     settle(&mut world)?;
     assert_eq!(world.hosts().len(), 14);
+    outbreak(&mut world, 1)
+}
+
+#[test]
+fn a_repeated_leave_takes_no_vote_from_the_committee() -> Verdict {
+    let mut world = fleet(Plan { eligible: 4, others: 6, ..Plan::new(4, 5) })?;
+    let [faulty, leaver, ..] = world.members()[..] else { unreachable!("four sit") };
+    world.spare_leavers();
+    world.crash(faulty);
+    (0..2).for_each(|_| world.command(Command::Leave(leaver)));
+    world.expect("the commands are saved", PATIENCE, |world| !world.has_commands())?;
     outbreak(&mut world, 1)
 }
 

@@ -94,7 +94,7 @@ impl EvidenceCopier {
         }
         // An archivist takes over from evidence replicas that have left.
         let may_have_left = installed.successor.is_some()
-            || matches!(installed.block.batch.command(), Some(Command::Leave(_)));
+            || installed.block.batch.command().and_then(Command::leaver).is_some();
         if may_have_left && cx.chain.fleet().changes() > 0 && cx.chain.archivists().contains(&cx.me)
         {
             self.want_own(cx);

@@ -12,6 +12,7 @@ impl Chain {
             Command::Join { first, hosts } => fleet.check_newcomers(*first, hosts)?,
             Command::Update { host, record } => fleet.check_update(*host, record)?,
             Command::Leave(host) => self.check_leave(*host)?,
+            Command::Expel(host) => self.check_expel(*host)?,
             Command::Token(token) => fleet.tokens().check_new(token)?,
             Command::Withdraw(key) => drop(fleet.tokens().get(*key).ok_or(Rejection::NoSuchToken)?),
             Command::Operator { name, keys } => drop(operators.with(name, *keys)?),
@@ -29,13 +30,20 @@ impl Chain {
 
     fn check_leave(&self, host: HostId) -> Result<(), Rejection> {
         let (fleet, committee) = (self.fleet(), self.committee());
-        let voters = committee.others(host).filter(|&other| fleet.get(other).is_some());
         let staying = fleet.count() - fleet.state.leaving.iter().filter(|&&it| it != host).count();
         if fleet.get(host).is_none() {
             refuse("that host is not enrolled")
         } else if staying <= committee.size() + committee.weak_quorum() {
             refuse("too few hosts would be left to report; have another join first")
-        } else if fleet.is_leaving(host) && voters.count() < committee.quorum() {
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_expel(&self, host: HostId) -> Result<(), Rejection> {
+        self.check_leave(host)?;
+        let voters = self.committee().others(host).filter(|&other| self.fleet.get(other).is_some());
+        if voters.count() < self.committee().quorum() {
             // A host that has left cannot vote, not even for the handover that would replace it.
             refuse(
                 "the committee would lose its quorum; first fill the empty seats, with `cordon rotate`",
@@ -61,15 +69,13 @@ impl Chain {
             }
             Command::Update { host, record } => self.fleet.update(at, *host, *record),
             // A leaving member keeps voting until its seat is filled. If f other members are
-            // faulty, the handover could not be certified without it. A second `Leave` removes it
-            // at once.
-            Command::Leave(host)
-                if self.committee().has(*host) && !self.fleet.is_leaving(*host) =>
-            {
+            // faulty, the handover could not be certified without it. A second `Leave` only tries
+            // again to fill the seat, since commands can be repeated by accident.
+            Command::Leave(host) if self.committee().has(*host) => {
                 self.fleet.state.leaving.insert(*host);
                 self.rotation.on_left(&self.fleet, *host);
             }
-            Command::Leave(host) => {
+            Command::Leave(host) | Command::Expel(host) => {
                 self.fleet.remove(at, *host);
                 self.rotation.on_left(&self.fleet, *host);
             }

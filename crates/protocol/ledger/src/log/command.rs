@@ -33,7 +33,8 @@ pub enum Command {
     Join { first: HostId, hosts: Vec<(String, HostRecord)> },
     /// Changes a host's keys, address or eligibility. Its datacenter cannot change.
     Update { host: HostId, record: HostRecord },
-    /// Removes a host from the fleet. A member stays until its seat has been filled.
+    /// Removes a host from the fleet. A member stays until its seat has been filled, however often
+    /// this is given.
     Leave(HostId),
     /// Issues a token with which hosts can enrol themselves.
     Token(Token),
@@ -43,12 +44,22 @@ pub enum Command {
     Operator { name: String, keys: Option<Operator> },
     /// Sets how many operators must seal each later command.
     Threshold(u8),
+    /// Removes a host at once, even a member. Until its seat is filled, it counts among the f.
+    Expel(HostId),
 }
 
 impl Command {
     /// The `kind` that the API shows for an entry with this command.
     pub fn kind(&self) -> &'static str {
         self.into()
+    }
+
+    /// The host that this command removes, now or once its seat is filled.
+    pub fn leaver(&self) -> Option<HostId> {
+        match *self {
+            Self::Leave(host) | Self::Expel(host) => Some(host),
+            _ => None,
+        }
     }
 }
 

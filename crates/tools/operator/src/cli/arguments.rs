@@ -206,6 +206,9 @@ pub enum WriteSubcommand {
         /// Only show the command, and do not seal it
         #[arg(long)]
         show: bool,
+        /// If the command removes or moves a host, do not wait until the members can spare it
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         options: FleetOptions,
     },
@@ -229,6 +232,9 @@ pub enum Host {
         /// The host's name or id
         #[arg(value_name = "HOST")]
         id: String,
+        /// Change a member's address even if the others have no quorum without it
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         host: WithFleetOptions<HostChanges>,
     },
@@ -237,7 +243,10 @@ pub enum Host {
         /// The hosts' names or ids
         #[arg(value_name = "HOST", required = true)]
         hosts: Vec<String>,
-        /// Do not wait for members and archivists to finish copying evidence and old blocks
+        /// Shut a member out at once, and not when its seat has been filled
+        #[arg(long)]
+        now: bool,
+        /// Do not wait for 2f+1 members to say that they vote, and hold the log and its evidence
         #[arg(long)]
         force: bool,
         #[command(flatten)]

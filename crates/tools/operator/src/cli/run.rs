@@ -18,10 +18,9 @@ use crate::client::lookup::await_entry;
 use crate::client::session::Session;
 use crate::commands::drill::drill;
 use crate::commands::exploits::import;
-use crate::commands::hosts::{
-    await_copies, await_departure, distinct, find_host, list_hosts, remove_host,
-};
+use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
+use crate::commands::removal::{give_safely, submit_safely};
 use crate::commands::services::enrol;
 use crate::commands::submit::{AwaitsApproval, PendingCommand, approve, rotate, submit_command};
 use crate::commands::tokens::{draft_token, find_token, list_tokens, token_id};
@@ -149,7 +148,7 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
         WriteSubcommand::Host(command) => host(command),
         WriteSubcommand::Token(command) => token(command),
         WriteSubcommand::Operator(command) => operator(command),
-        WriteSubcommand::Approve { file, show: true, options } => {
+        WriteSubcommand::Approve { file, show: true, options, .. } => {
             let command = PendingCommand::load(&file)?.signed.command;
             print(&format!(
                 "{} {}\n",
@@ -157,14 +156,13 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
                 describe_command(&options.connect()?, &command)
             ))
         }
-        WriteSubcommand::Approve { file, show: false, options } => options.saved(|session| {
-            let pending = PendingCommand::load(&file)?;
-            let approved = pending.signed.command.clone();
-            match (approve(session, pending, &file)?, approved) {
-                (index, Command::Leave(host)) => await_departure(session, host, index),
-                (index, _) => Ok(index),
-            }
-        }),
+        WriteSubcommand::Approve { file, show: false, force, options } => {
+            options.saved(|session| {
+                let pending = PendingCommand::load(&file)?;
+                let approved = pending.signed.command.clone();
+                give_safely(session, &approved, force, |session| approve(session, pending, &file))
+            })
+        }
     }
 }
 
@@ -178,18 +176,20 @@ fn host(command: Host) -> Result<()> {
             let name = args.name.unwrap_or(first.default_name());
             Ok(Command::Join { first, hosts: vec![(name, distinct(fleet, first, record)?)] })
         }),
-        Host::Update { id, host: WithFleetOptions { args, options } } => options.command(|fleet| {
-            let host = find_host(fleet, &id)?;
-            Ok(Command::Update { host, record: distinct(fleet, host, args.apply(fleet, host)?)? })
-        }),
-        Host::Leave { hosts, force, options } => {
+        Host::Update { id, force, host: WithFleetOptions { args, options } } => {
+            options.saved(|session| {
+                let fleet = session.chain().fleet();
+                let host = find_host(fleet, &id)?;
+                let record = distinct(fleet, host, args.apply(fleet, host)?)?;
+                submit_safely(session, Command::Update { host, record }, force)
+            })
+        }
+        Host::Leave { hosts, now, force, options } => {
             let mut session = options.connect()?;
             let ids = hosts.iter().map(|host| find_host(session.chain().fleet(), host));
             ids.collect::<Result<Vec<_>>>()?.into_iter().try_for_each(|host| {
-                if !force {
-                    await_copies(&mut session)?;
-                }
-                let index = remove_host(&mut session, host)?;
+                let command = if now { Command::Expel(host) } else { Command::Leave(host) };
+                let index = submit_safely(&mut session, command, force)?;
                 options.print_entry(&session, index)
             })
         }

@@ -103,7 +103,7 @@ impl History {
             self.verifier.skip.store(false, Relaxed);
             for certified in run? {
                 before(&self.chain, &blocks[0]);
-                if let Some(&Command::Leave(host)) = blocks[0].batch.command() {
+                if let Some(host) = blocks[0].batch.command().and_then(Command::leaver) {
                     self.departed.insert(host, self.name(host));
                 }
                 blocks = &blocks[1..];

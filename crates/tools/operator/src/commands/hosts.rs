@@ -1,20 +1,15 @@
-//! `cordon host`: lists hosts, changes their records, and removes them safely.
+//! `cordon host`: lists hosts, and changes their records.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use cordon_agent::setup::{HostPublicKeys, read_toml};
-use cordon_ledger::{Chain, Command, Fleet, HostId, HostRecord, LogIndex};
+use cordon_ledger::{Chain, Fleet, HostId, HostRecord};
 use serde::Serialize;
 
-use crate::client::session::Session;
-use crate::commands::submit::submit_command;
 use crate::founding::inventory::check_distinct;
-use crate::limits;
 
 #[derive(Serialize)]
 pub(crate) struct HostRow {
@@ -57,67 +52,6 @@ impl fmt::Display for HostRow {
 pub(crate) fn find_host(fleet: &Fleet, text: &str) -> Result<HostId> {
     let host = text.parse().ok().map(HostId).or_else(|| fleet.named(text));
     host.with_context(|| format!("no host is named {text}; `cordon host list` shows them all"))
-}
-
-/// Waits until the members have copied the evidence, and the archivists the old blocks. Otherwise,
-/// hosts that are removed faster than their successors can copy could take the last copies with
-/// them.
-pub(crate) fn await_copies(session: &mut Session) -> Result<()> {
-    let (began, mut has_said) = (Instant::now(), false);
-    loop {
-        let groups = [session.members(), session.chain().archivists().to_vec()];
-        let answers =
-            session.query_presence(&Vec::from_iter(BTreeSet::from_iter(groups.concat())), 1);
-        let committee = session.chain().committee();
-        let is_copying = |host: &&HostId| {
-            answers.get(host).is_some_and(|it| it.copying || it.epoch < committee.epoch())
-        };
-        // Up to f liars may claim to be copying for ever, so only f+1 such claims cause a wait.
-        if groups.iter().all(|all| all.iter().filter(is_copying).count() < committee.weak_quorum())
-        {
-            return Ok(());
-        }
-        ensure!(
-            began.elapsed() < limits::REMOVAL_TIMEOUT,
-            "members or archivists are still copying evidence or old blocks; run this again \
-             later, or add --force"
-        );
-        if began.elapsed() > limits::EXPLAIN_WAIT_AFTER && !std::mem::replace(&mut has_said, true) {
-            eprintln!("waiting for members and archivists to finish copying; --force does not");
-        }
-        std::thread::sleep(session.reply_timeout());
-    }
-}
-
-/// Returns the command's entry, once the host is no longer enrolled. A member stays until its seat
-/// is filled, so that removing hosts never uses up the committee's tolerance of faults.
-pub(crate) fn remove_host(session: &mut Session, host: HostId) -> Result<LogIndex> {
-    let index = submit_command(session, Command::Leave(host))?;
-    await_departure(session, host, index)
-}
-
-/// Waits until `host` has left. `index` is the entry of the command that removes it. If no host can
-/// take its seat, this repeats the command, which removes the host at once.
-pub(crate) fn await_departure(
-    session: &mut Session,
-    host: HostId,
-    index: LogIndex,
-) -> Result<LogIndex> {
-    let (deadline, name) = (Instant::now() + limits::REMOVAL_TIMEOUT, session.history().name(host));
-    while session.chain().fleet().is_leaving(host) {
-        if session.chain().nominees().is_empty() {
-            eprintln!("warning: no host can take the seat of {name}, so it will be empty");
-            return submit_command(session, Command::Leave(host));
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{name} will leave once its seat is filled, which has yet to happen; to shut it out \
-             now, run this again, but the committee stops for good if f others are faulty"
-        );
-        session.poll_log();
-    }
-    session.save_peers();
-    Ok(index)
 }
 
 /// The options of `cordon host update`.

@@ -9,6 +9,7 @@ pub mod drill;
 pub mod exploits;
 pub mod hosts;
 pub mod operators;
+pub mod removal;
 pub mod services;
 pub mod submit;
 pub mod tokens;

@@ -122,7 +122,7 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
         Command::Update { host: id, record } => {
             format!("{} at {}", session.history().name(*id), host(record))
         }
-        Command::Leave(id) => session.history().name(*id),
+        Command::Leave(id) | Command::Expel(id) => session.history().name(*id),
         Command::Token(token) => describe_token(token),
         Command::Withdraw(key) => format!("token {}", token_id(*key)),
         Command::Operator { name, keys: None } => format!("{name} is removed"),

@@ -1,0 +1,122 @@
+//! The waits around a command that takes a host away, so that neither the committee's quorum nor the
+//! last copy of anything goes with it.
+//!
+//! Only a positive answer counts, since a host that is silent may be gone. 2f+1 members are needed:
+//! f liars cannot withhold that many, and of the 2f that stay, f are correct.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use cordon_host::Presence;
+use cordon_ledger::{Chain, Command, HostId, LogIndex};
+
+use crate::client::session::Session;
+use crate::commands::submit::submit_command;
+use crate::limits;
+
+pub(crate) fn submit_safely(
+    session: &mut Session,
+    command: Command,
+    force: bool,
+) -> Result<LogIndex> {
+    give_safely(session, &command, force, |session| submit_command(session, command.clone()))
+}
+
+/// Has `give` put `command` in the log, and returns its entry once any host that it removes may be
+/// switched off. With `force`, this waits only for a leaving member's seat to be filled.
+pub(crate) fn give_safely(
+    session: &mut Session,
+    command: &Command,
+    force: bool,
+    give: impl FnOnce(&mut Session) -> Result<LogIndex>,
+) -> Result<LogIndex> {
+    let silenced = silenced_member(session.chain(), command);
+    if !force && (command.leaver().is_some() || silenced.is_some()) {
+        await_whole_members(session, silenced, "the command was not given")?;
+    }
+    let index = give(session)?;
+    if let Some(host) = command.leaver() {
+        await_departure(session, host)?;
+        if !force {
+            await_whole_members(session, None, "the host has left, but keep its disk")?;
+        }
+    }
+    Ok(index)
+}
+
+/// The member whose vote may be lost as soon as `command` is in the log.
+fn silenced_member(chain: &Chain, command: &Command) -> Option<HostId> {
+    let host = match command {
+        Command::Expel(host) => *host,
+        Command::Update { host, record }
+            if chain.fleet().get(*host)?.address() != record.address() =>
+        {
+            *host
+        }
+        _ => return None,
+    };
+    chain.committee().has(host).then_some(host)
+}
+
+/// Waits until 2f+1 members, other than `without`, have said that they vote and lack nothing.
+/// `outcome` is what the operator is told if they do not.
+fn await_whole_members(
+    session: &mut Session,
+    without: Option<HostId>,
+    outcome: &str,
+) -> Result<()> {
+    let (began, mut has_said, mut whole) = (Instant::now(), false, BTreeSet::new());
+    loop {
+        let chain = session.chain().clone();
+        let (epoch, needed) = (chain.committee().epoch(), chain.committee().quorum());
+        let mut members = session.members();
+        members.retain(|&member| Some(member) != without);
+        let answers = session.query_presence(&members, 1);
+        // A busy member is often copying something, so the answers need not come at one moment.
+        whole.retain(|&(at, _)| at == epoch);
+        whole.extend(answers.iter().filter(|it| is_whole(&chain, it.1)).map(|it| (epoch, *it.0)));
+        if whole.len() >= needed {
+            return Ok(());
+        }
+        let others = if without.is_some() { "other " } else { "" };
+        let lack = format!(
+            "{} {others}members say that they vote and hold the whole log and its evidence, and \
+             {needed} are needed",
+            whole.len()
+        );
+        ensure!(
+            began.elapsed() < limits::REMOVAL_TIMEOUT,
+            "{outcome}: {lack}; see `cordon status`. --force skips this check, at the risk of losing \
+             data or of stopping the committee for good"
+        );
+        if began.elapsed() > limits::EXPLAIN_WAIT_AFTER && !std::mem::replace(&mut has_said, true) {
+            eprintln!("waiting: {lack}");
+        }
+        session.poll_log();
+    }
+}
+
+/// A member that has yet to begin its term is paused, and does not know what it lacks.
+fn is_whole(chain: &Chain, answer: &Presence) -> bool {
+    let is_current = answer.epoch == chain.committee().epoch() && answer.height >= chain.height();
+    let lacks = answer.lost || answer.copying || answer.fetching;
+    is_current && answer.ready && !answer.paused && !lacks
+}
+
+/// Waits until `host` has left. A member stays until its seat is filled, so that removing hosts never
+/// uses up the committee's tolerance of faults.
+fn await_departure(session: &mut Session, host: HostId) -> Result<()> {
+    let (deadline, name) = (Instant::now() + limits::REMOVAL_TIMEOUT, session.history().name(host));
+    while session.chain().fleet().is_leaving(host) {
+        ensure!(
+            !session.chain().nominees().is_empty() && Instant::now() < deadline,
+            "{name} is still a member, because no host has taken its seat; keep it running. It will \
+             leave when one does. Start or add eligible hosts and run this again, or add --now to \
+             leave the seat empty"
+        );
+        session.poll_log();
+    }
+    session.save_peers();
+    Ok(())
+}
