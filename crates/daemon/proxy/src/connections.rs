@@ -41,9 +41,25 @@ struct Entry {
 /// One connection's slot in the table. Dropping it frees the slot.
 pub struct ConnectionSlot {
     id: u64,
+    source: IpAddr,
     connections: Arc<Connections>,
     /// Cancelled when the connection must be closed.
     pub(crate) evicted: CancellationToken,
+}
+
+/// The client to which a request is charged if it must be finished after its connection has ended.
+pub(crate) struct SlotOwner {
+    source: IpAddr,
+    connections: Arc<Connections>,
+}
+
+impl SlotOwner {
+    /// Returns a slot that waits for the server, even if that goes over the limits. It takes the
+    /// place of one that has just ended, and the next client to need room evicts more to make up.
+    pub fn overdraw(&self, spooled_bytes: u64) -> ConnectionSlot {
+        let table = &mut lock(&self.connections.table);
+        self.connections.insert(table, self.source, None, spooled_bytes)
+    }
 }
 
 impl Connections {
@@ -55,14 +71,25 @@ impl Connections {
     /// evicted.
     pub fn admit(self: &Arc<Self>, source: IpAddr) -> Option<ConnectionSlot> {
         let mut table = lock(&self.table);
-        if table.entries.len() >= self.connections_max {
+        while table.entries.len() >= self.connections_max {
             table.evict(|_| 1)?;
         }
+        let waiting_since = Some(table.tick());
+        Some(self.insert(&mut table, source, waiting_since, 0))
+    }
+
+    fn insert(
+        self: &Arc<Self>,
+        table: &mut Table,
+        source: IpAddr,
+        waiting_since: Option<u64>,
+        spooled_bytes: u64,
+    ) -> ConnectionSlot {
         let (id, evicted) = (table.tick(), CancellationToken::new());
-        let entry =
-            Entry { source, waiting_since: Some(id), spooled_bytes: 0, evicted: evicted.clone() };
+        let entry = Entry { source, waiting_since, spooled_bytes, evicted: evicted.clone() };
         table.entries.insert(id, entry);
-        Some(ConnectionSlot { id, connections: self.clone(), evicted })
+        table.spooled_bytes += spooled_bytes;
+        ConnectionSlot { id, source, connections: self.clone(), evicted }
     }
 
     /// How many connections are open, and how many have ever been evicted.
@@ -103,6 +130,10 @@ impl Table {
 }
 
 impl ConnectionSlot {
+    pub(crate) fn owner(&self) -> SlotOwner {
+        SlotOwner { source: self.source, connections: self.connections.clone() }
+    }
+
     /// Records that the proxy is now waiting for the client to send or read, so it may be evicted.
     pub(crate) fn wait_for_client(&self) {
         let mut table = lock(&self.connections.table);

@@ -6,7 +6,7 @@
 use std::future::pending;
 
 use futures_util::FutureExt;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 use tokio::time::timeout;
 
 use crate::client::{Unchecked, Verdict};
@@ -17,11 +17,12 @@ use crate::limits;
 use crate::listener::{Accepted, Socket};
 use crate::proxy::{Proxy, pass_all_replies, pass_replies};
 use crate::refusal::Refusal;
+use crate::upstream::Upstream;
 
 impl Proxy {
     pub(crate) async fn relay_http(&self, client: &mut Accepted) -> Result<(), Refusal> {
         let Accepted { socket: client, address, slot } = client;
-        let mut kept: Option<Socket> = None;
+        let mut kept: Option<Upstream> = None;
         loop {
             tokio::select! {
                 biased;
@@ -37,14 +38,13 @@ impl Proxy {
             let is_usable = server_closes_or_sends(&mut kept).now_or_never().is_none();
             let mut server = match kept.take().filter(|_| is_usable) {
                 Some(server) => server,
-                None => self.connect().await?,
+                None => self.connect(slot).await?,
             };
             match exchange(request, client, &mut server, slot).await {
                 AfterResponse::KeepAlive => kept = Some(server),
                 AfterResponse::Close => return Ok(()),
                 AfterResponse::Unknown => {
-                    server.to.shutdown().await.ok();
-                    pass_all_replies(&mut server.from, &mut client.to, slot).await;
+                    pass_endless_response(client, &mut server, slot).await;
                     return Ok(());
                 }
                 AfterResponse::Tunnel => {
@@ -75,7 +75,7 @@ pub(crate) async fn request_begins(from: &mut (impl AsyncBufRead + Unpin)) -> bo
 
 /// Completes when an idle server closes its connection or sends unrequested bytes. Either makes the
 /// connection unusable.
-async fn server_closes_or_sends(server: &mut Option<Socket>) {
+async fn server_closes_or_sends(server: &mut Option<Upstream>) {
     match server {
         Some(server) => drop(server.from.fill_buf().await),
         None => pending().await,
@@ -87,19 +87,19 @@ async fn server_closes_or_sends(server: &mut Option<Socket>) {
 async fn exchange(
     request: Request<'_>,
     client: &mut Socket,
-    server: &mut Socket,
+    server: &mut Upstream,
     slot: &ConnectionSlot,
 ) -> AfterResponse {
     let method = request.head.as_ref().map(|head| head.method);
     let mut scanner = method.map(ResponseScanner::new).unwrap_or_default();
     let mut is_sent = false;
     let send = async {
-        is_sent = request.raw.contents().send(&mut server.to).await.is_ok();
+        is_sent = server.to.send(request.raw.contents()).await.is_ok();
         drop(request);
         // A server that is slow to answer must learn that the client has gone.
         if !is_sent || !client.from.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
             slot.wait_for_client();
-            server.to.shutdown().await.ok();
+            server.to.shutdown().await;
         }
         pending().await
     };
@@ -118,11 +118,26 @@ async fn exchange(
     }
 }
 
+/// Relays a response whose end cannot be found, until the server closes. The server is told that no
+/// request follows only once the client closes or sends more, since it may take that for a departure.
+async fn pass_endless_response(client: &mut Socket, server: &mut Upstream, slot: &ConnectionSlot) {
+    let close = async {
+        server.to.finish().await.ok();
+        client.from.fill_buf().await.ok();
+        server.to.shutdown().await;
+        pending().await
+    };
+    tokio::select! {
+        never = close => never,
+        () = pass_all_replies(&mut server.from, &mut client.to, slot) => {}
+    }
+}
+
 /// Copies bytes both ways, unchecked, after the server has switched protocols.
-async fn tunnel(client: &mut Socket, server: &mut Socket, slot: &ConnectionSlot) {
+async fn tunnel(client: &mut Socket, server: &mut Upstream, slot: &ConnectionSlot) {
     let send = async {
-        tokio::io::copy_buf(&mut client.from, &mut server.to).await.ok();
-        server.to.shutdown().await.ok();
+        server.to.copy_unchecked(&mut client.from).await;
+        server.to.shutdown().await;
         pending().await
     };
     tokio::select! {

@@ -15,6 +15,7 @@
 //! | `framing`, `http`, `spool` | Find where the request ends, and hold its bytes unchanged. |
 //! | `session` | Instead checks a connection piece by piece, if its attacks take several messages. |
 //! | `gate`, `client` | Ask the agent, and apply `--fail` if there is no verdict. |
+//! | `upstream` | Send the server all of a request that was allowed, whatever its client does. |
 //! | `refusal`, `metrics` | Answer and count a request that is not forwarded. |
 //!
 //! `limits` holds every timeout and limit, with its reason.
@@ -35,6 +36,9 @@ mod refusal;
 mod session;
 mod spool;
 mod stream;
+#[cfg(test)]
+mod tests;
+mod upstream;
 
 use anyhow::Result;
 

@@ -30,6 +30,12 @@ pub const ACCEPT_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a new client tries again for a slot while none can be evicted.
 pub const ADMIT_RETRY_AFTER: Duration = Duration::from_millis(10);
 
+// The server
+
+/// How long the server may read nothing of a request whose client has gone. Its connection is then
+/// reset. This matches [`CLIENT_TIMEOUT`].
+pub const SERVER_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
 // Files and memory
 
 /// The files that one connection can have open: two sockets and two temporary files.

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::connections::ConnectionSlot;
 use crate::framing::Framing;
 use crate::gate::Gate;
 use crate::limits;
-use crate::listener::{self, Accepted, ListenerOptions, Socket};
+use crate::listener::{self, Accepted, ListenerOptions};
 use crate::refusal::Refusal;
+use crate::upstream::Upstream;
 
 #[derive(clap::Args)]
 pub struct Proxy {
@@ -41,7 +41,7 @@ impl Proxy {
         Ok(())
     }
 
-    async fn relay(self: Arc<Self>, mut client: Accepted) {
+    pub(crate) async fn relay(self: Arc<Self>, mut client: Accepted) {
         let outcome = match self.framing.is_http() {
             true => self.relay_http(&mut client).await,
             false => self.relay_stream(&mut client).await,
@@ -49,8 +49,8 @@ impl Proxy {
         self.gate.close(client, self.framing, outcome.err()).await;
     }
 
-    pub(crate) async fn connect(&self) -> Result<Socket, Refusal> {
-        TcpStream::connect(self.upstream).await.map(Socket::new).map_err(|_| Refusal::NoServer)
+    pub(crate) async fn connect(&self, slot: &ConnectionSlot) -> Result<Upstream, Refusal> {
+        Upstream::connect(self.upstream, slot).await.map_err(|_| Refusal::NoServer)
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cordon_sandbox::REQUEST_BYTES_MAX;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 
 use crate::client::{Unchecked, Verdict};
 use crate::connections::ConnectionSlot;
@@ -17,6 +17,7 @@ use crate::gate::Gate;
 use crate::proxy::Proxy;
 use crate::refusal::Refusal;
 use crate::spool::Spool;
+use crate::upstream::Sender;
 
 pub(crate) struct Session<'a> {
     proxy: &'a Arc<Proxy>,
@@ -40,14 +41,14 @@ impl<'a> Session<'a> {
     pub async fn forward(
         mut self,
         client: &mut (impl AsyncBufRead + Unpin),
-        server: &mut (impl AsyncWrite + Unpin),
+        server: &mut Sender,
         address: SocketAddr,
     ) -> Result<(), Refusal> {
         while let Ok(message @ [_, ..]) = client.fill_buf().await {
             self.slot.wait_for_server();
             self.proxy.gate.decide(address, self.check(message).await)?;
             self.slot.wait_for_client();
-            if server.write_all(message).await.is_err() {
+            if server.send(Bytes::copy_from_slice(message).into()).await.is_err() {
                 break;
             }
             let length = message.len();

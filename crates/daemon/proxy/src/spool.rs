@@ -10,7 +10,6 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::connections::ConnectionSlot;
 use crate::limits;
@@ -105,19 +104,17 @@ impl Contents {
         self.unread.end - self.unread.start + self.tail.len() as u64
     }
 
+    /// The disk space that the contents keep in use.
+    pub(crate) fn file_bytes(&self) -> u64 {
+        self.unread.end
+    }
+
     /// Reads all of the contents into memory.
     pub fn joined(self) -> io::Result<Bytes> {
         if self.unread.is_empty() {
             return Ok(self.tail);
         }
         Ok(self.collect::<io::Result<Vec<_>>>()?.concat().into())
-    }
-
-    pub(crate) async fn send(self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        for piece in self {
-            to.write_all(&piece?).await?;
-        }
-        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt, sink};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, sink};
 use tokio::time::timeout;
 
 use crate::connections::ConnectionSlot;
@@ -13,6 +13,7 @@ use crate::listener::Accepted;
 use crate::proxy::{Proxy, pass_all_replies};
 use crate::refusal::Refusal;
 use crate::session::Session;
+use crate::upstream::Sender;
 
 impl Proxy {
     pub(crate) async fn relay_stream(
@@ -29,7 +30,7 @@ impl Proxy {
                 return Ok(());
             }
         }
-        let mut server = self.connect().await?;
+        let mut server = self.connect(slot).await?;
         let requests = async {
             let (from, to) = (&mut client.from, &mut server.to);
             let outcome = match self.framing {
@@ -37,7 +38,7 @@ impl Proxy {
                 _ => self.forward(first, from, to, *address, slot).await,
             };
             slot.wait_for_client();
-            server.to.shutdown().await.ok();
+            server.to.shutdown().await;
             outcome
         };
         let mut replies = std::pin::pin!(pass_all_replies(&mut server.from, &mut client.to, slot));
@@ -59,18 +60,18 @@ impl Proxy {
         &self,
         first: Option<Request<'_>>,
         from: &mut (impl AsyncBufRead + Unpin),
-        server: &mut (impl AsyncWrite + Unpin),
+        server: &mut Sender,
         address: SocketAddr,
         slot: &ConnectionSlot,
     ) -> Result<(), Refusal> {
         if let Some(only) = first {
-            only.raw.contents().send(server).await.ok();
+            server.send(only.raw.contents()).await.ok();
             return Ok(());
         }
         while let Some(request) = self.next_allowed(from, address, slot).await? {
             // A server that stops reading may be waiting for this client to read its replies.
             slot.wait_for_client();
-            if request.raw.contents().send(server).await.is_err() {
+            if server.send(request.raw.contents()).await.is_err() {
                 break;
             }
         }

@@ -1,0 +1,115 @@
+//! Tests of the proxy between a real client and a real server. It has no agent, and fails open.
+
+use std::sync::Arc;
+
+use clap::Parser;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::listener;
+use crate::proxy::Proxy;
+
+/// This is more than the kernel buffers for a connection.
+const LARGE_BYTES: usize = 15 << 20;
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    proxy: Proxy,
+}
+
+struct Rig {
+    proxy: std::net::SocketAddr,
+    server: TcpListener,
+}
+
+impl Rig {
+    async fn new(options: &str) -> Self {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let words = format!(
+            "proxy test --listen 127.0.0.1:0 --upstream {} --fail open --api /nowhere {options}",
+            server.local_addr().unwrap()
+        );
+        let proxy = Arc::new(Command::parse_from(words.split(' ')).proxy);
+        let clients = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, connections) = (clients.local_addr(), proxy.options.connections().unwrap());
+        tokio::spawn(listener::serve(clients, connections, move |it| proxy.clone().relay(it)));
+        Self { proxy: address.unwrap(), server }
+    }
+
+    /// Sends a request, and returns the client's and the server's sockets once the server could read
+    /// its first byte.
+    async fn begin(&self, request: &[u8], closes: bool) -> (TcpStream, TcpStream) {
+        let mut client = TcpStream::connect(self.proxy).await.unwrap();
+        client.write_all(request).await.unwrap();
+        if closes {
+            client.shutdown().await.unwrap();
+        }
+        let (server, _) = self.server.accept().await.unwrap();
+        server.peek(&mut [0]).await.unwrap();
+        (client, server)
+    }
+}
+
+fn large_line() -> Vec<u8> {
+    [vec![b'x'; LARGE_BYTES], vec![b'\n']].concat()
+}
+
+fn large_post() -> Vec<u8> {
+    let head = format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", LARGE_BYTES + 1);
+    [head.into_bytes(), large_line()].concat()
+}
+
+/// Counts what the server gets before its connection ends, however it ends.
+async fn bytes_received(server: &mut TcpStream) -> usize {
+    let mut received = Vec::new();
+    server.read_to_end(&mut received).await.ok();
+    received.len()
+}
+
+#[tokio::test]
+async fn a_client_that_resets_its_connection_cannot_have_its_request_cut_short() {
+    for (kind, request) in
+        [("http-body", large_post()), ("line", large_line()), ("connection", large_line())]
+    {
+        let rig = Rig::new(&format!("--request {kind}")).await;
+        let (client, mut server) = rig.begin(&request, kind == "connection").await;
+        socket2::SockRef::from(&client).set_linger(Some(std::time::Duration::ZERO)).unwrap();
+        drop(client);
+        server.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.unwrap();
+        assert_eq!(bytes_received(&mut server).await, request.len(), "{kind}");
+    }
+}
+
+#[tokio::test]
+async fn an_evicted_client_s_request_is_finished_though_the_server_reads_nothing_until_it_is_heard() {
+    let rig = Rig::new("--request line --max-connections 1").await;
+    let (_client, mut server) = rig.begin(&large_line(), false).await;
+    let _newcomer = rig.begin(b"hello\n", false).await;
+    server.write_all(&large_line()).await.unwrap();
+    assert_eq!(bytes_received(&mut server).await, LARGE_BYTES + 1);
+}
+
+#[tokio::test]
+async fn an_early_response_does_not_cut_the_request_short() {
+    let (rig, request) = (Rig::new("--request http").await, large_post());
+    let (mut client, mut server) = rig.begin(&request, false).await;
+    let response = b"HTTP/1.1 204 No Content\r\n\r\n";
+    server.write_all(response).await.unwrap();
+    assert_eq!(bytes_received(&mut client).await, response.len());
+    assert_eq!(bytes_received(&mut server).await, request.len());
+}
+
+#[tokio::test]
+async fn the_server_s_connection_stays_open_during_a_response_that_is_not_strictly_http() {
+    let (rig, request) = (Rig::new("--request http").await, b"GET / HTTP/1.1\r\n\r\n");
+    let (mut client, mut server) = rig.begin(request, false).await;
+    server.read_exact(&mut request.clone()).await.unwrap();
+    for piece in [&b"HTTP/1.1 200 OK\r\nX-Size(bytes): 2\r\n\r\n"[..], b"o", b"k"] {
+        server.write_all(piece).await.unwrap();
+        client.read_exact(&mut piece.to_vec()).await.unwrap();
+    }
+    assert_eq!(server.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    drop(client);
+    assert_eq!(bytes_received(&mut server).await, 0);
+}
