@@ -43,7 +43,7 @@ paths:
                     type: boolean
                     description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked`, and otherwise `allow`, which should be treated as no verdict
                   reason:
-                    enum: [too_large, over_budget, undecided, faulting_read, unknown_bytes]
+                    enum: [too_large, busy, over_budget, undecided, faulting_read, unknown_bytes]
                     description: Why the request is unchecked. See "Unchecked requests" in signatures.md
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }
@@ -73,6 +73,17 @@ paths:
       summary: Tell the guard that a connection has closed, so that it frees the session
       responses:
         "200": { description: The guard no longer has the session }
+  /v1/services/{name}/unchecked:
+    get:
+      operationId: unchecked
+      summary: Ask what to do with a request that the guard has not seen
+      description: >
+        A proxy asks this if it cannot have a request checked, or if a check took too long.
+      parameters: [{ $ref: "#/components/parameters/Name" }]
+      responses:
+        "200": { description: "A verdict, as from `check`. It is a plain `allow` if the service has no signature or only observes. Otherwise it is `unchecked`, with the reason `not_replayed`" }
+        "404": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Later" }
   /v1/services/{name}/detections:
     post:
       operationId: detect

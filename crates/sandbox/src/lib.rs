@@ -40,4 +40,5 @@ pub use error::Error;
 pub use limits::REQUEST_BYTES_MAX;
 pub use outcome::Outcome;
 pub use program::Program;
+pub use replay::TrustedCopy;
 pub use session::Session;

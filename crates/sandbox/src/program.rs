@@ -1,23 +1,21 @@
 //! A loaded module, and the ways to run a request against it.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-
-use memmap2::Mmap;
 
 use crate::Error;
 use crate::bug::{BugId, Classifier, Fault};
 use crate::limits::REQUEST_BYTES_MAX;
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
-use crate::replay::{self, Attempt, Image, Run, Runner, Violation};
+use crate::replay::{Attempt, Image, Run, Runner, TrustedCopy, Violation};
 
 /// A loaded module. It uses little more than a mapped file until its first request, and threads may
 /// share it.
 pub struct Program {
     path: PathBuf,
-    bytes: Mmap,
-    digest: [u8; 32],
+    bytes: TrustedCopy,
     manifest: Manifest,
     runner: Runner,
     /// The interpreter's view of the quick copy, which is made when a session first grows long.
@@ -25,34 +23,38 @@ pub struct Program {
 }
 
 impl Program {
-    /// Loads a module. The first host on a machine to load it compiles it, runs its start-up, and
+    /// Loads a module. The first host on a machine to load it copies it, compiles it, runs its start-up, and
     /// saves the results in `code_cache`. Whoever can write to that folder can run code in this
     /// process.
     pub fn load(module: &Path, code_cache: &Path) -> Result<Program, Error> {
-        let bad = Error::bad_module(module);
-        let bytes = std::fs::File::open(module).and_then(|file| replay::map(&file));
-        let bytes = bytes.map_err(Error::file(module))?;
-        let digest = blake3::hash(&bytes);
+        let bytes = TrustedCopy::of(module, code_cache)?;
+        // The copy of a module that cannot be used would otherwise stay in the cache for good.
+        let copy = bytes.path().to_path_buf();
+        Program::from_copy(module, bytes, code_cache).inspect_err(|_| _ = fs::remove_file(copy))
+    }
+
+    fn from_copy(module: &Path, bytes: TrustedCopy, code_cache: &Path) -> Result<Program, Error> {
+        let (bad, digest) = (Error::bad_module(module), bytes.digest());
         let claimed =
             module.file_stem().map(|stem| blake3::Hash::from_hex(stem.as_encoded_bytes()));
         if matches!(claimed, Some(Ok(claimed)) if claimed != digest) {
             return Err(bad("its contents do not match its name"));
         }
         let Module { sites, manifest, quick, thorough, .. } =
-            Module::decode(&bytes).map_err(bad)?;
+            Module::decode(bytes.as_ref()).map_err(bad)?;
         let runner = Runner::new(quick, thorough, &sites, code_cache)?;
         let (path, image) = (module.to_path_buf(), OnceLock::new());
-        Ok(Program { path, bytes, digest: digest.into(), manifest, runner, image })
+        Ok(Program { path, bytes, manifest, runner, image })
     }
 
     pub fn digest(&self) -> [u8; 32] {
-        self.digest
+        self.bytes.digest().into()
     }
 
     /// Returns this program's files in the code cache. Builds that differ only in their benign
-    /// requests share them. They may be removed at any time, and the next `load` makes them again.
+    /// requests share most of them. They may be removed at any time, and the next `load` makes them again.
     pub fn cached_files(&self) -> Vec<PathBuf> {
-        self.runner.cached_files()
+        [vec![self.bytes.path().into()], self.runner.cached_files()].concat()
     }
 
     pub fn name(&self) -> &str {
@@ -208,11 +210,12 @@ impl Program {
     }
 
     fn module(&self) -> Result<Module<'_>, Error> {
-        Module::decode(&self.bytes).map_err(Error::bad_module(&self.path))
+        Module::decode(self.bytes.as_ref()).map_err(Error::bad_module(&self.path))
     }
 
     fn classifier(&self) -> Result<Classifier<'_>, Error> {
-        let sites = Module::decode_sites(&self.bytes).map_err(Error::bad_module(&self.path))?;
+        let sites =
+            Module::decode_sites(self.bytes.as_ref()).map_err(Error::bad_module(&self.path))?;
         Ok(Classifier { sites, tolerated: &self.manifest.tolerated })
     }
 }

@@ -178,3 +178,18 @@ fn a_module_with_a_loop_that_is_not_counted_is_refused() {
     let refusal = Program::load(&dir.path().join("damaged"), dir.path()).err().unwrap();
     assert!(refusal.to_string().contains("does not count its steps"), "{refusal}");
 }
+
+#[test]
+fn a_loaded_program_does_not_change_with_its_module_s_file() {
+    let service = common::folder(include_str!("cases/reads.c"), &[]);
+    let (module, cache) = (cordon_sandbox::build(service.path()).unwrap().path, service.path());
+    let program = cordon_sandbox::Program::load(&module, &cache.join("code")).unwrap();
+    let attack = [&b"o"[..], &[0; 8], &9_u64.to_le_bytes()].concat();
+    let before = program.screen(&attack).unwrap();
+    assert_eq!(before.bugs.len(), 1);
+    // Writing a file truncates it first, and keeps its inode.
+    for bytes in [std::fs::metadata(&module).unwrap().len() as usize, 0] {
+        std::fs::write(&module, vec![0; bytes]).unwrap();
+        assert_eq!(program.screen(&attack).unwrap(), before);
+    }
+}

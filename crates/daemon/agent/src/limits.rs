@@ -226,8 +226,7 @@ pub const WORKERS_MAX: usize = 16;
 /// An idle worker ends after this long, so that an idle agent soon has only two threads again.
 pub const WORKER_KEEP_ALIVE: Duration = Duration::from_millis(150);
 
-/// A larger body needs a permit and is replayed on a worker, because replaying it could hold up the
-/// other requests of its API thread.
+/// A larger body is replayed in a lane of its own, because it could hold up small ones for seconds.
 pub const SMALL_BODY_BYTES_MAX: usize = 256 << 10;
 
 /// This bounds the memory and the threads that large bodies take. Further ones wait in their
@@ -242,6 +241,10 @@ pub const LARGE_BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const LOG_PAGE_ENTRIES: usize = 500;
 
 // The guard and detections.
+
+/// A small check waits this long for a worker, and is then answered as unchecked. This bounds the
+/// backlog that costly requests can leave. It is half of the time for which the proxy waits.
+pub const CHECK_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A request is held for at most the deadline for confirming a signature. A committee that takes
 /// longer probably has no quorum, and the request is answered as unchecked.

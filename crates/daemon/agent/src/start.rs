@@ -25,10 +25,11 @@ use crate::files::key_folder::KeyFolder;
 use crate::files::setup;
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
+use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
 use crate::guard::sessions::Sessions;
 use crate::hooks::Hooks;
-use crate::limits::HELD_REQUESTS_MAX;
+use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
@@ -69,7 +70,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let secret = keys.identity()?;
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
     let listener = workers.is_none().then(|| listen(config)).transpose()?;
-    let roster = setup::load_roster(&config.roster, &config.fleet)?;
+    let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public())).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",
     )?;
@@ -119,6 +120,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         guard,
         programs,
         held_requests: Semaphore::new(HELD_REQUESTS_MAX),
+        small_checks: Lane::new(config.api_threads.unwrap_or_else(threads::default_count)),
+        large_checks: Lane::new(LARGE_BODIES_MAX),
         sessions: Sessions::new(config.session_memory_mb),
         detections: DetectionQueue::new(),
         stage_times: Mutex::new(stage_times),

@@ -18,6 +18,7 @@ use serde_json::Value;
 use strum::{EnumIter, IntoStaticStr};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
+use tokio::task::AbortHandle;
 
 use crate::limits;
 use crate::lock;
@@ -56,7 +57,7 @@ pub(crate) enum Unchecked {
     NoAnswer,
     CatchingUp,
     UnknownService,
-    /// The guard reached no verdict: the request is too large for it, or over budget.
+    /// The guard reached no verdict: it cannot vouch for the request.
     NoVerdict,
     /// Only the body is checked, and it is compressed.
     Compressed,
@@ -101,13 +102,29 @@ pub(crate) struct Client {
     pool: Pool,
 }
 
+/// A connection to the agent. Dropping it closes the socket at once, which tells the agent that
+/// nobody waits for the answer.
+struct Connection {
+    sender: SendRequest<Contents>,
+    driver: AbortHandle,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
 struct Pool {
     /// Open connections that no call is using.
-    idle: Mutex<Vec<SendRequest<Contents>>>,
+    idle: Mutex<Vec<Connection>>,
     /// Bounds all calls in flight. Further calls wait, until their timeout.
     slots: Semaphore,
     /// Bounds the large checks among them.
     large: Semaphore,
+    /// Bounds the calls that ask about a request that was not checked. They have places of their
+    /// own, because a client can fill the others.
+    skipped: Semaphore,
     /// Whether the last call failed, so that an outage is logged once and not for each request.
     failing: AtomicBool,
 }
@@ -118,6 +135,7 @@ impl Default for Pool {
             idle: Mutex::default(),
             slots: Semaphore::new(limits::AGENT_CONNECTIONS_MAX),
             large: Semaphore::new(limits::LARGE_CHECKS_MAX),
+            skipped: Semaphore::new(limits::SKIPPED_CALLS_MAX),
             failing: false.into(),
         }
     }
@@ -140,22 +158,43 @@ impl Client {
         self.verdict(&path, offset, message).await
     }
 
+    /// Asks what the guard says of a request that it cannot replay. That is `Allow` if the service
+    /// has no signature or only observes, and `Block` if it has `block_unchecked`.
+    pub async fn verdict_without_replay(&self, service: &ServiceName) -> Option<Verdict> {
+        let path = format!("/v1/services/{}/unchecked", service.0);
+        let places = [&self.pool.skipped];
+        let answer = self.call::<Reply>(
+            Method::GET,
+            &path,
+            Contents::default(),
+            &places,
+            limits::SKIPPED_TIMEOUT,
+        );
+        Some(answer.await.ok()?.1.verdict())
+    }
+
     /// Has the agent forget a session. This only frees its memory sooner, so a failure is ignored.
     pub async fn end_session(&self, service: &ServiceName, id: u128) {
         let path = format!("/v1/services/{}/sessions/{id:x}", service.0);
-        self.call::<Reply>(Method::DELETE, &path, Contents::default(), None, limits::CHECK_TIMEOUT)
-            .await
-            .ok();
+        self.call::<Reply>(
+            Method::DELETE,
+            &path,
+            Contents::default(),
+            &[&self.pool.slots],
+            limits::CHECK_TIMEOUT,
+        )
+        .await
+        .ok();
     }
 
     /// Makes a check. `before` counts the session's earlier bytes, which the agent may have to
     /// replay too.
     async fn verdict(&self, path: &str, before: u64, input: Contents) -> Verdict {
-        let (queue, wait_max) = match before + input.bytes_left() > limits::SMALL_CHECK_BYTES_MAX {
-            true => (Some(&self.pool.large), limits::LARGE_CHECK_TIMEOUT),
-            false => (None, limits::CHECK_TIMEOUT),
+        let (places, wait_max) = match before + input.bytes_left() > limits::SMALL_CHECK_BYTES_MAX {
+            true => (&[&self.pool.large, &self.pool.slots][..], limits::LARGE_CHECK_TIMEOUT),
+            false => (&[&self.pool.slots][..], limits::CHECK_TIMEOUT),
         };
-        let answer = self.call::<Reply>(Method::POST, path, input, queue, wait_max).await;
+        let answer = self.call::<Reply>(Method::POST, path, input, places, wait_max).await;
         self.log_outage(answer)
             .map_or(Verdict::Unchecked(Unchecked::NoAnswer), |(_, it)| it.verdict())
     }
@@ -165,7 +204,7 @@ impl Client {
     pub async fn detect(&self, service: &ServiceName, input: Bytes) -> Option<String> {
         let path = format!("/v1/services/{}/detections", service.0);
         let answer =
-            self.call::<Reply>(Method::POST, &path, input.into(), None, limits::CALL_TIMEOUT).await;
+            self.call::<Reply>(Method::POST, &path, input.into(), &[], limits::CALL_TIMEOUT).await;
         self.log_outage(answer.and_then(|(status, reply)| match status.as_u16() {
             200 | 202 | 413 | 422 => Ok(reply.status),
             _ => bail!("the agent says {status}: {}", reply.status),
@@ -182,26 +221,24 @@ impl Client {
         outcome.ok()
     }
 
-    /// Makes one call, within `wait_max` in all. With `queue`, it first waits for a permit from
-    /// that.
+    /// Makes one call, within `wait_max` in all. It first waits for a permit from each of `places`.
     async fn call<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
         body: Contents,
-        queue: Option<&Semaphore>,
+        places: &[&Semaphore],
         wait_max: Duration,
     ) -> Result<(StatusCode, T)> {
         let call = async {
             let request = Request::builder().method(method).uri(path);
             let request = request.header(header::HOST, "cordon").body(body)?;
-            let _turn = match queue {
-                Some(queue) => Some(queue.acquire().await?),
-                None => None,
-            };
-            let _place = self.pool.slots.acquire().await?;
+            let mut permits = Vec::new();
+            for place in places {
+                permits.push(place.acquire().await?);
+            }
             let mut connection = self.connection().await?;
-            let (head, body) = connection.send_request(request).await?.into_parts();
+            let (head, body) = connection.sender.send_request(request).await?.into_parts();
             let reply = serde_json::from_slice(&body.collect().await?.to_bytes())?;
             lock(&self.pool.idle).push(connection);
             anyhow::Ok((head.status, reply))
@@ -212,17 +249,16 @@ impl Client {
             .with_context(|| format!("no answer at {}; is the agent running?", self.api.display()))
     }
 
-    async fn connection(&self) -> Result<SendRequest<Contents>> {
+    async fn connection(&self) -> Result<Connection> {
         let take = || lock(&self.pool.idle).pop();
         while let Some(mut idle) = take() {
-            if idle.ready().await.is_ok() {
+            if idle.sender.ready().await.is_ok() {
                 return Ok(idle);
             }
         }
         let (sender, driver) =
             handshake(TokioIo::new(UnixStream::connect(&self.api).await?)).await?;
-        tokio::spawn(driver);
-        Ok(sender)
+        Ok(Connection { sender, driver: tokio::spawn(driver).abort_handle() })
     }
 }
 
@@ -233,7 +269,7 @@ pub fn reload(api: &Path) -> Result<Value> {
         Method::POST,
         "/v1/reload",
         Contents::default(),
-        None,
+        &[],
         limits::CALL_TIMEOUT,
     );
     let (status, reply) = crate::block_on(call)?;

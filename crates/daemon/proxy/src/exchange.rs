@@ -49,7 +49,8 @@ impl Proxy {
                 }
                 AfterResponse::Tunnel => {
                     // The client no longer speaks HTTP, so a refusal is only a closed connection.
-                    if self.gate.decide(*address, Verdict::Unchecked(Unchecked::Tunnel)).is_ok() {
+                    let verdict = Verdict::Unchecked(Unchecked::Tunnel);
+                    if self.gate.decide(*address, verdict).await.is_ok() {
                         tunnel(client, &mut server, slot).await;
                     }
                     return Ok(());

@@ -59,14 +59,16 @@ impl Framing {
 }
 
 impl Request<'_> {
-    /// The bytes for the guard to check. `None` if the body is compressed, since the application
-    /// will then parse other bytes.
-    pub(crate) fn checked(&self) -> Option<Contents> {
-        match (&self.body, &self.head) {
-            (Some(body), Some(head)) if head.is_encoded && body.len() > 0 => None,
-            (Some(body), _) => Some(body.contents()),
-            (None, _) => Some(self.raw.contents()),
-        }
+    /// The bytes for the guard to check.
+    pub(crate) fn checked(&self) -> Contents {
+        self.body.as_ref().unwrap_or(&self.raw).contents()
+    }
+
+    /// Whether only the body is checked and it is compressed, so that the application will parse
+    /// other bytes.
+    pub(crate) fn is_compressed(&self) -> bool {
+        let has_body = self.body.as_ref().is_some_and(|body| body.len() > 0);
+        has_body && self.head.as_ref().is_some_and(|head| head.is_encoded)
     }
 
     /// Reads up to and including the byte `last`, or to the end of the stream.
@@ -153,7 +155,9 @@ mod tests {
         for piece_bytes in [1, 7, 1000] {
             let mut from = BufReader::with_capacity(piece_bytes, sent.as_bytes());
             let request = framing.read(&mut from, &mut sink(), &slot, 100).await;
-            outcomes.push(request.map(|it| (text(it.raw.contents()), it.checked().map(text))));
+            outcomes.push(request.map(|it| {
+                (text(it.raw.contents()), (!it.is_compressed()).then(|| text(it.checked())))
+            }));
         }
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{sent:?}");

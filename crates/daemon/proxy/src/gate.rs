@@ -56,17 +56,34 @@ impl Gate {
     }
 
     pub async fn check(&self, client: SocketAddr, request: &Request<'_>) -> Result<(), Refusal> {
-        let verdict = match request.checked() {
-            Some(checked) => self.agent.check(&self.service, checked).await,
-            None => Verdict::Unchecked(Unchecked::Compressed),
+        // A server may ignore the coding, so a body that claims to be compressed is checked too.
+        let verdict = match self.agent.check(&self.service, request.checked()).await {
+            Verdict::Allow if request.is_compressed() => Verdict::Unchecked(Unchecked::Compressed),
+            verdict => verdict,
         };
-        self.decide(client, verdict)
+        self.decide(client, verdict).await
+    }
+
+    /// Applies the service's policy to a request that the guard did not see. A client can bring
+    /// each of these reasons about, so `--fail` alone decides only if the agent is really down.
+    async fn with_policy(&self, verdict: Verdict) -> Verdict {
+        use Unchecked::{Compressed, NoAnswer, NoHistory, Tunnel};
+        let Verdict::Unchecked(reason @ (Compressed | NoAnswer | NoHistory | Tunnel)) = verdict
+        else {
+            return verdict;
+        };
+        match self.agent.verdict_without_replay(&self.service).await {
+            Some(Verdict::Block) => Verdict::Block,
+            // A tunnel would stay open after the service had got its first signature.
+            Some(Verdict::Allow) if reason != Tunnel => Verdict::Allow,
+            _ => verdict,
+        }
     }
 
     /// Logs and counts a verdict, and returns `Ok` if the request may pass.
-    pub fn decide(&self, client: SocketAddr, verdict: Verdict) -> Result<(), Refusal> {
+    pub async fn decide(&self, client: SocketAddr, verdict: Verdict) -> Result<(), Refusal> {
         let service = self.service.as_str();
-        match verdict {
+        match self.with_policy(verdict).await {
             Verdict::Allow => {
                 self.metrics.on_allowed();
                 Ok(())

@@ -41,7 +41,8 @@ pub const SERVER_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The files that one connection can have open: two sockets and two temporary files.
 pub const FILES_PER_CONNECTION: u64 = 4;
 
-/// The files that are kept for [`AGENT_CONNECTIONS_MAX`], [`SCRAPERS_MAX`] and the process itself.
+/// The files that are kept for [`AGENT_CONNECTIONS_MAX`], [`SKIPPED_CALLS_MAX`], [`SCRAPERS_MAX`]
+/// and the process itself.
 pub const FILES_RESERVED: u64 = 400;
 
 /// Each socket's read buffer. It is small, because thousands of connections have two each.
@@ -75,6 +76,12 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The same for a large check, including its wait in the queue.
 pub const LARGE_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How many calls may ask at once about a request that was not checked. Each is answered at once.
+pub const SKIPPED_CALLS_MAX: usize = 16;
+
+/// How long such a call may take. It needs no replay, so an agent that takes longer counts as down.
+pub const SKIPPED_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a detection or a reload may take. No client is waiting for either.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -46,7 +46,7 @@ impl<'a> Session<'a> {
     ) -> Result<(), Refusal> {
         while let Ok(message @ [_, ..]) = client.fill_buf().await {
             self.slot.wait_for_server();
-            self.proxy.gate.decide(address, self.check(message).await)?;
+            self.proxy.gate.decide(address, self.check(message).await).await?;
             self.slot.wait_for_client();
             if server.send(Bytes::copy_from_slice(message).into()).await.is_err() {
                 break;

@@ -82,7 +82,8 @@ async fn a_client_that_resets_its_connection_cannot_have_its_request_cut_short()
 }
 
 #[tokio::test]
-async fn an_evicted_client_s_request_is_finished_though_the_server_reads_nothing_until_it_is_heard() {
+async fn an_evicted_client_s_request_is_finished_though_the_server_reads_nothing_until_it_is_heard()
+{
     let rig = Rig::new("--request line --max-connections 1").await;
     let (_client, mut server) = rig.begin(&large_line(), false).await;
     let _newcomer = rig.begin(b"hello\n", false).await;

@@ -62,17 +62,11 @@ impl Code {
         let digest = blake3::hash(wasm);
         let path = folder.join(format!("{digest}-{target:016x}.code"));
         let file = cache::open(&path, || {
-            // The module is mapped from a folder that is not trusted, and could change while it is
-            // being compiled. So it is copied, and its hash is checked again.
-            let wasm = wasm.to_vec();
-            if blake3::hash(&wasm) != digest {
-                return Err(Error::engine("the module changed while it was being loaded"));
-            }
-            super::metering::check(&wasm).map_err(Error::engine)?;
+            super::metering::check(wasm).map_err(Error::engine)?;
             // This pool's threads end when it is dropped. Those of the global pool would stay for
             // the life of the host.
             let cores = rayon::ThreadPoolBuilder::new().build().map_err(Error::engine)?;
-            cores.install(|| engine.precompile_module(&wasm)).map_err(Error::engine)
+            cores.install(|| engine.precompile_module(wasm)).map_err(Error::engine)
         })?;
         Ok(Code { file, path, module: OnceLock::new() })
     }

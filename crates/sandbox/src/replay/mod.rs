@@ -23,7 +23,7 @@ mod snapshot;
 mod termination;
 mod violation;
 
-pub use cache::map;
+pub use cache::TrustedCopy;
 pub use failure_oblivious::Attempt;
 pub use incremental::{Image, IncrementalRun};
 pub use instance::Run;

@@ -26,10 +26,13 @@ const HARNESS: &str = "
 static volatile char key[8];
 static void fill(volatile char *to, int count) { while (count--) *to++ = 1; }
 int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {
-    if (size < 3) return 0;
+    if (size < 3) { while (size == 2) key[0]++; return 0; }
     switch (data[0]) { SIXTEEN(BUFFER, 0) SIXTEEN(BUFFER, 16) SIXTEEN(BUFFER, 32) SIXTEEN(BUFFER, 48) }
     return key[7 + data[2]] & 0;
 }";
+/// With this budget, the replay of `ENDLESS` outlasts any test.
+const NO_BUDGET: &str = "budget = { steps = 1_000_000_000_000_000, steps_per_byte = 0 }";
+const ENDLESS: &[u8] = b"..";
 const HELD_MAX: u64 = 256;
 
 fn overflow(buffer: u8) -> [u8; 3] {
@@ -97,10 +100,21 @@ impl Fleet {
         again
     }
 
+    /// Restarts that host with one line of its configuration replaced, and waits until it is ready.
+    fn restart_with(&self, key: &str, value: &str) -> Child {
+        let old = fs::read_to_string(self.config()).unwrap();
+        let kept: Vec<_> = old.lines().filter(|line| !line.starts_with(key)).collect();
+        fs::write(self.config(), format!("{key} = {value}\n{}", kept.join("\n"))).unwrap();
+        let again = self.restart();
+        eventually(|| self.status()["ready"] == true);
+        again
+    }
+
     fn send(&self, call: &str, body: &[u8]) -> UnixStream {
         let mut api = UnixStream::connect(self.lab_fleet.api(self.host)).unwrap();
         let head = format!("Host: x\r\nConnection: close\r\nContent-Length: {}", body.len());
         let head = format!("{call} HTTP/1.1\r\n{head}\r\n\r\n");
+        api.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         api.write_all(&[head.as_bytes(), body].concat()).unwrap();
         api
     }
@@ -229,9 +243,7 @@ fn what_an_operator_lets_pass_is_neither_reported_nor_held() {
     assert_eq!(fleet.check(&overflow(0)), json!({"verdict": "allow", "would_block": 1}));
     fleet.is_held_and_blocked(&overflow(3));
 
-    fs::write(&config, format!("hold = false\n{}", fs::read_to_string(&config).unwrap())).unwrap();
-    let mut again = fleet.restart();
-    eventually(|| fleet.status()["ready"] == true);
+    let mut again = fleet.restart_with("hold", "false");
     assert_eq!(
         [fleet.check(&overflow(2)), fleet.check_without_reporting(&overflow(2))],
         [unchecked("undecided"), allow]
@@ -289,4 +301,43 @@ fn idle_clients_leave_the_agent_the_descriptors_for_its_own_files() {
     });
     drop(idle);
     assert_eq!(fleet.check(&overflow(0))["verdict"], "block");
+}
+
+#[test]
+fn a_costly_check_delays_no_detection_and_leaves_no_backlog() {
+    let fleet = Fleet::with(NO_BUDGET);
+    let mut again = fleet.restart_with("api_threads", "1");
+    let _endless = fleet.send("POST /v1/services/store/check", ENDLESS);
+    eventually(|| fleet.check(&over_read(0)) == unchecked("busy"));
+    eventually(|| fleet.post("detections", &overflow(1))["status"] == "covered");
+    eventually(|| {
+        drop(fleet.send("POST /v1/services/store/check", &over_read(0)));
+        receive(fleet.send("GET /metrics", &[])).contains(r#"verdict="abandoned""#)
+    });
+    again.kill().and_then(|()| again.wait()).unwrap();
+}
+
+#[test]
+fn a_costly_sample_delays_neither_a_detection_nor_a_check() {
+    let fleet = Fleet::with(NO_BUDGET);
+    let mut again = fleet.restart_with("detect", "1.0");
+    // With no signature in force, the guard answers at once and leaves the replay to the sample.
+    fleet.operate("revoke 1");
+    eventually(|| fleet.status()["height"] == 2);
+    (0..300).for_each(|_| assert_eq!(fleet.check(ENDLESS), json!({"verdict": "allow"})));
+    assert!(receive(fleet.send("GET /metrics", &[])).contains(r#"status="sample_skipped""#));
+    eventually(|| fleet.post("detections", &overflow(1))["status"] == "covered");
+    assert_eq!(fleet.check(&overflow(1))["verdict"], "block");
+    again.kill().and_then(|()| again.wait()).unwrap();
+}
+
+#[test]
+fn an_agent_survives_its_roster_being_rewritten() {
+    let fleet = Fleet::new();
+    let roster = Path::new(&fleet.config()).with_file_name("own-roster");
+    fs::copy(cordon_agent::Config::load(fleet.config().as_ref()).unwrap().roster, &roster).unwrap();
+    let mut again = fleet.restart_with("roster", "'own-roster'");
+    fs::write(&roster, "").unwrap();
+    eventually(|| fleet.post("detections", &overflow(1))["status"] == "covered");
+    again.kill().and_then(|()| again.wait()).unwrap();
 }

@@ -1,4 +1,4 @@
-//! Spreads the API's connections over threads, so that a busy server's guard uses several cores.
+//! Spreads the API's connections over threads, so that reading requests can use several cores.
 //!
 //! Another thread is started only when every existing thread has several connections, so a lightly
 //! loaded host has one. Threads never end, because a thread with no connections may still be trying
@@ -36,6 +36,11 @@ pub(crate) fn run_on_a_thread(
     std::thread::Builder::new().name("api".into()).spawn(move || runtime.block_on(work)).map(drop)
 }
 
+/// How many threads serve connections, and how many replay small checks, unless `api_threads` is set.
+pub(crate) fn default_count() -> usize {
+    API_THREADS_MAX_DEFAULT.min(std::thread::available_parallelism().map_or(1, usize::from) / 2)
+}
+
 impl ApiThreads {
     /// Starts with the calling thread as the only API thread.
     pub fn new(threads_max: Option<usize>) -> Self {
@@ -56,9 +61,7 @@ impl ApiThreads {
     }
 
     fn grow(&mut self) -> io::Result<()> {
-        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        let default = || API_THREADS_MAX_DEFAULT.min(cores() / 2);
-        if self.threads.len() < *self.threads_max.get_or_insert_with(default) {
+        if self.threads.len() < *self.threads_max.get_or_insert_with(default_count) {
             let runtime = runtime()?;
             let handle = Arc::new(runtime.handle().clone());
             run_on_a_thread(runtime, std::future::pending())?;

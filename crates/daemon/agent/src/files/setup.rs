@@ -15,7 +15,7 @@ use cordon_ledger::{
     SecretKey, Statement,
 };
 use cordon_link::LinkSecret;
-use cordon_sandbox::Built;
+use cordon_sandbox::{Built, TrustedCopy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -123,16 +123,21 @@ fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
     number.context("this key is not one of the roster's operators; use one that is")
 }
 
-/// Maps the roster file into memory, and checks its seals and that its hash in hex is `fleet`.
+/// Reads the roster file, and checks its seals and that its hash in hex is `fleet`.
 pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
+    checked_roster(path, std::fs::read(path).map(Bytes::from).map_err(Into::into), fleet)
+}
+
+/// Like [`load_roster`], but maps a copy in the code cache, which the agents of a machine share.
+pub(crate) fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
+    let copy = TrustedCopy::of(path, code_cache);
+    checked_roster(path, copy.map(Bytes::from_owner).map_err(Into::into), fleet)
+}
+
+fn checked_roster(path: &Path, bytes: Result<Bytes>, fleet: &str) -> Result<Roster> {
     let advice = || format!("cannot use the roster {}", path.display());
-    let file =
-        File::open(path).with_context(|| format!("{}; copy it from the operator", advice()))?;
-    // SAFETY: a roster is written once and never changed in place. Mapping it lets every agent on
-    // a machine share one copy.
-    #[allow(unsafe_code)]
-    let map = unsafe { memmap2::Mmap::map(&file) }.with_context(advice)?;
-    let roster = Roster::read(Bytes::from_owner(map)).with_context(advice)?;
+    let bytes = bytes.with_context(|| format!("{}; copy it from the operator", advice()))?;
+    let roster = Roster::read(bytes).with_context(advice)?;
     roster.check_seals().with_context(advice)?;
     let id = roster.id();
     ensure!(

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cordon_sandbox::{Outcome, Program, REQUEST_BYTES_MAX, Session};
 
 use crate::guard::body::Body;
-use crate::guard::verdict::NotRun;
+use crate::guard::verdict::{NotRun, Reason};
 use crate::limits::{SESSION_MEMORY_MB_DEFAULT, SESSION_OVERHEAD_BYTES};
 use crate::locks::lock_mutex;
 
@@ -84,7 +84,9 @@ impl Sessions {
     ) -> Result<(Bytes, Outcome), NotRun> {
         let known = lock_mutex(&self.table).take(id);
         let room = REQUEST_BYTES_MAX.checked_sub(offset);
-        let message = room.and_then(|room| message.within(room).ok()).ok_or(NotRun::TooLarge)?;
+        let message = room
+            .and_then(|room| message.within(room).ok())
+            .ok_or(NotRun::Skipped(Reason::TooLarge))?;
         let continues = |session: &Session| {
             session.input().len() == offset && session.program().digest() == program.digest()
         };

@@ -30,6 +30,10 @@ impl Basis {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Reason {
     TooLarge,
+    /// The request waited too long behind other replays.
+    Busy,
+    /// The caller had no input that the guard could replay.
+    NotReplayed,
     /// The replay could not be finished.
     OverBudget,
     /// The request trips a fault that the guard would report, and the committee has not decided.
@@ -108,7 +112,7 @@ pub(crate) type RunInput<'a> = &'a dyn Fn(&Arc<Program>) -> Result<(Bytes, Outco
 /// Why an input has no outcome.
 #[derive(derive_more::From)]
 pub(crate) enum NotRun {
-    TooLarge,
+    Skipped(Reason),
     UnknownSession,
     #[from]
     Failed(cordon_sandbox::Error),

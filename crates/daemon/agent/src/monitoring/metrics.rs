@@ -74,6 +74,11 @@ impl Metrics {
         self.check_seconds.0.get_or_create(&labels).observe(took.as_secs_f64());
     }
 
+    /// Counts a check whose caller left before it was replayed.
+    pub fn on_abandoned_check(&self, service: &str) {
+        count(&self.checks, service, ("verdict", "abandoned"), 1);
+    }
+
     pub fn on_hold(&self, outcome: &'static str) {
         self.holds.get_or_create(&[("outcome", outcome)]).inc();
     }

@@ -18,32 +18,41 @@ pub(crate) struct CheckOutcome {
     pub verdict: Verdict,
     /// Present if the request trips an undecided bug that the guard should report.
     pub undecided: Option<Replay>,
+    /// An input to try as a detection, as `detect` in the configuration asks.
+    pub sample: Option<Body>,
 }
 
 impl Agent {
     /// Checks a request that is not part of a session.
-    pub fn check(&self, service: &str, request: &Body) -> CheckOutcome {
-        self.check_with(service, &|program| match request {
-            Body::Whole(request) => Ok((request.clone(), program.screen(request)?)),
-            Body::Dropped { .. } => Err(NotRun::TooLarge),
-        })
+    pub fn check(&self, service: &str, request: &Body, may_report: bool) -> CheckOutcome {
+        let trips_nothing = Cell::new(false);
+        let checked = self.check_with(service, &|program| match request {
+            Body::Whole(request) => {
+                let outcome = program.screen(request)?;
+                trips_nothing.set(outcome.bugs.is_empty());
+                Ok((request.clone(), outcome))
+            }
+            Body::Dropped { .. } => Err(NotRun::Skipped(Reason::TooLarge)),
+        });
+        let is_sampled =
+            may_report && !trips_nothing.get() && rand::random_bool(self.config.detect);
+        CheckOutcome { sample: is_sampled.then(|| request.clone()), ..checked }
     }
 
     /// Checks everything that a connection has sent, of which `message` is the latest part.
     pub fn check_message(
-        self: &Arc<Self>,
+        &self,
         service: &str,
         at: SessionOffset,
         message: &Body,
-        may_report: bool,
+        is_sampled: bool,
     ) -> CheckOutcome {
-        let is_sampled = may_report && at.id.is_sampled(self.config.detect);
-        let is_fed = Cell::new(false);
+        let (is_fed, sample) = (Cell::new(false), Cell::new(None));
         let feed = |program: &Arc<Program>| {
             is_fed.set(true);
             let (input, outcome) = self.sessions.feed(program, at, message)?;
             if is_sampled && !outcome.bugs.is_empty() {
-                self.try_as_detection(service, Body::Whole(input.clone()));
+                sample.set(Some(Body::Whole(input.clone())));
             }
             Ok((input, outcome))
         };
@@ -56,7 +65,12 @@ impl Agent {
         {
             feed(&program).ok();
         }
-        checked
+        CheckOutcome { sample: sample.take(), ..checked }
+    }
+
+    /// Gives the verdict on a request that is not replayed, for this reason.
+    pub fn skip(&self, service: &str, reason: Reason) -> CheckOutcome {
+        self.check_with(service, &|_| Err(NotRun::Skipped(reason)))
     }
 
     /// Checks the input that `run` gives to the sandbox. A host that is catching up blocks what
@@ -99,7 +113,7 @@ impl Agent {
             verdict => verdict,
         };
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
-        CheckOutcome { verdict, undecided: replay.ok().filter(|_| must_report) }
+        CheckOutcome { verdict, undecided: replay.ok().filter(|_| must_report), sample: None }
     }
 
     /// Records in the event log which signature blocked the request, or which read left it

@@ -25,6 +25,7 @@ use crate::files::disk::FileDisk;
 use crate::files::overrides::Overrides;
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
+use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
 use crate::guard::sessions::Sessions;
 use crate::locks::lock_mutex;
@@ -53,6 +54,9 @@ pub(crate) struct Agent {
     pub guard: Guard,
     /// One permit for each request that may be held at a time.
     pub held_requests: Semaphore,
+    /// Where checks are replayed, by the size of their input.
+    pub small_checks: Lane,
+    pub large_checks: Lane,
     pub sessions: Sessions,
     pub detections: DetectionQueue,
     pub programs: Programs,
