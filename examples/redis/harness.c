@@ -19,6 +19,19 @@ static int receive(connection *from, void *to, size_t size) {
     return size;
 }
 
+/* Time does not pass in the sandbox, so a client that waits would never have the rest of its input
+ * run. This ends each wait as its timeout would. A wait of any other kind keeps the loop going until
+ * the budget is used up, which leaves the session unchecked. */
+static void end_waits(void) {
+    while (listLength(server.clients)) {
+        client *only = listNodeValue(listFirst(server.clients));
+        if (!(only->flags & CLIENT_BLOCKED)) return;
+        if (only->btype == BLOCKED_POSTPONE) unpauseClients(PAUSE_BY_CLIENT_COMMAND);
+        else if (only->btype != BLOCKED_SHUTDOWN) replyToBlockedClientTimedOut(only), unblockClient(only);
+        beforeSleep(server.el);
+    }
+}
+
 int LLVMFuzzerInitialize(int *count, char ***words) {
     static char program[] = "redis-server", config[] = "/srv/redis.conf", *command[] = {program, config, NULL};
     return redis_main(2, command);
@@ -37,6 +50,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         before = unread_bytes;
         readQueryFromClient(socket);
         beforeSleep(server.el);
+        end_waits();
     }
 
     /* The connection can close after any message, so a fault in closing it belongs to that message. */

@@ -10,6 +10,8 @@ SETTINGS = {
     "session": True,
     # No legitimate session that we have replayed makes Redis read outside an object, so the guard may report every such read.
     "short_read_bytes": 0,
+    # Redis's work grows with what it returns, and a command such as INFO returns hundreds of times its own size.
+    "budget": {"steps": 100_000_000, "steps_per_byte": 2048},
     "include": [f"redis/{folder}" for folder in "src deps/hiredis deps/lua/src deps/hdr_histogram".split()],
 }
 REQUEST = "session"
