@@ -281,4 +281,4 @@ components:
         round: { type: integer, description: The member's current round }
         pending: { type: integer, description: The number of entries that the member has checked and that are not in the log yet }
         paused: { type: boolean, description: Whether the member is unable to confirm signatures }
-        paused_because: { enum: [recovery_query, log_lost, survey, no_module, no_key, no_quorum] }
+        paused_because: { enum: [recovery_query, log_lost, survey, vote_lost, no_module, no_key, no_quorum] }

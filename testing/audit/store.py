@@ -11,7 +11,9 @@ PROOF, LOCK = 0, 2
 
 
 def check(record, secret):
-    return blake3(b"\1" + record, key=secret).digest(16)
+    """The header's check, and then the record's."""
+    size = len(record).to_bytes(4, "little")
+    return blake3(b"\1" + size, key=secret).digest(4) + blake3(b"\1" + record, key=secret).digest(12)
 
 
 def records(store, secret):

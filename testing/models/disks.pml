@@ -6,6 +6,10 @@
  * Four members, and voting as in rounds.pml. A recovery query is one step here; recovery_query.pml shows why it
  * may be. A restart with a whole disk changes nothing. An empty disk stands for every older one,
  * since a member that remembers less may do all that it could otherwise, and more.
+ *
+ * By default a member cannot tell that it has forgotten a vote, as when its keys are rolled back with
+ * its data. With NOTE_KEPT it has the note of its last vote, and sits the height out. Disks are then
+ * lost without any limit, beside a traitor. The way out that the code has beyond f is not modelled.
  */
 #define F 1
 #define N 4
@@ -23,7 +27,7 @@ int member[N];
 #define TRAITOR (1 << 6)
 #define HOLDS (1 << 7)     /* has the block on its disk, and so votes no more */
 #define CALLING (1 << 8)   /* has restarted, and has not finished its recovery query */
-/* Facts that no member can know, but in which the promise is stated. */
+/* Facts that a member may not know, but in which the promise is stated. */
 #define LOST_BLOCK (1 << 9)
 #define LOST_VOTE (1 << 10) /* any but a round-0 prevote */
 #define RELAPSED (1 << 11)  /* has voted since it lost a vote */
@@ -39,13 +43,24 @@ bool certified[2];
 #define COUNT(bits) (IS(0, bits) + IS(1, bits) + IS(2, bits) + IS(3, bits))
 #define ENOUGH(bits) (COUNT((bits) | TRAITOR) >= QUORUM)
 #define WITH_ME(bits) (COUNT(bits) + !IS(_pid, bits))
+#ifdef NOTE_KEPT
+#define ROOM_FOR_ME (!IS(_pid, TRAITOR))
+#else
 #define ROOM_FOR_ME (!IS(_pid, TRAITOR) && WITH_ME(TRAITOR | UNRECOVERED) <= F)
+#endif
+#ifdef ONLY_LOCKS_NOTED
+#define FORGETS_A_VOTE (LOCK != 0)
+#else
+#define FORGETS_A_VOTE (NEXT > 1)
+#endif
 
 #define ROUND (NEXT / 2)
 #define FREES(b, r) ((r) < ROUND && (r) > (LOCK - 1) / 2 && polkas & PREVOTE(r, b))
 #define MAY_PREVOTE(b) (LOCK == 0 || (LOCK - 1) % 2 == b || FREES(b, 1))
 #ifdef VOTE_BEFORE_RECOVERY_QUERY
 #define VOTES (!IS(_pid, TRAITOR | HOLDS) && NEXT < 2 * ROUNDS)
+#elif defined(NOTE_KEPT) && !defined(NOTE_IGNORED)
+#define VOTES (!IS(_pid, TRAITOR | HOLDS | CALLING | LOST_VOTE) && NEXT < 2 * ROUNDS)
 #else
 #define VOTES (!IS(_pid, TRAITOR | HOLDS | CALLING) && NEXT < 2 * ROUNDS)
 #endif
@@ -59,6 +74,8 @@ bool certified[2];
 #endif
 #ifdef RECOVERED_ON_INSTALL /* without waiting for the others to hold the block */
 #define CLOSED true
+#elif defined(NOTE_KEPT) /* the note stays until the member votes at a later height */
+#define CLOSED false
 #else
 #define CLOSED ENOUGH(HOLDS)
 #endif
@@ -120,7 +137,7 @@ active [N] proctype Place() {
         me = me | HOLDS;
         update_totals()
     }
-    :: d_step { ROOM_FOR_ME; me = me & ~MEMORY | (NEXT > 1) * LOST_VOTE; restart() }
+    :: d_step { ROOM_FOR_ME; me = me & ~MEMORY | FORGETS_A_VOTE * LOST_VOTE; restart() }
     :: d_step { ROOM_FOR_ME && IS(_pid, HOLDS); restart() } /* loses the block alone */
     :: d_step { /* finishes its recovery query: enough members show no log longer than its own */
         IS(_pid, CALLING) && (IS(_pid, HOLDS) || N - COUNT(HOLDS) >= RECOVERY_QUERY);

@@ -45,8 +45,6 @@ struct State {
     /// The file's length after each sync.
     synced: Vec<usize>,
     fault: DiskFault,
-    /// Whether a sync has failed since the power last went.
-    has_failed_a_sync: bool,
     side_files: BTreeMap<SideFile, Side>,
     /// The file that a copy has replaced, until that is durable: its durable bytes and its synced lengths.
     replaced: Option<(Vec<u8>, Vec<usize>)>,
@@ -83,6 +81,10 @@ impl FakeDisk {
         self.state().side_files.remove(&SideFile::Anchors);
     }
 
+    pub fn lose_last_vote(&self) {
+        self.state().side_files.remove(&SideFile::LastVote);
+    }
+
     pub fn set_fault(&self, fault: DiskFault) {
         self.state().fault = fault;
     }
@@ -90,12 +92,6 @@ impl FakeDisk {
     /// Whether `bytes` would survive a power cut.
     pub fn holds(&self, bytes: &[u8]) -> bool {
         memchr::memmem::rfind(&self.state().durable, bytes).is_some()
-    }
-
-    /// Whether `bytes` can be read, on a disk where a failed sync may have dropped them.
-    pub fn shows_after_a_failed_sync(&self, bytes: &[u8]) -> bool {
-        let state = self.state();
-        state.has_failed_a_sync && memchr::memmem::rfind(&state.cache, bytes).is_some()
     }
 
     /// What was not synced is lost, kept, torn off, or kept in part and out of order.
@@ -123,7 +119,7 @@ impl FakeDisk {
                 }
             }
         }
-        (state.cache, state.has_failed_a_sync) = (state.durable.clone(), false);
+        state.cache = state.durable.clone();
     }
 
     /// Changes a byte wherever `bytes` have been written. Returns whether they were anywhere.
@@ -196,13 +192,25 @@ impl cordon_store::Disk for FakeDisk {
         let state = &mut *self.state();
         let dirty = std::mem::take(&mut state.dirty);
         if state.fault == DiskFault::SyncFails {
-            state.has_failed_a_sync = true;
             return Err(io::Error::other("the sync failed"));
         }
         dirty.into_iter().for_each(|range| state.persist(range));
         state.synced.push(state.durable.len());
         state.replaced = None;
         Ok(())
+    }
+
+    fn drop_cache(&self) {
+        let state = &mut *self.state();
+        for range in std::mem::take(&mut state.dirty) {
+            if state.fault != DiskFault::SyncFails {
+                state.persist(range);
+            }
+        }
+        // The file keeps its length, and what was never written reads as zeros.
+        let length = state.cache.len();
+        state.cache.clone_from(&state.durable);
+        state.cache.resize(length, 0);
     }
 
     fn load(&self, file: SideFile, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {

@@ -79,7 +79,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let link = Link::new(me, secret.link(), usize::MAX, wall_clock());
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
-    let (store, recovery) = Store::recover(disk, keys.disk_key()?, genesis_chain)
+    let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
     let setup = Setup {
@@ -141,6 +141,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         agent,
         poll,
         net,
+        disk,
         keys: Arc::new(keys),
         peers: Arc::new(Mutex::new(peers)),
         verifier,

@@ -15,6 +15,8 @@ pub(crate) enum AfterSync {
     Reply(Vec<RequestId>),
     /// Note beside the host's keys that its log has reached this height.
     HighWater(Height),
+    /// Stop saying that the disk has lost something.
+    Recovered,
     /// Note that this host holds every block up to this height, for hosts that want to prune.
     Archived(Height),
     /// Erase these keys, whose terms are over.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-/// The two files beside the store, which are replaced whole and never appended to.
+/// The files beside the store, which are replaced whole and never appended to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SideFile {
     /// The latest checkpoint's manifest and state.
@@ -10,14 +10,20 @@ pub enum SideFile {
     /// The anchors that the host trusts. This file is kept with the host's keys, so it survives the
     /// loss of the data folder.
     Anchors,
+    /// The member's [`cordon_host::LastVote`], which is kept with its keys too. It is written for each
+    /// binding vote, and may have padding after it.
+    LastVote,
 }
 
-/// The file operations that a store needs. The first four methods act on the store's own file.
+/// The file operations that a store needs. The first five methods act on the store's own file.
 pub trait Disk: Sized {
     fn size(&self) -> io::Result<u64>;
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Writes out what can be written, and then drops the file's cached pages, so that reads show
+    /// only what would survive a power cut. A disk without a cache has nothing to do.
+    fn drop_cache(&self) {}
 
     /// Reads up to `bytes` bytes of a side file, from `offset`.
     fn load(&self, file: SideFile, offset: u64, bytes: usize) -> io::Result<Vec<u8>>;

@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use cordon_host::KeptCheckpoint;
-use cordon_ledger::{Anchor, Height};
+use cordon_host::{KeptCheckpoint, LastVote};
+use cordon_ledger::{Anchor, Height, encode};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, SideFile};
 use crate::frame::FrameKey;
 use crate::prune::{PrunePlan, Pruned};
 use crate::snapshot::{self, SavedSnapshot};
@@ -19,6 +19,8 @@ pub struct Flush<D> {
     pub(crate) offset: u64,
     pub(crate) bytes: Vec<u8>,
     pub(crate) must_sync: bool,
+    /// The note to write once the records are synced, if they include a binding vote.
+    pub(crate) last_vote: Option<LastVote>,
     pub(crate) keep: Option<Arc<KeptCheckpoint>>,
     pub(crate) owes_snapshot: bool,
     pub(crate) old_anchor: Option<Anchor>,
@@ -31,6 +33,7 @@ pub struct Flush<D> {
 pub struct Flushed<D> {
     pub(crate) end: u64,
     pub(crate) is_synced: bool,
+    pub(crate) noted_vote: Option<LastVote>,
     pub(crate) keep: Option<Arc<KeptCheckpoint>>,
     pub(crate) saved: Option<SavedSnapshot>,
     pub(crate) pruned: Option<Pruned<D>>,
@@ -50,6 +53,10 @@ impl<D: Disk> Flush<D> {
         if is_synced {
             self.disk.sync()?;
         }
+        let noted_vote = self.last_vote.filter(|_| is_synced);
+        if let Some(vote) = noted_vote {
+            self.disk.replace(SideFile::LastVote, &[&encode(&vote)], true)?;
+        }
         let end = self.offset + self.bytes.len() as u64;
         let written = self.keep.as_deref().map(|keep| {
             snapshot::write(
@@ -66,6 +73,6 @@ impl<D: Disk> Flush<D> {
             saved.as_ref().map_or(self.snapshot_height, |saved| saved.manifest.height());
         let pruning = self.pruning.filter(|pruning| pruning.state.height() <= snapshot_height);
         let pruned = pruning.and_then(|pruning| pruning.run(&*self.disk, &self.key, end).ok());
-        Ok(Flushed { end, is_synced, keep: self.keep, saved, pruned })
+        Ok(Flushed { end, is_synced, noted_vote, keep: self.keep, saved, pruned })
     }
 }

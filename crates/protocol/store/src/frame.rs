@@ -1,5 +1,5 @@
-//! The frame around each record on the disk: a start mark, a version, a length, a keyed hash, the
-//! record and an end mark.
+//! The frame around each record on the disk: a start mark, a version, a length, a keyed hash of those
+//! two, a keyed hash of the record, the record and an end mark.
 
 use crate::limits::RECORD_BYTES_MAX;
 
@@ -8,8 +8,11 @@ const MARK: [u8; 3] = [0xC0, 0xD0, 0x4E];
 /// torn one.
 const END: u8 = 0xED;
 const VERSION: u8 = 1;
-const CHECK_BYTES: usize = 16;
-const HEADER_BYTES: usize = MARK.len() + 1 + 4 + CHECK_BYTES;
+/// A captured input can be full of false headers, which a scan meets if the frame around them is
+/// damaged. The header has a check of its own, so that none of them makes the scan read any further.
+const HEADER_CHECK_BYTES: usize = 4;
+const RECORD_CHECK_BYTES: usize = 12;
+const HEADER_BYTES: usize = MARK.len() + 1 + 4 + HEADER_CHECK_BYTES + RECORD_CHECK_BYTES;
 
 /// The result of trying to read a frame.
 pub(crate) enum DiskFrame<'a> {
@@ -27,38 +30,45 @@ pub(crate) enum DiskFrame<'a> {
 pub(crate) struct FrameKey(pub [u8; 32]);
 
 impl FrameKey {
-    fn check(&self, version: u8, body: &[u8]) -> [u8; CHECK_BYTES] {
-        let mut check = [0; CHECK_BYTES];
+    fn check<const BYTES: usize>(&self, version: u8, body: &[u8]) -> [u8; BYTES] {
+        let mut check = [0; BYTES];
         // BLAKE3 hashes the first few kilobytes in parallel only if it is given them in one piece.
         let hash = blake3::keyed_hash(&self.0, &[&[version], body].concat());
-        check.copy_from_slice(&hash.as_bytes()[..CHECK_BYTES]);
+        check.copy_from_slice(&hash.as_bytes()[..BYTES]);
         check
     }
 
     /// Appends the frame for `body` to `into`, and returns the frame's length.
     pub fn write(&self, body: &[u8], into: &mut Vec<u8>) -> usize {
         let length = (body.len() as u32).to_le_bytes();
-        let check = self.check(VERSION, body);
-        into.extend([&MARK[..], &[VERSION], &length, &check, body, &[END]].concat());
+        let of_header = self.check::<HEADER_CHECK_BYTES>(VERSION, &length);
+        let of_record = self.check::<RECORD_CHECK_BYTES>(VERSION, body);
+        into.extend(
+            [&MARK[..], &[VERSION], &length, &of_header, &of_record, body, &[END]].concat(),
+        );
         HEADER_BYTES + body.len() + 1
     }
 
     /// Reads the frame at the start of `bytes`.
     pub fn read<'a>(&self, bytes: &'a [u8]) -> DiskFrame<'a> {
-        let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref check @ ..]) =
+        let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref checks @ ..]) =
             bytes.first_chunk::<HEADER_BYTES>()
         else {
             return DiskFrame::Short(HEADER_BYTES);
         };
         let length = u32::from_le_bytes([l0, l1, l2, l3]) as usize;
-        if [m0, m1, m2] != MARK || length > RECORD_BYTES_MAX {
+        let (of_header, of_record) = checks.split_at(HEADER_CHECK_BYTES);
+        if [m0, m1, m2] != MARK
+            || length > RECORD_BYTES_MAX
+            || self.check::<HEADER_CHECK_BYTES>(version, &[l0, l1, l2, l3]) != of_header
+        {
             return DiskFrame::Damaged;
         }
         let whole = HEADER_BYTES + length + 1;
         let Some([body @ .., end]) = bytes.get(HEADER_BYTES..whole) else {
             return DiskFrame::Short(whole);
         };
-        if *end != END || self.check(version, body) != *check {
+        if *end != END || self.check::<RECORD_CHECK_BYTES>(version, body) != of_record {
             return DiskFrame::Damaged;
         }
         if version == VERSION { DiskFrame::Intact(body, whole) } else { DiskFrame::Newer }

@@ -9,7 +9,7 @@ use cordon_ledger::{CertificateKind, Epoch, Height, LogIndex};
 
 use crate::disk::Disk;
 use crate::frame::{DiskFrame, FrameKey};
-use crate::limits::READ_AHEAD_BYTES;
+use crate::limits::{PAGE_BYTES, READ_AHEAD_BYTES};
 
 /// The position of one frame in the store.
 #[derive(Clone, Copy)]
@@ -92,10 +92,26 @@ fn newer_format_error() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, advice)
 }
 
+/// Reads as [`Disk::read_at`] does, but gives zeros for each page that cannot be read. A disk reports
+/// a damaged sector by an error, and a scan takes the zeros for damage.
+pub(crate) fn read_around_errors(disk: &impl Disk, mut offset: u64, mut into: &mut [u8]) {
+    if disk.read_at(offset, into).is_ok() {
+        return;
+    }
+    while !into.is_empty() {
+        let bytes = into.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
+        let (page, rest) = into.split_at_mut(bytes);
+        if disk.read_at(offset, page).is_err() {
+            page.fill(0);
+        }
+        (offset, into) = (offset + bytes as u64, rest);
+    }
+}
+
 /// Passes each intact record in the first `size` bytes to `each`, with its position and whether
 /// there is damage just before it. Damage is skipped one byte at a time.
 pub(crate) fn scan(
-    disk: &impl Disk,
+    read_at: impl Fn(u64, &mut [u8]) -> io::Result<()>,
     key: &FrameKey,
     size: u64,
     mut each: impl FnMut(&[u8], FileSpan, bool) -> io::Result<()>,
@@ -107,7 +123,7 @@ pub(crate) fn scan(
         match key.read(&window[at..]) {
             DiskFrame::Short(need) if offset + need as u64 <= size => {
                 window.resize(need.max(READ_AHEAD_BYTES).min((size - offset) as usize), 0);
-                disk.read_at(offset, &mut window)?;
+                read_at(offset, &mut window)?;
                 (start, at) = (offset, 0);
             }
             DiskFrame::Short(_) if at == window.len() => break,

@@ -8,6 +8,9 @@ pub const RECORD_BYTES_MAX: usize = 16 << 20;
 /// little memory.
 pub const READ_AHEAD_BYTES: usize = 256 << 10;
 
+/// The kernel reads a file in pages of this size, so a bad sector makes this much unreadable.
+pub const PAGE_BYTES: u64 = 4096;
+
 /// A pruned copy is written in pieces of about this size, so that the copy is never held in memory
 /// whole.
 pub const PRUNE_WRITE_BYTES: usize = 256 << 10;

@@ -16,7 +16,7 @@ use crate::limits::{PRUNE_ONE_IN, PRUNE_WRITE_BYTES};
 pub(crate) struct PrunePlan {
     pub state: Chain,
     /// The blocks up to this height are dropped, except for those in `in_force`.
-    through: Height,
+    pub through: Height,
     /// The blocks that hold a signature in force, and the blocks that cover those. They are kept
     /// because a new host needs their certificates.
     in_force: BTreeSet<Height>,
@@ -52,9 +52,12 @@ impl PrunePlan {
         })
     }
 
-    fn keeps(&self, body: &[u8]) -> io::Result<bool> {
+    /// `log_height` is that of the highest block before the record. The checkpoint's state cannot
+    /// judge a later record: a signature that it has as ordered may have been revoked and allowed since.
+    fn keeps(&self, body: &[u8], log_height: Height) -> io::Result<bool> {
         Ok(match Record::block_heading(body) {
             Some((height, ..)) => height > self.through || self.in_force.contains(&height),
+            None if log_height > self.state.height() => true,
             None => !index::decode(body)?.is_obsolete(&self.state, self.through),
         })
     }
@@ -78,13 +81,18 @@ impl PrunePlan {
         size: u64,
         copy: &mut Pruned<D>,
     ) -> io::Result<()> {
-        let mut pending = Vec::new();
-        index::scan(from, key, size, |body, _, damaged| {
+        let (mut pending, mut log_height) = (Vec::new(), Height(0));
+        // An error ends the pruning, because it may pass, and the copy would lack that record for good.
+        let read_at = |offset, into: &mut [u8]| from.read_at(offset, into);
+        index::scan(read_at, key, size, |body, _, damaged| {
+            if let Some((height, ..)) = Record::block_heading(body) {
+                log_height = log_height.max(height);
+            }
             // The copy has no damage, so a record must say that something was lost.
             if damaged {
                 key.write(&encode(&Record::Lost(true)), &mut pending);
             }
-            if self.keeps(body)? {
+            if self.keeps(body, log_height)? {
                 let offset = copy.size + pending.len() as u64;
                 let bytes = key.write(body, &mut pending) as u32;
                 copy.index.add(body, FileSpan { offset, bytes })?;

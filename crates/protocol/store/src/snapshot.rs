@@ -53,9 +53,9 @@ pub(crate) fn read(disk: &impl Disk) -> Option<(SavedSnapshot, Snapshot)> {
     Some((saved, Snapshot { manifest, state: file.slice(offset..) }))
 }
 
-/// Writes the snapshot `new` in place of the one whose anchor is `old`. The files are synced only
-/// once blocks may be pruned. Until then, a host that loses them can rebuild its state from its
-/// blocks.
+/// Writes the snapshot `new` in place of the one whose anchor is `old`. The snapshot is synced only
+/// once blocks may be pruned. Until then, a host that loses it can rebuild its state from its blocks.
+/// The anchors are always synced, because a host without one trusts the first committee again.
 pub(crate) fn write(
     disk: &impl Disk,
     new: &Snapshot,
@@ -64,7 +64,7 @@ pub(crate) fn write(
     let anchor = new.manifest.anchor().ok_or(io::ErrorKind::InvalidData)?;
     let sync = anchor.pruned_through.0 > 0;
     let anchors: Vec<Anchor> = [anchor].into_iter().chain(old).collect();
-    disk.replace(SideFile::Anchors, &[&encode(&anchors)], sync)?;
+    disk.replace(SideFile::Anchors, &[&encode(&anchors)], true)?;
     let manifest = encode(&new.manifest);
     let size = (manifest.len() as u32).to_le_bytes();
     disk.replace(SideFile::Snapshot, &[&size, &manifest, &new.state], sync)?;

@@ -3,12 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use cordon_host::{KeptCheckpoint, LoggedBlock, Prune, Record, Recovery};
+use cordon_host::{KeptCheckpoint, LastVote, LoggedBlock, Prune, Record, Recovery};
 use cordon_ledger::{
-    Anchor, Candidate, CertificateKind, Chain, Height, LogIndex, Signature, encode,
+    Anchor, Candidate, CertificateKind, Chain, Height, LogIndex, Signature, decode_start, encode,
 };
 
-use crate::disk::Disk;
+use crate::disk::{Disk, SideFile};
 use crate::flush::{Flush, Flushed};
 use crate::frame::{DiskFrame, FrameKey};
 use crate::index::{self, FileSpan, Index};
@@ -44,8 +44,11 @@ pub struct Store<D> {
     /// A request to prune. The next flush tries it once, and only if the snapshot on the disk is at
     /// least as new as the request's state.
     pending_prune: Option<Box<Prune>>,
-    /// Whether a pruned copy that a flush is making may still take the store's place.
-    may_prune: bool,
+    /// The height through which the last flush prunes, while its copy may still take the store's place.
+    pruning_through: Option<Height>,
+    last_vote: LastVote,
+    /// Whether a binding vote has been appended since the note of the last vote was written.
+    owes_last_vote: bool,
 }
 
 impl<D: Disk> Store<D> {
@@ -61,6 +64,9 @@ impl<D: Disk> Store<D> {
     ) -> io::Result<(Self, Recovery)> {
         let (mut store, records) = Self::open(disk, key)?;
         let mut recovery = Recovery::new(genesis_chain);
+        let note = store.disk.load(SideFile::LastVote, 0, usize::MAX).unwrap_or_default();
+        store.last_vote = decode_start(&note).unwrap_or_default();
+        recovery.note_last_vote(store.last_vote);
         let anchors = snapshot::read_anchors(&*store.disk);
         // The anchors are listed newest first. The older is trusted until the snapshot has been read,
         // because if the snapshot is lost, no peer may be able to supply the newer one's checkpoint yet.
@@ -78,9 +84,16 @@ impl<D: Disk> Store<D> {
 
     /// Opens the store and locates every intact record. [`Store::replay`] then reads the records.
     pub fn open(disk: Arc<D>, key: [u8; 32]) -> io::Result<(Self, Records)> {
+        // After a failed sync the kernel goes on showing pages that it will never write. An earlier
+        // process may have left such pages, and this one would take them to be saved.
+        disk.drop_cache();
         let (size, key) = (disk.size()?, FrameKey(key));
         let (mut index, mut records) = (Index::default(), Vec::new());
-        index::scan(&*disk, &key, size, |body, span, damaged| {
+        let read_at = |offset, into: &mut [u8]| {
+            index::read_around_errors(&*disk, offset, into);
+            Ok(())
+        };
+        index::scan(read_at, &key, size, |body, span, damaged| {
             let block = Record::block_heading(body).map(|(height, ..)| height);
             records.push(FoundRecord { span, block, damaged });
             index.add(body, span)
@@ -99,7 +112,9 @@ impl<D: Disk> Store<D> {
             pending_checkpoint: None,
             owes_snapshot: false,
             pending_prune: None,
-            may_prune: false,
+            pruning_through: None,
+            last_vote: LastVote::default(),
+            owes_last_vote: false,
         };
         Ok((store, Records(records)))
     }
@@ -120,7 +135,8 @@ impl<D: Disk> Store<D> {
                 each(Record::Lost(true));
             }
             if block.is_none_or(|height| height > known) {
-                each(self.read(span)?);
+                // The scan has read this record, so an error means that it has just been damaged.
+                each(self.read(span).unwrap_or(Record::Lost(true)));
             }
         }
         Ok(())
@@ -130,6 +146,15 @@ impl<D: Disk> Store<D> {
     pub fn append(&mut self, record: &Record) {
         if let Record::Block(logged) = record {
             self.newest_certificate.on_block(logged);
+            // The host may have become an archivist just after it chose to prune. It now relies on
+            // the old blocks, so the pruning is cancelled.
+            self.pending_prune.take_if(|prune| logged.height <= prune.through);
+            self.pruning_through.take_if(|through| logged.height <= *through);
+        }
+        if let Record::WalRecord(height, wal_record) = record
+            && let Some(vote) = self.last_vote.after(*height, wal_record)
+        {
+            (self.last_vote, self.owes_last_vote) = (vote, true);
         }
         let Record::Certificate(newer) = record else { return self.buffer(record) };
         if let Some(older) = self.newest_certificate.replace(newer.clone()) {
@@ -144,9 +169,6 @@ impl<D: Disk> Store<D> {
             && logged.height <= saved.manifest.height()
             && let Some(stored) = self.index.blocks.get(&logged.height)
         {
-            // The host may have become an archivist just after it chose to prune. It now relies on
-            // the stored copy, so the pruning is cancelled.
-            (self.pending_prune, self.may_prune) = (None, false);
             // The new copy is stored only if it may be needed. If the stored copy is covered, its
             // certificate may have been in the gap. If the new copy is cumulative, the blocks that
             // fill the gap may rely on its certificate.
@@ -169,7 +191,7 @@ impl<D: Disk> Store<D> {
 
     /// Has the next flush prune the store, if that would free enough space.
     pub fn prune(&mut self, prune: Box<Prune>) {
-        (self.pending_prune, self.may_prune) = (Some(prune), true);
+        self.pending_prune = Some(prune);
     }
 
     pub fn unflushed_bytes(&self) -> usize {
@@ -185,6 +207,7 @@ impl<D: Disk> Store<D> {
         let size = self.written + self.unflushed.len() as u64;
         let pruning =
             self.pending_prune.take().and_then(|prune| PrunePlan::plan(*prune, &self.index, size));
+        self.pruning_through = pruning.as_ref().map(|pruning| pruning.through);
         let is_retry = std::mem::replace(&mut self.is_flushing, true);
         let again = if is_retry { &self.unsynced[..] } else { &[] };
         Flush {
@@ -193,6 +216,7 @@ impl<D: Disk> Store<D> {
             offset: self.written - again.len() as u64,
             bytes: [again, &self.unflushed].concat(),
             must_sync: self.unsynced.len() + self.unflushed.len() > UNSYNCED_BYTES_KEPT_MAX,
+            last_vote: self.owes_last_vote.then_some(self.last_vote),
             keep: self.pending_checkpoint.clone(),
             owes_snapshot: self.owes_snapshot,
             old_anchor: self.anchor,
@@ -202,7 +226,9 @@ impl<D: Disk> Store<D> {
     }
 
     /// Records that a flush has succeeded, and switches to the pruned copy if the flush made one.
-    pub fn on_flushed(&mut self, Flushed { end, is_synced, keep, saved, pruned }: Flushed<D>) {
+    pub fn on_flushed(&mut self, flushed: Flushed<D>) {
+        let Flushed { end, is_synced, noted_vote, keep, saved, pruned } = flushed;
+        self.owes_last_vote &= noted_vote != Some(self.last_vote);
         let flushed = (end - self.written) as usize;
         if is_synced {
             self.unsynced = Vec::new();
@@ -221,7 +247,7 @@ impl<D: Disk> Store<D> {
             (self.anchor, self.saved) = (saved.manifest.anchor(), Some(saved));
         }
         let Some(Pruned { disk, index, size }) = pruned else { return };
-        if !self.may_prune {
+        if self.pruning_through.is_none() {
             return self.disk.discard(disk);
         }
         if self.disk.adopt(disk).is_ok() {

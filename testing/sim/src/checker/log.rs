@@ -18,7 +18,6 @@ impl Checker {
         (host_state.height, host_state.must_reach, host_state.may_finish) = (height, saved, open);
         host_state.answers.clear();
         host_state.found_on_disk.clear();
-        host_state.written_since_start.clear();
         Promise::OneLog.holds(chain.last() == last, || format!("h{host} read another log back"))
     }
 

@@ -102,8 +102,6 @@ struct HostState {
     evidence: Evidence,
     /// The signatures of the log whose candidates the checker has found on its disk since it last started.
     found_on_disk: BTreeSet<(Height, Signature)>,
-    /// The candidates that it has written since it last started.
-    written_since_start: BTreeSet<(Height, Signature)>,
     /// The signatures in every list that it has sealed, on this disk or an earlier one.
     confirmed: BTreeSet<Signature>,
     /// The handovers that were open when the host last started.
@@ -114,6 +112,8 @@ struct HostState {
     /// After the loss of its disk, the host counts among the f until it has synced this height again.
     forgot_through: Height,
     has_lost_a_disk: bool,
+    /// Whether the notes beside its keys have ever gone with a disk. It cannot then know what it lost.
+    has_lost_its_notes: bool,
     replayed: BTreeSet<Signature>,
     /// The identity keys that the log gave it before its latest block.
     identities: Vec<PublicKey>,
@@ -245,15 +245,30 @@ impl Checker {
         self.owed.retain(|&(detector, _)| detector != host);
     }
 
-    pub fn on_disk_lost(&mut self, host: HostId) {
+    /// A member is still held to its binding votes, unless the notes beside its keys are lost too, or
+    /// more than f members are faulty.
+    pub fn on_disk_lost(&mut self, host: HostId, notes_too: bool) {
         self.excuse(host);
         self.confirmations.included_from = None;
         let host_state = self.host_state(host);
         host_state.has_lost_a_disk = true;
         (host_state.evidence, host_state.certificate) = Default::default();
         let held = std::mem::take(&mut host_state.synced);
+        host_state.has_lost_its_notes |= notes_too;
         host_state.forgot_through =
-            host_state.forgot_through.max(held).max(host_state.voter.forget());
+            host_state.forgot_through.max(held).max(host_state.voter.forget_first_prevotes());
+        if notes_too {
+            host_state.voter.forget_all();
+        }
+        let is_behind = |it: &HostState| it.synced < it.forgot_through;
+        let members = self.chain.committee().hosts().map(|it| &self.hosts[it.0 as usize]);
+        if members.filter(|it| it.lies || is_behind(it)).count() > self.f() {
+            self.hosts.iter_mut().filter(|it| is_behind(it)).for_each(|it| it.voter.forget_all());
+        }
+    }
+
+    pub fn has_lost_its_notes(&self, host: HostId) -> bool {
+        self.hosts[host.0 as usize].has_lost_its_notes
     }
 
     pub fn on_synced(&mut self, host: HostId, height: Height, certificate: Sequence) {

@@ -38,13 +38,15 @@ pub(super) struct Voter {
 }
 
 impl Voter {
-    /// Forgets the member's votes. Returns the last height with a binding one: any but a prevote in
-    /// round 0.
-    pub fn forget(&mut self) -> Height {
-        let votes = std::mem::take(&mut self.sealed).into_keys();
-        let binding =
-            votes.filter(|&(_, round, phase)| (round, phase) != (Round(0), Phase::Prevote));
-        binding.map(|(height, ..)| height).max().unwrap_or_default()
+    /// Forgets the votes that are not binding, which are the prevotes of round 0. Returns the last
+    /// height with a binding one.
+    pub fn forget_first_prevotes(&mut self) -> Height {
+        self.sealed.retain(|&(_, round, phase), _| (round, phase) != (Round(0), Phase::Prevote));
+        self.sealed.last_key_value().map(|((height, ..), _)| *height).unwrap_or_default()
+    }
+
+    pub fn forget_all(&mut self) {
+        self.sealed.clear();
     }
 }
 
@@ -55,7 +57,6 @@ impl Checker {
         {
             let (host_state, key) = (self.host_state(host), (height, candidate.signature));
             host_state.voter.candidates.entry(key).or_default().insert(encode(candidate));
-            host_state.written_since_start.insert(key);
         }
         let Record::WalRecord(height, wal_record) = record else { return };
         let step = match wal_record {
@@ -168,15 +169,8 @@ impl Checker {
                 Promise::Verified.holds(written.is_some(), || {
                     how(format!("without f+1 reports of bug {bug}"))
                 })?;
-                // A host cannot tell what a failed sync dropped of an earlier process's writes. The threat
-                // model lists this limit.
-                let is_inherited = !host_state.written_since_start.contains(&key);
-                let is_safe = |candidate: &Vec<u8>| {
-                    disk.holds(candidate)
-                        || (is_inherited && disk.shows_after_a_failed_sync(candidate))
-                };
                 let is_synced = !host_state.found_on_disk.insert(key)
-                    || written.into_iter().flatten().any(is_safe);
+                    || written.into_iter().flatten().any(|candidate| disk.holds(candidate));
                 Promise::Durable.holds(is_synced, || {
                     how(format!("before the candidate of bug {bug} was on its disk"))
                 })?;

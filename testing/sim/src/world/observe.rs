@@ -3,7 +3,7 @@
 use super::World;
 use crate::daemon::Machine;
 use crate::{Logged, sandbox};
-use cordon_host::Host;
+use cordon_host::{Host, Presence};
 use cordon_ledger::{BuildId, Candidate, Chain, Height, HostId, Signature, SignatureState, Time};
 
 impl World {
@@ -158,8 +158,17 @@ impl World {
             .saturating_sub((0..self.homes.len() as u32).map(HostId).filter(faulty).count())
     }
 
+    /// A correct member that says that it is whole is believed, as an operator would believe it.
     pub(crate) fn is_faulty(&self, host: HostId) -> bool {
+        let can_know = self.is_honest(host)
+            && self.chain().committee().has(host)
+            && !self.checker.has_lost_its_notes(host);
+        let looks_whole = |presence: Presence| {
+            let is_current = presence.ready && presence.height == self.chain().height();
+            is_current && !presence.lost && !presence.copying
+        };
         self.checker.is_faulty(host, &self.machine(host).disk)
+            && !(can_know && self.host(host).is_some_and(|it| looks_whole(it.status().presence)))
     }
 
     pub(crate) fn home(&self, host: HostId) -> usize {

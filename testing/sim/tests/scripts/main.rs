@@ -1,5 +1,6 @@
 //! Scripts for the hard cases, and sweeps of random seeds. The checker sees every step of each.
 
+mod anchors;
 mod capture;
 mod checkpoints;
 mod confirmations;
@@ -7,6 +8,7 @@ mod deadlines;
 mod disks;
 mod evidence;
 mod lookahead;
+mod lost_data;
 mod membership;
 mod new_keys;
 mod partitions;

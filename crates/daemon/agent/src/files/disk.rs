@@ -4,15 +4,16 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
 use cordon_store::SideFile;
+use rustix::fs::{Advice, fadvise};
 
-use crate::files::key_folder::ANCHORS;
+use crate::files::key_folder::{ANCHORS, LAST_VOTE};
 use crate::files::previous_agent::retry_while_held;
-use crate::files::replace::{NEXT, create, replace};
+use crate::files::replace::{NEXT, Note, create, replace};
 use crate::locks::lock_mutex;
 
 const STORE_FILE: &str = "store";
@@ -26,8 +27,13 @@ pub(crate) struct FileDisk {
     read_only: Option<Arc<File>>,
     /// The store's file, once it is open for writing. Pruning replaces it with a new file.
     writable: Mutex<Option<Arc<File>>>,
+    /// The name under which the file must stay.
+    name: PathBuf,
+    /// How long the file is known to have been.
+    length: AtomicU64,
     folder: PathBuf,
     keys: PathBuf,
+    last_vote: Note,
     /// Whether the folder has been synced since the store's file was created or replaced.
     name_is_durable: AtomicBool,
     /// See [`crate::Hooks::synced`].
@@ -62,7 +68,10 @@ impl FileDisk {
         let disk = Self {
             read_only,
             writable: Mutex::new(writable),
+            name: path,
+            length: 0.into(),
             keys: keys.to_owned(),
+            last_vote: Note::at(keys.join(LAST_VOTE)),
             folder: folder.to_owned(),
             name_is_durable: false.into(),
             synced,
@@ -76,7 +85,29 @@ impl FileDisk {
         {
             bail!("another agent is using {}; stop it first", folder.display());
         }
+        disk.length.store(cordon_store::Disk::size(&disk)?, Relaxed);
         Ok(disk)
+    }
+
+    /// Fails if the file has been deleted, replaced or cut short since it was opened. Writes and
+    /// syncs would go on succeeding, but the next start would not find what they saved. Any other
+    /// error is left for the writes to report.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let length = self.length.load(Relaxed);
+        let Some(Ok(open)) = self.readable().map(|file| file.metadata()) else { return Ok(()) };
+        let is_gone = match fs::metadata(&self.name) {
+            Ok(named) => (named.dev(), named.ino()) != (open.dev(), open.ino()),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        // A later write could lengthen the file again, so a short one is remembered.
+        if open.len() < length {
+            self.length.store(u64::MAX, Relaxed);
+        }
+        if is_gone || open.len() < length {
+            let name = self.name.display();
+            return Err(io::Error::other(format!("{name} has been deleted or replaced")));
+        }
+        Ok(())
     }
 
     fn readable(&self) -> Option<Arc<File>> {
@@ -107,6 +138,7 @@ impl FileDisk {
         match file {
             SideFile::Snapshot => self.folder.join(SNAPSHOT_FILE),
             SideFile::Anchors => self.keys.join(ANCHORS),
+            SideFile::LastVote => self.last_vote.path.clone(),
         }
     }
 
@@ -130,7 +162,10 @@ impl cordon_store::Disk for FileDisk {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.writable()?.write_all_at(bytes, offset)
+        self.check_in_place()?;
+        self.writable()?.write_all_at(bytes, offset)?;
+        self.length.fetch_max(offset + bytes.len() as u64, Relaxed);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -141,10 +176,22 @@ impl cordon_store::Disk for FileDisk {
             }
             self.name_is_durable.store(true, Relaxed);
         }
+        self.check_in_place()?;
         if let Some(hook) = &self.synced {
             hook(self.size()?);
         }
         Ok(())
+    }
+
+    fn drop_cache(&self) {
+        let Some(file) = self.readable().filter(|_| self.length.load(Relaxed) > 0) else { return };
+        // The kernel drops only clean pages. If the sync fails, its pages are marked clean too.
+        if let Err(error) = file.sync_data() {
+            tracing::error!(%error, "cannot sync the store; some of it may be lost");
+        }
+        if let Err(error) = fadvise(&*file, 0, None, Advice::DontNeed) {
+            tracing::error!(%error, "cannot drop the store's cached pages");
+        }
     }
 
     fn load(&self, file: SideFile, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
@@ -154,6 +201,9 @@ impl cordon_store::Disk for FileDisk {
     }
 
     fn replace(&self, file: SideFile, parts: &[&[u8]], sync: bool) -> io::Result<()> {
+        if file == SideFile::LastVote {
+            return self.last_vote.write(&parts.concat());
+        }
         let path = self.path(file);
         replace(&path, parts, sync).inspect_err(
             |error| tracing::error!(%error, path = %path.display(), "cannot save a checkpoint"),
@@ -163,19 +213,56 @@ impl cordon_store::Disk for FileDisk {
     fn blank(&self) -> io::Result<Self> {
         let file = create(&self.next_store(), true)?;
         file.try_lock()?;
-        let (folder, keys) = (self.folder.clone(), self.keys.clone());
-        let (writable, name_is_durable) = (Mutex::new(Some(file.into())), true.into());
-        Ok(Self { read_only: None, writable, folder, keys, name_is_durable, synced: None })
+        Ok(Self {
+            read_only: None,
+            writable: Mutex::new(Some(file.into())),
+            name: self.next_store(),
+            length: 0.into(),
+            folder: self.folder.clone(),
+            keys: self.keys.clone(),
+            last_vote: Note::at(self.last_vote.path.clone()),
+            name_is_durable: true.into(),
+            synced: None,
+        })
     }
 
     fn adopt(&self, copy: Self) -> io::Result<()> {
         fs::rename(self.next_store(), self.folder.join(STORE_FILE))?;
         *lock_mutex(&self.writable) = copy.readable();
+        self.length.store(copy.length.into_inner(), Relaxed);
         self.name_is_durable.store(false, Relaxed);
         Ok(())
     }
 
     fn discard(&self, copy: Self) {
         drop((copy, fs::remove_file(self.next_store())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_store::Disk;
+
+    use super::*;
+
+    /// Whether a record is reported as saved, after `meddle` has had the store's path.
+    fn saves_after(meddle: impl Fn(&Path) -> io::Result<()>) -> bool {
+        let home = tempfile::tempdir().unwrap();
+        let data = home.path().join("data");
+        let disk = FileDisk::open(&data, home.path(), None).unwrap();
+        disk.write_at(0, b"first").and_then(|()| disk.sync()).unwrap();
+        meddle(&data.join(STORE_FILE)).unwrap();
+        disk.write_at(5, b"second").and_then(|()| disk.sync()).is_ok()
+    }
+
+    #[test]
+    fn nothing_counts_as_saved_once_the_store_is_deleted_replaced_or_cut_short() {
+        assert!(saves_after(|_| Ok(())));
+        assert!(!saves_after(|store| fs::remove_dir_all(store.parent().unwrap())));
+        assert!(!saves_after(|store| {
+            fs::rename(store, store.with_extension("old"))?;
+            fs::write(store, b"a backup")
+        }));
+        assert!(!saves_after(|store| fs::write(store, b"old")));
     }
 }

@@ -1,7 +1,8 @@
 //! The key folder, which holds what a host must keep even if its data folder is lost or restored.
 //!
 //! That is its identity, the key of its store, its term keys, its high-water mark (the greatest
-//! height that it has recorded for its log), its anchors, and a mark that it has started before.
+//! height that it has recorded for its log), the note of its last vote, its anchors, and a mark that it
+//! has started before.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result};
 use cordon_ledger::{Anchor, Epoch, Height, PublicKey, SecretKey};
 
 use crate::files::peers::{self, PeersFile};
-use crate::files::replace::replace;
+use crate::files::replace::{Note, replace};
 use crate::files::setup::{HostPublicKeys, Secret};
 use crate::locks::lock_mutex;
 
@@ -23,17 +24,17 @@ const IDENTITY: &str = "identity.key";
 const DISK: &str = "disk.key";
 const STARTED: &str = "started";
 const HIGH_WATER: &str = "high-water";
+pub(crate) const LAST_VOTE: &str = "last-vote";
 pub(crate) const ANCHORS: &str = "anchors";
 
 pub struct KeyFolder {
     path: PathBuf,
-    /// The greatest high-water mark that this process has written.
-    high_water: Mutex<Height>,
+    high_water: Mutex<Note>,
 }
 
 impl KeyFolder {
     pub fn at(path: &Path) -> Self {
-        Self { path: path.to_owned(), high_water: Mutex::default() }
+        Self { path: path.to_owned(), high_water: Note::at(path.join(HIGH_WATER)).into() }
     }
 
     /// Makes a host's keys, and returns the public ones. Call [`Self::sync`] to make them durable.
@@ -152,24 +153,33 @@ impl KeyFolder {
         Height(text.trim().parse().unwrap_or(0))
     }
 
+    /// The mark never goes down, as it would while a wiped member reads the log again. An equal
+    /// mark is written again, because the sync of the last one may have failed.
     pub(crate) fn raise_high_water(&self, height: Height) -> io::Result<()> {
-        let mut mark = lock_mutex(&self.high_water);
-        if height > *mark {
-            let file = OpenOptions::new()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(self.path.join(HIGH_WATER))?;
-            // The mark has a fixed length and fits one sector, so a crash leaves the old mark or
-            // the new.
-            file.write_all_at(format!("{:020}\n", height.0).as_bytes(), 0)?;
-            file.sync_data()?;
-            *mark = height;
+        let note = lock_mutex(&self.high_water);
+        if height < self.high_water() {
+            return Ok(());
         }
-        Ok(())
+        note.write(format!("{:020}\n", height.0).as_bytes())
     }
 }
 
 fn term_name(epoch: Epoch) -> String {
     format!("term-{epoch}.key")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_high_water_mark_does_not_go_down_after_a_restart() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        for (noted, mark) in [(3, 3), (1, 3), (4, 4)] {
+            let keys = KeyFolder::at(folder.path());
+            keys.raise_high_water(Height(noted))?;
+            assert_eq!(keys.high_water(), Height(mark));
+        }
+        Ok(())
+    }
 }

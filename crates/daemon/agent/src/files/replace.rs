@@ -2,8 +2,9 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The extension of a file that is being written, and will then be renamed over the original.
 pub(super) const NEXT: &str = "next";
@@ -30,6 +31,32 @@ pub(crate) fn replace(path: &Path, parts: &[&[u8]], sync: bool) -> io::Result<()
     match path.parent().filter(|_| sync) {
         Some(folder) => File::open(folder)?.sync_all(),
         None => Ok(()),
+    }
+}
+
+/// A small file that is written often. It is overwritten in place, which takes one sync and not two.
+pub(super) struct Note {
+    pub path: PathBuf,
+    /// Whether this process has synced the folder since it first wrote the file.
+    name_is_durable: AtomicBool,
+}
+
+impl Note {
+    pub fn at(path: PathBuf) -> Self {
+        Self { path, name_is_durable: false.into() }
+    }
+
+    /// Writes `bytes` over the start of the file, durably. They must fit one sector, so that a
+    /// power cut leaves the old contents or the new.
+    pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        let file = create(&self.path, false)?;
+        file.write_all_at(bytes, 0)?;
+        file.sync_data()?;
+        if let Some(folder) = self.path.parent().filter(|_| !self.name_is_durable.load(Relaxed)) {
+            File::open(folder)?.sync_all()?;
+            self.name_is_durable.store(true, Relaxed);
+        }
+        Ok(())
     }
 }
 

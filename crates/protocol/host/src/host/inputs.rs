@@ -47,6 +47,7 @@ impl Host {
             }
             Input::PageChecked(checked) => self.on_page_checked(checked),
             Input::Synced => self.on_synced(),
+            Input::Served { to, message, .. } if to == cx.me => self.on_stored_blocks(message),
             Input::Served { to, message, took } => {
                 self.server.on_served(cx, to, message, took, out)
             }
@@ -78,6 +79,7 @@ impl Host {
                 Detections::reply_to_synced(cx, request_ids, &mut out.actions)
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
+            AfterSync::Recovered => self.startup.on_recovery_synced(),
             AfterSync::Archived(height) => self.storage.on_archived(height),
             AfterSync::Erase(keys) => {
                 out.actions.extend(keys.into_iter().map(Action::EraseTermKey))

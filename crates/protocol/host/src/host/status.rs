@@ -9,15 +9,14 @@ use crate::interface::{NotReady, Presence, Status, Waiting};
 impl Host {
     pub fn status(&self) -> Status {
         let (cx, member, waiting) = (cx!(self), self.membership.member(), self.why_not_voting());
-        let candidates_missing =
-            self.storage.evidence.missing() + self.membership.unordered_candidates_missing(cx);
+        let candidates_missing = self.candidates_missing();
         let presence = Presence {
             height: self.chain.height(),
             entries: self.chain.last().0,
             epoch: self.chain.committee().epoch(),
             ready: self.startup.is_ready(),
-            lost: self.startup.query.is_lost(),
-            voting: self.startup.has_saved_vote(cx) || member.is_some_and(Member::has_voted),
+            lost: self.startup.is_lost(),
+            voting: self.startup.has_earlier_vote(cx) || member.is_some_and(Member::has_voted),
             paused: waiting.is_some(),
             overridden: self.health.overridden,
             fetching: !self.storage.modules.has_all(cx),
@@ -26,6 +25,8 @@ impl Host {
             certificate: cx.sequence().number,
             stalled: self.health.is_stalled(self.now),
             copying: candidates_missing > 0 || self.storage.is_copying_blocks(cx),
+            forgot_vote: self.startup.query.has_forgotten_vote(cx),
+            candidates_missing: candidates_missing as u64,
         };
         Status {
             presence,
@@ -43,6 +44,10 @@ impl Host {
             forged_blocks: self.health.forged_blocks,
             rotation_stalled: self.chain.is_rotation_stalled(),
         }
+    }
+
+    pub(super) fn candidates_missing(&self) -> usize {
+        self.storage.evidence.missing() + self.membership.unordered_candidates_missing(cx!(self))
     }
 
     fn why_not_voting(&self) -> Option<Waiting> {

@@ -118,7 +118,7 @@ pub enum Action {
     /// Make all that was saved so far durable. A failed sync is never answered as done.
     Sync,
     /// Read the answer to `query` for a peer. If the shell does not have it, the peer gets no
-    /// answer.
+    /// answer. A host also reads its own blocks in this way, by naming itself as the peer.
     Serve {
         to: HostId,
         query: Query,

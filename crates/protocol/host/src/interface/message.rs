@@ -188,6 +188,10 @@ pub struct Presence {
     pub stalled: bool,
     /// The host has yet to copy evidence or old blocks that it should keep.
     pub copying: bool,
+    /// The host's disk has lost a binding vote on the block after `height`.
+    pub forgot_vote: bool,
+    /// How many candidates the host should keep, and has yet to copy.
+    pub candidates_missing: u64,
 }
 
 impl Presence {

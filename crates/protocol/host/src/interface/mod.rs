@@ -2,13 +2,15 @@
 //!
 //! - With the shell: [`io`], and the larger things that it carries, in [`page`] and [`checkpoint`].
 //! - With peers: [`message`], and the messages of two exchanges, in [`freshness`] and [`transfer`].
-//! - With the disk: [`record`], and the index of the evidence among the records, in [`candidates`].
+//! - With the disk: [`record`], the index of the evidence among the records, in [`candidates`], and
+//!   the note that shows whether votes are missing from them, in [`last_vote`].
 //! - With operators: [`status`].
 
 mod candidates;
 mod checkpoint;
 pub mod freshness;
 mod io;
+mod last_vote;
 mod message;
 mod page;
 mod record;
@@ -18,6 +20,7 @@ pub mod transfer;
 pub use candidates::Candidates;
 pub use checkpoint::{KeptCheckpoint, Prune};
 pub use io::{Action, Input, Job, Query, Reply, RequestId};
+pub use last_vote::LastVote;
 pub use message::{Activity, Message, Presence, Stage, Tally, TermAge, Timeline};
 pub use page::{CheckedPage, Page};
 pub use record::{Detection, LoggedBlock, Record};

@@ -43,6 +43,8 @@ pub enum Waiting {
     LogLost,
     /// More than f members have lost their disks, so it is asking every host for the log.
     Survey,
+    /// Its disk has lost a vote on the next block, so the other members must certify that block.
+    VoteLost,
     /// It has yet to fetch a module that the log names, or cannot load one.
     NoModule,
     /// The key for its term is missing.

@@ -1,7 +1,8 @@
 //! The first step of recovery: rebuilds a host's state from its records, oldest first.
 //!
 //! A power cut or a damaged disk may have lost any record, so every record must make sense without
-//! those before it. A block that does not follow the log is left out, and gossip fetches it again.
+//! those before it. A block that does not follow the log is left out, and is read once the log has
+//! reached it (see [`super::stored_blocks`]).
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use cordon_committee::{UnsealedVote, WalRecord};
 use cordon_ledger::{Anchor, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader, Snapshot};
 
 use super::unordered::Unordered;
-use crate::interface::{Candidates, LoggedBlock, Record, TermAge};
+use crate::interface::{Candidates, LastVote, LoggedBlock, Record, TermAge};
 use crate::limits::WAL_HEIGHTS_MAX;
 
 /// What a host's disk holds. The shell adds each record, and passes the result to
@@ -34,6 +35,10 @@ pub struct Recovery {
     pub(crate) voted_through: Height,
     /// The last height for which the disk has a lock, which means a precommit for a batch.
     pub(crate) locked_through: Height,
+    /// What the note beside the host's keys says of its votes.
+    last_vote: LastVote,
+    /// The greatest height of any block on the disk, even one that does not follow the log.
+    pub(crate) last_block: Height,
     pub(crate) unordered: Unordered,
     pub(crate) candidates: Candidates<()>,
     /// Covered blocks that follow the log, and wait for the record of the block whose certificate
@@ -56,6 +61,8 @@ impl Recovery {
             wal_records: BTreeMap::new(),
             voted_through: Height(0),
             locked_through: Height(0),
+            last_vote: LastVote::default(),
+            last_block: Height(0),
             unordered: Unordered::default(),
             candidates: Candidates::default(),
             covered: Vec::new(),
@@ -68,6 +75,18 @@ impl Recovery {
     /// data.
     pub fn trust(&mut self, anchor: Anchor) {
         self.anchor = anchor;
+    }
+
+    /// Takes the note of the last vote, which is kept beside the host's keys too.
+    pub fn note_last_vote(&mut self, last_vote: LastVote) {
+        self.last_vote = last_vote;
+    }
+
+    /// The height of a binding vote that the disk has lost, if it lacks that height's block too.
+    pub(crate) fn forgotten_vote(&self) -> Option<Height> {
+        let height = self.last_vote.height;
+        let records = self.wal_records.get(&height).map_or(&[][..], Vec::as_slice);
+        (height > self.chain().height() && !self.last_vote.is_shown_by(records)).then_some(height)
     }
 
     /// Starts from the host's own snapshot, before any record is added, and returns whether that
@@ -120,10 +139,11 @@ impl Recovery {
     }
 
     fn add_block(&mut self, logged: LoggedBlock) {
+        self.last_block = self.last_block.max(logged.height);
         if logged.height == self.chain().height().next() {
             self.covered.clear();
         }
-        // An old block is in the log already, and one after a gap will be fetched again.
+        // An old block is in the log already, and one after a gap will be read again.
         if logged.height.0 != self.chain().height().next().0 + self.covered.len() as u64 {
             return;
         }

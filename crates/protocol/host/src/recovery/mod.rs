@@ -29,7 +29,8 @@
 //!      moment ([`answers`]), whose logs are no longer than its own. It also looks for a longer log
 //!      among ordinary hosts ([`search`]).
 //! 3. **It may take its seat,** once it has been sure and has loaded every module that the log
-//!    names. Only now does a member get its saved votes and candidates back, and vote.
+//!    names. Only now does a member get its saved votes and candidates back, and vote. If its disk
+//!    has lost a vote on the next block, it waits until the other members have certified that block.
 //! 4. **It is ready,** once it also knows that the committee which answered had not already handed over
 //!    when this host started. A later committee could have certified blocks that the old one never
 //!    saw. The host then submits its saved detections again.
@@ -56,6 +57,7 @@ mod freshness;
 mod query;
 mod query_schedule;
 mod search;
+mod stored_blocks;
 mod unordered;
 
 use cordon_ledger::{Context, Height, HostId, Installed, Sequence, Time};
@@ -64,11 +66,13 @@ use rand::rngs::StdRng;
 use crate::interface::freshness::Message;
 use crate::interface::{Action, Record};
 use crate::membership::Membership;
+use crate::outbox::{AfterSync, Outbox};
 use crate::storage::Modules;
 pub use disk::Recovery;
 use freshness::AttestationCollector;
 pub(crate) use query::EarlierRuns;
 use query::RecoveryQuery;
+use stored_blocks::StoredBlocks;
 
 /// What the host may do. It passes through these in order, and never goes back.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,18 +87,23 @@ enum Readiness {
 /// This host's own recovery, and a member's help with the recovery of others.
 pub(crate) struct Startup {
     pub query: RecoveryQuery,
+    pub stored_blocks: StoredBlocks,
     readiness: Readiness,
     /// The last [`Record::Lost`] that this run has saved.
     saved_lost: Option<bool>,
+    /// How many syncs are under way of what this member has recovered.
+    recoveries_unsynced: usize,
     collector: AttestationCollector,
 }
 
 impl Startup {
-    pub fn new(cx: Context, rng: &mut StdRng, past: EarlierRuns) -> Self {
+    pub fn new(cx: Context, rng: &mut StdRng, past: EarlierRuns, last_block: Height) -> Self {
         Self {
             query: RecoveryQuery::new(cx, rng, past),
+            stored_blocks: StoredBlocks::new(last_block),
             readiness: Readiness::CatchingUp,
             saved_lost: None,
+            recoveries_unsynced: 0,
             collector: AttestationCollector::default(),
         }
     }
@@ -109,12 +118,22 @@ impl Startup {
 
     /// Whether the host may begin the current committee's term, which for a member means voting.
     pub fn may_begin_term(&self, cx: Context) -> bool {
-        self.may_take_seat() && (self.query.is_sure() || !cx.chain.committee().has(cx.me))
+        let may_vote = self.query.is_sure() && !self.query.sits_out(cx);
+        self.may_take_seat() && (may_vote || !cx.chain.committee().has(cx.me))
     }
 
-    /// Whether the disk showed, at the start, a vote on a block that the log has yet to reach.
-    pub fn has_saved_vote(&self, cx: Context) -> bool {
-        self.query.voted_through() > cx.chain.height()
+    /// Whether the disk has lost something that it does not durably have again.
+    pub fn is_lost(&self) -> bool {
+        self.query.is_lost() || self.recoveries_unsynced > 0
+    }
+
+    pub fn on_recovery_synced(&mut self) {
+        self.recoveries_unsynced -= 1;
+    }
+
+    /// Whether the host voted, before it started, on a block that the log has yet to reach.
+    pub fn has_earlier_vote(&self, cx: Context) -> bool {
+        self.query.voted_through() > cx.chain.height() || self.query.has_forgotten_vote(cx)
     }
 
     /// A seal of this host's on a block for which its disk has no vote shows that the disk lost it.
@@ -162,15 +181,24 @@ impl Startup {
         &mut self,
         cx: Context,
         membership: &Membership,
+        candidates_missing: usize,
         rng: &mut StdRng,
-        out: &mut Vec<Action>,
+        out: &mut Outbox,
     ) {
-        self.query.advance(cx, membership.keys().next_succession(cx), rng, out);
-        self.collector.advance(cx, out);
+        let next = membership.keys().next_succession(cx);
+        let missing = membership.has_begun_term(cx).then_some(candidates_missing as u64);
+        self.query.advance(cx, next, missing, rng, &mut out.actions);
+        self.collector.advance(cx, &mut out.actions);
+        self.stored_blocks.advance(cx, &mut out.actions);
         // Evidence of a loss must outlast a restart that comes before the host has recovered.
         let lost = self.query.is_lost();
-        if self.saved_lost.replace(lost) != Some(lost) {
-            out.push(Action::Save(Record::Lost(lost)));
+        let was_lost = self.saved_lost.replace(lost);
+        if was_lost != Some(lost) {
+            out.actions.push(Action::Save(Record::Lost(lost)));
+        }
+        if was_lost == Some(true) && !lost && cx.chain.committee().has(cx.me) {
+            self.recoveries_unsynced += 1;
+            out.sync(AfterSync::Recovered);
         }
     }
 

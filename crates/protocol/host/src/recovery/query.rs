@@ -55,6 +55,8 @@ pub(crate) struct EarlierRuns {
     pub voted_through: Height,
     /// The last height at which it has precommitted a batch.
     pub locked_through: Height,
+    /// The height of a binding vote that its disk has lost, by the note beside its keys.
+    pub forgotten_vote: Option<Height>,
     /// Whether its disk shows evidence of a loss.
     pub lost: bool,
 }
@@ -83,6 +85,8 @@ pub(crate) struct RecoveryQuery {
     may_have_voted_through: Height,
     /// Whether the host has evidence that its disk lost something, and has not yet recovered.
     lost: bool,
+    /// Whether the host will vote again where it has forgotten a vote, because more than f members have.
+    has_given_up_vote: bool,
 }
 
 /// What the host learns.
@@ -99,7 +103,8 @@ impl RecoveryQuery {
             knowledge: Knowledge::Unsure,
             progress: RecoveryProgress::Started,
             may_have_voted_through: Height(0),
-            lost: past.lost || cx.chain.height() < past.high_water,
+            lost: past.lost || past.forgotten_vote.is_some() || cx.chain.height() < past.high_water,
+            has_given_up_vote: false,
             past,
         }
     }
@@ -132,15 +137,26 @@ impl RecoveryQuery {
         self.lost
     }
 
+    /// Whether the disk has lost a binding vote on the next block.
+    pub fn has_forgotten_vote(&self, cx: Context) -> bool {
+        self.past.forgotten_vote == Some(cx.chain.height().next())
+    }
+
+    /// Whether the host must leave the next block to the other members, because any vote on it
+    /// might contradict one that it has forgotten.
+    pub fn sits_out(&self, cx: Context) -> bool {
+        self.has_forgotten_vote(cx) && !self.has_given_up_vote
+    }
+
     /// The last height at which this host may have cast a prevote that it has forgotten.
     pub fn may_have_voted_through(&self) -> Height {
         self.may_have_voted_through
     }
 
-    /// Why the host is not sure of its log, if it is not.
+    /// Why the query does not yet let the host vote, if it does not.
     pub fn waiting(&self, cx: Context) -> Option<Waiting> {
         match self.is_sure() {
-            true => None,
+            true => self.sits_out(cx).then_some(Waiting::VoteLost),
             false if cx.chain.height() < self.past.high_water => Some(Waiting::LogLost),
             false if self.search.is_survey() => Some(Waiting::Survey),
             false => Some(Waiting::RecoveryQuery),
@@ -229,11 +245,12 @@ impl RecoveryQuery {
     }
 
     /// Draws conclusions, and sends the calls that are due. `next` is what the handover that is
-    /// under way will mean for this host.
+    /// under way will mean for this host. `candidates_missing` is known once it has begun its term.
     pub fn advance(
         &mut self,
         cx: Context,
         next: Succession,
+        candidates_missing: Option<u64>,
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
@@ -251,6 +268,8 @@ impl RecoveryQuery {
             return;
         }
         self.conclude(cx);
+        self.give_up_vote_beyond_f(cx);
+        self.lost &= !self.has_recovered(cx, candidates_missing);
         if self.is_open(cx) {
             self.ask(cx, rng, out);
         }
@@ -291,12 +310,38 @@ impl RecoveryQuery {
             self.may_have_voted_through =
                 if self.is_settled() { height.next() } else { height.next().next() };
         }
-        // The host has not recovered until a quorum holds the last block on which it may have
-        // voted. Until then, another member could still be led to vote on that block again.
-        if let Knowledge::Settled(last) = self.knowledge
-            && (!seated || self.quorum_says(cx, |answer| answer.height >= last))
+    }
+
+    /// Whether a host that has lost something is whole again, so that another may lose its disk.
+    fn has_recovered(&self, cx: Context, candidates_missing: Option<u64>) -> bool {
+        let last = match self.knowledge {
+            Knowledge::Settled(last) => last,
+            Knowledge::Sure if self.has_given_up_vote => cx.chain.height(),
+            Knowledge::Sure | Knowledge::Unsure => return false,
+        };
+        // A quorum must hold the last block on which the member may have voted. It must also have
+        // the evidence again, except for as much as a quorum lacks too, which may be gone for good.
+        let forgotten = self.past.forgotten_vote.filter(|&height| height <= cx.chain.height());
+        let last = last.max(forgotten.unwrap_or_default());
+        let is_whole = |missing| {
+            self.quorum_says(cx, |it| it.height >= last && it.candidates_missing >= missing)
+        };
+        !is_seated(cx) || (!self.sits_out(cx) && candidates_missing.is_some_and(is_whole))
+    }
+
+    /// If more than f members sat out one height, it could never end. That is beyond f, so they
+    /// vote again, once a survey of the fleet has not found the block.
+    fn give_up_vote_beyond_f(&mut self, cx: Context) {
+        if !self.is_sure() || !self.sits_out(cx) {
+            return;
+        }
+        let committee = cx.chain.committee();
+        let forgot = |it: &Presence| it.forgot_vote && it.height == cx.chain.height();
+        if 1 + self.answers.count_simultaneous(committee.hosts(), forgot) >= committee.weak_quorum()
         {
-            self.lost = false;
+            self.search.begin_survey(cx);
+            self.has_given_up_vote = self.search.is_wide_enough(cx, &self.answers)
+                && !self.search.awaits_a_claim(cx, &self.answers);
         }
     }
 
@@ -320,11 +365,12 @@ impl RecoveryQuery {
 
     /// Whether the answers show that the next block cannot have been certified. A quorum and that
     /// block's signers may have only f traitors and this member in common. So the member counts
-    /// itself as idle only if its disk shows no precommit for the block.
+    /// itself as idle only if its disk shows no precommit for the block, and has lost none.
     fn quorum_is_idle(&self, cx: Context) -> bool {
         let (committee, height) = (cx.chain.committee(), cx.chain.height());
         let idle = |a: &Presence| a.height < height || (a.height == height && !a.voting);
-        let itself = usize::from(self.past.locked_through <= height);
+        let itself =
+            usize::from(self.past.locked_through <= height && !self.has_forgotten_vote(cx));
         itself + self.answers.count_simultaneous(committee.hosts(), idle) >= committee.quorum()
     }
 
@@ -369,6 +415,7 @@ impl RecoveryQuery {
         let log_lost =
             cx.chain.height() < self.past.high_water && self.schedule.has_widened_fully();
         match self.is_sure() {
+            true if self.sits_out(cx) && self.search.is_survey() => QueryReach::Survey,
             true if self.calls_nominees => QueryReach::Few,
             true => QueryReach::Nobody,
             false if log_lost || self.search.is_survey() => QueryReach::Survey,

@@ -34,8 +34,12 @@ impl LogSearch {
         let committee = cx.chain.committee();
         let others = committee.hosts().filter(|&m| answers.get(m).is_some_and(|a| a.lost)).count();
         if others + usize::from(lost) >= committee.weak_quorum() {
-            self.survey.get_or_insert(cx.now);
+            self.begin_survey(cx);
         }
+    }
+
+    pub fn begin_survey(&mut self, cx: Context) {
+        self.survey.get_or_insert(cx.now);
     }
 
     pub fn end_survey(&mut self) {

@@ -117,7 +117,8 @@ pub fn fleet_status(session: &mut Session) -> Status {
     };
     let (behind, members) =
         (hosts_where(&|host| !is_current(host)), member_rows(session, &answers));
-    let voting = members.iter().filter(|member| member.state == "voting").count();
+    let can_vote = |host: &HostId| answers.get(host).is_some_and(|answer| !answer.paused);
+    let voting = chain.committee().hosts().filter(can_vote).count();
     let nominees = chain.nominees().iter();
     let is_stalled = |host: &HostId| answers.get(host).is_some_and(|answer| answer.stalled);
     let stalled = chain.committee().hosts().filter(is_stalled).count();
@@ -154,14 +155,15 @@ pub fn fleet_status(session: &mut Session) -> Status {
     status.assess(0)
 }
 
-/// Waits until every host is current, no change is under way, and the log has `entries` entries.
-/// Returns the last status, and whether that happened in time.
+/// Waits until every host is current, no member is recovering from a loss of data, no change is under
+/// way, and the log has `entries` entries. Returns the last status, and whether that happened in time.
 pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status, bool) {
     let deadline = Instant::now() + limits::STATUS_WAIT_TIMEOUT;
     loop {
         let status = fleet_status(session);
         let steady = !status.paused && status.behind.is_empty() && status.awaited.is_empty();
-        let settled = steady && status.unordered.is_empty() && status.height >= entries;
+        let whole = !status.has_recovering_member();
+        let settled = steady && whole && status.unordered.is_empty() && status.height >= entries;
         if settled || Instant::now() > deadline {
             return (status, settled);
         }
@@ -174,7 +176,7 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
     let member = |host| {
         let state = match answers.get(&host) {
             None => "unreachable",
-            Some(answer) if answer.paused && answer.lost => "recovering",
+            Some(answer) if answer.lost => "recovering",
             Some(answer) if answer.paused => "paused",
             Some(_) => "voting",
         };
@@ -206,6 +208,10 @@ fn service_rows(session: &Session) -> Vec<Service> {
 }
 
 impl Status {
+    fn has_recovering_member(&self) -> bool {
+        self.members.iter().any(|member| member.state == "recovering")
+    }
+
     /// Fills in `healthy` and `problems`. Up to `tolerated` hosts may be unprotected in a healthy
     /// fleet.
     pub(crate) fn assess(mut self, tolerated: usize) -> Self {
@@ -219,6 +225,10 @@ impl Status {
             (unprotected > tolerated, hosts.as_str()),
             (self.paused, "too few members can vote, so no new exploit can be confirmed"),
             (self.stalled, "the log is not moving, so no operator's command can take effect"),
+            (
+                self.has_recovering_member(),
+                "a member is recovering from a loss of data, so no other member's disk may be emptied",
+            ),
             (self.rotation_stalled, "the committee is overdue to be replaced"),
             (
                 self.archive.as_ref().is_some_and(is_thin),
