@@ -8,10 +8,6 @@ use serde::Serialize;
 
 use crate::history::{Counters, HostId, Micros, Run};
 
-/// The summary and the report point out any outbreak that took longer than this to be ordered. It
-/// is the same second that confirmation is allowed, but it never changes the verdict.
-const ORDERED_LATE_MS: f64 = 1000.0;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -19,6 +15,7 @@ pub enum Promise {
     OneLog,
     Durable,
     Deadline,
+    LogDeadline,
     CatchUp,
     NoFalseBlock,
     VariantsBlocked,
@@ -26,11 +23,12 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Certified,
         Self::OneLog,
         Self::Durable,
         Self::Deadline,
+        Self::LogDeadline,
         Self::CatchUp,
         Self::NoFalseBlock,
         Self::VariantsBlocked,
@@ -42,7 +40,7 @@ impl Promise {
             Self::Certified => "no signature was ordered",
             Self::OneLog => "the log stayed empty",
             Self::Durable => "the run needs both an entry and a crash",
-            Self::Deadline => "no outbreak was timed",
+            Self::Deadline | Self::LogDeadline => "no outbreak was timed",
             Self::CatchUp => "no host came back",
             Self::NoFalseBlock => "no legitimate request was sent",
             Self::VariantsBlocked => "no unseen variant was sent to an immune host",
@@ -92,7 +90,7 @@ pub struct Outbreak {
     pub late: usize,
     pub confirm_ms: Option<f64>,
     pub immunity_ms: Spread,
-    /// The same two times for the signature's entry in the log. No deadline applies to them.
+    /// The same two times for the signature's entry in the log.
     pub ordered_ms: Option<f64>,
     pub logged_ms: Spread,
     pub deadline_applies: bool,
@@ -240,22 +238,6 @@ impl Outcome {
         (1..).zip(&self.outbreaks).filter(|(_, it)| it.deadline_applies && !it.covered)
     }
 
-    /// A sentence about the outbreaks that took longer than [`ORDERED_LATE_MS`] to reach any host's
-    /// log, if there were any.
-    pub fn late_ordering(&self) -> Option<String> {
-        let times = self.timed_with_numbers().map(|(number, it)| (number, it.ordered_ms));
-        let times = times.map(|(number, ms)| (number, ms.unwrap_or(f64::INFINITY)));
-        let late: Vec<_> = times.filter(|(_, ms)| *ms > ORDERED_LATE_MS).collect();
-        let (number, worst) = late.iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
-        Some(format!(
-            "{} of {} timed outbreaks took over {ORDERED_LATE_MS} ms to reach any host's log. \
-             The worst was #{number}: {}. No deadline is checked on this time.",
-            late.len(),
-            self.timed().count(),
-            words(Some(*worst))
-        ))
-    }
-
     /// The median and the worst of a figure over the outbreaks that count.
     pub fn median_and_worst(&self, figure: fn(&Outbreak) -> Option<f64>) -> Option<[f64; 2]> {
         let mut all: Vec<_> = self.timed().map(|o| figure(o).unwrap_or(f64::INFINITY)).collect();
@@ -284,9 +266,6 @@ impl fmt::Display for Outcome {
         }
         for promise in &self.untested {
             writeln!(f, "NOT TESTED: {promise:?}, because {}", promise.untested_because())?;
-        }
-        if let Some(note) = self.late_ordering() {
-            writeln!(f, "ORDERED LATE: {note}")?;
         }
         let Cost { hosts_cores, lab_cores, cores, .. } = self.cost;
         writeln!(f, "cores busy: hosts {hosts_cores:.2}, lab {lab_cores:.2}, of {cores}")?;

@@ -67,7 +67,7 @@ fn was_tested(promise: Promise, facts: &Facts, outcome: &Outcome) -> bool {
         Promise::Certified => outcome.signatures > 0,
         Promise::OneLog => !facts.log.entries.is_empty(),
         Promise::Durable => !facts.log.entries.is_empty() && records().any(is_crash),
-        Promise::Deadline => outcome.timed().next().is_some(),
+        Promise::Deadline | Promise::LogDeadline => outcome.timed().next().is_some(),
         Promise::CatchUp => outcome.catch_up_ms.hosts > 0,
         Promise::NoFalseBlock => outcome.legit.sent > 0,
         Promise::VariantsBlocked => outcome.attacks.sent > 0,

@@ -1,5 +1,5 @@
-//! The `deadline` promise: each outbreak's times to confirmation and to immunity, which hosts were
-//! healthy, and whether the outbreak is excused.
+//! The `deadline` and `log_deadline` promises: each outbreak's times to confirmation, to immunity and
+//! to the log, which hosts were healthy, and whether the outbreak is excused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -107,21 +107,19 @@ impl<'a> Outbreak<'a> {
         let faulty_members = facts.faults.most_faulty_members(self.start, confirm_end);
         let excuse = self.excuse(facts, faulty_members, confirm_end, confirm).filter(|_| !covered);
         let installed = times.iter().flatten().count();
-        let complaint = match (confirm, worst) {
-            (None, _) => Some("was never confirmed".into()),
-            (Some(us), _) if us > CONFIRM_WITHIN => {
-                Some(format!("took {} ms to confirm", us / 1000))
-            }
-            (_, None) => Some(format!("never reached {} healthy hosts", times.len() - installed)),
-            (_, Some(us)) if us > IMMUNE_WITHIN => {
-                Some(format!("took {} ms to reach the last healthy host", us / 1000))
-            }
-            _ => None,
-        };
+        let complaint = lateness(confirm, &times, "confirmed");
         if let (Some(complaint), None) = (&complaint, &excuse) {
-            let (name, at) = (format!("{}/{}", self.service, self.bug), facts.seconds(self.start));
-            verdict
-                .breach(Promise::Deadline, format!("{name}, detected at {at:.1} s, {complaint}"));
+            verdict.breach(Promise::Deadline, self.describe(facts, complaint));
+        }
+        // A quorum that is lost between confirmation and ordering excuses only the log.
+        let order_end = self.start + ordered.unwrap_or(Micros::MAX).min(CONFIRM_WITHIN);
+        let had_quorum =
+            facts.faults.most_faulty_members(self.start, order_end) <= facts.faults.tolerated;
+        if let Some(complaint) = lateness(ordered, &logged, "ordered")
+            && excuse.is_none()
+            && had_quorum
+        {
+            verdict.breach(Promise::LogDeadline, self.describe(facts, &complaint));
         }
         let entries = self.signatures.iter().map(|&id| facts.log.index_of_wanted(id));
         let entries: Vec<_> = entries.collect::<Option<_>>().unwrap_or_default();
@@ -158,6 +156,11 @@ impl<'a> Outbreak<'a> {
             slowest: slowest.map(|(&host, &took)| self.explain(facts, host, took)).collect(),
             curve_ms: Spread::curve(&times),
         }
+    }
+
+    fn describe(&self, facts: &Facts, complaint: &str) -> String {
+        let at = facts.seconds(self.start);
+        format!("{}/{}, detected at {at:.1} s, {complaint}", self.service, self.bug)
     }
 
     /// Whether the outbreak was covered before it began: the first reporter replied so, and every
@@ -274,5 +277,22 @@ impl<'a> Outbreak<'a> {
                 && facts.faults.untouched(call.host, self.start, *at)
         });
         allowed.map(|(at, _)| (at - self.start).max(0)).max()
+    }
+}
+
+/// How a stage missed its deadlines, if it did. `first` is its time at the first host, and `times`
+/// are those at the healthy hosts, sorted with `None` last.
+fn lateness(first: Option<Micros>, times: &[Option<Micros>], stage: &str) -> Option<String> {
+    match (first, times.last().copied().unwrap_or(Some(0))) {
+        (None, _) => Some(format!("was never {stage}")),
+        (Some(us), _) if us > CONFIRM_WITHIN => Some(format!("was {stage} after {} ms", us / 1000)),
+        (_, None) => {
+            let missing = times.iter().filter(|took| took.is_none()).count();
+            Some(format!("never reached {missing} healthy hosts"))
+        }
+        (_, Some(us)) if us > IMMUNE_WITHIN => {
+            Some(format!("took {} ms to reach the last healthy host", us / 1000))
+        }
+        _ => None,
     }
 }

@@ -138,6 +138,8 @@ impl TestHistory {
     }
 }
 
+/// A host that enforces late in these histories also logs late.
+const LATE: &[Promise] = &[Deadline, LogDeadline];
 const EVERYONE: &[HostId] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 fn entry(hash: &str) -> Entry {
@@ -234,9 +236,9 @@ fn durable_breaks_when_an_entry_changes_or_vanishes() {
 #[test]
 fn the_deadline_is_one_second_to_confirm_and_two_to_the_last_host() {
     TestHistory::new().enforces(EVERYONE, Some(2000)).enforces(&[7], Some(3000)).breaks(&[]);
-    TestHistory::new().enforces(EVERYONE, Some(2001)).breaks(&[Deadline]);
-    TestHistory::new().enforces(&[7], Some(3001)).breaks(&[Deadline]);
-    let outcome = TestHistory::new().enforces(&[7], None).breaks(&[Deadline]);
+    TestHistory::new().enforces(EVERYONE, Some(2001)).breaks(LATE);
+    TestHistory::new().enforces(&[7], Some(3001)).breaks(LATE);
+    let outcome = TestHistory::new().enforces(&[7], None).breaks(LATE);
     let outbreak = &outcome.outbreaks[0];
     assert_eq!((outbreak.healthy, outbreak.installed, outbreak.immunity_ms.max), (8, 7, None));
 }
@@ -248,7 +250,7 @@ fn a_wait_for_a_core_explains_a_late_host_and_does_not_excuse_it() {
         Record::Delivery(Delivery { outbreak: 0, host: 7, received, read, core_wait_us });
     let mut history = TestHistory::new();
     history.enforces(&[4, 5, 6], Some(3100)).enforces(&[7], Some(3500)).at(3500, delivery);
-    let outbreak = &history.breaks(&[Deadline]).outbreaks[0];
+    let outbreak = &history.breaks(LATE).outbreaks[0];
     assert_eq!((outbreak.late, outbreak.slowest.len()), (4, 4));
     let last = &outbreak.slowest[0];
     assert_eq!((last.host, last.received_ms, last.core_wait_ms), (7, Some(150.0), Some(2240.0)));
@@ -264,16 +266,16 @@ fn a_time_lost_in_a_power_cut_is_taken_from_when_the_lab_saw_the_guard_enforce()
     };
     let outcome = refetched(Some(8000), 1300, &[7], 1).breaks(&[]);
     assert_eq!(outcome.outbreaks[0].immunity_ms.max, Some(300.0));
-    refetched(Some(8000), 3001, &[7], 1).breaks(&[Deadline]);
-    refetched(Some(8000), 1300, &[6], 1).breaks(&[Deadline]);
-    refetched(Some(8000), 1300, &[7], 0).breaks(&[Deadline]);
-    refetched(None, 1300, &[7], 1).breaks(&[Deadline]);
+    refetched(Some(8000), 3001, &[7], 1).breaks(LATE);
+    refetched(Some(8000), 1300, &[6], 1).breaks(LATE);
+    refetched(Some(8000), 1300, &[7], 0).breaks(LATE);
+    refetched(None, 1300, &[7], 1).breaks(LATE);
 }
 
 #[test]
 fn a_certificate_at_a_traitor_does_not_stop_the_clock() {
     let mut history = TestHistory::new();
-    history.enforces(&EVERYONE[1..], Some(2500)).fault(0, None, lying(), &[0]).breaks(&[Deadline]);
+    history.enforces(&EVERYONE[1..], Some(2500)).fault(0, None, lying(), &[0]).breaks(LATE);
 }
 
 #[test]
@@ -285,8 +287,8 @@ fn only_harm_during_the_outbreak_makes_a_host_unhealthy() {
     };
     assert_eq!(late(500, Some(1001), &[]), 7);
     assert_eq!(late(2900, None, &[]), 7);
-    assert_eq!(late(500, Some(1000), &[Deadline]), 8);
-    assert_eq!(late(3001, None, &[Deadline]), 8);
+    assert_eq!(late(500, Some(1000), LATE), 8);
+    assert_eq!(late(3001, None, LATE), 8);
 }
 
 #[test]
@@ -296,21 +298,21 @@ fn the_only_excuses_are_more_than_f_members_or_reporters_cut_off() {
         history.enforces(EVERYONE, Some(3500));
         history
     };
-    late().fault(500, None, FaultKind::Crashed, &[3]).breaks(&[Deadline]);
-    late().fault(2001, None, FaultKind::Crashed, &[2, 3]).breaks(&[Deadline]);
+    late().fault(500, None, FaultKind::Crashed, &[3]).breaks(LATE);
+    late().fault(2001, None, FaultKind::Crashed, &[2, 3]).breaks(LATE);
     let mut both = late();
     both.fault(500, None, FaultKind::Crashed, &[3]).fault(1500, None, lying(), &[2]);
     assert!(both.breaks(&[]).outbreaks[0].excuse.as_ref().unwrap().starts_with("2 members"));
     let mut in_turn = late();
     in_turn.fault(500, Some(1400), lying(), &[3]).fault(1500, None, lying(), &[2]);
-    in_turn.breaks(&[Deadline]);
+    in_turn.breaks(LATE);
 
     let mut cut = late();
     assert!(!cut.fault(500, None, FaultKind::Cut, &[4]).breaks(&[]).outbreaks[0].deadline_applies);
-    cut.detect(1000, 5, Reply::Busy { retry_after_s: Some(1) }).breaks(&[Deadline]);
+    cut.detect(1000, 5, Reply::Busy { retry_after_s: Some(1) }).breaks(LATE);
 
     let mut heard = TestHistory::new();
-    heard.fault(1050, None, FaultKind::Cut, &[4]).enforces(&[7], Some(3500)).breaks(&[Deadline]);
+    heard.fault(1050, None, FaultKind::Cut, &[4]).enforces(&[7], Some(3500)).breaks(LATE);
 }
 
 #[test]
@@ -325,7 +327,7 @@ fn only_an_outbreak_that_was_covered_before_it_began_has_times_of_zero() {
     let outcome = history.enforces(&[4], Some(900)).breaks(&[]);
     let outbreak = &outcome.outbreaks[0];
     assert_eq!((outbreak.confirm_ms, outbreak.immunity_ms.max), (Some(0.0), Some(0.0)));
-    assert_eq!(history.enforces(&[7], None).breaks(&[Deadline]).outbreaks[0].installed, 7);
+    assert_eq!(history.enforces(&[7], None).breaks(LATE).outbreaks[0].installed, 7);
 }
 
 #[test]
@@ -412,24 +414,24 @@ fn a_promise_that_had_no_chance_to_break_is_not_said_to_have_held() {
     let mut history = TestHistory::new();
     assert_eq!(history.breaks(&[]).untested, [Durable, CatchUp]);
     let outcome = history.fault(0, None, FaultKind::Infected, &[0, 1]).breaks(&[]);
-    assert_eq!(outcome.untested, [Durable, Deadline, CatchUp]);
+    assert_eq!(outcome.untested, [Durable, Deadline, LogDeadline, CatchUp]);
     let summary = outcome.to_string();
     assert!(summary.contains("NOT TESTED: Deadline") && !summary.contains("every promise held"));
 }
 
 #[test]
 fn the_deadline_ends_at_enforcement_however_long_the_log_takes() {
-    let outbreak = &TestHistory::new().logs(EVERYONE, 8000).breaks(&[]).outbreaks[0];
+    let outbreak = &TestHistory::new().logs(EVERYONE, 8000).breaks(&[LogDeadline]).outbreaks[0];
     assert_eq!((outbreak.confirm_ms, outbreak.ordered_ms), (Some(100.0), Some(7000.0)));
 }
 
 #[test]
-fn late_ordering_is_pointed_out_and_breaks_no_promise() {
-    let summary = |ms| TestHistory::new().logs(EVERYONE, ms).breaks(&[]).to_string();
-    assert!(!summary(2000).contains("ORDERED LATE"));
-    let late = summary(8000);
-    assert!(late.contains("ORDERED LATE: 1 of 1 ") && late.contains("#1: 7000 ms"), "{late}");
-    assert!(late.contains("time to the first host's log: 7000 ms"), "{late}");
+fn the_log_has_one_second_at_the_first_host_and_two_at_the_last_given_a_quorum() {
+    TestHistory::new().logs(EVERYONE, 2000).logs(&[7], 3000).breaks(&[]);
+    TestHistory::new().logs(&[7], 3001).breaks(&[LogDeadline]);
+    let mut late = TestHistory::new();
+    late.logs(EVERYONE, 2001).fault(2100, None, lying(), &[2, 3]).breaks(&[LogDeadline]);
+    late.fault(1500, Some(1600), lying(), &[2, 3]).breaks(&[]);
 }
 
 #[test]
@@ -443,7 +445,7 @@ fn a_confirmation_needs_a_quorum_of_members_and_a_real_bug() {
 
 #[test]
 fn a_confirmed_signature_must_reach_the_log_if_there_is_a_quorum() {
-    TestHistory::new().never_ordered().breaks(&[Durable, ExplicitBusy]);
+    TestHistory::new().never_ordered().breaks(&[Durable, LogDeadline, ExplicitBusy]);
     let outcome =
         TestHistory::new().never_ordered().fault(1300, None, lying(), &[2, 3]).breaks(&[]);
     let outbreak = &outcome.outbreaks[0];
@@ -466,9 +468,9 @@ fn catching_up_includes_what_is_confirmed_while_ordering_stands_still() {
         history.enforces(&[7], Some(enforced_ms)).logs(EVERYONE, 8000);
         history
     };
-    back(6500).breaks(&[]);
-    back(6501).breaks(&[CatchUp]);
-    back(1600).logs(&[0], 1400).breaks(&[CatchUp]);
+    back(6500).breaks(&[LogDeadline]);
+    back(6501).breaks(&[LogDeadline, CatchUp]);
+    back(1600).logs(&[0], 1400).breaks(&[LogDeadline, CatchUp]);
 }
 
 #[test]
@@ -479,8 +481,8 @@ fn a_confirmation_lost_in_a_power_cut_is_timed_from_when_the_lab_saw_it_enforced
         history.enforces(&[7], shown_ms).at(seen_ms, seen);
         history
     };
-    let outbreak = &refetched(Some(8000), 1300).breaks(&[]).outbreaks[0];
+    let outbreak = &refetched(Some(8000), 1300).breaks(&[LogDeadline]).outbreaks[0];
     assert_eq!((outbreak.immunity_ms.max, outbreak.logged_ms.max), (Some(300.0), Some(7000.0)));
-    refetched(Some(8000), 3001).breaks(&[Deadline]);
-    refetched(None, 1300).breaks(&[Deadline]);
+    refetched(Some(8000), 3001).breaks(LATE);
+    refetched(None, 1300).breaks(LATE);
 }

@@ -77,7 +77,6 @@ fn header(outcome: &Outcome) -> Markup {
                 " · seed " (seed)
             }
             ul.tiles { @for (name, value, note) in tiles { li { span { (name) } b { (value) } span { (note) } } } }
-            @if let Some(note) = outcome.late_ordering() { p.late { b { "Ordered late: " } (note) } }
         }
     }
 }

@@ -12,6 +12,7 @@ fn wording(promise: Promise) -> (&'static str, &'static str) {
         Promise::OneLog => ("One log", "the same entries, in order, with no gaps"),
         Promise::Durable => ("Durable", "nothing saved or confirmed changes or vanishes"),
         Promise::Deadline => ("Deadline", "confirmed in 1 s, on every host in 2 s"),
+        Promise::LogDeadline => ("Log deadline", "in one log in 1 s, in every log in 2 s"),
         Promise::CatchUp => ("Catch-up", "a host that comes back is current in 5 s"),
         Promise::NoFalseBlock => ("No false block", "every legitimate request passes"),
         Promise::VariantsBlocked => ("Variants blocked", "even those that no reporter saw"),

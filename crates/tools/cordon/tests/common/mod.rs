@@ -39,7 +39,8 @@ pub fn safe_and_live(out: &Path, output: &Output) -> Value {
     assert!(matches!(output.status.code(), Some(0 | 1)), "{said}");
     let result = json(&out.join("result.json"));
     for (promise, held) in result["promises"].as_object().unwrap() {
-        assert!(held == true || promise == "deadline" || promise == "catch_up", "{said}");
+        let timed = ["deadline", "log_deadline", "catch_up"].contains(&promise.as_str());
+        assert!(held == true || timed, "{said}");
     }
     assert_eq!(result["catch_up_ms"]["never"], 0, "{said}");
     for outbreak in result["outbreaks"].as_array().unwrap() {
