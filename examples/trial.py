@@ -25,12 +25,12 @@ def fleet(example, label="fleet"):
 
 
 @contextmanager
-def proxy(example, upstream, api, fail="open"):
+def proxy(example, upstream, api, fail="open", log=subprocess.DEVNULL):
     """Runs `cordon proxy`, and yields its port and pid. It fails open, so that only a verdict can stop a variant."""
     port = native.free_port()
     process = subprocess.Popen([example.options.cordon, "proxy", example.name, f"--listen=127.0.0.1:{port}",
                                 f"--upstream=127.0.0.1:{upstream}", "--request", example.recipe.REQUEST,
-                                "--fail", fail, "--api", api], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+                                "--fail", fail, "--api", api], stdout=subprocess.DEVNULL, stderr=log)
     try:
         native.wait_for(port, process)
         yield port, process.pid
@@ -69,13 +69,17 @@ def send(example, api, bug, job, count):
     """Sends one job's share of the inputs. Each goes to the server directly, and then through the proxy."""
     rng, counts = random.Random(f"{example.options.seed} {bug} {job}"), Counter()
     summary, digests = example.recipe.summary, set()
-    with native.Server(example, str(job)) as server, proxy(example, server.port, api) as (port, _):
+    log = example.work / "results" / f"{bug or 'legitimate'}-{job}-proxy.log"
+    with (open(log, "w") as written, open(log) as said, native.Server(example, str(job)) as server,
+          proxy(example, server.port, api, log=written) as (port, _)):
         for index in range(count):
             messages, direct = draw(example, server, bug, rng)
             guarded = server.exchange(messages, port)
             digests.add(hash(b"".join(messages)))
             wrong = guarded.faulted if bug else summary(guarded.reply) != summary(direct)
-            counts.update(sent=1, wrong=int(wrong))
+            # The proxy logs a request that has no verdict before it passes it on.
+            unchecked = '"unchecked"' in said.read()
+            counts.update(sent=1, wrong=int(wrong), unchecked=int(unchecked), wrong_unchecked=int(wrong and unchecked))
             if wrong and counts["wrong"] <= KEPT_MAX and job != "control":
                 (example.work / "results" / f"{bug or 'legitimate'}-{job}-{index}").write_bytes(b"".join(messages))
     return counts, digests
@@ -93,7 +97,8 @@ def send_all(example, apis, bug, count):
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
         counts, digests = zip(*pool.map(work, range(jobs)))
     total = sum(counts, Counter())
-    return {"sent": total["sent"], "distinct": len(set().union(*digests)), "wrong": total["wrong"]}
+    counted = {name: total[name] for name in ("sent", "wrong", "unchecked", "wrong_unchecked")}
+    return {**counted, "distinct": len(set().union(*digests))}
 
 
 def run(example):
@@ -111,8 +116,12 @@ def run(example):
             print(f"{bug}: the detection was {detect(example, apis, bug)}", flush=True)
             row = rows[bug] = send_all(example, apis, bug, -(-options.variants // len(bugs)))
             print("{bug}: {wrong} of {sent} variants ({distinct} distinct) reached the bug".format(bug=bug, **row))
+            if row["wrong"]:
+                print("the proxy logged {wrong_unchecked} of those as unchecked".format(**row))
         row = rows["legitimate"] = send_all(example, apis, None, options.legitimate)
         print("{wrong} of {sent} legitimate requests ({distinct} distinct) were blocked".format(**row))
+        if row["unchecked"]:
+            print("the proxy logged {unchecked} legitimate requests as unchecked".format(**row))
         entries = Host(apis[0]).call("log?from=1")["entries"]
     signatures = sum(entry["kind"] == "signature" for entry in entries)
     print(f"{signatures} signatures for {len(bugs)} bugs")
