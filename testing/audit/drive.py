@@ -31,6 +31,7 @@ class Run:
         }
 
     def past(self):
+        self.fleet.record.flush()
         return read_record(self.options.out)
 
     async def run(self):
@@ -65,6 +66,7 @@ class Run:
             for task in list(fleet.tasks):
                 task.cancel()
             await fleet.kill(plan.local)
+            fleet.record.flush()
 
     async def harm_under_load(self):
         fleet, options = self.fleet, self.options

@@ -85,8 +85,7 @@ class Faults:
         if episode.harm in ("kill", "strand"):
             self.cut(hosts, relay.CUT if episode.harm == "strand" else relay.JOINED)
             await fleet.kill(here)
-            for host in here:
-                fleet.spoil(host, episode.disk, rng)
+            await fleet.on_disks(fleet.spoil, here, episode.disk, rng)
             await asyncio.sleep(seconds if episode.harm == "kill" else 0.5)
             for host in here:
                 fleet.start(host)
@@ -128,8 +127,7 @@ class Faults:
             else:
                 await asyncio.sleep(self.REST)
             if number % 4 == 0:
-                for host in self.plan.local:
-                    self.fleet.back_up(host)
+                await self.fleet.on_disks(self.fleet.back_up, self.plan.local)
             await self.play(number, self.episode(episodes, number))
             if not await self.fleet.current(0 if slot else 120) and not slot:
                 return self.fleet.note("stuck", episode=number, why="every host is current")

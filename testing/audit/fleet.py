@@ -15,6 +15,7 @@ from contextlib import suppress
 import store
 from blocks import COVERED
 from codec import Secret, number
+from record import Record
 from relay import die_with_parent
 
 PATIENCE = 60
@@ -31,16 +32,14 @@ def prepare_agent():
 class Fleet:
     def __init__(self, plan, cordon, work, out, power):
         self.plan, self.cordon, self.work, self.power = plan, cordon, work, power
-        self.record = open(out / "record.jsonl", "a", buffering=1)
+        self.record = Record(out / "record.jsonl")
         self.log = open(out / "hosts.log", "a")
         self.processes, self.status, self.runs = {}, {}, set()
         self.hosts, self.idle = list(plan.local), defaultdict(list)
         self.tasks, self.commanding = set(), defaultdict(asyncio.Lock)
 
     def note(self, what, **fields):
-        print(
-            json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")), file=self.record
-        )
+        self.record.add(json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")))
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -123,6 +122,11 @@ class Fleet:
         self.note(change.__name__, host=host, said=process.communicate()[1][-500:], code=process.returncode)
         file.write_bytes(true)
 
+    async def on_disks(self, work, hosts, *arguments):
+        """Calls `work(host, *arguments)` for each host in a thread, so that a slow disk delays no call or poll."""
+        for host in hosts:
+            await asyncio.to_thread(work, host, *arguments)
+
     def back_up(self, host):
         """The host is running, so a file may be renamed away during the copy, as it could during a real backup."""
         with suppress(shutil.Error):
@@ -160,6 +164,7 @@ class Fleet:
         try:
             method, body = ("GET", b"") if body is None else ("POST", body)
             writer.write(f"{method} {path} HTTP/1.1\r\nhost: h\r\ncontent-length: {len(body)}\r\n\r\n".encode() + body)
+            written = round(time.time(), 4)
             first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
             headers = dict(line.split(": ", 1) for line in lines)
             reply = json.loads(await reader.readexactly(int(headers["content-length"])))
@@ -170,7 +175,7 @@ class Fleet:
             writer.close()
         else:
             idle.append((reader, writer, time.time()))
-        return {"code": int(first.split()[1]), "reply": reply, "retry": headers.get("retry-after")}
+        return {"code": int(first.split()[1]), "reply": reply, "retry": headers.get("retry-after"), "written": written}
 
     async def request(self, host, path, body=None):
         sent = round(time.time(), 4)

@@ -43,9 +43,8 @@ class Steps(Faults):
         self.cut(hosts if side else [], side)
         self.pause(hosts if episode.harm == "pause" else [], True)
         await fleet.kill(killed)
-        for host in killed:
-            fleet.spoil(host, episode.disk, self.rng)
-            fleet.read_disk(host)
+        await fleet.on_disks(fleet.spoil, killed, episode.disk, self.rng)
+        await fleet.on_disks(fleet.read_disk, killed)
         for host in killed if episode.harm == "strand" else []:
             fleet.start(host)
         try:

@@ -69,6 +69,21 @@ def requests(server, data):
         return found
 
 
+def passed_unchanged(sent, received):
+    """Whether the server got the first requests of the connection, byte for byte and in order, and nothing else.
+
+    Only empty lines before a request may be missing, since RFC 9112, section 2.2, tells a server to ignore them.
+    """
+    found, at = [request.raw for request in requests(STRICT, received)], 0
+    for piece in *found, received[sum(map(len, found)) :]:
+        while not sent.startswith(piece, at):
+            if not sent.startswith((b"\r\n", b"\n"), at):
+                return False
+            at = sent.index(b"\n", at) + 1
+        at += len(piece)
+    return True
+
+
 def post(body, *fields, first=b"POST / HTTP/1.1"):
     return b"\r\n".join([first, b"Host: h", *fields, b"", body])
 

@@ -26,7 +26,7 @@ async def send(t, proxy, data, attacks):
     """However a server reads what it got, it must find the same requests there, and no attack among them."""
     reply, received = await proxy.exchange(cut_up(t.rng, data))
     shown = f"{data[:160]!r} reached the server as {b''.join(received)[:160]!r}"
-    t.expect("only_checked_bytes_pass", b"".join(received) in data, shown)
+    t.expect("only_checked_bytes_pass", framing.passed_unchanged(data, b"".join(received)), shown)
     for got in received:
         readings = {tuple(requests(server, got)) for server in SERVERS}
         t.expect("framing_is_unambiguous", len(readings) == 1, f"servers disagree: {shown}")

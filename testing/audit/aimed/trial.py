@@ -72,6 +72,7 @@ class Trial(Steps):
                 task.cancel()
             await fleet.kill(list(fleet.processes))
             fleet.note("end")
+            fleet.record.flush()
 
     async def read_all(self, checks):
         fleet = self.fleet
