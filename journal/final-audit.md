@@ -72,7 +72,7 @@ The run also failed three checks through the audit's own faults, which we correc
 
 ## The second whole run
 
-At commit 32a45b5 the four corrected checks held, as did every promise of safety. [Four checks of deadlines broke](../docs/promises.md#the-latest-results), at a median load of 1.2 to 1.4 a core in the fleets concerned.
+At commit 32a45b5 the four corrected checks held, as did every promise of safety. [Four checks of deadlines broke](promise-history.md#the-full-audit-at-b3aef12-and-32a45b5), at a median load of 1.2 to 1.4 a core in the fleets concerned.
 We compared the clients' records with the times at which certificates crossed the relay. **Some of the misses are the audit's, and some are Cordon's.** We have changed neither.
 
 | Fleet and outbreak | What the record shows | What we only guess |

@@ -169,3 +169,107 @@ The audit has not measured the present design's deadlines on an idle machine.
 
 **Another run, of 72 hosts with 31 members, failed `progress`** at a load of 3 to 11. With the log held up for five minutes, a member that had lost its disk had copied the evidence
 for only 773 of 777 signatures after two minutes. [The final audit](final-audit.md#the-member-that-copied-773-of-777) explains it.
+
+## The page as it stood at b254e36
+
+These tables were replaced by the list of 98 rows. **Many of the promises that they call "Holds" were broken at that commit**: a review then found some 125 bugs.
+They are kept for the mechanisms and the checks that they name.
+
+### The core promises
+
+| Promise | Mechanism | Checked by | Status |
+|---|---|---|---|
+| No host enforces a signature without the seals of 2f+1 committee members | Every host checks the certificate itself, against the committee that its own log names | Audit: `certified`, `confirmed_soundly`, `confirmed_first`, `forged_run_refused`. Lab: `certified` | Holds |
+| Each correct signer has replayed the exploit itself, and f+1 other hosts have reported it | A member checks the reports and replays the input before it seals anything | Audit: `verified`, `covered_verified` and `members_verify_first`, which cannot see the replay itself. The simulator sees it. Lab: `traitors/fake`, `junk/` | Holds |
+| All correct hosts see one log, with no gaps | Tendermint's locking rules, and each committee certifies its successor | Audit and lab: `one_log`. The simulator and the models | Holds |
+| An entry that is on the disks of 2f+1 members never changes or vanishes | A member syncs a vote before it seals it, and catches up after every start before it votes | Audit: `durable`, `synced_first`. Lab: `durable`. The simulator and the models | Holds. Real power cuts were tested only on the first version |
+| A real exploit is confirmed within 1 s | Confirmation has no leader and no timeout, and does not wait for the log | Audit: `confirmed_in_1s`. Lab: `deadline`. The simulator | Holds at 40,000 hosts (582 ms at worst). Also see [the exceptions](#where-the-deadlines-do-not-hold) |
+| Every reachable correct host enforces it within 2 s | Gossip floods the certificate, and polls repair what the flood missed | Audit: `installed_in_2s`. Lab: `deadline`. The simulator | Holds at 40,000 hosts (1,928 ms at worst), **except while the whole fleet restarts with 10,000 signatures** (2,357 ms) |
+| A host that reconnects catches up, in log order, within 5 s | It fetches the missing blocks, or a checkpoint, from its peers | Audit: `caught_up_in_5s`, `enforced_in_5s`. Lab: `catch_up` | **Broken at 40,000 hosts with a log of 10,000 signatures**: [up to 6.6 s, at 83 hosts to a core](../docs/benchmarks.md#catching-up). Holds there with a short log (2,850 ms at worst) |
+| Under overload or a partition, Cordon answers "busy" or pauses, and never confirms a conflicting or unverified entry | Every queue is bounded, and nothing is certified without a quorum | Audit and lab: `explicit_busy`, `one_log`, `certified` | Holds. One overloaded run of the first version [broke `explicit_busy`](../docs/benchmarks.md#scaling) for an unknown reason |
+| No liar can get a legitimate request blocked | A signature names a bug, and each guard replays the request itself | Audit and lab: `no_false_block` | Holds. A legitimate request that trips a real fault [can be blocked](../docs/signatures.md#tolerated-faults) unless `benign/` has an example |
+
+### What the documents also promise
+
+#### Signatures and the guard
+
+| Promise | Mechanism | Checked by | Status |
+|---|---|---|---|
+| One detection blocks the variants that nobody has seen | A bug is named after the object that it misuses. The guard reports any other fault, and holds that request | Audit and lab: `variants_blocked`. `testing/trials`, and [real servers](../docs/benchmarks.md#real-servers) | Holds, except for [short over-reads](../docs/signatures.md#short-over-reads) and requests that cannot be checked |
+| The sandbox finds what AddressSanitizer finds | Every access is checked against the object that its pointer came from | `crates/sandbox/tests/parity.rs`, `crates/sandbox/tests/distant_pointers.rs` | Holds, with [listed differences](../docs/signatures.md#where-the-sandbox-differs-from-addresssanitizer) |
+| A replay is deterministic, and a build is reproducible | WebAssembly with no clock or I/O, started from a fixed snapshot | `crates/sandbox/tests` | Holds |
+| An exploit cannot leave the sandbox | Wasmtime | Nothing of ours. See [SECURITY.md](../SECURITY.md) | Assumed |
+| The server behind the proxy receives only the bytes that were checked | The proxy is the last hop, and holds each request until it has a verdict | Audit: `only_checked_bytes_pass`, `framing_is_unambiguous`, `no_attack_reaches_server`. `crates/tools/cordon/tests/transcripts` | Holds with `--fail closed`. `--request http-body` does not check the head |
+
+#### Between confirmation and ordering
+
+| Promise | Mechanism | Checked by | Status |
+|---|---|---|---|
+| An accepted detection is confirmed without being sent again | The detecting host saves it, and submits it until the log has it | Audit: `progress` | Holds. A host with hundreds of large detections and dead witnesses [can take over a minute](final-audit.md#what-it-found) |
+| A confirmed signature reaches the log, through power cuts, lost disks, handovers and upgrades | Each signer syncs the evidence before it seals, and keeps submitting it | Audit: `candidates_synced`, `reaches_the_log`. The simulator | Holds |
+| It is in some host's log within 1 s, and in every healthy host's within 2 s | The first rounds of consensus need no leader | Audit: `ordered_in_1s`, `logged_in_2s` | Holds, except against traitors who know many real bugs. They delay the log by about 8 s |
+| A host needs only the newest certificate of confirmation | Each certificate includes the earlier ones of its committee, less what the log has ordered | Audit: `lists_grow`. `testing/models/confirm.pml` | Holds |
+| Only a revocation lifts a signature | A host is ready only once it has the newest certificate that a quorum had | Audit: `never_lifted`, `gaps_close` | Holds, apart from [three short gaps](../docs/safety.md#9-confirmation-before-ordering) that close by themselves. The gap at an upgrade once let 27 probes through, for at most 0.3 s |
+| An old certificate cannot bring a revoked signature back | A certificate has no effect once a later block holds the signature | Audit: `nothing_returns`. `testing/models/revoke.pml` | Holds |
+
+#### Disks, evidence and keys
+
+| Promise | Mechanism | Checked by | Status |
+|---|---|---|---|
+| A host with an old, empty or damaged disk catches up before it votes or allows a request | A recovery query to the committee at every start | Audit and lab: `durable`. Lab: `disks/`. The simulator and the models | Holds. Until it has caught up, it may still block by a signature that has been revoked |
+| A host refuses to start on a forged log, or on a store from a newer version | It checks the certificates in its own store, and the store's version | Audit: `forgery_refused`, `newer_refused` | Holds. Whoever has had a member's `disk.key` can forge its record of its own votes |
+| A host whose disk is full or failing keeps guarding, and does not vote | A vote is sealed only after its sync succeeds | Audit: the part `limits`. `testing/sim/tests/scripts/disks.rs`, for the voting | Holds |
+| The evidence for each signature is kept, and `cordon audit` can verify it | Every member and six evidence replicas keep a copy | Audit: `evidence_kept`. `testing/sim/tests/scripts/evidence.rs` | Holds, unless all the signers lose their disks before anyone has copied it |
+| An ordinary host is given only the stored evidence that it must keep | Each host checks who is asking | Audit: `evidence_private` | Holds |
+| A retired committee cannot offer another history | Correct members erase a term's key once it has handed over | Audit: `keys_erased`. Lab: `traitors/fork` | Holds |
+| A new or wiped host accepts no false checkpoint, and pruning loses no entry | It follows certified handovers from a committee that it trusts. Archivists keep the whole log | `crates/protocol/host/tests/host/transfer.rs`, and the simulator. Audit: `pruned_safely`, `state_is_transferred` | Holds. No model covers it, and the audit offers no false checkpoint |
+
+#### The committee and the network
+
+| Promise | Mechanism | Checked by | Status |
+|---|---|---|---|
+| Cutting hosts off gains an attacker no seats beyond the odds that set-up prints | All who sit come from one draw of 4f+2 hosts, and a term has at most two draws | Audit: `seats_bounded`, `draws_paced`. `testing/sim/tests/scripts/capture.rs` | Holds |
+| A dead or lying member is replaced, and f traitors cannot unseat a correct one | A replacement needs reconfiguration votes from 2f+1 members | Lab: `traitors/`. The simulator | Holds while the draw has substitutes left |
+| Only the holder of a live token can join | A join is a log entry, which every host checks against the token | Audit: `only_live_tokens_admit`, `token_admits_its_uses`. `testing/sim/tests/scripts/membership.rs` | Holds |
+| Forged packets are dropped, nothing is amplified, and no input causes a panic | Authenticated datagrams, and bounded decoders | Audit: `forgeries_dropped`, `accepted_once`, `nothing_amplified`. `crates/tools/cordon/tests/packets.rs`, `testing/fuzz` | Holds |
+| Every API call gets a documented answer, and a healthy host answers within 10 s | Bounded queues, and `Retry-After` when busy | Audit: `explicit_busy`, `answered_in_10s` | Holds |
+| A production build contains no code for lying | Liars are a separate crate, which only the lab and the simulator use | `crates/tools/cordon/tests/liars.rs` | Holds |
+
+#### Operators' commands
+
+| Promise | Mechanism | Checked by | Status |
+|---|---|---|---|
+| A command needs the seals of enough operators, and a viewer can give none | Every host checks the seals against the operators that the log names | Audit: `certified`, `commands_need_seals`, `old_key_is_shut_out`. `crates/tools/cordon/tests/transcripts/two_keys.md` | Holds |
+| Once `cordon revoke` returns, the revocation is saved, and it holds on every later build | It is a log entry, and an upgrade carries it over | Audit: `revocation`, `stays_revoked` | Holds. Nothing measures how soon every host obeys it |
+| An upgrade keeps every signature whose exploit still works | Each exploit is replayed and confirmed on the new build before that build is activated | Audit: `upgrades_carry` | Holds |
+| `status`, `explain`, `audit` and `revoke` work on a signature that is not yet in the log | They also read the newest certificate of confirmation | Audit: `commands_agree` | Holds |
+| An export can be proved again on a new fleet | `cordon import` submits each exploit as a new detection | `crates/tools/cordon/tests/transcripts/rescue.md` | Holds |
+| No metric, log line, event or page shows a request or a captured input | They name only the service, the bug and its place in the source | `crates/tools/cordon/tests/transcripts/proxy.md`, for the logs. Audit: `secrets_are_private` | Holds for logs, metrics and commands. We know of no test that searches the dashboard's page for an input |
+
+### Where the deadlines do not hold
+
+The deadlines apply only while at most f members are faulty and the reporter can reach the committee. Within those conditions, these misses are known:
+
+- **Many hosts catching up on a full log**, as the table above says.
+- **A machine with no spare cores.** With more than about 1.5 runnable threads a core, the audit's fleets miss deadlines. The audit's own relay is starved too, so we do not know how much of that is Cordon's.
+- **Inputs of several megabytes, or hundreds of real bugs at once.** See [the threat model](../docs/threat-model.md#what-is-not-defended).
+- **Catching up among liars.** In the first version's simulations, a host took 5.3 s to fetch 10,000 blocks when every near peer sent them as slowly as it could without being dropped.
+  With half of the fleet lying, a host that had missed a block took 4.9 to 6.5 s to hear of it in 4 of 2,000 trials.
+
+### The full audit at b3aef12 and 32a45b5
+
+`full --seed 1` has run twice: at commit b3aef12 on an idle machine of 32 cores, and at 32a45b5 on twelve cores of a busy one, with a median of 1.0 to 2.5 runnable threads a core.
+**Every promise of safety held in both runs, and some deadlines broke in both.** Of the 82 checks, 80 held on the idle machine, and 78 on the busy one. These are the numbers of late outbreaks, and the worst times:
+
+| Check | Fleet | Idle machine | Busy machine |
+|---|---|---|---|
+| `confirmed_in_1s` | `31-seats` | 1, at 1.07 s | 4, up to 5.52 s |
+| | `races-lossy` | none | 2, up to 2.36 s |
+| `installed_in_2s` | `31-seats` | none | 1, at 5.81 s |
+| | `races-lossy` | none | 3, up to 2.37 s |
+| `ordered_in_1s` | `31-seats` | 2, up to 1.14 s | 17, up to 6.91 s |
+| | `large-inputs` | none | 2, up to 1.03 s |
+| `logged_in_2s` | `31-seats` | none | 6, up to 7.53 s |
+
+The misses on the idle machine are not yet explained. On the busy one, those in `races-lossy` were stalls of the audit itself, but in `31-seats` a handover and the backlog of a flood really delayed outbreaks.
+[The journal](final-audit.md#the-second-whole-run) has the details.

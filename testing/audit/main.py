@@ -18,6 +18,7 @@ from checker import check_record
 from drive import Run
 from history import read_record
 from plan import PRUNING, SERVICES, Plan
+from promises import suite as promises
 
 
 def folder(text):
@@ -33,11 +34,18 @@ def parse():
     part.add_argument("part", choices=aimed.PARTS)
     part.add_argument("--quick", action="store_true", help="as in `short`")
     part.add_argument("--only", nargs="+", metavar="STEP", help="run just these of its steps")
+    rows = modes.add_parser("promises", help="a result for each row of docs/promises.md; needs root")
+    rows.add_argument("--only", nargs="+", metavar="PART", choices=[part.name for part in promises.PARTS])
+    rows.add_argument("--slow", action="store_true", help="also run the guides and the examples' trials")
+    rows.set_defaults(seconds=0, deadlines=False, cores=len(os.sched_getaffinity(0)))
+    row = modes.add_parser("promise", help="one of the parts that only `promises` has")
+    row.add_argument("part", choices=[part.name for part in promises.PARTS if part.words[0] == "promise"])
+    row.add_argument("--only", nargs="+", metavar="STEP", help="run just these of its steps")
     one = modes.add_parser("fleet", help="one fleet, or this machine's share of one")
     merge = modes.add_parser("check", help="check a record again, or those of several machines together")
     merge.add_argument("records", type=folder, nargs="+")
     merge.add_argument("--deadlines", action="store_true")
-    for mode in short, full, one, part:
+    for mode in short, full, one, part, rows, row:
         mode.add_argument("--cordon", type=folder, default=SERVICES.parent / "target/release/cordon")
         mode.add_argument("--out", type=folder, help="for the record; by default a new temporary folder")
         mode.add_argument("--seed", type=int, default=1)
@@ -108,6 +116,8 @@ def one_fleet(options):
 def main(options):
     if options.mode == "check":
         events = [event for record in options.records for event in read_record(record)]
+        if any(event["what"] == "output" for event in events):
+            return verdict.save(None, *promises.check_record(events))
         is_aimed = any(event["what"] == "step" for event in events)
         return verdict.save(None, *aimed.check_record(events) if is_aimed else check_record(events, options.deadlines))
     temporary = not options.out
@@ -116,8 +126,9 @@ def main(options):
     print("the record is in", options.out, flush=True)
     if options.mode == "fleet" and "," in options.machines:
         return bool(drive(options))
-    held = {"fleet": one_fleet, "aimed": aimed.run}.get(options.mode, suites.run)(options)
-    if held and temporary and options.mode != "full":
+    modes = {"fleet": one_fleet, "aimed": aimed.run, "promises": promises.run, "promise": promises.run_part}
+    held = modes.get(options.mode, suites.run)(options)
+    if held and temporary and options.mode not in ("full", "promises"):
         shutil.rmtree(options.out)
     return held
 

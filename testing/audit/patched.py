@@ -13,7 +13,8 @@ from plan import SERVICES
 class Patched:
     NAME, ROUTES = inputs.PATCHED, 1024
 
-    def __init__(self, fleet):
+    def __init__(self, fleet, request_bytes=65536):
+        self.request_bytes = request_bytes
         self.fleet, self.folder, self.versions, self.names = fleet, fleet.work / self.NAME, 0, {}
         # From the last route down, since the first ones share their names with bugs of other services.
         self.bugs = [f"{self.NAME}/{route}" for route in range(self.ROUTES)]
@@ -29,7 +30,7 @@ class Patched:
         harness = harness.replace("EACH_256(GROUP)", "EACH_16(GROUP, group)")
         harness = harness.replace("EACH_256(LISTED)", "EACH_16(LISTED, group)").replace("64 * 256", str(self.ROUTES))
         (folder / "harness.c").write_text(harness.replace("2654435761u + 1", f"2654435761u + {self.versions}"))
-        settings = (SERVICES / "fresh/service.toml").read_text()
+        settings = (SERVICES / "fresh/service.toml").read_text().replace("65536", str(self.request_bytes))
         (folder / "service.toml").write_text(settings.replace('"fresh"', f'"{self.NAME}"'))
         await self.service("build", folder)
         return folder

@@ -38,7 +38,7 @@ FULL = [
     fleet("pruning", 1, 16, 4, "--pruning"),
     fleet("hostile", 1, 16, 4, "--hostile"),
     aimed("copying", 1),
-    *map(aimed, ["traitor", "proxy", "sessions", "holds", "operators", "network", "local"]),
+    *map(aimed, ["traitor", "proxy", "sessions", "holds", "operators", "network", "local", "stalls"]),
 ]
 
 
@@ -57,8 +57,12 @@ def start(options, place, part):
 
 
 def run(options):
-    """Returns whether every check held. The first line of each part's `output` is the command that repeats it."""
-    parts = FULL if options.mode == "full" else SHORT
+    """Returns whether every check held."""
+    return verdict.table(perform(options, FULL if options.mode == "full" else SHORT))
+
+
+def perform(options, parts):
+    """Returns the parts' folders. The first line of each part's `output` is the command that repeats it."""
     waiting, running = list(enumerate(parts)), {}
     while waiting or running:
         running = {process: cores for process, cores in running.items() if process.poll() is None}
@@ -67,4 +71,4 @@ def run(options):
                 running[start(options, place, part)] = part.cores
                 waiting.remove((place, part))
         time.sleep(0.5)
-    return verdict.table([options.out / part.name for part in parts])
+    return [options.out / part.name for part in parts]

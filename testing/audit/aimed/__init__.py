@@ -14,7 +14,7 @@ from history import History, read_record
 from aimed.trial import ANY_FLEET, Trial
 
 PARTS = ["proxy", "sessions", "holds", "limits", "traitor", "joins", "operators", "pairs", "network", "local"]
-PARTS += ["transfer", "copying"]
+PARTS += ["transfer", "copying", "stalls"]
 
 
 def run(options):

@@ -57,12 +57,12 @@ class Front:
 
 
 @asynccontextmanager
-async def front(t, host, service, kind, answer, *options):
+async def front(t, host, service, kind, answer, *options, fail="closed"):
     made = Front(0, answer)
     server = await asyncio.start_server(made.serve, "127.0.0.1", 0)
     made.port, upstream = t.new_port(), server.sockets[0].getsockname()[1]
     words = f"proxy {service} --listen 127.0.0.1:{made.port} --upstream 127.0.0.1:{upstream} --request {kind}".split()
-    line = [t.fleet.cordon, *words, "--fail", "closed", "--api", t.socket_of(host), *options]
+    line = [t.fleet.cordon, *words, "--fail", fail, "--api", t.socket_of(host), *options]
     process = subprocess.Popen(line, stdout=t.fleet.log, stderr=t.fleet.log, preexec_fn=die_with_parent)
     try:
         for _ in range(20 * PATIENCE):

@@ -1,0 +1,89 @@
+"""Shows that the judge can fail: each of these plants one breach in a true record, and the judge must find it."""
+
+from promises.clients import OBSERVED
+from promises.judge import answers, hosts, judge, log, signatures
+from promises.judge.facts import Facts, verdict
+
+ALLOW, BLOCK = {"reply": {"verdict": "allow"}, "code": 200}, {"reply": {"verdict": "block"}, "code": 200}
+
+
+def in_the_log(h):
+    """Each plant is the rows that it breaks, the check that must notice, some events, and the fields that they get."""
+    page = next(
+        page
+        for page in reversed(h.of["log"])
+        if page["sent"] > h.calm and page["first"] == 1 and h.left[page["host"]] > h.calm
+    )
+    entries = page["reply"]["entries"]
+    target = next(entry for entry in entries if entry["kind"] == "signature" and entry["service"] == "patched")
+
+    def changed(**fields):
+        return {"reply": {"entries": [entry | fields if entry is target else entry for entry in entries]}}
+
+    yield "B1", log.certificates, [page], changed(signers=target["signers"][: 2 * h.f])
+    yield "B1 D20", log.certificates, [page], changed(signers=[*target["signers"], 10**6])
+    yield "B2", log.certificates, [page], changed(bug=h.names["patched/7"])
+    yield "B3", log.certificates, [page], changed(reporters=target["signers"])
+    yield "B5", log.one_log, [page], changed(hash="0")
+    yield "B5 D21", log.one_log, [page], {"reply": {"entries": entries[1:]}}
+    yield "B6", log.nothing_is_lost, [page], {"reply": {"entries": []}}
+    yield "D18", log.entries_are_true, [page], changed(index=10**6)
+    yield "D22", log.entries_are_true, h.of["unordered"], {"listed": [], "again": BLOCK["reply"]}
+    yield (
+        "D14 B10",
+        log.nothing_is_lost,
+        [call for call in h.of["detections"] if call["code"] == 202],
+        {"bug": "patched/7"},
+    )
+    yield "D16", log.nothing_is_lost, h.checks["patched/7"], BLOCK
+
+
+def in_the_verdicts(h):
+    last = [check for check in h.of["check"] if check["sent"] > h.calm]
+    outbreaks = [call for call in h.of["detections"] if call["why"] == "outbreak" and call["code"]]
+    yield "B4", answers.legitimate, h.checks[None][:1], BLOCK
+    yield (
+        "D2 D3 D26 D56",
+        signatures.stays_blocked,
+        [check for check in h.of["check"] if "entry" in check["reply"]][::2],
+        ALLOW,
+    )
+    yield "D4", answers.holding, [check for check in h.of["check"] if "held" in check["reply"]], ALLOW
+    yield "D5", answers.holding, h.checks["patched/7"], BLOCK
+    yield "D19 D51 D52", signatures.revocations, [check for check in last if verdict(check) == "allow"], BLOCK
+    yield "D54", answers.observing, h.checks[OBSERVED], ALLOW
+    yield "B7 B8 B13 B15 D1 D17", signatures.deadlines, outbreaks, lambda call: {"written": call["written"] - 2.1}
+    yield "B10 D23", answers.documented, outbreaks[:1], {"code": 429, "retry": None}
+    yield "D15", answers.detections, outbreaks[:1], {"code": 422, "reply": {"status": "not_an_exploit"}}
+
+
+def elsewhere(h):
+    behind = [status for status in h.of["status"] if status["code"] == 200]
+    refused = next(call for call in h.of["proxy"] if call["code"] == 403 and not h.revokes[call["bug"]])
+    yield "B9 D28 D29 D32", hosts.catching_up, behind[::2], lambda status: {"reply": status["reply"] | {"height": 0}}
+    yield "D30", hosts.cut_off, behind, lambda status: {"reply": status["reply"] | {"ready": True}}
+    yield "D39", hosts.processes, h.of["stopped"], {"code": None}
+    yield "D78 D81", hosts.processes, h.of["output"], {"leak": True, "not_json": ["a line"]}
+    yield "D70 D71", answers.proxy, h.of["served"][:1], {"id": refused["id"]}
+    yield "D71", answers.proxy, h.of["served"][:1], {"sum": "0"}
+    yield "D50", answers.commands, h.commands["revoke"], lambda command: {"out": command["out"] | {"hash": "0"}}
+    yield "D37 D57", answers.commands, h.commands["audit"] + h.commands["upgrade"], {"code": 1}
+    yield "D64", answers.commands, h.commands["join"], {"code": 0}
+    yield "D60", answers.status, h.commands["status"], lambda command: {"out": command["out"] | {"healthy": False}}
+
+
+def missed(events):
+    """Says which plants the judge did not find. A row that the true record never tried cannot be planted in it."""
+    h, failures, count = Facts(events), [], 0
+    for rows, check, targets, change in (*in_the_log(h), *in_the_verdicts(h), *elsewhere(h)):
+        ids, (before, tried) = set(map(id, targets)), judge(events, [check])
+        doctored = [
+            event | (change(event) if callable(change) else change) if id(event) in ids else event for event in events
+        ]
+        after, _ = judge(doctored, [check])
+        for row in (row for row in rows.split() if tried[row]):
+            count += 1
+            if not set(after.get(row, [])) - set(before[row]):
+                failures.append(f"the judge missed a planted breach of {row}")
+    print(f"the judge found {count - len(failures)} of {count} planted breaches")
+    return failures

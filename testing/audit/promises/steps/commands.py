@@ -1,0 +1,113 @@
+"""The operators' commands, and what monitoring shows."""
+
+import asyncio
+import json
+
+from promises.clients import MARK, padded
+from promises.lab import metric
+from promises.stage import HARMLESS, Stage, bug
+
+
+async def monitoring(t):
+    _, (a, b, *_) = await t.up()
+    async with t.running("events", "--json", "--config", t.fleet.out / "lab/operator.toml") as output:
+        entry, _ = await t.certify(a, padded(bug(1), 1000)), await t.certify(a, bug(2))
+        await asyncio.sleep(3)
+    text = output.read_text()
+    t.expect("D80", text.count('"confirmation"') == 2, text)
+    t.expect("D78", MARK.decode() not in text, "an event shows an input")
+    before = await t.fleet.metrics(b)
+    for _ in range(50):
+        await t.check(b, bug(1))
+    after = await t.fleet.metrics(b)
+    for name in "cordon_checks_total", "cordon_signature_blocks_total":
+        t.expect("D79", metric(after, name) == metric(before, name) + 50, f"{name} does not count 50 blocked checks")
+    await t.must("revoke", entry)
+    await t.must("status", "--wait")
+    shown = [entry["hash"] for entry in json.loads(await t.must("log", "--json"))["entries"]]
+    t.expect("D61", shown == [entry["hash"] for entry in await t.log(a)], "`cordon log` shows another log")
+    drill = await t.command("drill")
+    t.expect("D63", drill.returncode == 0 and "8 hosts" in drill.stdout, drill.stdout + drill.stderr)
+
+
+async def enrol_and_retire(t):
+    await t.up()
+
+    async def answered(code):
+        return all([(await t.call(host, "/v1/services/mailgate/check", b""))["code"] == code for host in t.fleet.hosts])
+
+    await t.fleet.run("service", "build", t.services / "mailgate", must=True)
+    await t.must("enrol", t.services / "mailgate")
+    t.expect("D58", await t.comes(lambda: answered(200)), "a host gives no verdict for a service that was enrolled")
+    await t.must("retire", "mailgate")
+    t.expect("D58", await t.comes(lambda: answered(404)), "a host gives a verdict for a service that was retired")
+
+
+async def export_and_import(t):
+    """The export also has a signature that was revoked, which the new fleet must not enforce."""
+    _, (a, *_) = await t.up()
+    await t.certify(a, padded(bug(1), 1000))
+    await t.must("revoke", await t.certify(a, bug(2)))
+    await t.certify(a, bug(3) + bug(2))
+    await t.must("audit", "--export", export := t.fleet.work / "export")
+    t.expect("D62", (await t.fleet.run("audit", "--offline", export)).returncode == 0, "a true export fails")
+    (changed := t.fleet.work / "changed").write_bytes(export.read_bytes().replace(MARK, MARK.upper(), 1))
+    t.expect("D62", (await t.fleet.run("audit", "--offline", changed)).returncode, "a changed export passes")
+    other = Stage(t.fleet.cordon, t.fleet.out / "other", 0)
+    try:
+        await other.up()
+        await other.must("import", export)
+        t.expect("D62", await other.everywhere(bug(1)) and await other.everywhere(bug(3)), "an imported bug passes")
+        t.expect(
+            "D52 D62", not await other.everywhere(bug(2), seconds=2), "the import puts a revoked signature in force"
+        )
+    finally:
+        await other.fleet.down()
+
+
+async def moved_host(t):
+    _, (a, b, *_) = await t.up()
+    before = {host["id"]: host for host in json.loads(await t.must("host", "list", "--json"))}[b]
+    await t.must("host", "update", b, "--address", address := f"127.0.0.1:{t.new_port()}")
+    after = {host["id"]: host for host in json.loads(await t.must("host", "list", "--json"))}[b]
+    t.expect("D67", after == before | {"address": address}, f"{before} became {after}")
+    await t.detect(a, bug(1))
+    t.expect("D67", await t.everywhere(bug(1)), "a host that has moved is lost to the fleet")
+    await t.restart([b], "empty")
+    await t.detect(a, bug(2))
+    t.expect("D67", await t.everywhere(bug(2)), "a host that has moved is lost to the fleet with its disk")
+
+
+async def too_few_witnesses(t):
+    _, (a, b) = await t.up(6)
+    t.expect("D60", (await t.command("status")).returncode == 0, "a fleet that is well is called unhealthy")
+    await t.fleet.kill([b])
+    await t.detect(a, bug(1))
+    confirmed, status = await t.everywhere(bug(1), seconds=8), await t.command("status", "--tolerate", 1)
+    t.expect("D60", confirmed or status.returncode, f"nothing can be confirmed, and it says: {status.stdout[:120]}")
+
+
+async def lost_disks(t):
+    members, (a, *_) = await t.up(10)
+    await t.certify(a, bug(1))
+    await asyncio.sleep(5)
+    before = [entry["hash"] for entry in await t.log(a)]
+    await t.restart(members, "empty")
+    await t.detect(a, bug(2))
+    resumed = await t.everywhere(bug(2)) and await t.everywhere(bug(1))
+    logs = [[entry["hash"] for entry in await t.log(host)][: len(before)] for host in members]
+    t.expect(
+        "D33 B6", resumed and all(log == before for log in logs), "the log does not come back to a wiped committee"
+    )
+    await t.restart(t.fleet.hosts, "empty")
+    await asyncio.sleep(2)
+    await t.detect(a, bug(3))
+    await asyncio.sleep(12)
+    for host in t.fleet.hosts:
+        height, reply = (await t.status(host))["height"], await t.check(host, HARMLESS)
+        t.expect(
+            "D33", height == 0 and "verdict" not in reply, f"with every copy gone, a host has {height} entries: {reply}"
+        )
+
+
+STEPS = [monitoring, enrol_and_retire, export_and_import, moved_host, too_few_witnesses, lost_disks]

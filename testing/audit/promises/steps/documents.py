@@ -1,0 +1,26 @@
+"""Rows about the source tree and its documents. These steps run the project's own tests, and ignore `--cordon`."""
+
+import asyncio
+import subprocess
+
+from plan import SERVICES
+
+
+async def passes(t, rows, *line):
+    done = await asyncio.to_thread(subprocess.run, line, cwd=SERVICES.parent, capture_output=True, text=True)
+    t.expect(rows, done.returncode == 0, (done.stdout + done.stderr)[-1000:])
+    return done.stdout
+
+
+async def no_liars_in_production(t):
+    crates = await passes(t, "complete", *"cargo tree --locked -p cordon --no-default-features -e normal".split())
+    t.expect("D48", "cordon-agent" in crates and "testing/" not in crates, "a crate from testing/ is in the build")
+
+
+async def guides(t):
+    for rows, test in ("D82", "the_quick_start"), ("D69 D82", "the_operating_guide"), ("D69", "founders_are_gone"):
+        said = await passes(t, rows, *"cargo test --locked -p cordon --test transcripts".split(), test)
+        t.expect("complete", "running 1 test" in said, f"there is no test {test}")
+
+
+STEPS = [no_liars_in_production, guides]

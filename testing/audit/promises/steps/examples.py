@@ -1,0 +1,12 @@
+"""The trials of the real servers, with a tenth of their usual inputs. They fetch the servers' sources from Debian."""
+
+from promises.steps.documents import passes
+
+
+async def trials(t):
+    for server in "nginx", "redis", "openssl":
+        options = f"--cordon={t.fleet.cordon}", "--variants=1000", "--legitimate=10000"
+        await passes(t, "D83", "examples/run", "trial", server, t.fleet.work, *options)
+
+
+STEPS = [trials]

@@ -1,0 +1,80 @@
+"""What `promises` runs: fleets under load, directed steps, and the quick pass of the audit's other parts."""
+
+import asyncio
+import traceback
+from collections import defaultdict
+from importlib import import_module
+
+import suites
+import verdict
+from history import read_record
+from steps import Stuck
+from suites import Part
+
+from promises import judge, lab, planted, rows, stalls, under_load
+from promises.stage import Stage
+
+
+def part(name, cores):
+    return Part(name, cores, ["promise", name])
+
+
+# Parts that check deadlines come first, and claim enough cores not to be starved.
+TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats", 6), part("padded", 6)]
+TIMED += [part("deadlines", 4), part("disks", 2)]
+UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("front_ends", 0.5), part("sandbox", 1)]
+UNTIMED += [suites.aimed("stalls")]
+UNTIMED += [each._replace(name=each.name.replace("faults", "relayed"), cores=0.5) for each in suites.SHORT]
+SLOW = [part("documents", 6), part("examples", 6)]
+PARTS = TIMED + UNTIMED + SLOW
+
+
+def run(options):
+    parts = [
+        each for each in PARTS if (each.name in options.only if options.only else options.slow or each not in SLOW)
+    ]
+    return rows.table(suites.perform(options, parts))
+
+
+def run_part(options):
+    if options.part not in [each.name for each in SLOW]:
+        lab.own_network()
+    if options.part not in under_load.SHAPES:
+        return directed(options)
+    stalls.watch_machine(options.out)
+    asyncio.run(under_load.record(options.cordon, options.out, under_load.SHAPES[options.part], options.seed))
+    events = read_record(options.out)
+    covered, breaches = check_record(events)
+    if options.part == "faults":
+        breaches["planted_breaches_found"] = planted.missed(events)
+    return verdict.save(options.out, covered, breaches)
+
+
+def check_record(events):
+    breaches, tried = judge.judge(events)
+    return [*judge.covered(events), f"observations: {dict(sorted(tried.items()))}"], dict(sorted(breaches.items()))
+
+
+def directed(options):
+    steps, breaches = import_module(f"promises.steps.{options.part}").STEPS, defaultdict(list, complete=[])
+    steps = [step for step in steps if not options.only or step.__name__ in options.only]
+    for step in steps:
+        folder = options.out / step.__name__
+        asyncio.run(perform(step, Stage(options.cordon, folder, options.seed)))
+        for event in read_record(folder):
+            if event["what"] == "expected":
+                breaches[event["row"]] += [] if event["held"] else [f"{step.__name__}: {event['breach']}"]
+            elif event["what"] == "failed":
+                breaches["complete"].append(f"{step.__name__}: {event['error']}")
+    return verdict.save(options.out, [f"{len(steps)} directed steps"], dict(breaches))
+
+
+async def perform(step, stage):
+    try:
+        await step(stage)
+    except Stuck as stuck:
+        stage.fleet.note("failed", error=f"it waited in vain until {stuck}")
+    except Exception:
+        stage.fleet.note("failed", error=traceback.format_exc()[-1000:])
+    finally:
+        await stage.fleet.down()

@@ -1,0 +1,131 @@
+"""One fleet under load, faults and commands, from its start to the reading of all that is left."""
+
+import asyncio
+import re
+import time
+from dataclasses import dataclass, field
+
+import inputs
+
+from promises.clients import MARK, OBSERVED, Clients
+from promises.harms import CRASHES, CUTS, LIES, Harms
+from promises.lab import WAN, LabFleet
+from promises.operators import COMMANDS, Operators
+
+CHECKS_A_SECOND, PROXIED_A_SECOND = 200, 30
+
+
+@dataclass
+class Shape:
+    hosts: int
+    seats: int
+    seconds: int
+    harms: list
+    commands: list = field(default_factory=lambda: COMMANDS)
+    gap: float = 5.5  # The least time between two faults.
+    outbreaks: float = 2  # A second.
+    sizes: tuple = (4, 4, 1000, 1000, 60_000)  # Of the detections of an outbreak.
+    rotate_every: str = "1h"
+    flood: int = 400
+    flood_bytes: int = 4
+
+
+SHAPES = {
+    "faults": Shape(24, 7, 150, CRASHES + CUTS, gap=4),
+    "rapid": Shape(14, 4, 150, CRASHES + ["no_quorum", "mute", "deaf"], gap=1.5, outbreaks=1, rotate_every="7s"),
+    "31-seats": Shape(56, 31, 75, CRASHES + CUTS, gap=3, rotate_every="12s", flood=200),
+    # A committee that is drawn while most hosts lie would have more than f liars, so this one does not rotate.
+    "liars": Shape(48, 10, 90, LIES, [kind for kind in COMMANDS if kind not in ("rotate", "leave")], gap=2),
+    "disks": Shape(16, 7, 30, ["disks_in_turn"], ["audit"], gap=1, outbreaks=1),
+    "padded": Shape(48, 31, 30, ["flood"], [], gap=12, outbreaks=0.7, sizes=(4, 1 << 20, 4 << 20), flood_bytes=60_000),
+}
+
+
+async def record(cordon, out, shape, seed):
+    fleet = LabFleet(cordon, out)
+    try:
+        await fleet.up(shape.hosts, shape.seats, ["fresh", "mailgate"], *WAN, "--rotate-every", shape.rotate_every)
+        clients = Clients(fleet, shape, seed)
+        operators = Operators(clients, await prepare(clients), seed)
+        jobs = (
+            (shape.outbreaks, clients.outbreak),
+            (CHECKS_A_SECOND, clients.traffic),
+            (PROXIED_A_SECOND, clients.through_proxy),
+        )
+        for rate, job in jobs:
+            fleet.spawn(clients.at_random(rate, job))
+        trouble = asyncio.gather(
+            Harms(clients, operators, seed).run(shape.harms, shape.gap), operators.run(shape.commands)
+        )
+        await asyncio.wait([trouble], timeout=shape.seconds)
+        clients.over = True
+        await trouble
+        await settle(clients)
+        for kind in "audit", "status":
+            await operators.give(kind, kind, final=True)
+        await read_all(clients)
+    finally:
+        await fleet.down()
+
+
+async def prepare(clients):
+    """Enrols `patched`, gets a first signature for two services, and returns three builds of `patched`."""
+    fleet, patched = clients.fleet, clients.patched
+    await patched.enrol()
+    builds = [patched.folder / "1", await patched.next_version(), await patched.building]
+    await fleet.command("status", "--wait")
+    fleet.note("fleet", f=clients.f)
+    fleet.spawn(note_own_stalls(fleet))
+    for host in fleet.hosts:
+        await clients.status(host)
+        fleet.spawn(clients.follow(host))
+    await clients.start_proxies()
+    await clients.detect(clients.unharmed(False)[0], OBSERVED, why="to observe")
+    await clients.outbreak()
+    await asyncio.sleep(2.5)
+    return builds
+
+
+async def note_own_stalls(fleet):
+    while True:
+        began = time.time()
+        await asyncio.sleep(0.01)
+        if (late := time.time() - began - 0.01) > 0.05:
+            fleet.note("stall", began=began, seconds=late, of="recorder")
+
+
+async def settle(clients):
+    """Waits up to a minute for the signatures in the log to have stayed the same for 6 s."""
+    count, since, end = None, time.time(), time.time() + 60
+    while time.time() < min(since + 6, end):
+        await asyncio.sleep(0.5)
+        if count != (count := len(clients.logged)):
+            since = time.time()
+
+
+async def read_all(clients):
+    fleet, leaked = clients.fleet, False
+    for task in list(fleet.tasks):
+        task.cancel()
+    fleet.note("calm")
+    for host in clients.running():
+        clients.next_entry[host] = 1
+        await clients.read_log(host)
+        await clients.status(host)
+        for bug in clients.rng.sample(clients.known, min(20, len(clients.known))) + clients.revoked:
+            await clients.check(host, bug)
+        leaked |= MARK.decode() in await fleet.metrics(host)
+        with open(f"/proc/{fleet.processes[host].pid}/status") as status:
+            fleet.note("memory", host=host, peak_kb=int(re.search(r"VmHWM:\s*(\d+)", status.read())[1]))
+    for host, _, proxy in clients.proxies:
+        if proxy.poll() is not None:
+            fleet.note("died", host=f"the proxy of {host}", code=proxy.returncode)
+        proxy.kill()
+    await fleet.kill(list(fleet.processes))
+    logs = (fleet.out / "hosts.log").read_text(errors="replace")
+    others = [line[:200] for line in logs.splitlines() if not (line.startswith("{") and line.endswith("}"))]
+    fleet.note("output", leak=leaked or MARK.decode() in logs, not_json=others[:5])
+    names = clients.patched.names | await fleet.name_bugs("mailgate", {OBSERVED: clients.input(OBSERVED, 0)})
+    if clients.released:
+        names |= await fleet.name_bugs("fresh", {f"fresh/{n}": inputs.route(n, 16) for n in clients.released})
+    fleet.note("end", names=names)
