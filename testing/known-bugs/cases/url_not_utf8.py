@@ -6,6 +6,7 @@ Expected failure: the proxy answers 400.
 """
 
 from rig.fleet import LabFleet
+from rig.program import wait_for
 from rig.proxy import ask, get, serve_http, start_proxy
 from rig.verdict import expect, open_bug
 
@@ -15,7 +16,7 @@ def case():
     upstream = serve_http()
     port = start_proxy(LabFleet().hosts[0], "http", upstream, fail="open")
     utf8, latin1 = (get("/search?q=café".encode(encoding)) for encoding in ("utf-8", "latin-1"))
-    assert ask(port, utf8) == 200 and ask(upstream, latin1) == 200
-    status = ask(port, latin1)
-    assert status in (200, 400), status
+    wait_for(lambda: ask(port, utf8) == 200)
+    assert ask(upstream, latin1) == 200
+    status = wait_for(lambda: (answer := ask(port, latin1)) in (200, 400) and answer)
     expect(status == 200, "a URL in Latin-1 is served")

@@ -93,6 +93,12 @@ class Host:
         wait_for(lambda: not self.is_alive(), every=0.002)
         self.pid = None
 
+    def stop(self):
+        """Stops the agent cleanly, so that all it knows is on its disk."""
+        self.signal(signal.SIGTERM)
+        wait_for(lambda: not self.is_alive())
+        self.pid = None
+
     def restart(self, **settings):
         """Restarts the agent with these values in its agent.toml, and waits until it is ready."""
         self.kill()

@@ -31,10 +31,10 @@ def summary(done):
     return f"exit {done.returncode}: " + " | ".join((done.stdout + done.stderr).strip().splitlines())
 
 
-def spawn(*words, **options):
-    """Starts `cordon` in the background. The process's `said()` gives all that it has printed."""
+def spawn(*words, prefix=(), **options):
+    """Starts `cordon` in the background, under the command `prefix`. Its `said()` gives all that it has printed."""
     descriptor, log = tempfile.mkstemp()
-    process = subprocess.Popen([CORDON, *map(str, words)], stdout=descriptor, stderr=descriptor, **options)
+    process = subprocess.Popen([*prefix, CORDON, *map(str, words)], stdout=descriptor, stderr=descriptor, **options)
     os.close(descriptor)
     process.said = Path(log).read_text
     return process

@@ -11,6 +11,8 @@ from rig.program import ROOT, WORK, cordon
 # In `fresh` and in `toy`, this record is harmless, and uses up any budget.
 COSTLY = b"S\xff\xff\0"
 
+POSTBOX_ATTACK = b"HELO " + b"x" * 40 + b"\nSEND\n"
+
 TOY = r"""
 #include <stddef.h>
 #include <stdint.h>
@@ -63,15 +65,21 @@ def bug(number, slot=16):
     return b"R" + number.to_bytes(2, "big") + bytes([slot])
 
 
+def postbox():
+    """A service with sessions. `POSTBOX_ATTACK` trips its bug, which takes two lines."""
+    source = (ROOT / "crates/tools/cordon/tests/transcripts/postbox/harness.c").read_text()
+    return build_service("postbox", source, "session = true", benign=[b"HELO a\nSEND\n"])
+
+
 def name_of(folder):
     return tomllib.loads((folder / "service.toml").read_text())["name"]
 
 
-def fixture(name, parent="services"):
+def fixture(name):
     """A copy of one of the project's own services."""
     folder = WORK / "services" / name
     if not folder.exists():
-        shutil.copytree(ROOT / parent / name, folder)
+        shutil.copytree(ROOT / "services" / name, folder)
     return folder
 
 

@@ -10,8 +10,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum
 
+from rig.program import PATIENCE, within
+
 BEGAN = time.monotonic()
+# How long to watch for what is not expected to happen. A slow machine cannot make that happen, so this may be short.
+GLANCE = 4
 expectations = []
+running = []
 
 
 class Outcome(Enum):
@@ -36,6 +41,16 @@ def expect(holds, what):
     say("held:" if holds else "BROKE:", what)
 
 
+def eventually(condition):
+    """For an expectation that something happens, where the bug is that it never does."""
+    return within(GLANCE if running[0].is_open else PATIENCE, condition)
+
+
+def never(condition):
+    """For an expectation that something does not happen, where the bug is that it does, sooner or later."""
+    return not within(PATIENCE if running[0].is_open else GLANCE, condition)
+
+
 @dataclass
 class Case:
     body: Callable
@@ -47,6 +62,7 @@ class Case:
     seconds_max: int = 600
 
     def run(self):
+        running.append(self)
         try:
             self.body()
             assert expectations, "the case expected nothing"

@@ -1,0 +1,37 @@
+"""A host that has obeyed a revocation blocks by the signature again if it starts from an older `data` folder.
+
+Trigger: `data` is restored from before the revocation, and the host starts with no peer in reach.
+Control: with its own `data`, it does not block.
+Expected failure: it answers `block`.
+"""
+
+import shutil
+
+from rig.fleet import FoundedFleet
+from rig.program import WORK, wait_for, within
+from rig.services import bug
+from rig.verdict import GLANCE, expect, never, open_bug
+
+
+@open_bug("outside-4", gates=True)
+def case():
+    fleet = FoundedFleet()
+    host = fleet.split()[1][-1]
+    entry = fleet.confirm(bug(1))
+    host.stop()
+    shutil.copytree(host.data, WORK / "backup")
+    host.start()
+    fleet.command("revoke", entry)
+    wait_for(lambda: host.check(bug(1)).get("verdict") == "allow")
+    host.stop()
+    fleet.stop()
+
+    host.start()
+    wait_for(host.status)
+    assert not within(GLANCE, lambda: host.blocks(bug(1)))
+    host.kill()
+    shutil.rmtree(host.data)
+    shutil.copytree(WORK / "backup", host.data)
+    host.start()
+    wait_for(host.status)
+    expect(never(lambda: host.blocks(bug(1))), "a revoked signature stays lifted after a restore")

@@ -1,0 +1,34 @@
+"""One idle session keeps a retired build open for ever, with its descriptors and its deleted files.
+
+Trigger: a session is never ended, as when a proxy is killed, and the service is upgraded.
+Control: a host with no session closes the retired build's files.
+Expected failure: the host with the session still has deleted files open.
+"""
+
+import os
+import time
+from pathlib import Path
+
+from rig.fleet import FoundedFleet
+from rig.program import each, wait_for
+from rig.services import bug, toy
+from rig.verdict import eventually, expect, open_bug
+
+
+def deleted_files(host):
+    return [file for file in map(os.path.realpath, Path(f"/proc/{host.pid}/fd").iterdir()) if "(deleted)" in file]
+
+
+@open_bug("agent-15")
+def case():
+    first, *later = each(lambda version: toy(version, settings="session = true"), range(3))
+    fleet = FoundedFleet(service=first)
+    host, other, *_ = fleet.split()[1]
+    fleet.confirm(bug(1))
+    for number, build in enumerate(later):
+        wait_for(lambda: host.call(f"/v1/services/toy/sessions/{number}?offset=0", b"ping")[0] == 200)
+        fleet.command("upgrade", build)
+        fleet.settle()
+    time.sleep(3)
+    assert not deleted_files(other)
+    expect(eventually(lambda: not deleted_files(host)), "no file of a retired build stays open")
