@@ -23,7 +23,7 @@ def case():
     idle, busy, near, *_ = fleet.split()[1]
     for host in idle, busy:
         fleet.command("host", "update", host.name, "--eligible", "false")
-        subprocess.run(["taskset", "-apc", str(core), str(host.pid)], stdout=subprocess.DEVNULL, check=True)
+        host.pin(core)
     fleet.settle()
     cut([idle, busy])
     for _ in range(600):

@@ -6,7 +6,6 @@ Expected failure: the slowest does not.
 """
 
 import os
-import subprocess
 import time
 
 from rig.fleet import LabFleet
@@ -51,6 +50,6 @@ def case():
     away = fleet.split()[1][-83:]
     for host in away:
         fleet.command("host", "update", host.name, "--eligible", "false")
-        subprocess.run(["taskset", "-apc", str(core), str(host.pid)], stdout=subprocess.DEVNULL, check=True)
+        host.pin(core)
     assert seconds_to_catch_up(fleet, away, range(100)) < 5
     expect(seconds_to_catch_up(fleet, away, range(100, 10_100)) < 5, "every host catches up within 5 s")

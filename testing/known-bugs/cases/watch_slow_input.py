@@ -22,7 +22,7 @@ FIRST, SLOW, LAST = b"ONE " + b"x" * 40, b"SPIN ".ljust(1 << 20), b"TWO " + b"x"
 
 @open_bug("proxy-8", seconds_max=1200)
 def case():
-    budget = "budget = { steps = 1_000_000, steps_per_byte = 8192 }"
+    budget = "budget = { steps = 1_000_000, steps_per_byte = 30_000 }"
     service = command_service("slow", SOURCE, max_request_bytes=len(SLOW), settings=budget)
     (member, *_), (host, other, *_) = LabFleet(services=[service]).split()
     seconds = timed(lambda: other.detect(SLOW))

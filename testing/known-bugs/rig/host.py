@@ -108,5 +108,10 @@ class Host:
         self.start()
         wait_for(self.is_ready)
 
+    def pin(self, core):
+        for thread in os.listdir(f"/proc/{self.pid}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), {core})
+
     def memory_megabytes(self, field="VmRSS"):
         return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{self.pid}/status").read_text())[1]) / 1024

@@ -79,3 +79,12 @@ def wrong_clock(offset):
     """The environment of a process whose wall clock is off by, say, "+1h". The case needs `faketime`."""
     library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
     return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
+def timed_test_passes(name, failure):
+    """Runs one of the Rust tests that measure real time. If it fails, that must be with the message `failure`."""
+    words = ["--release", "--offline", "-p", "cordon-host", "--features", "timed-tests", "--test", "host", name]
+    done = subprocess.run(["cargo", "test", *words], cwd=ROOT, capture_output=True, text=True)
+    has_passed = "ok. 1 passed" in done.stdout
+    assert has_passed or failure in done.stdout, summary(done)
+    return has_passed

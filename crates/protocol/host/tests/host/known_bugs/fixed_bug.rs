@@ -1,0 +1,50 @@
+//! An upgrade overtakes a detection, and the new build has fixed its bug. The record that says so is
+//! ignored at a start, so every start replays the input and appends it to the store again.
+
+use cordon_host::{Detection, Job, LoggedBlock, Record};
+
+use crate::*;
+
+/// How many copies of the input five starts append, if it trips `bugs` on the new build.
+fn copies(bugs: Vec<BugId>) -> usize {
+    let old = Detection { build: BuildId(0), bugs: vec![signature(1).bug], input: vec![1].into() };
+    let (mut chain, mut records) = (genesis_chain(), vec![Record::Detection(old)]);
+    let module = Module { name: "toy".into(), digest: Digest([1; 32]), bytes: 1 };
+    let activate = Command::Activate { build: BuildId(1), carried_through: LogIndex(1) };
+    for (serial, command) in (1..).zip([Command::Enrol(module.clone()), activate]) {
+        let statement = Statement::Command { serial, command: &command };
+        let seals = vec![(0, identity(HostId(99)).seal(chain.fleet().id(), &statement))];
+        let entry = Entry::Command(Box::new(SignedCommand { serial, command, seals }));
+        let block = certify(&mut chain.clone(), &[entry]);
+        let installed = chain.install(chain.certify(&[block]).unwrap().remove(0));
+        records.push(Record::Block(LoggedBlock::new(&installed, 0)));
+    }
+    let before = records.len();
+    for _ in 0..5 {
+        let (mut disk, mut now) = (Recovery::new(genesis_chain()), Time::ZERO);
+        records.iter().cloned().for_each(|record| disk.add(record));
+        let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+        step(&mut host, now, Input::Module { digest: module.digest, loaded: true });
+        let (member, nonce) = let_it_ask(&mut host, &mut now);
+        let fresh =
+            freshness::Message::FreshnessCertificate(freshness_certificate(&chain, nonce, [2; 3]));
+        let actions = step(&mut host, now, freshness_message(member, fresh));
+        assert!(host.is_ready());
+        if actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade, .. })) {
+            let replayed = Input::Replayed { job: Job::Upgrade, bugs: Some(bugs.clone()) };
+            for action in step(&mut host, now, replayed) {
+                if let Action::Save(record @ Record::Detection(_)) = action {
+                    records.push(record);
+                }
+            }
+        }
+    }
+    records.len() - before
+}
+
+#[test]
+#[should_panic(expected = "ledger-9: the input is saved again")]
+fn a_detection_of_a_fixed_bug_is_dealt_with_once() {
+    assert_eq!(copies(vec![signature(2).bug]), 1, "the control, in which the bug is still there");
+    assert!(copies(Vec::new()) <= 1, "ledger-9: the input is saved again");
+}

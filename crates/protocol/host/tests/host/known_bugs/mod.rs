@@ -1,0 +1,10 @@
+//! Open bugs. Each test is expected to panic at its last assertion, and so fails if its control does
+//! or once the bug is gone. See `testing/known-bugs/README.md`.
+
+mod confirmation;
+mod early_pages;
+mod fixed_bug;
+mod fleet_scans;
+mod large_commands;
+mod quiet_liars;
+mod world;

@@ -1,0 +1,226 @@
+//! Real hosts in virtual time, beside liars that a test plays by hand. Unlike the simulator's, a replay
+//! here takes as long as its input says. There is no loss, and every host has cores to spare.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cordon_host::*;
+use cordon_ledger::*;
+
+/// A committee that does not rotate while a test runs.
+pub const HOUR: Time = Time::from_secs(3600);
+
+pub const fn ms(millis: u64) -> Time {
+    Time::from_millis(millis)
+}
+
+pub fn key(label: &str, host: HostId, epoch: u64) -> SecretKey {
+    SecretKey::from_seed(Digest::of(label, &(host, epoch)).0)
+}
+
+pub fn signature(bug: u16) -> Signature {
+    Signature { build: BuildId(0), bug: u128::from(bug).to_be_bytes() }
+}
+
+/// An input that trips `bug`, or nothing if that is 0, in a replay of `replay_ms`.
+pub fn input(bug: u16, replay_ms: u16, bytes: usize) -> Bytes {
+    [&bug.to_be_bytes()[..], &replay_ms.to_be_bytes(), &vec![0; bytes]].concat().into()
+}
+
+fn replay(input: &[u8]) -> (Vec<BugId>, Time) {
+    let [bug, takes] = [0, 2].map(|at| u16::from_be_bytes([input[at], input[at + 1]]));
+    (Vec::from_iter((bug > 0).then(|| signature(bug).bug)), ms(takes.into()))
+}
+
+/// No liar here forges a seal, so checking them would only take time.
+struct Credulous;
+
+impl Verifier for Credulous {
+    fn verify(&self, _: &[SealClaim]) -> bool {
+        true
+    }
+}
+
+/// 31 seats and 12 datacenters, 80 ms between the farthest.
+pub fn genesis(hosts: u32, rotate_every: Time) -> Chain {
+    let genesis = Genesis {
+        operators: vec![Operator { key: Some(key("", HostId(0), 0).public()), link: [0; 32] }],
+        operators_needed: 1,
+        names: Default::default(),
+        committee: 31,
+        seed: Digest::default(),
+        round_trip: ms(80),
+        rotate_every,
+        replace_after: Time::from_secs(3600),
+        retention: Default::default(),
+        datacenters: (0..12).map(|number| format!("dc{number}")).collect(),
+        services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
+    };
+    let record = |id: u32| {
+        let [identity, term] = ["identity", "term"].map(|label| key(label, HostId(id), 0).public());
+        let address = ([127, 0, 0, 1], 1).into();
+        HostRecord::new(identity, [0; 32], term, address, (id * 12 / hosts) as u8, true)
+    };
+    let roster = Roster::draft(genesis, &Vec::from_iter((0..hosts).map(record))).unwrap();
+    Chain::new(Arc::new(roster), Arc::new(Credulous))
+}
+
+/// Whether the host is among a random `percent` of the fleet, and has no seat.
+pub fn lies(chain: &Chain, host: HostId, percent: u64) -> bool {
+    !chain.committee().has(host) && Digest::of("lies", &host).word(0) % 100 < percent
+}
+
+/// Gets each message that reaches a liar: the world, the liar, the sender and the message.
+pub type Liars = Box<dyn FnMut(&mut World, HostId, HostId, Message)>;
+
+pub struct World {
+    now: Time,
+    genesis: Chain,
+    /// The correct hosts. Every other host is a liar, and is silent unless `liars` speaks for it.
+    pub hosts: BTreeMap<HostId, Host>,
+    pub liars: Option<Liars>,
+    /// These hosts reach each other, and no one else.
+    pub cut_off: BTreeSet<HostId>,
+    logs: BTreeMap<HostId, Vec<Block>>,
+    ticks: BTreeMap<HostId, Time>,
+    events: BTreeMap<(Time, u64), (HostId, Input)>,
+    serial: u64,
+}
+
+impl World {
+    /// Starts the correct hosts, and waits until they are ready.
+    pub fn start(genesis: &Chain, is_correct: impl Fn(HostId) -> bool) -> Self {
+        let (now, genesis) = (Time::ZERO, genesis.clone());
+        let (hosts, cut_off, logs, ticks, events) = Default::default();
+        let mut world =
+            Self { now, genesis, hosts, liars: None, cut_off, logs, ticks, events, serial: 0 };
+        for me in Vec::from_iter(world.genesis.fleet().hosts().filter(|&host| is_correct(host))) {
+            let setup = Setup {
+                me,
+                identity: key("identity", me, 0),
+                term_keys: vec![(Epoch(0), key("term", me, 0))],
+                high_water: Height(0),
+                restarted: false,
+                limits: Default::default(),
+                seed: Digest::of("seed", &(1u64, me)).0,
+            };
+            let host = Host::new(now, setup, Recovery::new(world.genesis.clone())).unwrap();
+            world.hosts.insert(me, host);
+            world.post(me, now, Input::Date(now));
+        }
+        let ready = world.wait(ms(60_000), |world| world.hosts.values().all(Host::is_ready));
+        assert!(ready < ms(60_000), "the world did not start");
+        world
+    }
+
+    /// The correct hosts that were not on the first committee.
+    pub fn ordinary(&self) -> Vec<HostId> {
+        self.hosts.keys().copied().filter(|&host| !self.genesis.committee().has(host)).collect()
+    }
+
+    fn post(&mut self, to: HostId, after: Time, input: Input) {
+        self.serial += 1;
+        self.events.insert((self.now + after, self.serial), (to, input));
+    }
+
+    /// Sends a message once `after` has passed.
+    pub fn send(&mut self, from: HostId, to: HostId, after: Time, message: Message) {
+        let [here, there] = [from, to].map(|it| self.genesis.fleet().datacenter_of(it).unwrap());
+        let way = Time::from_micros(250) + ms(40) * u32::from(here.abs_diff(there)) / 11;
+        self.post(to, after + way, Input::Message { from, message });
+    }
+
+    pub fn detect(&mut self, host: HostId, input: Bytes) {
+        let ((bugs, took), request_id) = (replay(&input), RequestId(self.serial));
+        let detection = Detection { build: BuildId(0), bugs, input };
+        self.post(host, Time::ZERO, Input::Detected { request_id, detection, took });
+    }
+
+    pub fn enforces(&self, host: HostId, bug: u16) -> bool {
+        let cx = self.hosts[&host].context();
+        cx.is_confirmed(signature(bug)) || cx.chain.ordered_in(signature(bug)).is_some()
+    }
+
+    /// Has the first f+1 correct, ordinary hosts detect bug 1. Returns the time to confirm it, or 3 s.
+    pub fn outbreak(&mut self, input: &Bytes) -> Time {
+        self.ordinary().into_iter().take(11).for_each(|host| self.detect(host, input.clone()));
+        self.wait_until_confirmed(1, ms(3000))
+    }
+
+    /// How long it takes from now until some host enforces `bug`, or `limit`.
+    pub fn wait_until_confirmed(&mut self, bug: u16, limit: Time) -> Time {
+        self.wait(limit, |world| world.hosts.keys().any(|&host| world.enforces(host, bug)))
+    }
+
+    /// How long it takes from now until `done`, to 5 ms, or `limit`.
+    pub fn wait(&mut self, limit: Time, done: impl Fn(&Self) -> bool) -> Time {
+        let began = self.now;
+        while !done(self) && self.now < began + limit {
+            self.run(ms(5));
+        }
+        self.now - began
+    }
+
+    pub fn run(&mut self, time: Time) {
+        let end = self.now + time;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), (to, input)) = next.remove_entry();
+            self.now = at;
+            match input {
+                Input::Message { from, .. }
+                    if self.cut_off.contains(&from) != self.cut_off.contains(&to) => {}
+                Input::Tick if self.ticks.get(&to) != Some(&at) => {}
+                input if self.hosts.contains_key(&to) => self.step(to, input),
+                Input::Message { from, message } => {
+                    let mut liars = self.liars.take();
+                    liars.iter_mut().for_each(|liars| liars(self, to, from, message.clone()));
+                    self.liars = liars;
+                }
+                _ => {}
+            }
+        }
+        self.now = end;
+    }
+
+    fn step(&mut self, me: HostId, input: Input) {
+        if matches!(input, Input::Tick) {
+            self.ticks.remove(&me);
+        }
+        let (host, mut actions) = (self.hosts.get_mut(&me).unwrap(), Vec::new());
+        host.step(self.now, input, &mut actions);
+        let due = host.next_tick().max(self.now);
+        if self.ticks.get(&me).is_none_or(|&set| due < set) {
+            self.ticks.insert(me, due);
+            self.post(me, due - self.now, Input::Tick);
+        }
+        for action in actions {
+            match action {
+                Action::Send { to, message } => {
+                    to.into_iter().for_each(|to| self.send(me, to, Time::ZERO, message.clone()))
+                }
+                Action::Install(it) => self.logs.entry(me).or_default().push(it.block),
+                Action::Serve { to, query: Query::Blocks { first, last } } => {
+                    let log = &self.logs[&me][first.0 as usize - 1..last.0 as usize];
+                    let blocks = fill_page(log.iter().cloned());
+                    let page =
+                        gossip::Message::Blocks { first, more: blocks.len() < log.len(), blocks };
+                    self.post(me, Time::ZERO, Input::Served { to, message: Message::Gossip(page) });
+                }
+                Action::Replay { job, input, .. } => {
+                    let (bugs, takes) = replay(&input);
+                    self.post(me, takes, Input::Replayed { job, bugs: Some(bugs) });
+                }
+                Action::CheckPage(page) => self.post(me, ms(10), Input::PageChecked(page.check())),
+                Action::Sync => self.post(me, ms(4), Input::Synced),
+                Action::MakeTermKey(epoch) => {
+                    self.post(me, ms(4), Input::TermKey { epoch, key: key("term", me, epoch.0) })
+                }
+                Action::LoadModule { module, .. } => {
+                    self.post(me, Time::ZERO, Input::Module { digest: module.digest, loaded: true })
+                }
+                _ => {}
+            }
+        }
+    }
+}
