@@ -205,7 +205,15 @@ impl World {
                     let blocks = fill_page(log.iter().cloned());
                     let page =
                         gossip::Message::Blocks { first, more: blocks.len() < log.len(), blocks };
-                    self.post(me, Time::ZERO, Input::Served { to, message: Message::Gossip(page) });
+                    self.post(
+                        me,
+                        Time::ZERO,
+                        Input::Served {
+                            to,
+                            message: Some(Message::Gossip(page)),
+                            took: Time::ZERO,
+                        },
+                    );
                 }
                 Action::Replay { job, input, .. } => {
                     let (bugs, takes) = replay(&input);
