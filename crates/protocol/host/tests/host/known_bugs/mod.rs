@@ -3,6 +3,7 @@
 
 mod confirmation;
 mod early_pages;
+mod fat_proofs;
 mod fixed_bug;
 mod fleet_scans;
 mod large_commands;
