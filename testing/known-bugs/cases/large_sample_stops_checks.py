@@ -2,7 +2,7 @@
 
 Trigger: one harmless, costly request of 3.9 MB, to a host with `detect = 1.0`.
 Control: with `detect = 0.0`, no check of a small attack takes a second meanwhile.
-Expected failure: one does. The proxy gives up after 2 s.
+Before the fix: one does. The proxy gives up after 2 s.
 """
 
 import time
@@ -10,7 +10,7 @@ import time
 from rig.fleet import LabFleet
 from rig.program import background, timed
 from rig.services import COSTLY, bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
 def slowest_check(host):
@@ -26,7 +26,7 @@ def slowest_check(host):
     return slowest
 
 
-@open_bug("agent-13", alone=True)
+@fixed_bug("agent-13", alone=True)
 def case():
     fleet = LabFleet(services=[toy(max_request_bytes=4_000_000)])
     fleet.confirm(bug(1))

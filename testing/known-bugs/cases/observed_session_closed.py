@@ -2,7 +2,7 @@
 
 Trigger: the proxy has dropped a session's history for want of spool, and the service then gets its first signature.
 Control: with room in the spool, the same session goes on.
-Expected failure: the session is closed at its next line.
+Before the fix: the session is closed at its next line.
 """
 
 from contextlib import suppress
@@ -11,7 +11,7 @@ from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.proxy import dial, serve, start_proxy
 from rig.services import POSTBOX_ATTACK, postbox
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def acknowledge_lines(connection):
@@ -25,7 +25,7 @@ def is_acknowledged(connection, line):
         return connection.recv(3) == b"ok\n"
 
 
-@open_bug("proxy-11")
+@fixed_bug("proxy-11")
 def case():
     fleet = LabFleet(services=[postbox()])
     host = fleet.split()[1][0]

@@ -2,17 +2,17 @@
 
 Trigger: the confirmed exploit comes with a false `Content-Encoding`.
 Control: without that field it gets 403, and so does one that uses up the budget first.
-Expected failure: the exploit reaches the server.
+Before the fix: the exploit reaches the server.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.proxy import ask, post, serve_http, start_proxy
 from rig.services import COSTLY, bug, toy
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 
-@open_bug("proxy-7", gates=True)
+@fixed_bug("proxy-7", gates=True)
 def case():
     fleet = LabFleet(services=[toy(settings="block_unchecked = true")])
     fleet.confirm(bug(1))

@@ -2,7 +2,7 @@
 
 Trigger: an application behind nginx sends a field named `X-Size(bytes)`, and pauses in the middle of its body.
 Control: nginx alone serves that response whole, and so does the proxy if the field is named `X-Size`.
-Expected failure: through the proxy, the body is cut short.
+Before the fix: through the proxy, the body is cut short.
 """
 
 import subprocess
@@ -11,7 +11,7 @@ import time
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.proxy import ask, free_port, get, serve_http, start_proxy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def application(connection, head, body):
@@ -31,7 +31,7 @@ def start_nginx(upstream):
     return port
 
 
-@open_bug("proxy-10", needs=["nginx"])
+@fixed_bug("proxy-10", needs=["nginx"])
 def case():
     nginx = start_nginx(serve_http(application))
     port = start_proxy(LabFleet().hosts[0], "http", nginx)

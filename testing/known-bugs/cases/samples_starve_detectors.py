@@ -2,7 +2,7 @@
 
 Trigger: four clients send harmless requests of 64 KB that use their budget, to a host with `detect = 1.0`.
 Control: if the requests are cheap, a detection on that host protects another within 2 s.
-Expected failure: it takes longer.
+Before the fix: it takes longer.
 """
 
 import threading
@@ -11,7 +11,7 @@ import time
 from rig.fleet import LabFleet
 from rig.program import background, timed, wait_for
 from rig.services import COSTLY, bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
 def protects_in_time(host, other, traffic, attack):
@@ -31,7 +31,7 @@ def protects_in_time(host, other, traffic, attack):
     return seconds < 2
 
 
-@open_bug("agent-7", alone=True)
+@fixed_bug("agent-7", alone=True)
 def case():
     host, other, *_ = LabFleet(hosts=10).split()[1]
     host.restart(detect=1.0)

@@ -2,7 +2,7 @@
 
 Trigger: a read of bytes 4096 to 8191 fails with EIO, which is how a real disk reports damage.
 Control: if the same bytes read as garbage, the agent starts and guards.
-Expected failure: the agent exits.
+Before the fix: the agent exits.
 """
 
 import os
@@ -11,7 +11,7 @@ import subprocess
 from rig.fleet import FoundedFleet
 from rig.program import WORK, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 BAD_SECTOR = r"""
 #define _GNU_SOURCE
@@ -38,7 +38,7 @@ def starts(host, **options):
     return host.is_alive()
 
 
-@open_bug("storage-16", gates=True)
+@fixed_bug("storage-16", gates=True)
 def case():
     subprocess.run(["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", "bad.so"], input=BAD_SECTOR.encode(), check=True)
     fleet = FoundedFleet()
