@@ -205,6 +205,8 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
         Message::Evidence(candidate(1)),
         Message::WantEvidence(signature),
         Message::WantModule { digest, offset: 0 },
+        Message::Transfer(cordon_host::transfer::Message::WantModuleHashes(digest)),
+        Message::Transfer(cordon_host::transfer::Message::ModuleHashes(digest, vec![digest; 2])),
         Message::Module { digest, offset: 0, bytes: Bytes::from_static(b"wasm") },
     ];
     gossip.map(Message::Gossip).into_iter().chain(rest).map(|message| (member, message)).collect()

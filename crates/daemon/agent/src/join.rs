@@ -14,7 +14,7 @@ use crate::hooks::Hooks;
 use crate::start::assemble;
 
 /// A host that never loads a module. The run ends too soon for compiling one to be of use. A host
-/// without its modules is also never ready, so it cannot accept a seat just before it stops.
+/// that has not looked for its modules is also never ready, so it cannot accept a seat just before it stops.
 struct WithoutModules(Host);
 
 impl Protocol for WithoutModules {

@@ -12,8 +12,8 @@ use cordon_ledger::Time;
 /// The size of a message that carries no captured input. It leaves room for a page of blocks, or
 /// for a ballot of four full batches.
 pub const LISTS_BYTES_MAX: usize = 320 << 10;
-/// A module travels in chunks of this size, which is about 32 datagrams.
-pub const CHUNK_BYTES: usize = 44_000;
+/// A module or the roster travels in chunks of this size.
+pub const CHUNK_BYTES: usize = cordon_ledger::MODULE_CHUNK_BYTES;
 /// With this many syncs unanswered the disk is stuck, and detectors are told that the host is busy.
 pub const SYNCS_MAX: usize = 1024;
 /// Up to this many blocks are checked at once on the host's own thread, because so few are probably
@@ -107,8 +107,10 @@ pub const TERM_AGE_SAVES: u32 = 32;
 // Modules.
 
 /// The margin before a chunk of a module is asked for again. It is added once more after every
-/// eight tries, up to 16 times, so that a module that nobody has costs little.
+/// eight failures, up to 16 times, so that a module that nobody has costs little.
 pub const MODULE_MARGIN: Time = Time::from_millis(60);
+/// The chunks of one module that are asked for at once, so that a slow source holds up only its own.
+pub const MODULE_REQUESTS_MAX: usize = 4;
 /// How long a member tries to fetch a module that is only proposed, and may never be enrolled.
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because

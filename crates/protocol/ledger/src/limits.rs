@@ -75,3 +75,7 @@ pub(crate) const SEGMENT_RECORDS: usize = 256;
 /// A restart verifies seals in batches of about this many. Batching halves the cost of each seal,
 /// and the limit bounds the memory that a batch needs.
 pub(crate) const CLAIMS_PER_CHECK: usize = 230;
+
+/// A module travels in chunks of this size, which is about 24 datagrams. It must be a power of two, so
+/// that each chunk is a subtree of the module's hash.
+pub const MODULE_CHUNK_BYTES: usize = 32 << 10;

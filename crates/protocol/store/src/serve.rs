@@ -43,7 +43,11 @@ impl<D: Disk> Store<D> {
             Query::Certificates(heights) => {
                 transfer::Message::Certificates(self.excerpts(&heights))
             }
-            Query::Module { .. } | Query::Timeline(_) | Query::Activity | Query::Times(_) => {
+            Query::Module { .. }
+            | Query::ModuleHashes(_)
+            | Query::Timeline(_)
+            | Query::Activity
+            | Query::Times(_) => {
                 return None;
             }
         };

@@ -93,7 +93,7 @@ impl World {
             Action::MakeTermKey(epoch) => soon(self, Task::MakeTermKey(epoch)),
             Action::EraseTermKey(key) => soon(self, Task::EraseTermKey(key)),
             Action::HighWater(height) => soon(self, Task::HighWater(height)),
-            Action::Warm(_) | Action::Reached(..) => {}
+            Action::UnloadModule(_) | Action::Warm(_) | Action::Reached(..) => {}
         }
         Ok(None)
     }

@@ -19,6 +19,7 @@ pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Messa
             File::open(&agent.config.roster).ok().and_then(|file| chunk_of(&file, digest, offset))
         }
         Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
+        Query::ModuleHashes(digest) => agent.programs.hashes(digest),
         Query::Timeline(index) => timeline(agent, index),
         Query::Activity => Some(Message::Activity(agent.event_log.activity())),
         Query::Times(first) => Some(times(agent, chain, first)),

@@ -1,17 +1,18 @@
 //! The modules on this host's disk, and the programs that have been loaded from them.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cordon_host::{CHUNK_BYTES, Message};
-use cordon_ledger::{Chain, Digest, Module};
+use cordon_host::{CHUNK_BYTES, Message, transfer};
+use cordon_ledger::{Chain, Digest, MODULE_BYTES_MAX, Module, chunk_hashes};
 use cordon_sandbox::Program;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -27,6 +28,8 @@ pub(crate) struct Programs {
     loaded: RwLock<BTreeMap<Digest, (Arc<Program>, File)>>,
     /// Fetched modules that could not be saved. They run from memory until they can be.
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
+    /// The hashes of the chunks of each module that a peer has asked about.
+    hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
 }
 
 impl Programs {
@@ -40,6 +43,7 @@ impl Programs {
             code_cache: config.code_folder(),
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
+            hashes: Mutex::default(),
         };
         for (_, build) in chain.services().live().filter(|(_, build)| !build.ordered.is_empty()) {
             // An error can be ignored: the protocol later asks to load every module, and fetches
@@ -55,12 +59,13 @@ impl Programs {
 
     /// Loads a module from `fetched`, or else from the disk, and returns whether it was found. It
     /// may have to be compiled first, which is slow. `vet` is set on a member that must vote on
-    /// enrolling the module, and adds a check of its tolerated faults.
+    /// enrolling the module, and adds a check of its tolerated faults. That vote promises that peers
+    /// can fetch the module, so it must then be on the disk too, and synced.
     pub fn load(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
-        // A member's vote to enrol a module promises that peers can fetch it, so a member syncs it.
         if let Some(bytes) = fetched
-            && let Err(error) = self.save(module.digest, &bytes, vet)
+            && let Err(error) = self.save(module.digest, &bytes)
         {
+            ensure!(!vet, "cannot save it, and so cannot vote to enrol it: {error}");
             tracing::warn!(service = module.name, %error, "cannot save a module; keeping it in memory");
             let mut file = File::from(memfd_create("module", MemfdFlags::CLOEXEC)?);
             file.write_all(&bytes)?;
@@ -70,7 +75,10 @@ impl Programs {
         }
         let mut outcome = Ok(false);
         for path in self.paths(module.digest).filter(|path| path.exists()) {
-            outcome = self.load_file(module, path, vet).map(|()| true);
+            // An agent that was killed may have left the file unsynced.
+            let synced =
+                if vet { sync_with_folders(&path).context("cannot sync it") } else { Ok(()) };
+            outcome = synced.and_then(|()| self.load_file(module, path, vet)).map(|()| true);
             if outcome.is_ok() {
                 break;
             }
@@ -78,16 +86,16 @@ impl Programs {
         outcome
     }
 
-    fn save(&self, digest: Digest, bytes: &[u8], durably: bool) -> io::Result<()> {
+    /// Every host syncs its modules, since it may be on a later committee.
+    fn save(&self, digest: Digest, bytes: &[u8]) -> io::Result<()> {
         fs::create_dir_all(&self.folders[0])?;
         let path = module_path(&self.folders[0], digest);
         let partial = path.with_added_extension("part");
         let write = || {
             fs::write(&partial, bytes)?;
-            if durably {
-                File::open(&partial)?.sync_all()?;
-            }
-            fs::rename(&partial, &path)
+            File::open(&partial)?.sync_all()?;
+            fs::rename(&partial, &path)?;
+            sync_with_folders(&path)
         };
         write().inspect_err(|_| _ = fs::remove_file(&partial))
     }
@@ -95,7 +103,7 @@ impl Programs {
     /// Tries again to save the modules that are only in memory. Call this after a successful write.
     pub fn retry_unsaved(&self) {
         let mut unsaved = std::mem::take(&mut *lock_mutex(&self.unsaved));
-        unsaved.retain(|&digest, bytes| self.save(digest, bytes, true).is_err());
+        unsaved.retain(|&digest, bytes| self.save(digest, bytes).is_err());
         lock_mutex(&self.unsaved).append(&mut unsaved);
     }
 
@@ -137,12 +145,40 @@ impl Programs {
 
     /// Answers a peer's request for part of a module.
     pub fn chunk(&self, digest: Digest, offset: u32) -> Option<Message> {
+        chunk_of(&self.file(digest)?, digest, offset)
+    }
+
+    /// Answers a peer's request for the hashes of a module's chunks.
+    pub fn hashes(&self, digest: Digest) -> Option<Message> {
+        let mut known = lock_mutex(&self.hashes);
+        if let Entry::Vacant(unknown) = known.entry(digest) {
+            let file = self.file(digest)?;
+            let mut bytes =
+                vec![0; file.metadata().ok()?.len().min(MODULE_BYTES_MAX.into()) as usize];
+            file.read_exact_at(&mut bytes, 0).ok()?;
+            if Digest::of_bytes(&bytes) == digest {
+                unknown.insert(chunk_hashes(&bytes));
+            }
+        }
+        Some(transfer::Message::ModuleHashes(digest, known.get(&digest)?.clone()).into())
+    }
+
+    fn file(&self, digest: Digest) -> Option<File> {
         let loaded = read_lock(&self.loaded);
         let file = loaded.get(&digest).and_then(|(_, file)| file.try_clone().ok());
         // Modules that are not loaded are served too, because an audit asks for retired builds.
-        let file = file.or_else(|| self.paths(digest).find_map(|path| File::open(path).ok()))?;
-        chunk_of(&file, digest, offset)
+        file.or_else(|| self.paths(digest).find_map(|path| File::open(path).ok()))
     }
+}
+
+/// Syncs a module's file, its folder, and the folder above, in which that one may be new.
+fn sync_with_folders(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    path.ancestors().take(3).try_for_each(|it| match File::open(it)?.sync_all() {
+        // A read-only file system, as in a packaged image, may not support syncs and needs none.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        outcome => outcome,
+    })
 }
 
 /// The answer to [`Message::WantModule`], from the file that `digest` names.
@@ -158,6 +194,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_module_that_cannot_be_saved_guards_but_is_not_vetted() {
+        let home = tempfile::tempdir().unwrap();
+        let service = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../services/mailgate");
+        let module =
+            crate::files::setup::module_of(&cordon_sandbox::build(&service).unwrap()).unwrap();
+        let bytes =
+            Bytes::from(fs::read(module_path(&service.join("build"), module.digest)).unwrap());
+        let folder = home.path().join("modules");
+        let programs = Programs {
+            folders: vec![folder.clone()],
+            code_cache: home.path().into(),
+            loaded: RwLock::default(),
+            unsaved: Mutex::default(),
+            hashes: Mutex::default(),
+        };
+        fs::write(&folder, "a file is in the folder's place").unwrap();
+        assert!(programs.load(&module, Some(bytes.clone()), false).unwrap());
+        assert!(programs.load(&module, Some(bytes.clone()), true).is_err());
+        assert!(!programs.load(&module, None, true).unwrap());
+        fs::remove_file(&folder).unwrap();
+        assert!(programs.load(&module, Some(bytes), true).unwrap());
+    }
+
+    #[test]
     fn a_retired_build_leaves_nothing_large_in_the_code_cache() {
         let cache = tempfile::tempdir().unwrap();
         let services = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../services");
@@ -167,6 +227,7 @@ mod tests {
             code_cache: cache.path().into(),
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
+            hashes: Mutex::default(),
         };
         let [retired, live] = names.map(|name| {
             let built = cordon_sandbox::build(&services.join(name)).unwrap();

@@ -57,8 +57,10 @@ impl Host {
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
             Input::Module { digest, loaded } => {
-                self.storage.modules.on_loaded(cx.now, digest, loaded);
-                if loaded && let Some(member) = self.membership.member_mut() {
+                self.storage.modules.on_loaded(cx.now, digest, loaded, &mut out.actions);
+                if self.storage.modules.is_vetted(digest)
+                    && let Some(member) = self.membership.member_mut()
+                {
                     member.on_module(cx, digest);
                 }
             }
@@ -144,7 +146,7 @@ impl Host {
                 self.serve(from, Query::Module { digest, offset })
             }
             Message::Module { digest, offset, bytes } => {
-                self.storage.modules.on_chunk(cx, from, digest, offset, &bytes, &mut out.actions)
+                self.storage.modules.on_chunk(cx, digest, offset, bytes, &mut out.actions)
             }
 
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),

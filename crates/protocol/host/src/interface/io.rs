@@ -135,12 +135,14 @@ pub enum Action {
     HighWater(Height),
     /// Load this module from `fetched`, and keep those bytes. Without `fetched`, load the copy that
     /// the host already has. With `vet`, also check the module's tolerated faults against its
-    /// benign requests.
+    /// benign requests, and fail unless the module is synced to the disk.
     LoadModule {
         module: Module,
         fetched: Option<Bytes>,
         vet: bool,
     },
+    /// Unload this module, at once. No load of it is under way.
+    UnloadModule(Digest),
     Reply(RequestId, Reply),
     /// Note the time at which a signature reached this stage, for the timeline of an outbreak.
     Reached(Signature, Stage),
@@ -166,6 +168,8 @@ pub enum Query {
         digest: Digest,
         offset: u32,
     },
+    /// The hash of each chunk of this module.
+    ModuleHashes(Digest),
     Timeline(LogIndex),
     Activity,
     Times(Height),

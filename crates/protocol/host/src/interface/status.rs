@@ -45,7 +45,7 @@ pub enum Waiting {
     Survey,
     /// Its disk has lost a vote on the next block, so the other members must certify that block.
     VoteLost,
-    /// It has yet to fetch a module that the log names, or cannot load one.
+    /// It is still loading the modules on its disk.
     NoModule,
     /// The key for its term is missing.
     NoKey,

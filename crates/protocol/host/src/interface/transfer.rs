@@ -2,7 +2,7 @@
 //! module says how they are used.
 
 use bytes::Bytes;
-use cordon_ledger::{Block, Epoch, Excerpt, Handover, Height, Manifest};
+use cordon_ledger::{Block, Digest, Epoch, Excerpt, Handover, Height, Manifest};
 use serde::{Deserialize, Serialize};
 
 pub use crate::limits::PER_ANSWER_MAX;
@@ -30,6 +30,9 @@ pub enum Message {
     WantExtent,
     /// The archivist has synced every block up to this height.
     Extent(Height),
+    /// Asks for the hash of each chunk of this module.
+    WantModuleHashes(Digest),
+    ModuleHashes(Digest, Vec<Digest>),
 }
 
 impl Message {
@@ -41,6 +44,7 @@ impl Message {
             Self::Chunk(_, _, bytes) => bytes.len(),
             Self::Certificates(all) => all.iter().map(Excerpt::bytes).sum(),
             Self::History(_, blocks) => blocks.iter().map(Block::bytes).sum(),
+            Self::ModuleHashes(_, hashes) => 32 * hashes.len(),
             _ => 0,
         }
     }

@@ -12,7 +12,7 @@
 //!
 //! A host with no seat needs little of what follows. It sends `Ask` to a few members, gets a freshness
 //! certificate, and fetches the log up to the height that the certificate attests. It then passes
-//! through all the states below at once, and is ready as soon as it has its modules. It "takes its
+//! through all the states below at once, and is ready once it has loaded the modules on its disk. It "takes its
 //! seat" and "begins a term" too, but has no votes to cast. The states in between matter only to members.
 //!
 //! # The steps
@@ -28,9 +28,10 @@
 //!    - A member sends the message `RecoveryQuery`, and hears from 2f other members, all running at one
 //!      moment ([`answers`]), whose logs are no longer than its own. It also looks for a longer log
 //!      among ordinary hosts ([`search`]).
-//! 3. **It may take its seat,** once it has been sure and has loaded every module that the log
-//!    names. Only now does a member get its saved votes and candidates back, and vote. If its disk
-//!    has lost a vote on the next block, it waits until the other members have certified that block.
+//! 3. **It may take its seat,** once it has been sure and has loaded those of the log's modules
+//!    that its disk has. It does not wait for the others, or one lost module would stop the committee
+//!    that must retire it. Only now does a member get its saved votes and candidates back, and vote.
+//!    If its disk has lost a vote on the next block, it waits until the other members have certified it.
 //! 4. **It is ready,** once it also knows that the committee which answered had not already handed over
 //!    when this host started. A later committee could have certified blocks that the old one never
 //!    saw. The host then submits its saved detections again.
@@ -78,7 +79,7 @@ use stored_blocks::StoredBlocks;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Readiness {
     CatchingUp,
-    /// It has been sure of its log, with every module that the log names.
+    /// It has been sure of its log, and has looked on its disk for every module that the log names.
     MayTakeSeat,
     /// It has everything that the fleet had saved before it started.
     Ready,
@@ -204,7 +205,7 @@ impl Startup {
 
     /// Moves [`Readiness`] on. The caller has checked that the log has reached the anchor.
     pub fn update_readiness(&mut self, cx: Context, modules: &Modules) {
-        if self.is_ready() || !self.query.has_been_sure() || !modules.has_all(cx) {
+        if self.is_ready() || !self.query.has_been_sure() || !modules.has_looked_for_all(cx) {
             return;
         }
         self.readiness =

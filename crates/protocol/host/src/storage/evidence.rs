@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use cordon_ledger::{
-    BugId, Candidate, Command, Context, Height, HostId, Installed, Signature, Time,
+    BugId, Candidate, Command, Context, Digest, Height, HostId, Installed, Signature, Time,
 };
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -211,6 +211,12 @@ impl EvidenceCopier {
             self.save(cx, Record::Candidate(height, candidate), out);
         }
         self.replay_next(cx, out);
+    }
+
+    /// Whether a candidate that is missing will have to be replayed on this module.
+    pub fn needs_module(&self, cx: Context, digest: Digest) -> bool {
+        let mut builds = self.missing.keys().filter_map(|it| cx.chain.services().build(it.build));
+        builds.any(|build| build.module.digest == digest)
     }
 
     pub fn missing(&self) -> usize {

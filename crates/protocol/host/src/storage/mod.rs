@@ -48,7 +48,7 @@ impl Storage {
         out: &mut Vec<Action>,
     ) -> Self {
         let mut modules = Modules::default();
-        modules.follow_log(cx, out);
+        modules.follow_log(cx, |_| false, out);
         Self {
             modules,
             evidence: EvidenceCopier::new(cx, held),
@@ -83,7 +83,7 @@ impl Storage {
 
     /// Whether the disk holds all that a committee must be able to rely on its members for.
     pub fn is_fit_for_seat(&self, cx: Context) -> bool {
-        self.backfill.is_durable(cx)
+        self.backfill.is_durable(cx) && self.modules.has_all(cx)
     }
 
     /// Whether the block at `height` is too old to be served to other hosts.
@@ -124,7 +124,12 @@ impl Storage {
         out.push(Action::KeepCheckpoint(Box::new(checkpoint)));
         self.backfill.on_skipped(cx.chain.height());
         self.evidence.want_own(cx);
-        self.modules.follow_log(cx, out);
+        self.follow_services(cx, out);
+    }
+
+    /// The log may have enrolled or retired builds.
+    pub fn follow_services(&mut self, cx: Context, out: &mut Vec<Action>) {
+        self.modules.follow_log(cx, |digest| self.evidence.needs_module(cx, digest), out);
     }
 
     /// A sync has made this host's blocks durable, up to `height`.
@@ -155,7 +160,11 @@ impl Storage {
             Message::WantExtent => {
                 out.push(Action::send([from], Message::Extent(self.backfill.synced_through())))
             }
-            // The other messages are answers, and a host asks an operator nothing.
+            Message::WantModuleHashes(digest) => return Some(Query::ModuleHashes(digest)),
+            Message::ModuleHashes(digest, hashes) => {
+                self.modules.on_hashes(cx, digest, hashes, out)
+            }
+            // The other messages are answers, and a host asks an operator only for a module.
             _ if from.as_operator().is_some() => {}
             Message::Extent(extent) => self.on_extent(cx, from, extent, out),
             Message::History(first, blocks) => self.backfill.on_page(cx, from, first, &blocks, out),

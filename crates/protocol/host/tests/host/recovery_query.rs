@@ -244,12 +244,11 @@ fn a_nominee_that_is_ready_surveys_nobody_for_losses_that_others_had() {
 }
 
 #[test]
-fn a_member_that_cannot_sit_says_whether_it_lacks_a_module_or_its_key() {
+fn a_member_that_cannot_sit_says_whether_it_waits_for_a_module_or_lacks_its_key() {
     let module = |loaded| Input::Module { digest: Digest::default(), loaded };
     for (epoch, then) in [(Epoch(0), None), (Epoch(9), Some(Waiting::NoKey))] {
         let (setup, mut now) = (setup(members::<1>()[0], epoch), Time::ZERO);
         let mut host = Host::new(now, setup, Recovery::new(genesis_chain())).unwrap();
-        step(&mut host, now, module(false));
         (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
         assert_eq!(host.status().waiting, Some(Waiting::NoModule));
         step(&mut host, now, module(true));

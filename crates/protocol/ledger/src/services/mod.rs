@@ -2,4 +2,5 @@
 
 pub(crate) mod bug_table;
 pub(crate) mod builds;
+pub(crate) mod chunks;
 pub(crate) mod module;

@@ -9,8 +9,8 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use cordon_host::{CHUNK_BYTES, Message};
-use cordon_ledger::{Command, Digest, Entry, HostId, LogIndex, SignedCommand};
+use cordon_host::{CHUNK_BYTES, Message, transfer};
+use cordon_ledger::{Command, Digest, Entry, HostId, LogIndex, SignedCommand, chunk_hashes};
 use serde::{Deserialize, Serialize};
 
 use crate::client::session::Session;
@@ -133,8 +133,11 @@ fn submit_sealed(
     Ok(index.filter(|&at| session.history().entry(at).is_some_and(|(_, found)| found == entry)))
 }
 
-/// Answers a member's request for a chunk of the module that is being enrolled.
+/// Answers a member's request for a chunk of the module that is being enrolled, or for their hashes.
 fn serve_module(session: &mut Session, to: HostId, message: &Message, module: &Bytes) {
+    if let Message::Transfer(transfer::Message::WantModuleHashes(digest)) = *message {
+        session.send([to], transfer::Message::ModuleHashes(digest, chunk_hashes(module)).into());
+    }
     if let Message::WantModule { digest, offset } = *message
         && (offset as usize) < module.len()
     {
