@@ -20,6 +20,10 @@ paths:
         read, by default) is reported, and the reply waits for the outcome for at most 1 s.
       parameters:
         - { $ref: "#/components/parameters/Name" }
+        - name: request
+          in: query
+          description: The kind of request that the caller sends. If the service's harness takes another, the reply is 400 `wrong_kind`
+          schema: { enum: [http, http-body, line, connection] }
         - name: report
           in: query
           description: With `false`, the guard neither reports an undecided fault nor holds the request

@@ -94,6 +94,7 @@ class Example:
         settings = {
             "name": self.name,
             "compile_commands": database,
+            "request": self.recipe.REQUEST,
             **self.recipe.SETTINGS,
             "files": {f"/srv/{file}": f"root/{file}" for file in files},
             "sources": ["harness.c", *filter(self.recipe.is_needed, sources)],

@@ -50,10 +50,13 @@ def draw(example, server, bug, rng):
     raise RuntimeError(f"AddressSanitizer disagrees with the generator for {bug or 'legitimate requests'}")
 
 
-def detect(example, apis, bug):
-    """Hands one variant to the first host, and waits until every host blocks it."""
+def draw_detection(example, bug):
     with native.Server(example, "detector") as server:
-        detected = b"".join(draw(example, server, bug, random.Random(f"{example.options.seed} {bug}"))[0])
+        return b"".join(draw(example, server, bug, random.Random(f"{example.options.seed} {bug}"))[0])
+
+
+def detect(example, apis, bug, detected):
+    """Hands one variant to the first host, and waits until every host blocks it."""
     began = time.monotonic()
     status = Host(apis[0]).detect(example.name, detected).get("status")
     for api in apis:
@@ -113,7 +116,12 @@ def run(example):
             if counts["wrong"] < CONTROLS:
                 print("the proxy refused the others by itself, so a count of 0 below says less")
         for bug in bugs:
-            print(f"{bug}: the detection was {detect(example, apis, bug)}", flush=True)
+            detected = draw_detection(example, bug)
+            print(f"{bug}: the detection was {detect(example, apis, bug, detected)}", flush=True)
+            if prefixes := getattr(example.recipe, "PREFIXES", []):
+                hidden = sum(not Host(apis[1]).covers(example.name, prefix + detected) for prefix in prefixes)
+                rows[f"{bug} behind a prefix"] = {"sent": len(prefixes), "wrong": hidden}
+                print(f"{bug}: {hidden} of {len(prefixes)} prefixes hid it from the guard")
             row = rows[bug] = send_all(example, apis, bug, -(-options.variants // len(bugs)))
             print("{bug}: {wrong} of {sent} variants ({distinct} distinct) reached the bug".format(bug=bug, **row))
             if row["wrong"]:

@@ -18,6 +18,8 @@ REQUEST = "session"
 PORT = 6379
 # The probe follows each session. It empties the native server, because a replay also starts with an empty database.
 PROBE = b"FLUSHALL\r\nSCRIPT FLUSH\r\nFUNCTION FLUSH\r\n"
+# Commands that wait for a moment. The trial puts each before a confirmed exploit, which the guard must still block.
+PREFIXES = [b"BLPOP none 0.001\r\n", b"XREAD BLOCK 1 STREAMS none $\r\n", b"WAIT 1 1\r\n", b"CLIENT PAUSE 1\r\n"]
 
 
 def is_needed(source):

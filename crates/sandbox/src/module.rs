@@ -11,7 +11,7 @@ use crate::sites::Sites;
 
 /// The first bytes of the file. A verdict depends on the module and on how `replay` and `bug` treat
 /// it, so the number must be raised for any change to them that could alter a verdict.
-pub const FORMAT: &[u8] = b"cordon module 27\n";
+pub const FORMAT: &[u8] = b"cordon module 28\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
@@ -39,6 +39,7 @@ pub struct Manifest {
     pub blocks_unchecked: bool,
     pub short_read_bytes: Option<u64>,
     pub session: bool,
+    pub request: Option<String>,
     pub budget: Budget,
     pub tolerated: Vec<Tolerated>,
 }
@@ -132,6 +133,7 @@ mod tests {
                 blocks_unchecked: false,
                 short_read_bytes: None,
                 session: false,
+                request: None,
                 budget: Budget { steps: 1, steps_per_byte: 1 },
                 tolerated: Vec::new(),
             };

@@ -75,6 +75,14 @@ impl Program {
         self.manifest.session
     }
 
+    /// Whether the harness takes what a proxy with this `--request` sends. A harness for sessions
+    /// needs all that a client has sent, whatever its service says.
+    pub fn takes(&self, kind: &str) -> bool {
+        let is_whole_connection = matches!(kind, "session" | "connection");
+        self.manifest.request.as_ref().is_none_or(|request| request == kind)
+            && (is_whole_connection || !self.manifest.session)
+    }
+
     /// Replays the benign requests, and confirms that exactly their faults are tolerated.
     pub fn check_tolerance(&self) -> Result<(), Error> {
         let mut violations = Vec::new();

@@ -3,7 +3,7 @@
 Trigger: one address fills every slot with a long poll that is followed by one more byte, and closes them all. Or it
 sends 16 costly uploads, and then an upload of 270 KB for each slot.
 Control: the same without the extra byte, and without the costly uploads.
-Expected failure: a small request from another address gets no answer in 5 s.
+Before the fix: a small request from another address gets no answer in 5 s.
 """
 
 import time
@@ -11,7 +11,7 @@ import time
 from rig.fleet import LabFleet
 from rig.proxy import OK, ask, dial, post, send, serve_http, start_proxy
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SLOTS = 200
 
@@ -33,7 +33,7 @@ def is_served_after(host, requests):
     return ask(port, post(b"abc"), timeout=5) == 200
 
 
-@open_bug("proxy-3", alone=True)
+@fixed_bug("proxy-3", alone=True)
 def case():
     fleet = LabFleet()
     fleet.confirm(bug(1))

@@ -3,7 +3,7 @@
 Trigger: idle connections from the client's own address fill the table, as they can behind a load balancer. The request
 is an upload with `Expect`, one whose response has begun, or a line.
 Control: a plain request gets its response.
-Expected failure: each of the three is closed before its response is complete.
+Before the fix: each of the three is closed before its response is complete.
 """
 
 import threading
@@ -12,7 +12,7 @@ import time
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.proxy import OK, dial, post, read_status, serve, serve_http, start_proxy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SLOTS = 20
 
@@ -39,7 +39,7 @@ def is_answered(host, kind, request):
     return read_status(client) == 200
 
 
-@open_bug("proxy-5")
+@fixed_bug("proxy-5")
 def case():
     host = LabFleet().hosts[0]
     assert is_answered(host, "http", post(b"abc"))

@@ -2,14 +2,14 @@
 
 Trigger: each of many addresses holds one idle connection, or one unfinished upload, until the table or spool is full.
 Control: when the same load comes from one address, the ordinary client is served.
-Expected failure: most of its pool of ten connections are closed, and its uploads get 503.
+Before the fix: most of its pool of ten connections are closed, and its uploads get 503.
 """
 
 import time
 
 from rig.fleet import LabFleet
 from rig.proxy import ask, dial, post, read_status, send, serve_http, start_proxy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SLOTS = 200
 
@@ -34,7 +34,7 @@ def upload_is_served(host, source):
     return ask(port, post(bytes(5_000_000))) == 200
 
 
-@open_bug("proxy-6")
+@fixed_bug("proxy-6")
 def case():
     host = LabFleet().hosts[0]
     for is_served, what in (pool_is_served, "a pool of connections"), (upload_is_served, "an upload"):

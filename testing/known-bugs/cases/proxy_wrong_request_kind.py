@@ -2,7 +2,7 @@
 
 Trigger: `http-body` for a harness that takes whole requests, or `line` for one that takes sessions.
 Control: with the right kind, the same confirmed attack does not reach the server.
-Expected failure: it reaches the server whole, through `--fail closed`.
+Before the fix: it reaches the server whole, through `--fail closed`.
 """
 
 from contextlib import suppress
@@ -10,7 +10,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.proxy import dial, post, serve, start_proxy
 from rig.services import POSTBOX_ATTACK, postbox
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, never, fixed_bug
 
 
 def sender(host, service, kind, attack):
@@ -35,7 +35,7 @@ def sender(host, service, kind, attack):
     return reaches
 
 
-@open_bug("proxy-9", gates=True)
+@fixed_bug("proxy-9", gates=True)
 def case():
     fleet = LabFleet(services=["webfront", postbox()])
     many_fields = post(b"", *(b"X-%d: filler" % number for number in range(70)))

@@ -2,7 +2,7 @@
 
 Trigger: a session is never ended, as when a proxy is killed, and the service is upgraded.
 Control: a host with no session closes the retired build's files.
-Expected failure: the host with the session still has deleted files open.
+Before the fix: the host with the session still has deleted files open.
 """
 
 import os
@@ -12,14 +12,14 @@ from pathlib import Path
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
 from rig.services import bug, toy
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
 def deleted_files(host):
     return [file for file in map(os.path.realpath, Path(f"/proc/{host.pid}/fd").iterdir()) if "(deleted)" in file]
 
 
-@open_bug("agent-15")
+@fixed_bug("agent-15")
 def case():
     first, *later = each(lambda version: toy(version, settings="session = true"), range(3))
     fleet = FoundedFleet(service=first)

@@ -2,16 +2,16 @@
 
 Trigger: a query in Latin-1, with no signature in force and `--fail open`.
 Control: the server takes that query directly, and the proxy passes the same word in UTF-8.
-Expected failure: the proxy answers 400.
+Before the fix: the proxy answers 400.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.proxy import ask, get, serve_http, start_proxy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("proxy-12", gates=True)
+@fixed_bug("proxy-12", gates=True)
 def case():
     upstream = serve_http()
     port = start_proxy(LabFleet().hosts[0], "http", upstream, fail="open")

@@ -3,7 +3,7 @@
 Trigger: logrotate's `create`, with an alert that is written before Suricata reopens its log. Or its `copytruncate`,
 while the agent is down and the watcher is holding an earlier alert.
 Control: the alerts before and after the rotation are confirmed.
-Expected failure: the alerts around the rotation never are.
+Before the fix: the alerts around the rotation never are.
 """
 
 import base64
@@ -15,7 +15,7 @@ from pathlib import Path
 from rig.fleet import FoundedFleet
 from rig.program import WORK, spawn, wait_for, within
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 FLOW = json.dumps({"event_type": "flow"}) + "\n"
 
@@ -39,7 +39,7 @@ def has_read(watcher, path):
                 )
 
 
-@open_bug("proxy-4", gates=True)
+@fixed_bug("proxy-4", gates=True)
 def case():
     (member, *_), (host, *_) = FoundedFleet().split()
     eve, old = WORK / "eve.json", WORK / "eve.json.1"

@@ -2,7 +2,7 @@
 
 Trigger: a crash file whose replay takes over 10 s, in a service with large requests and a raised budget.
 Control: a crash file before it is confirmed, and another agent does answer for the slow input, after more than 10 s.
-Expected failure: the slow one is sent again and again, and the crash behind it is not confirmed in three times as long.
+Before the fix: the slow one is sent again and again, and the crash behind it is not confirmed in three times as long.
 """
 
 import time
@@ -10,7 +10,7 @@ import time
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK, spawn, timed, wait_for, within
 from rig.services import command_service
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 static void do_ONE(char *s) { char name[8]; sink = *strcpy(name, s); } /* A planted bug. */
@@ -20,7 +20,7 @@ static void do_SPIN(char *s) { for (volatile double x = 3;;) x = 9 / (7 / (5 / (
 FIRST, SLOW, LAST = b"ONE " + b"x" * 40, b"SPIN ".ljust(1 << 20), b"TWO " + b"x" * 40
 
 
-@open_bug("proxy-8", seconds_max=1200)
+@fixed_bug("proxy-8", seconds_max=1200)
 def case():
     budget = "budget = { steps = 1_000_000, steps_per_byte = 30_000 }"
     service = command_service("slow", SOURCE, max_request_bytes=len(SLOW), settings=budget)

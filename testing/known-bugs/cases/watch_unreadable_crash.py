@@ -2,18 +2,18 @@
 
 Trigger: the watcher may not read a file or a folder, as when AFL++ runs as another user.
 Control: the readable files before and after them are confirmed.
-Expected failure: the file is not submitted once it is readable, and the folder is never mentioned.
+Before the fix: the file is not submitted once it is readable, and the folder is never mentioned.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK, spawn, wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 OBEYING_MODES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"]
 
 
-@open_bug("proxy-4", gates=True)
+@fixed_bug("proxy-4", gates=True)
 def case():
     (member, *_), (host, *_) = FoundedFleet().split()
     crashes, closed = WORK / "out/first/crashes", WORK / "out/closed-to-us"

@@ -281,6 +281,10 @@ pub const SESSION_OVERHEAD_BYTES: usize = 4 << 10;
 
 // Monitoring.
 
+/// While nothing reads standard error, this many bytes of log lines may wait. Further lines are
+/// dropped and counted.
+pub const LOG_BACKLOG_BYTES_MAX: usize = 1 << 20;
+
 /// An event's log line is written this long after it. The line needs a replay, which must not
 /// compete with the outbreak during its deadline of 1 s.
 pub const EVENT_LINE_DELAY: Duration = Duration::from_secs(1);

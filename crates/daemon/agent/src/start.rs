@@ -31,6 +31,7 @@ use crate::guard::sessions::Sessions;
 use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX};
 use crate::monitoring::event_log::EventLog;
+use crate::monitoring::log_writer::LogWriter;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
 use crate::net::Net;
@@ -164,11 +165,12 @@ fn forged_log_advice(config: &Config) -> String {
 pub fn start_logging() {
     let ours =
         tracing_subscriber::filter::Targets::new().with_target("cordon", tracing::Level::INFO);
+    let writer = LogWriter::new(io::stderr());
     let lines = tracing_subscriber::fmt::layer()
         .json()
         .flatten_event(true)
         .with_target(false)
-        .with_writer(io::stderr);
+        .with_writer(move || writer.clone());
     tracing_subscriber::registry()
         .with(lines.log_internal_errors(false))
         .with(ours)

@@ -47,7 +47,7 @@ impl Auth {
             let request = Framing::Http.read(&mut socket.from, &mut socket.to, slot, bytes_max);
             let request = request.await?;
             slot.wait_for_server();
-            self.gate.check(*address, &request).await?;
+            self.gate.check(*address, Framing::Http, &request).await?;
             slot.wait_for_client();
             if socket.to.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.is_err() {
                 break;

@@ -67,6 +67,8 @@ pub(crate) enum Unchecked {
     NoHistory,
     /// The proxy checks sessions, and the service was not enrolled with `session = true`.
     NoSessions,
+    /// The service says that its harness takes another kind of request.
+    WrongKind,
 }
 
 /// The fields of the agent's replies that decide what a client does.
@@ -87,6 +89,7 @@ impl Reply {
             (_, "unknown_service") => Verdict::Unchecked(Unchecked::UnknownService),
             (_, "unknown_session") => Verdict::Unchecked(Unchecked::NoHistory),
             (_, "no_sessions") => Verdict::Unchecked(Unchecked::NoSessions),
+            (_, "wrong_kind") => Verdict::Unchecked(Unchecked::WrongKind),
             // This includes the agent's "allow, unchecked", which `--fail` may still refuse.
             _ => Verdict::Unchecked(Unchecked::NoVerdict),
         }
@@ -142,8 +145,8 @@ impl Default for Pool {
 }
 
 impl Client {
-    pub async fn check(&self, service: &ServiceName, request: Contents) -> Verdict {
-        self.verdict(&format!("/v1/services/{}/check", service.0), 0, request).await
+    pub async fn check(&self, service: &ServiceName, kind: &str, request: Contents) -> Verdict {
+        self.verdict(&format!("/v1/services/{}/check?request={kind}", service.0), 0, request).await
     }
 
     /// Checks the next message of the session `id`, in which `offset` bytes came before it.
@@ -200,11 +203,12 @@ impl Client {
     }
 
     /// Submits a detection, and returns the agent's final status for it. `None` means that the
-    /// agent is busy or down, and that the input should be sent again.
+    /// agent is busy or down, and that the input should be sent again. There is no timeout, because
+    /// an input whose replay outlasted it would be sent again for ever.
     pub async fn detect(&self, service: &ServiceName, input: Bytes) -> Option<String> {
         let path = format!("/v1/services/{}/detections", service.0);
         let answer =
-            self.call::<Reply>(Method::POST, &path, input.into(), &[], limits::CALL_TIMEOUT).await;
+            self.call::<Reply>(Method::POST, &path, input.into(), &[], Duration::MAX).await;
         self.log_outage(answer.and_then(|(status, reply)| match status.as_u16() {
             200 | 202 | 413 | 422 => Ok(reply.status),
             _ => bail!("the agent says {status}: {}", reply.status),

@@ -1,24 +1,28 @@
 //! Bounds the open connections, and the disk space that their unfinished requests take.
 //!
 //! A limit alone would let idle or slow clients use it up and lock everyone else out. So when a
-//! limit is reached, a connection is evicted to make room. The victim comes from the address that
-//! uses the most, and is that address's connection that has kept the proxy waiting longest. A
-//! connection that is waiting for the guard or the server is never evicted.
+//! limit is reached, a connection is evicted to make room. The victim has the greatest product of
+//! its address's use and the time for which it has made no progress. The first factor protects
+//! others from one busy address, and the second protects an active client from many idle addresses.
+//! A connection that is waiting for the guard or the server is not evicted while its client is there.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use tokio_util::sync::CancellationToken;
 
-use crate::lock;
+use crate::{limits, lock};
 
 /// The table of open connections.
 pub struct Connections {
     connections_max: usize,
     spooled_bytes_max: u64,
     table: Mutex<Table>,
+    /// The clock, which tests replace.
+    now: fn() -> Instant,
 }
 
 #[derive(Default)]
@@ -32,10 +36,53 @@ struct Table {
 
 struct Entry {
     source: IpAddr,
-    /// `None` while the connection waits for the guard or the server, and not for its client.
-    waiting_since: Option<u64>,
+    waiting_for: Party,
+    /// Whether a reply is waiting for the client to read it.
+    is_writing: bool,
+    has_client_closed: bool,
+    /// When the wait began, on the logical clock.
+    waiting_since: u64,
+    progressed: Instant,
     spooled_bytes: u64,
     evicted: CancellationToken,
+}
+
+/// Whom a connection's requests are waiting for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Party {
+    Client,
+    /// The guard or the server.
+    Server,
+    /// The server has been sent bytes and has not replied. Outside HTTP it may never mean to, so
+    /// the connection cannot be made safe from eviction. It is only the last of its address to go.
+    ServerPerhaps,
+}
+
+impl Entry {
+    /// Returns the weight of the connection's idle time, and whether it is certainly idle. `None`
+    /// if it may not be evicted.
+    fn idleness(&self, now: Instant) -> Option<(u128, bool)> {
+        let idle = (now - self.progressed).min(limits::IDLE_WEIGHT_MAX);
+        match if self.is_writing || self.has_client_closed {
+            Party::Client
+        } else {
+            self.waiting_for
+        } {
+            Party::Client => {
+                Some((1 + idle.as_millis() / limits::IDLE_WEIGHT_STEP.as_millis(), true))
+            }
+            Party::ServerPerhaps => Some((1, false)),
+            Party::Server => None,
+        }
+    }
+}
+
+/// Returns the address that a client is counted under. One IPv6 client usually has a whole /64.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 /// One connection's slot in the table. Dropping it frees the slot.
@@ -58,13 +105,18 @@ impl SlotOwner {
     /// place of one that has just ended, and the next client to need room evicts more to make up.
     pub fn overdraw(&self, spooled_bytes: u64) -> ConnectionSlot {
         let table = &mut lock(&self.connections.table);
-        self.connections.insert(table, self.source, None, spooled_bytes)
+        self.connections.insert(table, self.source, Party::Server, spooled_bytes)
     }
 }
 
 impl Connections {
     pub fn new(connections_max: usize, spooled_bytes_max: u64) -> Arc<Self> {
-        Arc::new(Self { connections_max, spooled_bytes_max, table: Mutex::default() })
+        Arc::new(Self {
+            connections_max,
+            spooled_bytes_max,
+            table: Mutex::default(),
+            now: Instant::now,
+        })
     }
 
     /// Gives a new connection a slot. Returns `None` if the table is full and nothing may be
@@ -72,21 +124,29 @@ impl Connections {
     pub fn admit(self: &Arc<Self>, source: IpAddr) -> Option<ConnectionSlot> {
         let mut table = lock(&self.table);
         while table.entries.len() >= self.connections_max {
-            table.evict(|_| 1)?;
+            table.evict(|_| 1, (self.now)())?;
         }
-        let waiting_since = Some(table.tick());
-        Some(self.insert(&mut table, source, waiting_since, 0))
+        Some(self.insert(&mut table, network_of(source), Party::Client, 0))
     }
 
     fn insert(
         self: &Arc<Self>,
         table: &mut Table,
         source: IpAddr,
-        waiting_since: Option<u64>,
+        waiting_for: Party,
         spooled_bytes: u64,
     ) -> ConnectionSlot {
         let (id, evicted) = (table.tick(), CancellationToken::new());
-        let entry = Entry { source, waiting_since, spooled_bytes, evicted: evicted.clone() };
+        let entry = Entry {
+            source,
+            waiting_for,
+            is_writing: false,
+            has_client_closed: false,
+            waiting_since: id,
+            progressed: (self.now)(),
+            spooled_bytes,
+            evicted: evicted.clone(),
+        };
         table.entries.insert(id, entry);
         table.spooled_bytes += spooled_bytes;
         ConnectionSlot { id, source, connections: self.clone(), evicted }
@@ -107,16 +167,18 @@ impl Table {
 
     /// Evicts one connection, if any may be. `usage` says how much a connection holds of the
     /// resource that ran out.
-    fn evict(&mut self, usage: fn(&Entry) -> u64) -> Option<()> {
+    fn evict(&mut self, usage: fn(&Entry) -> u64, now: Instant) -> Option<()> {
         let mut by_source = HashMap::<IpAddr, u64>::new();
         for entry in self.entries.values() {
             *by_source.entry(entry.source).or_default() += usage(entry);
         }
         let users = self.entries.iter().filter(|(_, entry)| usage(entry) > 0);
         let ranks = users.filter_map(|(&id, entry)| {
-            Some((by_source[&entry.source], Reverse(entry.waiting_since?), id))
+            let (weight, is_idle) = entry.idleness(now)?;
+            let score = u128::from(by_source[&entry.source]) * weight;
+            Some((score, is_idle, Reverse(entry.waiting_since), id))
         });
-        let (_, _, victim) = ranks.max()?;
+        let (.., victim) = ranks.max()?;
         self.remove(victim)?.evicted.cancel();
         self.evictions += 1;
         Some(())
@@ -134,28 +196,56 @@ impl ConnectionSlot {
         SlotOwner { source: self.source, connections: self.connections.clone() }
     }
 
-    /// Records that the proxy is now waiting for the client to send or read, so it may be evicted.
+    /// Records that the proxy is now waiting for the client to send, so it may be evicted.
     pub(crate) fn wait_for_client(&self) {
-        let mut table = lock(&self.connections.table);
-        let now = table.tick();
-        table.entries.entry(self.id).and_modify(|entry| entry.waiting_since = Some(now));
+        self.update(|entry| entry.waiting_for = Party::Client);
     }
 
     /// Records that the client is now waiting for the guard or the server, so it may not be
     /// evicted.
     pub(crate) fn wait_for_server(&self) {
-        let mut table = lock(&self.connections.table);
-        table.entries.entry(self.id).and_modify(|entry| entry.waiting_since = None);
+        self.update(|entry| entry.waiting_for = Party::Server);
     }
 
-    /// Claims disk space. Returns `None` if there is none, or if this connection was itself
+    /// Records that the server is being sent bytes to which it may or may not reply.
+    pub(crate) fn expect_reply(&self) {
+        self.update(|entry| entry.waiting_for = Party::ServerPerhaps);
+    }
+
+    /// Records that a part of a reply has begun, or has ceased, to wait for the client to read it.
+    pub(crate) fn set_writing(&self, is_writing: bool) {
+        self.update(|entry| {
+            entry.is_writing = is_writing;
+            if is_writing && entry.waiting_for == Party::ServerPerhaps {
+                entry.waiting_for = Party::Client;
+            }
+        });
+    }
+
+    /// Records that the client has closed at least its sending side. The proxy cannot tell whether
+    /// it is still listening, so it may be evicted from now on.
+    pub(crate) fn on_client_closed(&self) {
+        self.update(|entry| entry.has_client_closed = true);
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Entry)) {
+        let mut table = lock(&self.connections.table);
+        let tick = table.tick();
+        if let Some(entry) = table.entries.get_mut(&self.id) {
+            (entry.waiting_since, entry.progressed) = (tick, (self.connections.now)());
+            change(entry);
+        }
+    }
+
+    /// Claims disk space, which counts as progress. Returns `None` if there is none, or if this connection was itself
     /// evicted.
     pub(crate) fn claim(&self, bytes: u64, may_evict: bool) -> Option<()> {
-        let mut table = lock(&self.connections.table);
+        let (mut table, now) = (lock(&self.connections.table), (self.connections.now)());
+        table.entries.get_mut(&self.id)?.progressed = now;
         while table.entries.contains_key(&self.id)
             && table.spooled_bytes + bytes > self.connections.spooled_bytes_max
         {
-            may_evict.then(|| table.evict(|entry| entry.spooled_bytes))??;
+            may_evict.then(|| table.evict(|entry| entry.spooled_bytes, now))??;
         }
         table.entries.get_mut(&self.id)?.spooled_bytes += bytes;
         table.spooled_bytes += bytes;
@@ -179,7 +269,18 @@ impl Drop for ConnectionSlot {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::time::Duration;
+
     use super::*;
+
+    thread_local!(static NOW: Cell<Instant> = Cell::new(Instant::now()));
+
+    /// A table whose clock moves only when the test moves it.
+    fn table(connections_max: usize, spooled_bytes_max: u64) -> Arc<Connections> {
+        let (table, now) = (Mutex::default(), || NOW.get());
+        Arc::new(Connections { connections_max, spooled_bytes_max, table, now })
+    }
 
     fn admit<const N: usize>(
         connections: &Arc<Connections>,
@@ -194,7 +295,7 @@ mod tests {
 
     #[test]
     fn a_new_client_evicts_the_longest_waiter_of_the_busiest_address() {
-        let connections = Connections::new(4, 0);
+        let connections = table(4, 0);
         let slots = admit(&connections, [1, 2, 2, 2]);
         slots[1].wait_for_client();
         let _newcomer = admit(&connections, [3]);
@@ -203,8 +304,37 @@ mod tests {
     }
 
     #[test]
+    fn idle_clients_on_many_addresses_go_before_an_active_one_that_uses_more() {
+        let connections = table(5, 100);
+        let idle = admit(&connections, [1, 2, 3]);
+        idle.iter().for_each(|slot| slot.claim(20, true).unwrap());
+        NOW.set(NOW.get() + Duration::from_secs(1));
+        let pool = admit(&connections, [9, 9, 9]);
+        (0..4).for_each(|_| pool[0].claim(20, true).unwrap());
+        assert_eq!((evicted(&idle), evicted(&pool)), ([true, true, false], [false; 3]));
+    }
+
+    #[test]
+    fn an_ipv6_prefix_is_one_address() {
+        let connections = table(3, 0);
+        let slots = ["::ffff:10.0.0.1", "fd00::1", "fd00::2"]
+            .map(|source| connections.admit(source.parse().unwrap()).unwrap());
+        let _newcomer = admit(&connections, [3]);
+        assert_eq!(evicted(&slots), [false, true, false]);
+    }
+
+    #[test]
+    fn clients_that_send_what_needs_no_reply_cannot_keep_every_slot() {
+        let connections = table(2, 0);
+        let slots = admit(&connections, [1, 1]);
+        slots.iter().for_each(ConnectionSlot::expect_reply);
+        let _newcomer = admit(&connections, [2]);
+        assert_eq!(evicted(&slots), [true, false]);
+    }
+
+    #[test]
     fn a_connection_that_is_being_served_is_never_evicted() {
-        let connections = Connections::new(1, 100);
+        let connections = table(1, 100);
         let [served] = admit(&connections, [1]);
         served.claim(100, true).unwrap();
         served.wait_for_server();
@@ -217,7 +347,7 @@ mod tests {
 
     #[test]
     fn an_upload_takes_disk_space_from_older_unfinished_ones() {
-        let connections = Connections::new(9, 100);
+        let connections = table(9, 100);
         let slots = admit(&connections, [1, 1, 1, 1, 1]);
         for stalled in &slots[1..4] {
             stalled.claim(30, true).unwrap();

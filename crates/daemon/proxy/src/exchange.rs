@@ -14,7 +14,7 @@ use crate::connections::ConnectionSlot;
 use crate::framing::Request;
 use crate::http::{AfterResponse, ResponseScanner};
 use crate::limits;
-use crate::listener::{Accepted, Socket};
+use crate::listener::{Accepted, Socket, client_closes, wait_for_guard};
 use crate::proxy::{Proxy, pass_all_replies, pass_replies};
 use crate::refusal::Refusal;
 use crate::upstream::Upstream;
@@ -32,15 +32,17 @@ impl Proxy {
             let bytes_max = self.options.max_request_bytes;
             let request = self.framing.read(&mut client.from, &mut client.to, slot, bytes_max);
             let request = request.await?;
-            slot.wait_for_server();
-            self.gate.check(*address, &request).await?;
+            let check = self.gate.check(*address, self.framing, &request);
+            wait_for_guard(&client.from, slot, check).await?;
             // The server may have closed its idle connection while a slow upload was being held.
             let is_usable = server_closes_or_sends(&mut kept).now_or_never().is_none();
             let mut server = match kept.take().filter(|_| is_usable) {
                 Some(server) => server,
                 None => self.connect(slot).await?,
             };
-            match exchange(request, client, &mut server, slot).await {
+            let after = exchange(request, client, &mut server, slot).await;
+            slot.wait_for_client();
+            match after {
                 AfterResponse::KeepAlive => kept = Some(server),
                 AfterResponse::Close => return Ok(()),
                 AfterResponse::Unknown => {
@@ -97,9 +99,9 @@ async fn exchange(
     let send = async {
         is_sent = server.to.send(request.raw.contents()).await.is_ok();
         drop(request);
+        client_closes(&client.from, slot).await;
         // A server that is slow to answer must learn that the client has gone.
-        if !is_sent || !client.from.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
-            slot.wait_for_client();
+        if !client.from.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
             server.to.shutdown().await;
         }
         pending().await

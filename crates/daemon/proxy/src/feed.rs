@@ -5,16 +5,19 @@
 //! an input that it has seen, so this command saves no position, and reads the whole feed at each
 //! start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Seek};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::Deserialize;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::sleep;
 
 use crate::client::{Client, ServiceName};
 use crate::limits;
@@ -52,19 +55,40 @@ impl Watch {
             Some(folder) => Box::new(CrashFolder { folder, ..CrashFolder::default() }),
             None => Box::new(EveLog::open(&path, self.port).with_context(advice)?),
         };
-        loop {
-            let Some((source, input)) = feed.next().with_context(advice)? else {
-                tokio::time::sleep(limits::FEED_POLL_EVERY).await;
-                continue;
-            };
-            // A detection cannot be recomputed, so it is held until the agent has taken it.
-            let input = Bytes::from(input);
+        // The feed is read even while the agent is away, because a log may be rotated meanwhile.
+        let (room, (queue, mut waiting)) =
+            (Semaphore::new(limits::FEED_QUEUE_BYTES_MAX), mpsc::unbounded_channel());
+        let read = async {
+            let mut is_full = false;
             loop {
-                match self.agent.detect(&self.service, input.clone()).await {
-                    Some(status) => break tracing::info!(source, status, "submitted"),
-                    None => tokio::time::sleep(limits::DETECTION_RETRY_AFTER).await,
+                let Some((source, input)) = feed.next().with_context(advice)? else {
+                    is_full = false;
+                    sleep(limits::FEED_POLL_EVERY).await;
+                    continue;
+                };
+                let bytes = input.len() + limits::FEED_INPUT_OVERHEAD_BYTES;
+                if room.available_permits() < bytes && !std::mem::replace(&mut is_full, true) {
+                    tracing::warn!("too many inputs wait for the agent; a rotation may lose some");
+                }
+                queue
+                    .send((source, Bytes::from(input), room.acquire_many(bytes as u32).await?))
+                    .ok();
+            }
+        };
+        let submit = async {
+            while let Some((source, input, _room)) = waiting.recv().await {
+                // A detection cannot be recomputed, so it is held until the agent has taken it.
+                loop {
+                    match self.agent.detect(&self.service, input.clone()).await {
+                        Some(status) => break tracing::info!(source, status, "submitted"),
+                        None => sleep(limits::DETECTION_RETRY_AFTER).await,
+                    }
                 }
             }
+        };
+        tokio::select! {
+            failed = read => failed,
+            () = submit => Ok(()),
         }
     }
 }
@@ -77,6 +101,8 @@ struct CrashFolder {
     /// sent again.
     seen: BTreeMap<PathBuf, (u64, i64, i64)>,
     new: Vec<PathBuf>,
+    /// The files and folders that could not be read. They are tried at each scan, and logged once.
+    unreadable: BTreeSet<PathBuf>,
 }
 
 impl CrashFolder {
@@ -87,8 +113,13 @@ impl CrashFolder {
             |folder: &Path| Ok::<_, io::Error>(fs::read_dir(folder)?.flatten().map(|e| e.path()));
         let mut files: Vec<PathBuf> = list(&self.folder)?.collect();
         let parents = files.iter().filter(|path| path.is_dir()).chain([&self.folder]);
-        let nested: Vec<_> = parents.flat_map(|parent| list(&parent.join("crashes"))).collect();
-        files.extend(nested.into_iter().flatten());
+        for folder in parents.map(|parent| parent.join("crashes")).collect::<Vec<_>>() {
+            match list(&folder) {
+                Ok(crashes) => files.extend(crashes),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => self.on_unreadable(folder, &error),
+            }
+        }
         let stamp = |path: PathBuf| {
             let name = path.file_name()?.to_str()?;
             let is_crash = ["crash-", "id:", "id_"].iter().any(|start| name.starts_with(start));
@@ -100,6 +131,14 @@ impl CrashFolder {
         self.new = changed.map(|(path, _)| path.clone()).collect();
         self.seen = now;
         Ok(())
+    }
+
+    fn on_unreadable(&mut self, path: PathBuf, error: &io::Error) {
+        self.seen.remove(&path);
+        if !self.unreadable.contains(&path) {
+            tracing::warn!(source = %path.display(), %error, "cannot read crashes; see to their owner and mode");
+            self.unreadable.insert(path);
+        }
     }
 }
 
@@ -114,7 +153,7 @@ impl Feed for CrashFolder {
                 .and_then(|file| file.take(limits::FEED_BYTES_MAX).read_to_end(&mut input))
             {
                 Ok(_) => return Ok(Some((source, input))),
-                Err(error) => tracing::warn!(source, %error, "cannot read a crash"),
+                Err(error) => self.on_unreadable(path, &error),
             }
         }
         Ok(None)
@@ -125,8 +164,17 @@ impl Feed for CrashFolder {
 struct EveLog {
     path: PathBuf,
     port: Option<u16>,
+    current: Lines,
+    /// The log from before the last rotation, and when it last had a line.
+    rotated: Option<(Lines, Instant)>,
+}
+
+/// The lines of one file, which may still be growing.
+struct Lines {
     file: BufReader<File>,
     line: Vec<u8>,
+    /// The file's first bytes. They change if it is emptied, however much it has grown since.
+    start: Vec<u8>,
 }
 
 #[derive(Deserialize)]
@@ -137,41 +185,91 @@ struct EveAlert {
     flow_id: u64,
 }
 
-impl EveLog {
-    fn open(path: &Path, port: Option<u16>) -> io::Result<Self> {
-        Ok(Self {
-            path: path.into(),
-            port,
-            file: BufReader::new(File::open(path)?),
-            line: Vec::new(),
-        })
+impl Lines {
+    fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { file: BufReader::new(File::open(path)?), line: Vec::new(), start: Vec::new() })
     }
 
-    /// Whether the log has been moved aside or cut short, as logrotate does.
-    fn was_rotated(&mut self) -> io::Result<bool> {
-        let (open, read) = (self.file.get_ref().metadata()?, self.file.stream_position()?);
-        Ok(fs::metadata(&self.path).is_ok_and(|now| now.ino() != open.ino() || now.len() < read))
+    /// Whether this is no longer the text that has been read so far.
+    fn was_truncated(&mut self) -> io::Result<bool> {
+        let mut start = vec![0; limits::LOG_START_BYTES];
+        let length = self.file.get_ref().read_at(&mut start, 0)?;
+        start.truncate(length);
+        let is_shorter = self.file.get_ref().metadata()?.len() < self.file.stream_position()?;
+        if is_shorter || !start.starts_with(&self.start) {
+            return Ok(true);
+        }
+        self.start = start;
+        Ok(false)
+    }
+
+    /// Opens the copy that logrotate makes before it truncates, at the place that was reached here.
+    fn resumed_in(mut self, copy: &Path) -> io::Result<Self> {
+        let mut file = BufReader::new(File::open(copy)?);
+        file.seek(SeekFrom::Start(self.file.stream_position()?))?;
+        Ok(Self { file, ..self })
+    }
+
+    /// Returns the next whole line. There is none if the file has been truncated.
+    fn next(&mut self) -> io::Result<Option<Vec<u8>>> {
+        if !self.file.buffer().contains(&b'\n') && self.was_truncated()? {
+            return Ok(None);
+        }
+        let room = limits::FEED_BYTES_MAX - self.line.len() as u64;
+        (&mut self.file).take(room).read_until(b'\n', &mut self.line)?;
+        let is_whole =
+            self.line.ends_with(b"\n") || self.line.len() as u64 == limits::FEED_BYTES_MAX;
+        Ok(is_whole.then(|| std::mem::take(&mut self.line)))
+    }
+}
+
+impl EveLog {
+    fn open(path: &Path, port: Option<u16>) -> io::Result<Self> {
+        Ok(Self { path: path.into(), port, current: Lines::open(path)?, rotated: None })
+    }
+
+    /// Turns to a new log if logrotate has moved this one aside or emptied it. Returns whether so.
+    fn follow_rotation(&mut self) -> io::Result<bool> {
+        let open = self.current.file.get_ref().metadata()?;
+        let was_moved = fs::metadata(&self.path).is_ok_and(|now| now.ino() != open.ino());
+        if !was_moved && !self.current.was_truncated()? {
+            return Ok(false);
+        }
+        let old = std::mem::replace(&mut self.current, Lines::open(&self.path)?);
+        let old =
+            if was_moved { Ok(old) } else { old.resumed_in(&self.path.with_added_extension("1")) };
+        self.rotated = old.ok().map(|old| (old, Instant::now()));
+        Ok(true)
+    }
+
+    fn next_line(&mut self) -> io::Result<Option<Vec<u8>>> {
+        loop {
+            if let Some((old, heard)) = &mut self.rotated
+                && let Some(line) = old.next()?
+            {
+                *heard = Instant::now();
+                return Ok(Some(line));
+            }
+            self.rotated.take_if(|(_, heard)| heard.elapsed() > limits::ROTATED_LOG_QUIET);
+            let line = self.current.next()?;
+            if line.is_some() || !self.follow_rotation()? {
+                return Ok(line);
+            }
+        }
     }
 }
 
 impl Feed for EveLog {
     fn next(&mut self) -> io::Result<Option<(String, Vec<u8>)>> {
-        loop {
-            let room = limits::FEED_BYTES_MAX - self.line.len() as u64;
-            (&mut self.file).take(room).read_until(b'\n', &mut self.line)?;
-            if !self.line.ends_with(b"\n") && (self.line.len() as u64) < limits::FEED_BYTES_MAX {
-                if !self.was_rotated()? {
-                    return Ok(None);
-                }
-                *self = Self::open(&self.path, self.port)?;
-            } else if let Ok(event) =
-                serde_json::from_slice::<EveAlert>(&std::mem::take(&mut self.line))
+        while let Some(line) = self.next_line()? {
+            if let Ok(event) = serde_json::from_slice::<EveAlert>(&line)
                 && self.port.is_none_or(|port| event.dest_port == Some(port))
                 && let Ok(payload) = BASE64_STANDARD.decode(event.payload)
             {
                 return Ok(Some((format!("flow {}", event.flow_id), payload)));
             }
         }
+        Ok(None)
     }
 }
 
@@ -225,5 +323,12 @@ mod tests {
         fs::rename(&path, folder.path().join("eve.json.1")).unwrap();
         fs::write(&path, alert(80, "third")).unwrap();
         assert_eq!(drain(&mut feed), ["second", "third"]);
+        write!(file, "{}", alert(80, "late")).unwrap();
+        assert_eq!(drain(&mut feed), ["late"]);
+
+        fs::write(folder.path().join("eve.json.1"), alert(80, "third") + &alert(80, "copied"))
+            .unwrap();
+        fs::write(&path, alert(80, "fourth") + &alert(80, "fifth")).unwrap();
+        assert_eq!(drain(&mut feed), ["copied", "fifth", "fourth"]);
     }
 }

@@ -11,7 +11,8 @@ use crate::limits;
 use crate::refusal::Refusal;
 use crate::spool::{Contents, Spool};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
 pub enum Framing {
     /// One HTTP/1 request, byte for byte: its first line, its headers and its body
     Http,

@@ -55,9 +55,14 @@ impl Gate {
         Ok(())
     }
 
-    pub async fn check(&self, client: SocketAddr, request: &Request<'_>) -> Result<(), Refusal> {
+    pub async fn check(
+        &self,
+        client: SocketAddr,
+        kind: Framing,
+        request: &Request<'_>,
+    ) -> Result<(), Refusal> {
         // A server may ignore the coding, so a body that claims to be compressed is checked too.
-        let verdict = match self.agent.check(&self.service, request.checked()).await {
+        let verdict = match self.agent.check(&self.service, kind.into(), request.checked()).await {
             Verdict::Allow if request.is_compressed() => Verdict::Unchecked(Unchecked::Compressed),
             verdict => verdict,
         };

@@ -17,6 +17,14 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// before it.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// When a connection must be evicted, its address's use counts once more for each such time in which
+/// the connection has made no progress.
+pub const IDLE_WEIGHT_STEP: Duration = Duration::from_millis(100);
+
+/// Idleness counts only up to this long, so that an address that floods the proxy outweighs a small
+/// pool of idle connections.
+pub const IDLE_WEIGHT_MAX: Duration = Duration::from_secs(5);
+
 /// The longest head of a request or a response. Servers allow far less, so no legitimate one is
 /// refused.
 pub const HEAD_BYTES_MAX: usize = 256 << 10;
@@ -83,7 +91,7 @@ pub const SKIPPED_CALLS_MAX: usize = 16;
 /// How long such a call may take. It needs no replay, so an agent that takes longer counts as down.
 pub const SKIPPED_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a detection or a reload may take. No client is waiting for either.
+/// How long a reload may take.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Logs and metrics
@@ -109,3 +117,17 @@ pub const DETECTION_RETRY_AFTER: Duration = Duration::from_millis(250);
 /// The most that is read of one crash file or alert. It exceeds any service's `max_request_bytes`,
 /// even in Base64.
 pub const FEED_BYTES_MAX: u64 = 32 << 20;
+
+/// The inputs that have been read and not yet submitted may take this much memory. Beyond it the
+/// feed is not read, and a warning says so.
+pub const FEED_QUEUE_BYTES_MAX: usize = 128 << 20;
+
+/// Each waiting input is charged this much more, so that the limit also bounds their number.
+pub const FEED_INPUT_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// A log is known by this many of its first bytes, which hold the time of its first event.
+pub const LOG_START_BYTES: usize = 256;
+
+/// A log that has been rotated is still read until it has been quiet for this long, since Suricata
+/// writes to it until it is told to reopen.
+pub const ROTATED_LOG_QUIET: Duration = Duration::from_secs(60);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::{AsyncWriteExt, BufReader, Interest};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -26,9 +26,11 @@ pub(crate) struct ListenerOptions {
     max_spool_bytes: u64,
 }
 
+pub(crate) type Reader = BufReader<OwnedReadHalf>;
+
 /// The two directions of a connection, to a client or to the server.
 pub(crate) struct Socket {
-    pub from: BufReader<OwnedReadHalf>,
+    pub from: Reader,
     pub to: OwnedWriteHalf,
 }
 
@@ -71,6 +73,30 @@ impl Socket {
             tokio::io::copy_buf(&mut self.from, &mut tokio::io::sink()).await
         };
         timeout(limits::DRAIN_TIMEOUT, drain).await.ok();
+    }
+}
+
+/// Completes when the client closes its sending side, even if it has sent bytes that are unread.
+pub(crate) async fn client_closes(client: &Reader, slot: &ConnectionSlot) {
+    // The socket is not registered for priority data, so this waits only for the end of its input.
+    client.get_ref().ready(Interest::PRIORITY).await.ok();
+    slot.on_client_closed();
+}
+
+/// Waits for the guard, during which the client may be evicted only if it has closed.
+pub(crate) async fn wait_for_guard<T>(
+    client: &Reader,
+    slot: &ConnectionSlot,
+    check: impl Future<Output = T>,
+) -> T {
+    slot.wait_for_server();
+    let watch = async {
+        client_closes(client, slot).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        verdict = check => verdict,
+        never = watch => never,
     }
 }
 

@@ -65,8 +65,9 @@ pub(crate) async fn pass_replies<T>(
     loop {
         let piece = from_server.fill_buf().await.ok().filter(|piece| !piece.is_empty())?;
         let (length, end) = scan(piece);
-        slot.wait_for_client();
+        slot.set_writing(true);
         timeout(limits::CLIENT_TIMEOUT, to_client.write_all(&piece[..length])).await.ok()?.ok()?;
+        slot.set_writing(false);
         from_server.consume(length);
         if end.is_some() {
             return end;

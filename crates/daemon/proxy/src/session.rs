@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cordon_sandbox::REQUEST_BYTES_MAX;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt};
+use tokio::io::AsyncBufReadExt;
 
 use crate::client::{Unchecked, Verdict};
 use crate::connections::ConnectionSlot;
 use crate::gate::Gate;
+use crate::listener::{Reader, wait_for_guard};
 use crate::proxy::Proxy;
 use crate::refusal::Refusal;
 use crate::spool::Spool;
@@ -40,29 +41,29 @@ impl<'a> Session<'a> {
     /// Passes on whatever arrives, once the guard has allowed it, until either side closes.
     pub async fn forward(
         mut self,
-        client: &mut (impl AsyncBufRead + Unpin),
+        client: &mut Reader,
         server: &mut Sender,
         address: SocketAddr,
     ) -> Result<(), Refusal> {
         while let Ok(message @ [_, ..]) = client.fill_buf().await {
-            self.slot.wait_for_server();
-            self.proxy.gate.decide(address, self.check(message).await).await?;
-            self.slot.wait_for_client();
-            if server.send(Bytes::copy_from_slice(message).into()).await.is_err() {
+            let (message, proxy, slot) = (Bytes::copy_from_slice(message), self.proxy, self.slot);
+            client.consume(message.len());
+            let check = async { proxy.gate.decide(address, self.check(&message).await).await };
+            wait_for_guard(client, slot, check).await?;
+            slot.expect_reply();
+            if server.send(message.into()).await.is_err() {
                 break;
             }
-            let length = message.len();
-            client.consume(length);
         }
         Ok(())
     }
 
-    async fn check(&mut self, message: &[u8]) -> Verdict {
+    async fn check(&mut self, message: &Bytes) -> Verdict {
         let Gate { agent, service, .. } = &self.proxy.gate;
         let offset = self.bytes_sent;
         self.bytes_sent += message.len() as u64;
         self.history.take_if(|history| history.append(message).is_err());
-        let message = Bytes::copy_from_slice(message).into();
+        let message = message.clone().into();
         match (agent.check_message(service, self.id, offset, message).await, &self.history) {
             (Verdict::Unchecked(Unchecked::NoHistory), Some(history)) => {
                 agent.check_message(service, self.id, 0, history.contents()).await

@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, sink};
+use tokio::io::{AsyncBufReadExt, sink};
 use tokio::time::timeout;
 
 use crate::connections::ConnectionSlot;
 use crate::framing::{Framing, Request};
 use crate::limits;
-use crate::listener::Accepted;
+use crate::listener::{Accepted, Reader, wait_for_guard};
 use crate::proxy::{Proxy, pass_all_replies};
 use crate::refusal::Refusal;
 use crate::session::Session;
@@ -37,7 +37,9 @@ impl Proxy {
                 Framing::Session => Session::new(self, slot).forward(from, to, *address).await,
                 _ => self.forward(first, from, to, *address, slot).await,
             };
-            slot.wait_for_client();
+            if outcome.is_err() {
+                slot.wait_for_client();
+            }
             server.to.shutdown().await;
             outcome
         };
@@ -59,18 +61,18 @@ impl Proxy {
     async fn forward(
         &self,
         first: Option<Request<'_>>,
-        from: &mut (impl AsyncBufRead + Unpin),
+        from: &mut Reader,
         server: &mut Sender,
         address: SocketAddr,
         slot: &ConnectionSlot,
     ) -> Result<(), Refusal> {
         if let Some(only) = first {
+            slot.expect_reply();
             server.send(only.raw.contents()).await.ok();
             return Ok(());
         }
         while let Some(request) = self.next_allowed(from, address, slot).await? {
-            // A server that stops reading may be waiting for this client to read its replies.
-            slot.wait_for_client();
+            slot.expect_reply();
             if server.send(request.raw.contents()).await.is_err() {
                 break;
             }
@@ -81,7 +83,7 @@ impl Proxy {
     /// Reads and checks the next request. Returns `None` once the client has no more to send.
     async fn next_allowed<'a>(
         &self,
-        from: &mut (impl AsyncBufRead + Unpin),
+        from: &mut Reader,
         address: SocketAddr,
         slot: &'a ConnectionSlot,
     ) -> Result<Option<Request<'a>>, Refusal> {
@@ -90,8 +92,14 @@ impl Proxy {
         }
         let bytes_max = self.options.max_request_bytes;
         let request = self.framing.read(from, &mut sink(), slot, bytes_max).await?;
-        slot.wait_for_server();
-        self.gate.check(address, &request).await?;
+        let check = self.gate.check(address, self.framing, &request);
+        if self.framing == Framing::Connection {
+            // This client closed its side to end its request, which does not show that it has gone.
+            slot.wait_for_server();
+            check.await?;
+        } else {
+            wait_for_guard(from, slot, check).await?;
+        }
         Ok(Some(request))
     }
 }

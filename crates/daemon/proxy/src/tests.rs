@@ -114,3 +114,28 @@ async fn the_server_s_connection_stays_open_during_a_response_that_is_not_strict
     drop(client);
     assert_eq!(bytes_received(&mut server).await, 0);
 }
+
+#[tokio::test]
+async fn a_client_that_has_gone_gives_up_its_slot_though_it_left_bytes_unread() {
+    let rig = Rig::new("--request http --max-connections 1").await;
+    let _long_poll = rig.begin(b"GET / HTTP/1.1\r\n\r\n\n", true).await;
+    let newcomer = rig.begin(b"GET / HTTP/1.1\r\n\r\n", false);
+    tokio::time::timeout(std::time::Duration::from_secs(120), newcomer).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_idle_client_is_evicted_before_one_that_waits_for_the_server() {
+    for (kind, early) in [("http", &b"HTTP/1.1 100 Continue\r\n\r\n"[..]), ("line", b"")] {
+        let rig = Rig::new(&format!("--request {kind} --max-connections 2")).await;
+        let request: &[u8] = if kind == "http" { b"GET / HTTP/1.1\r\n\r\n" } else { b"GET\n" };
+        let (mut client, mut server) = rig.begin(request, false).await;
+        server.write_all(early).await.unwrap();
+        client.read_exact(&mut early.to_vec()).await.unwrap();
+        let mut idle = TcpStream::connect(rig.proxy).await.unwrap();
+        let _newcomer = TcpStream::connect(rig.proxy).await.unwrap();
+        tokio::select! {
+            _ = bytes_received(&mut idle) => {}
+            _ = bytes_received(&mut client) => panic!("the {kind} client was evicted"),
+        }
+    }
+}

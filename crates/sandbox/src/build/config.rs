@@ -10,6 +10,7 @@ use crate::instrument::Allocator;
 use crate::limits::REQUEST_BYTES_MAX;
 use crate::module::Budget;
 
+const REQUEST_KINDS: [&str; 5] = ["http", "http-body", "line", "connection", "session"];
 const CPP_ENDINGS: [&str; 7] = [".cc", ".cpp", ".cxx", ".c++", ".cp", ".C", ".CPP"];
 
 #[derive(Deserialize)]
@@ -33,6 +34,8 @@ pub struct Config {
     /// Whether an input is all that a client has sent so far on one connection.
     #[serde(default)]
     pub session: bool,
+    /// The `--request` of a proxy that gives the guard what the harness takes.
+    pub request: Option<String>,
     /// Whether to block the requests that the guard cannot vouch for.
     #[serde(default)]
     pub block_unchecked: bool,
@@ -74,6 +77,9 @@ impl Config {
         Config::check_name(&self.name)?;
         if !(1..=REQUEST_BYTES_MAX).contains(&self.max_request_bytes) {
             return Err(format!("max_request_bytes must be from 1 to {REQUEST_BYTES_MAX}"));
+        }
+        if self.request.as_deref().is_some_and(|kind| !REQUEST_KINDS.contains(&kind)) {
+            return Err(format!("`request` must be one of {}", REQUEST_KINDS.join(", ")));
         }
         match self.sources.iter().find(|source| !service.join(source).is_file()) {
             Some(source) => Err(format!("`sources` names {source}, which is not a file")),

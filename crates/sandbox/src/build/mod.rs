@@ -144,6 +144,7 @@ fn assemble(
         blocks_unchecked: config.block_unchecked,
         short_read_bytes: config.short_read_bytes,
         session: config.session,
+        request: config.request.clone(),
         budget: config.budget.unwrap_or_else(|| budget_for(benign, &runs)),
         tolerated,
     };

@@ -9,9 +9,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
+use cordon_ledger::Digest;
 use cordon_sandbox::{Outcome, Program, REQUEST_BYTES_MAX, Session};
 
 use crate::guard::body::Body;
+use crate::guard::programs::Programs;
 use crate::guard::verdict::{NotRun, Reason};
 use crate::limits::{SESSION_MEMORY_MB_DEFAULT, SESSION_OVERHEAD_BYTES};
 use crate::locks::lock_mutex;
@@ -72,6 +74,18 @@ impl Sessions {
 
     pub fn forget(&self, id: SessionId) {
         lock_mutex(&self.table).take(id);
+    }
+
+    /// Ends the sessions of programs that are no longer loaded. None can be continued, and each
+    /// would keep its program's files open. Freeing those can take a while.
+    pub fn end_retired(&self, programs: &Programs) {
+        let digest = |idle: &IdleSession| Digest(idle.session.program().digest());
+        let all: Vec<_> =
+            lock_mutex(&self.table).idle.iter().map(|(&id, idle)| (id, digest(idle))).collect();
+        for (id, _) in all.into_iter().filter(|&(_, module)| programs.get(module).is_none()) {
+            // The session is dropped after the lock.
+            let _session = lock_mutex(&self.table).take(id);
+        }
     }
 
     /// Runs the next message of a session, and returns the session's whole input and the outcome.

@@ -15,12 +15,13 @@ pub(crate) async fn keep_writing(agent: Arc<Agent>) {
         agent.event_log.arrived.notified().await;
         tokio::time::sleep(EVENT_LINE_DELAY).await;
         let agent = agent.clone();
-        tokio::task::spawn_blocking(move || write_waiting(&agent)).await.ok();
+        tokio::task::spawn_blocking(move || write_waiting(&agent, true)).await.ok();
     }
 }
 
-/// Writes every waiting line now. This may run replays, so it can block.
-pub(crate) fn write_waiting(agent: &Agent) {
+/// Writes every waiting line now. Finding a line's fault takes a replay, which can last for
+/// seconds. Without `may_replay`, a line names its fault only if an earlier one did.
+pub(crate) fn write_waiting(agent: &Agent, may_replay: bool) {
     for ((kind, signature), PendingLine { at_us, count, source }) in agent.event_log.take_waiting()
     {
         let (host, module) = {
@@ -30,7 +31,7 @@ pub(crate) fn write_waiting(agent: &Agent) {
             (chain.fleet().name(me).map_or(me.default_name(), Into::into), build.module.clone())
         };
         let explain = || {
-            let input = match source? {
+            let input = match source.filter(|_| may_replay)? {
                 InputSource::Input(input) => input,
                 InputSource::Evidence(height) => {
                     lock_mutex(&agent.store).evidence(height, signature)?.input

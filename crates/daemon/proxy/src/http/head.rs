@@ -24,6 +24,14 @@ pub(crate) enum Method {
 impl RequestHead {
     /// `None` if a server might disagree with the proxy about where this request ends.
     pub fn parse(head: &[u8]) -> Option<Self> {
+        // `httparse` wants a URL in UTF-8, but servers take any byte over 127, and none of those
+        // affects the framing.
+        let mut head = head.to_vec();
+        let url = head.iter_mut().skip_while(|byte| **byte != b' ').skip(1);
+        url.take_while(|byte| **byte > b' ')
+            .filter(|byte| **byte > 127)
+            .for_each(|byte| *byte = b'x');
+        let head = head.as_slice();
         let mut headers = room_for_headers(head);
         let mut request = httparse::Request::new(&mut headers);
         request.parse(head).ok().filter(httparse::Status::is_complete)?;

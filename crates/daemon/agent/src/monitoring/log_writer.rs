@@ -1,0 +1,132 @@
+//! Writes log lines without waiting for whatever reads them.
+//!
+//! The engine logs while it holds the protocol's lock, so a full pipe must not stop it. A line that
+//! cannot be written at once waits in a bounded queue, for a thread that exists only meanwhile.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::limits::LOG_BACKLOG_BYTES_MAX;
+use crate::locks::lock_mutex;
+
+/// A pipe or a socket that is writable takes this many bytes without blocking.
+const PIPE_BUF: usize = 4096;
+
+/// Each call of `write` must be one whole line.
+pub(crate) struct LogWriter<W>(Arc<Shared<W>>);
+
+struct Shared<W> {
+    output: W,
+    backlog: Mutex<Backlog>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    lines: VecDeque<Vec<u8>>,
+    bytes: usize,
+    dropped: u64,
+    is_draining: bool,
+}
+
+impl<W> Clone for LogWriter<W> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<W> LogWriter<W> {
+    pub fn new(output: W) -> Self {
+        Self(Arc::new(Shared { output, backlog: Mutex::default() }))
+    }
+}
+
+impl<W: AsFd> Shared<W> {
+    fn is_writable(&self) -> bool {
+        let now = Some(&Timespec::default());
+        poll(&mut [PollFd::new(&self.output, PollFlags::OUT)], now).is_ok_and(|ready| ready > 0)
+    }
+
+    fn write(&self, mut line: &[u8]) {
+        while !line.is_empty() {
+            match rustix::io::retry_on_intr(|| rustix::io::write(&self.output, line)) {
+                Ok(written @ 1..) => line = &line[written..],
+                _ => return,
+            }
+        }
+    }
+
+    /// Writes the backlog, and then a line that says how many were dropped.
+    fn drain(&self) {
+        loop {
+            let mut backlog = lock_mutex(&self.backlog);
+            let line = match backlog.lines.pop_front() {
+                Some(line) => {
+                    backlog.bytes -= line.len();
+                    line
+                }
+                None if backlog.dropped > 0 => {
+                    let (message, count) =
+                        ("log lines were dropped", std::mem::take(&mut backlog.dropped));
+                    let line =
+                        serde_json::json!({"level": "WARN", "message": message, "count": count});
+                    format!("{line}\n").into_bytes()
+                }
+                None => return backlog.is_draining = false,
+            };
+            drop(backlog);
+            self.write(&line);
+        }
+    }
+}
+
+impl<W: AsFd + Send + Sync + 'static> Write for LogWriter<W> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut backlog = lock_mutex(&self.0.backlog);
+        if !backlog.is_draining && line.len() <= PIPE_BUF && self.0.is_writable() {
+            self.0.write(line);
+            return Ok(line.len());
+        }
+        if backlog.bytes + line.len() > LOG_BACKLOG_BYTES_MAX {
+            backlog.dropped += 1;
+        } else {
+            backlog.bytes += line.len();
+            backlog.lines.push_back(line.to_vec());
+        }
+        if !backlog.is_draining {
+            let (shared, thread) = (self.0.clone(), std::thread::Builder::new().name("log".into()));
+            backlog.is_draining = thread.spawn(move || shared.drain()).is_ok();
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+
+    use super::*;
+
+    #[test]
+    fn lines_that_nobody_reads_hold_nobody_up_and_are_written_or_counted() {
+        let (reader, output) = io::pipe().unwrap();
+        let (mut writer, line) = (LogWriter::new(output), format!("{}\n", "x".repeat(999)));
+        let sent = 4 * LOG_BACKLOG_BYTES_MAX / line.len();
+        (0..sent).for_each(|_| writer.write_all(line.as_bytes()).unwrap());
+        drop(writer);
+        let lines: Vec<_> = BufReader::new(reader).lines().map(Result::unwrap).collect();
+        let count = |line: &String| match serde_json::from_str::<serde_json::Value>(line) {
+            Ok(notice) => notice["count"].as_u64().unwrap() as usize,
+            Err(_) => 1,
+        };
+        assert!(lines.len() < sent / 2);
+        assert_eq!(lines.iter().map(count).sum::<usize>(), sent);
+    }
+}
