@@ -109,11 +109,14 @@ class FoundedFleet(Fleet):
         host.start()
         return host
 
+    def add_operator(self, name):
+        (self.folder / f"{name}.card").write_text(cordon("keygen", "operator", self.folder / f"{name}.key"))
+        self.command("operator", "add", name, "--card", self.folder / f"{name}.card")
+        (self.folder / f"{name}.toml").write_text(self.config.read_text().replace("alice.key", f"{name}.key"))
+
     def add_bob(self, threshold=2):
-        """Adds a second operator. With a threshold of 2, every later command needs both."""
-        (self.folder / "bob.card").write_text(cordon("keygen", "operator", self.folder / "bob.key"))
-        self.command("operator", "add", "bob", "--card", self.folder / "bob.card")
-        (self.folder / "bob.toml").write_text(self.config.read_text().replace("alice.key", "bob.key"))
+        """Adds a second operator. With a threshold of 2, every later command needs two."""
+        self.add_operator("bob")
         if threshold > 1:
             self.command("operator", "threshold", threshold)
         self.settle()
