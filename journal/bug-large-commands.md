@@ -1,12 +1,14 @@
 # Some valid commands make a page that no host can fetch
 
-Ids: ledger-5. Open.
+Ids: ledger-5. Fixed.
 
-**How it shows.** Twenty commands of 256 hosts each made a page of 649,448 bytes. Its receiver dropped it, and stayed at height 0. With 64 hosts in each, it
+**How it showed.** Twenty commands of 256 hosts each made a page of 649,448 bytes. Its receiver dropped it, and stayed at height 0. With 64 hosts in each, it
 caught up.
 
-**Cause.** `Batch::bytes` counts any command as 100 bytes, whatever it holds.
+**Cause.** `Batch::bytes` counted any command as 100 bytes, whatever it held.
 
-**The fix to try.** Count a command's encoded size, and let a page always hold at least one block.
+**Fix.** A command counts as its encoded size, and a page always has room for one block. The simulator now decodes messages with the agent's limits.
 
-**Test.** `crates/protocol/host/tests/host/known_bugs/large_commands.rs`.
+**Test.** `crates/protocol/host/tests/host/large_commands.rs`. It fails without the fix.
+
+**Cost.** A command is encoded once more whenever its block is measured.

@@ -131,6 +131,8 @@ pub const EVIDENCE_PAUSE_MAX: Time = Time::from_secs(2);
 /// A candidate is accepted until this many others have been asked for, so that an answer from a
 /// distant datacenter, which comes several windows later, still counts.
 pub const EVIDENCE_ASKED_MAX: usize = 8 * EVIDENCE_WINDOW;
+/// Bounds the list of hosts that sent false evidence. When it is full, the oldest is forgotten.
+pub const EVIDENCE_LIARS_MAX: usize = 256;
 /// Copying waits this long after a start or a handover, when catching up and voting come first.
 pub const EVIDENCE_START_AFTER: Time = Time::from_secs(1);
 /// Copying waits this long after a new block, so that gossip can spread the block first.
@@ -193,6 +195,12 @@ pub const REQUESTS_PER_SOURCE_MAX: usize = 4;
 pub const SOURCES_PER_HANDOVER_PAGE: usize = 2;
 /// The margin before a request expires, and goes to another source.
 pub const TRANSFER_MARGIN: Time = Time::from_millis(300);
+
+/// A host that is reading the log below its anchor turns to a state transfer when no block has followed
+/// for this long, because the blocks that it has may be false.
+pub const UNMATCHED_STALL_MAX: Time = Time::from_secs(3);
+/// It does so after this long in any case, or liars could feed it one false block at a time.
+pub const UNMATCHED_FOR_MAX: Time = Time::from_secs(30);
 
 // Serving peers.
 

@@ -5,7 +5,7 @@ use crate::network::up_to;
 use crate::trace::{self, note};
 use crate::{Verdict, World, sandbox};
 use cordon_host::{Action, Input, LoggedBlock, Message, Record, Reply, committee};
-use cordon_ledger::{Context, HostId, Time, decode, encode};
+use cordon_ledger::{Context, HostId, Time, encode};
 use std::rc::Rc;
 
 impl World {
@@ -116,7 +116,7 @@ impl World {
     }
 
     pub(crate) fn transmit(&mut self, at: usize, to: &[HostId], bytes: &[u8]) {
-        let Some(message) = decode::<Message>(bytes).map(Rc::new) else { return };
+        let Some(message) = Message::decode(bytes).map(Rc::new) else { return };
         if let Message::Committee(committee::Message::Confirm { list, .. }) = &*message {
             self.checker.on_proposed(list);
         }

@@ -34,7 +34,7 @@ impl Host {
                 self.intake.on_replayed(cx, job, bugs.as_deref(), &mut out.intake)
             }
             Input::Replayed { job: Job::Evidence, bugs } => {
-                self.storage.evidence.on_replayed(cx, &bugs.unwrap_or_default(), &mut out.actions)
+                self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
             }
             Input::Replayed { job: Job::Upgrade, bugs } => {
                 self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out)
@@ -52,7 +52,7 @@ impl Host {
                 self.server.on_served(cx, to, message, took, out)
             }
             Input::Signers { signature, signers } => {
-                let evidence = &self.storage.evidence;
+                let evidence = &mut self.storage.evidence;
                 evidence.on_signers(cx, signature, &signers, &mut self.rng, &mut out.actions);
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
@@ -140,7 +140,7 @@ impl Host {
             }
             Message::WantEvidence(signature) => self.serve_evidence(from, signature),
             Message::Evidence(candidate) => {
-                self.storage.evidence.on_evidence(cx, candidate, &mut out.actions)
+                self.storage.evidence.on_evidence(cx, from, candidate, &mut out.actions)
             }
             Message::WantModule { digest, offset } => {
                 self.serve(from, Query::Module { digest, offset })

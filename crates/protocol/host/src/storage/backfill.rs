@@ -107,7 +107,9 @@ impl Backfill {
     }
 
     pub fn next_tick(&self, cx: Context) -> Option<Time> {
-        (self.missing_through > Height(0) && cx.chain.keeps_whole_log(cx.me)).then_some(self.due)
+        let keeps =
+            cx.chain.keeps_whole_log(cx.me) || cx.chain.anchor().pruned_through == Height(0);
+        (self.missing_through > Height(0) && keeps).then_some(self.due)
     }
 
     pub fn on_tick(

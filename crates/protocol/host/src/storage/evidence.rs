@@ -19,8 +19,8 @@ use super::modules::Modules;
 use crate::interface::{Action, Candidates, Job, Message, Record};
 use crate::limits::{
     EVIDENCE_AFTER_BLOCK, EVIDENCE_ASKED_MAX, EVIDENCE_BYTES_PER_US, EVIDENCE_FIRST_RETRY_AFTER,
-    EVIDENCE_PAUSE_MAX, EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER, EVIDENCE_WINDOW,
-    EVIDENCE_WINDOW_EVERY,
+    EVIDENCE_LIARS_MAX, EVIDENCE_PAUSE_MAX, EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER,
+    EVIDENCE_WINDOW, EVIDENCE_WINDOW_EVERY,
 };
 
 #[derive(Default)]
@@ -31,11 +31,14 @@ pub(crate) struct EvidenceCopier {
     missing: BTreeMap<Signature, u8>,
     /// How far the current pass through `missing` has come.
     last_asked: Option<Signature>,
-    /// The signatures that were asked for lately, newest first. No other candidate is accepted.
-    asked: VecDeque<Signature>,
-    /// Candidates whose reports are valid, each with the height for which it was checked. The first
-    /// is in the sandbox.
-    replaying: VecDeque<(Height, Candidate)>,
+    /// The latest requests, newest first, each with the hosts that have yet to answer it. No other
+    /// candidate is accepted.
+    asked: VecDeque<(Signature, Vec<HostId>)>,
+    /// The hosts whose candidates tripped no bug in this term, newest first. They are not asked again.
+    liars: VecDeque<HostId>,
+    /// Candidates whose reports are valid, each with its sender and the height for which it was
+    /// checked. The first is in the sandbox.
+    replaying: VecDeque<(HostId, Height, Candidate)>,
     due: Time,
     asked_at: Time,
 }
@@ -79,6 +82,7 @@ impl EvidenceCopier {
 
     /// A member wants the evidence of every signature, and any other host only its own share.
     pub fn on_new_term(&mut self, cx: Context, seated: bool) {
+        self.liars.clear();
         self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
         if seated {
             self.want(cx, cx.chain.services().ever_ordered());
@@ -140,8 +144,6 @@ impl EvidenceCopier {
                 }
                 Some((height, _)) => {
                     self.missing.entry(signature).and_modify(|asks| *asks = asks.saturating_add(1));
-                    self.asked.truncate(EVIDENCE_ASKED_MAX - 1);
-                    self.asked.push_front(signature);
                     out.push(Action::FindSigners { signature, height });
                 }
             }
@@ -152,7 +154,7 @@ impl EvidenceCopier {
     /// hosts are asked only after a request has failed: a member of this term, one of the last
     /// term, one of the committee that ordered the signature, and an evidence replica.
     pub fn on_signers(
-        &self,
+        &mut self,
         cx: Context,
         signature: Signature,
         signers: &[HostId],
@@ -160,7 +162,7 @@ impl EvidenceCopier {
         out: &mut Vec<Action>,
     ) {
         let mut pick = |hosts: &mut dyn Iterator<Item = HostId>| {
-            hosts.filter(|&host| host != cx.me).choose(rng)
+            hosts.filter(|host| *host != cx.me && !self.liars.contains(host)).choose(rng)
         };
         let mut to = Vec::from_iter(pick(&mut signers.iter().copied()));
         if self.missing.get(&signature).is_some_and(|&asks| asks > 1) {
@@ -169,14 +171,32 @@ impl EvidenceCopier {
             to.extend(pick(&mut certifiers(cx, signature).iter().copied()));
             to.extend(pick(&mut cx.chain.evidence_replicas(signature).into_iter()));
         }
+        self.asked.truncate(EVIDENCE_ASKED_MAX - 1);
+        self.asked.push_front((signature, to.clone()));
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
     }
 
-    pub fn on_evidence(&mut self, cx: Context, candidate: Candidate, out: &mut Vec<Action>) {
-        if self.asked.contains(&candidate.signature)
+    /// Notes that `from` has answered a request for `signature`, and returns whether one was open.
+    fn take_request(&mut self, from: HostId, signature: Signature) -> bool {
+        let mut requests = self.asked.iter_mut().filter(|request| request.0 == signature);
+        requests.any(|(_, hosts)| hosts.extract_if(.., |host| *host == from).count() > 0)
+    }
+
+    pub fn on_evidence(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        candidate: Candidate,
+        out: &mut Vec<Action>,
+    ) {
+        let is_repeat = |(sender, _, other): &(HostId, Height, Candidate)| {
+            *sender == from && other.signature == candidate.signature
+        };
+        if self.take_request(from, candidate.signature)
+            && !self.liars.contains(&from)
             && self.missing.contains_key(&candidate.signature)
             && self.replaying.len() < 2 * EVIDENCE_WINDOW
-            && self.replaying.iter().all(|(_, other)| other.signature != candidate.signature)
+            && !self.replaying.iter().any(is_repeat)
             && candidate.backs_the_log(cx.chain)
             && let Some(height) = cx.chain.ordered_in(candidate.signature)
         {
@@ -184,7 +204,7 @@ impl EvidenceCopier {
             // off for ever.
             let pause = Time::from_micros(candidate.input.len() as u64 / EVIDENCE_BYTES_PER_US);
             self.due = self.due.max((self.due + pause).min(self.asked_at + EVIDENCE_PAUSE_MAX));
-            self.replaying.push_back((height, candidate));
+            self.replaying.push_back((from, height, candidate));
             if self.replaying.len() == 1 {
                 self.replay_next(cx, out);
             }
@@ -192,7 +212,7 @@ impl EvidenceCopier {
     }
 
     fn replay_next(&self, cx: Context, out: &mut Vec<Action>) {
-        if let Some((_, candidate)) = self.replaying.front()
+        if let Some((.., candidate)) = self.replaying.front()
             && let Some(build) = cx.chain.services().build(candidate.signature.build)
         {
             out.push(Action::Replay {
@@ -204,11 +224,19 @@ impl EvidenceCopier {
         }
     }
 
-    pub fn on_replayed(&mut self, cx: Context, bugs: &[BugId], out: &mut Vec<Action>) {
-        if let Some((height, candidate)) = self.replaying.pop_front()
-            && bugs.contains(&candidate.signature.bug)
-        {
-            self.save(cx, Record::Candidate(height, candidate), out);
+    /// `bugs` is `None` if the sandbox could not be run, which is not the sender's fault.
+    pub fn on_replayed(&mut self, cx: Context, bugs: Option<&[BugId]>, out: &mut Vec<Action>) {
+        match self.replaying.pop_front().zip(bugs) {
+            Some(((_, height, candidate), bugs)) if bugs.contains(&candidate.signature.bug) => {
+                self.replaying.retain(|(.., other)| other.signature != candidate.signature);
+                self.save(cx, Record::Candidate(height, candidate), out);
+            }
+            Some(((liar, ..), _)) => {
+                self.replaying.retain(|(sender, ..)| *sender != liar);
+                self.liars.truncate(EVIDENCE_LIARS_MAX - 1);
+                self.liars.push_front(liar);
+            }
+            None => {}
         }
         self.replay_next(cx, out);
     }

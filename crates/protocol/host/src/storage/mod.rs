@@ -4,6 +4,7 @@
 //! - A host that can be seated, or is an archivist, drops none and copies those that it lacks
 //!   ([`backfill`]).
 //! - A host whose peers have dropped the blocks that it needs starts from a checkpoint ([`transfer`]).
+//! - A host that is below its anchor keeps nothing until it has passed it ([`unmatched`]).
 //! - Members and evidence replicas copy the candidates behind the log's signatures ([`evidence`]).
 //! - Every host fetches the module of each build that the log names ([`modules`]).
 
@@ -12,8 +13,9 @@ mod evidence;
 mod modules;
 mod pruning;
 mod transfer;
+mod unmatched;
 
-use cordon_ledger::{Anchor, Chain, Context, Excerpt, Height, HostId, Time};
+use cordon_ledger::{Anchor, Chain, Context, Excerpt, Height, HostId, Installed, Time};
 use rand::rngs::StdRng;
 
 use crate::interface::transfer::Message;
@@ -27,6 +29,7 @@ pub(crate) use modules::Modules;
 use pruning::Pruning;
 use transfer::Transfer;
 pub(crate) use transfer::Transferred;
+use unmatched::Unmatched;
 
 pub(crate) struct Storage {
     pub modules: Modules,
@@ -35,6 +38,7 @@ pub(crate) struct Storage {
     backfill: Backfill,
     /// Present from a checkpoint that allows pruning until the archivists have answered or failed to.
     pruning: Option<Pruning>,
+    unmatched: Option<Unmatched>,
 }
 
 impl Storage {
@@ -55,18 +59,40 @@ impl Storage {
             transfer: Transfer::new(anchor),
             backfill: Backfill::new(genesis_chain, missing_through),
             pruning: None,
+            unmatched: None,
         }
     }
 
-    /// Whether `chain` is shorter than the latest checkpoint that this host knew of when it started.
+    /// Whether `chain` has yet to be shown to lead through the latest checkpoint that this host knew of
+    /// when it started. A log that every host keeps must also be whole on the disk.
     pub fn is_below_anchor(&self, chain: &Chain) -> bool {
         chain.height() < self.transfer.anchor().height
+            || self.unmatched.is_some()
+            || (chain.anchor().pruned_through == Height(0) && !self.has_whole_log())
     }
 
     /// Whether the committee in which `chain` ends may confirm signatures. One that retired before the
     /// anchor's may not, because its keys may have leaked since.
     pub fn trusts_committee(&self, chain: &Chain) -> bool {
-        chain.committee().epoch() >= self.transfer.anchor().epoch
+        let anchor = self.transfer.anchor();
+        chain.height() > anchor.height || chain.committee().digest() == anchor.committee
+    }
+
+    /// A block is about to be added to `chain`.
+    pub fn before_install(&mut self, now: Time, chain: &Chain, out: &mut Vec<Action>) {
+        if chain.height() < self.transfer.anchor().height {
+            self.unmatched.get_or_insert_with(|| Unmatched::new(now, chain.clone()));
+        } else if let Some(matched) = self.unmatched.take() {
+            out.extend(matched.blocks.into_iter().map(Action::Install));
+        }
+    }
+
+    /// Hands a new block to the shell, or holds it back if it is below the anchor.
+    pub fn on_installed(&mut self, now: Time, installed: Installed, out: &mut Vec<Action>) {
+        match &mut self.unmatched {
+            Some(unmatched) => unmatched.add(now, installed),
+            None => out.push(Action::Install(installed)),
+        }
     }
 
     /// Whether a block may be added to `chain`. Otherwise a committee that retired long ago, and
@@ -106,7 +132,7 @@ impl Storage {
         out: &mut Vec<Action>,
     ) {
         // The anchor must never go back, as it would while a wiped host reads the log again.
-        if self.is_below_anchor(&state) {
+        if state.height() < self.transfer.anchor().height {
             return;
         }
         let through = cx.chain.anchor().pruned_through;
@@ -122,6 +148,7 @@ impl Storage {
     pub fn on_skipped(&mut self, cx: Context, excerpt: Excerpt, out: &mut Vec<Action>) {
         let checkpoint = KeptCheckpoint { state: cx.chain.clone(), excerpt, skipped: true };
         out.push(Action::KeepCheckpoint(Box::new(checkpoint)));
+        self.unmatched = None;
         self.backfill.on_skipped(cx.chain.height());
         self.evidence.want_own(cx);
         self.follow_services(cx, out);
@@ -168,7 +195,7 @@ impl Storage {
             _ if from.as_operator().is_some() => {}
             Message::Extent(extent) => self.on_extent(cx, from, extent, out),
             Message::History(first, blocks) => self.backfill.on_page(cx, from, first, &blocks, out),
-            other => self.transfer.on_message(cx, from, other, out),
+            other => self.transfer.on_message(saved(cx, &self.unmatched), from, other, out),
         }
         None
     }
@@ -195,7 +222,8 @@ impl Storage {
         if let Some(through) = self.backfill.take_unsynced(cx) {
             out.sync(AfterSync::Archived(through));
         }
-        self.transfer.advance(cx, neighbours, rng, &mut out.actions)
+        self.transfer.set_doubted_at(self.unmatched.as_ref().map(Unmatched::doubted_at));
+        self.transfer.advance(saved(cx, &self.unmatched), neighbours, rng, &mut out.actions)
     }
 
     pub fn on_tick(
@@ -215,7 +243,7 @@ impl Storage {
         let ticks = [
             self.modules.next_tick(),
             self.evidence.next_tick(),
-            self.transfer.next_tick(cx),
+            self.transfer.next_tick(saved(cx, &self.unmatched)),
             self.backfill.next_tick(cx),
             self.pruning.as_ref().map(|pruning| pruning.due),
         ];
@@ -226,4 +254,9 @@ impl Storage {
 /// A new host whose log has yet to reach its own enrolment does not know whether it is eligible.
 fn may_prune(cx: Context) -> bool {
     cx.chain.fleet().get(cx.me).is_some() && !cx.chain.keeps_whole_log(cx.me)
+}
+
+/// `cx` without the blocks that are held back, on which a state transfer must not rely.
+fn saved<'a>(cx: Context<'a>, unmatched: &'a Option<Unmatched>) -> Context<'a> {
+    Context { chain: unmatched.as_ref().map_or(cx.chain, |it| &it.base), ..cx }
 }

@@ -48,6 +48,7 @@ impl Batch {
         let bytes = |entry: &Entry| match entry {
             Entry::Signature(_) => 20,
             Entry::Join(_) => 300,
+            Entry::Command(signed) => crate::encode(signed).len(),
             _ => 100,
         };
         self.0.iter().map(bytes).sum()

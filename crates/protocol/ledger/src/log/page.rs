@@ -10,7 +10,7 @@
 use crate::limits::PAGE_BYTES_MAX;
 use crate::{Block, CertificateKind};
 
-/// Takes as many of `blocks` as fit, and leaves out each certificate that a later one covers. The
+/// Takes as many of `blocks` as fit, or one that is larger than a page, and leaves out each certificate that a later one covers. The
 /// page never ends in the middle of a run. It is empty if `blocks` ends before its first run does.
 pub fn fill_page(blocks: impl IntoIterator<Item = Block>) -> Vec<Block> {
     let mut page: Vec<Block> = Vec::new();
@@ -18,7 +18,7 @@ pub fn fill_page(blocks: impl IntoIterator<Item = Block>) -> Vec<Block> {
     // `replaceable` is the first block whose certificate a cumulative certificate would replace.
     let (mut bytes, mut checkable, mut replaceable) = (0, 0, 0);
     for mut block in blocks {
-        let is_in_a_run = checkable < page.len();
+        let (is_first, is_in_a_run) = (page.is_empty(), checkable < page.len());
         if !block.batch.has_only_signatures() {
             if is_in_a_run {
                 break;
@@ -33,7 +33,7 @@ pub fn fill_page(blocks: impl IntoIterator<Item = Block>) -> Vec<Block> {
         };
         let freed: usize = replaced.iter().map(|it| it.bytes() - it.batch.bytes()).sum();
         bytes = bytes + block.bytes() - freed;
-        if bytes > PAGE_BYTES_MAX {
+        if bytes > PAGE_BYTES_MAX && !is_first {
             // A few ordinary certificates after a long run are left to the next page, which will
             // probably cover them.
             let tail = page.get(replaceable..).unwrap_or_default();

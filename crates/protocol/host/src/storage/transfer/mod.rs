@@ -49,6 +49,8 @@ pub(crate) struct Transfer {
     ask_at: Time,
     /// The host has lately had proof that it is behind, and asks for offers until this time.
     behind_until: Time,
+    /// From this time on, the host needs a checkpoint because its blocks may be false.
+    doubted_at: Option<Time>,
     sources: Sources,
     /// These start from the later of the anchor's committee and the one in which the log ends.
     trusted_committees: TrustedCommittees,
@@ -63,6 +65,7 @@ impl Transfer {
             asked: Default::default(),
             ask_at: Time::ZERO,
             behind_until: Time::ZERO,
+            doubted_at: None,
             sources: Sources::default(),
             trusted_committees: TrustedCommittees::new(anchor.epoch, anchor.committee),
             downloads: Downloads::default(),
@@ -71,6 +74,14 @@ impl Transfer {
 
     pub fn anchor(&self) -> Anchor {
         self.anchor
+    }
+
+    pub fn set_doubted_at(&mut self, at: Option<Time>) {
+        self.doubted_at = at;
+    }
+
+    fn doubts_log(&self, cx: Context) -> bool {
+        self.doubted_at.is_some_and(|at| at <= cx.now)
     }
 
     pub fn on_message(
@@ -86,7 +97,7 @@ impl Transfer {
             {
                 return self.ask_for_offers(cx, BTreeSet::from([from]), false, out);
             }
-            Message::Offer(manifest) => return self.on_offer(from, manifest),
+            Message::Offer(manifest) => return self.on_offer(cx, from, manifest),
             Message::Handovers(handovers) => self.on_handovers(cx, from, &handovers),
             Message::Chunk(height, number, bytes) => {
                 let asked =
@@ -109,12 +120,13 @@ impl Transfer {
         }
     }
 
-    fn on_offer(&mut self, from: HostId, manifest: Manifest) {
+    fn on_offer(&mut self, cx: Context, from: HostId, manifest: Manifest) {
         let Some(chosen) = self.asked.iter_mut().find_map(|all| all.remove(&from)) else { return };
         let anchor = self.anchor;
         // While every host keeps the whole log, no peer may persuade this host to skip a part of
-        // it.
-        let is_usable = |it: &Anchor| it.height >= anchor.height && it.pruned_through > Height(0);
+        // it, unless that is the only way out of a false log.
+        let may_skip = |it: &Anchor| it.pruned_through > Height(0) || self.doubts_log(cx);
+        let is_usable = |it: &Anchor| it.height >= anchor.height && may_skip(it);
         if let Some(offered) = manifest.anchor().filter(is_usable) {
             self.sources.add(from, chosen, offered, manifest);
         }
@@ -186,6 +198,7 @@ impl Transfer {
     fn wants_offers(&self, cx: Context) -> bool {
         !self.said_pruned.is_empty()
             || self.ask_at < self.behind_until
+            || self.doubts_log(cx)
             || self.anchor.pruned_through > cx.chain.height()
     }
 
@@ -220,7 +233,7 @@ impl Transfer {
     }
 
     pub fn next_tick(&self, cx: Context) -> Option<Time> {
-        let ask = self.wants_offers(cx).then_some(self.ask_at);
+        let ask = if self.wants_offers(cx) { Some(self.ask_at) } else { self.doubted_at };
         ask.into_iter().chain(self.sources.next_tick()).min()
     }
 }

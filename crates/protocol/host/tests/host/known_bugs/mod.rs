@@ -6,6 +6,5 @@ mod early_pages;
 mod fat_proofs;
 mod fixed_bug;
 mod fleet_scans;
-mod large_commands;
 mod quiet_liars;
 mod world;

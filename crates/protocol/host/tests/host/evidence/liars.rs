@@ -1,5 +1,4 @@
-//! Open bugs. Each test is expected to panic at its last assertion, and so fails if its control does
-//! or once the bug is gone. See `testing/known-bugs/README.md`.
+//! Liars whose evidence has sound reports and trips no bug.
 
 use super::*;
 
@@ -8,7 +7,8 @@ use super::*;
 /// sealed reports on a harmless input, and one of them sends that every 0.5 ms.
 fn time_to_copy(liars: bool) -> Option<Time> {
     let mut host = evidence_replica(&[vec![Entry::Signature(signature(1))]], vec![]);
-    let (reporters, [signer]) = (ordinary::<2>(), members());
+    let reporters = ordinary::<2>();
+    let signer = members::<2>().into_iter().find(|&member| member != host.id()).unwrap();
     let candidate = |input: &'static [u8]| {
         let statement =
             Statement::Report { signature: signature(1), input: Digest::of_bytes(input) };
@@ -31,7 +31,10 @@ fn time_to_copy(liars: bool) -> Option<Time> {
         inputs.sort_by_key(|input| matches!(input, Input::Message { from, .. } if *from == signer));
         for action in inputs.into_iter().flat_map(|it| step(&mut host, Time::from_micros(us), it)) {
             let (after, input) = match action {
-                Action::FindSigners { .. } => {
+                Action::FindSigners { signature, .. } => {
+                    (500, Input::Signers { signature, signers: vec![signer] })
+                }
+                Action::Send { to, message: Message::WantEvidence(_) } if to.contains(&signer) => {
                     (1000, Input::Message { from: signer, message: genuine.clone() })
                 }
                 Action::Replay { job, input, claim, .. } => (
@@ -51,8 +54,7 @@ fn time_to_copy(liars: bool) -> Option<Time> {
 }
 
 #[test]
-#[should_panic(expected = "storage-11: the candidate is never copied")]
 fn liars_cannot_keep_a_replica_from_copying() {
     assert!(time_to_copy(false).unwrap() < Time::from_secs(2), "the control");
-    assert!(time_to_copy(true).is_some(), "storage-11: the candidate is never copied");
+    assert!(time_to_copy(true).is_some(), "the candidate is never copied");
 }
