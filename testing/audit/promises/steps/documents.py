@@ -5,6 +5,10 @@ import subprocess
 
 from plan import SERVICES
 
+# Building may need the network, so only the tests themselves get a namespace of their own.
+ISOLATED = "unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"
+TRANSCRIPTS = "cargo test --locked -p cordon --test transcripts".split()
+
 
 async def passes(t, rows, *line):
     done = await asyncio.to_thread(subprocess.run, line, cwd=SERVICES.parent, capture_output=True, text=True)
@@ -18,8 +22,9 @@ async def no_liars_in_production(t):
 
 
 async def guides(t):
+    await passes(t, "complete", *TRANSCRIPTS, "--no-run")
     for rows, test in ("D82", "the_quick_start"), ("D69 D82", "the_operating_guide"), ("D69", "founders_are_gone"):
-        said = await passes(t, rows, *"cargo test --locked -p cordon --test transcripts".split(), test)
+        said = await passes(t, rows, *ISOLATED, *TRANSCRIPTS, test)
         t.expect("complete", "running 1 test" in said, f"there is no test {test}")
 
 

@@ -1,12 +1,13 @@
 """The trials of the real servers, with a tenth of their usual inputs. They fetch the servers' sources from Debian."""
 
-from promises.steps.documents import passes
+from promises.steps.documents import ISOLATED, passes
 
 
 async def trials(t):
     for server in "nginx", "redis", "openssl":
         options = f"--cordon={t.fleet.cordon}", "--variants=1000", "--legitimate=10000"
-        await passes(t, "D83", "examples/run", "trial", server, t.fleet.work, *options)
+        await passes(t, "complete", "examples/run", "build", server, t.fleet.work, *options)
+        await passes(t, "D83", *ISOLATED, "examples/run", "trial", server, t.fleet.work, *options)
 
 
 STEPS = [trials]
