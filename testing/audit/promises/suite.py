@@ -19,7 +19,7 @@ def part(name, cores):
     return Part(name, cores, ["promise", name])
 
 
-# Parts that check deadlines come first, and claim enough cores not to be starved.
+# Parts that check deadlines claim enough cores not to be starved.
 TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats", 6), part("padded", 6)]
 TIMED += [part("deadlines", 4), part("disks", 2)]
 UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("front_ends", 0.5), part("sandbox", 1)]
@@ -30,10 +30,10 @@ PARTS = TIMED + UNTIMED + SLOW
 
 
 def run(options):
-    parts = [
-        each for each in PARTS if (each.name in options.only if options.only else options.slow or each not in SLOW)
-    ]
-    return rows.table(suites.perform(options, parts))
+    """One group ends before the next starts, so that no other part takes the cores of one that checks deadlines."""
+    names = options.only or [each.name for each in TIMED + UNTIMED + SLOW * options.slow]
+    groups = ([each for each in group if each.name in names] for group in (TIMED, UNTIMED, SLOW))
+    return rows.table([folder for group in groups for folder in suites.perform(options, group)])
 
 
 def run_part(options):
