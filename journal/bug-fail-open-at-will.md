@@ -11,4 +11,4 @@ Ids: proxy-7, proxy-11. Fixed.
 
 **Test.** `proxy_fails_open_at_will.py` and `observed_session_closed.py` in `testing/known-bugs/cases`.
 
-**Cost.** The API has one more call. If the agent hangs, each request waits 1 s longer before `--fail` decides. A tunnel is refused by `--fail closed` even while the service only observes.
+**Cost.** The API has one more call. It is made during the last second of a late check, since making it afterwards broke the limit of 2 s. A tunnel is refused by `--fail closed` even while the service only observes.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -146,7 +146,13 @@ impl Default for Pool {
 
 impl Client {
     pub async fn check(&self, service: &ServiceName, kind: &str, request: Contents) -> Verdict {
-        self.verdict(&format!("/v1/services/{}/check?request={kind}", service.0), 0, request).await
+        self.verdict(
+            service,
+            &format!("/v1/services/{}/check?request={kind}", service.0),
+            0,
+            request,
+        )
+        .await
     }
 
     /// Checks the next message of the session `id`, in which `offset` bytes came before it.
@@ -158,7 +164,7 @@ impl Client {
         message: Contents,
     ) -> Verdict {
         let path = format!("/v1/services/{}/sessions/{id:x}?offset={offset}", service.0);
-        self.verdict(&path, offset, message).await
+        self.verdict(service, &path, offset, message).await
     }
 
     /// Asks what the guard says of a request that it cannot replay. That is `Allow` if the service
@@ -192,14 +198,38 @@ impl Client {
 
     /// Makes a check. `before` counts the session's earlier bytes, which the agent may have to
     /// replay too.
-    async fn verdict(&self, path: &str, before: u64, input: Contents) -> Verdict {
+    async fn verdict(
+        &self,
+        service: &ServiceName,
+        path: &str,
+        before: u64,
+        input: Contents,
+    ) -> Verdict {
         let (places, wait_max) = match before + input.bytes_left() > limits::SMALL_CHECK_BYTES_MAX {
             true => (&[&self.pool.large, &self.pool.slots][..], limits::LARGE_CHECK_TIMEOUT),
             false => (&[&self.pool.slots][..], limits::CHECK_TIMEOUT),
         };
-        let answer = self.call::<Reply>(Method::POST, path, input, places, wait_max).await;
-        self.log_outage(answer)
-            .map_or(Verdict::Unchecked(Unchecked::NoAnswer), |(_, it)| it.verdict())
+        // A client can make a check late, so the service's policy then decides. The agent is asked
+        // for it in the check's last moments, so that a hung agent costs no more than `wait_max`.
+        let (began, mut policy) = (Instant::now(), None);
+        let ask = async {
+            tokio::time::sleep(wait_max - limits::SKIPPED_TIMEOUT).await;
+            policy = self.verdict_without_replay(service).await;
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            biased;
+            never = ask => never,
+            answer = self.call::<Reply>(Method::POST, path, input, places, wait_max) => answer,
+        };
+        if let Some((_, reply)) = self.log_outage(answer) {
+            return reply.verdict();
+        }
+        if policy.is_none() && began.elapsed() < wait_max {
+            policy = self.verdict_without_replay(service).await;
+        }
+        let decides = |policy: &Verdict| matches!(policy, Verdict::Allow | Verdict::Block);
+        policy.filter(decides).unwrap_or(Verdict::Unchecked(Unchecked::NoAnswer))
     }
 
     /// Submits a detection, and returns the agent's final status for it. `None` means that the

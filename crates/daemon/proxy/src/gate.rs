@@ -72,9 +72,8 @@ impl Gate {
     /// Applies the service's policy to a request that the guard did not see. A client can bring
     /// each of these reasons about, so `--fail` alone decides only if the agent is really down.
     async fn with_policy(&self, verdict: Verdict) -> Verdict {
-        use Unchecked::{Compressed, NoAnswer, NoHistory, Tunnel};
-        let Verdict::Unchecked(reason @ (Compressed | NoAnswer | NoHistory | Tunnel)) = verdict
-        else {
+        use Unchecked::{Compressed, NoHistory, Tunnel};
+        let Verdict::Unchecked(reason @ (Compressed | NoHistory | Tunnel)) = verdict else {
             return verdict;
         };
         match self.agent.verdict_without_replay(&self.service).await {

@@ -264,7 +264,8 @@ fn with_no_quorum_a_bounded_number_wait_and_all_are_unchecked() {
     assert_eq!(fleet.check(&over_read(0)), json!({"verdict": "allow"}));
     let mut held = 0;
     for reply in waiting.into_iter().map(receive) {
-        if reply != r#"{"reason":"undecided","unchecked":true,"verdict":"allow"}"# {
+        // On a slow machine, a request that is not held may not even have been replayed.
+        if ![unchecked("undecided"), unchecked("busy")].contains(&reply.parse().unwrap()) {
             assert_eq!(
                 reply,
                 r#"{"held":true,"reason":"undecided","unchecked":true,"verdict":"allow"}"#
