@@ -1,11 +1,16 @@
 //! What hosts keep of checkpoints, and the blocks that they copy out of the log's order.
 
 use cordon_host::{KeptCheckpoint, LoggedBlock};
-use cordon_ledger::{HostId, Installed};
+use cordon_ledger::{Height, HostId, Installed};
 
 use super::{Checker, Promise, Verdict};
 
 impl Checker {
+    /// The height of the last block that the host has started with, skipped to or had installed.
+    pub fn installed_through(&mut self, host: HostId) -> Height {
+        self.host_state(host).height
+    }
+
     /// The block must be the log's, under a certificate that its signers did seal.
     pub fn on_copied(&mut self, host: HostId, copy: &LoggedBlock) -> Verdict {
         let height = copy.height;

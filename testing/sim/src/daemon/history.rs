@@ -33,7 +33,8 @@ impl World {
                 machine.extent = machine.extent.max(extent);
                 extent
             }
-            Message::Submit(Entry::Accept(_)) => machine.process().protocol.host().chain().height(),
+            // The host's chain may be ahead by blocks that later actions of this step install.
+            Message::Submit(Entry::Accept(_)) => self.checker.installed_through(me),
             _ => return Ok(()),
         };
         let store = &machine.process().store;
