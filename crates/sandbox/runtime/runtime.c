@@ -42,6 +42,10 @@ struct {
     u32 distant_count;
     /* Whether a block has been put in the space reserved for the request. See heap.h. */
     u32 has_copy;
+    /* Whether the stack has been deep enough that a server's may have overflowed. See depth.h. */
+    u32 may_overflow;
+    /* Whether the program has read the calendar clock. */
+    u32 has_read_time;
     /* The bytes of output so far, and a ring buffer that holds the last of them. */
     u32 output_bytes;
     char output[OUTPUT_BYTES];
@@ -80,14 +84,17 @@ static INLINE void give_up_if_quick(void) {
 static u32 heap_slot, stack_slots, spare_slots;
 static u64 next_grant = RECURSION_GRANT_BYTES;
 static u64 request, request_size; /* Both are 0 during start-up. */
+static long start_time = FIXED_TIME_SECONDS;
+extern char __heap_base[];
 
 static INLINE struct object *in_slot(u64 slot) {
     return (struct object *)(DATA_START + 16 * (u64)(cordon_static_slots - 1)) - slot;
 }
 /* Returns the address of a field of a pointer's entry in the object table. The sum is arranged so
- * that its constant part becomes the offset of the load, which costs nothing. */
+ * that its constant part becomes the offset of the load, which costs nothing. A negative number
+ * gets the entry of some other pointer, from whose object it is very far. */
 static INLINE void *field_of(u64 pointer, u64 field) {
-    return (void *)((u64)in_slot(UINT64_MAX >> SLOT_SHIFT) + field + (~pointer >> SLOT_SHIFT << 4));
+    return (void *)((u64)in_slot(SLOTS - 1) + field + ((~pointer >> SLOT_SHIFT) % SLOTS << 4));
 }
 static INLINE struct object *object_of(u64 pointer) { return field_of(pointer, 0); }
 static INLINE u32 size_of(u64 pointer) { return *(u32 *)field_of(pointer, offsetof(struct object, size)); }
@@ -104,7 +111,9 @@ static INLINE void *add_object(u32 address, u64 size, u32 label) {
     return (void *)tag(heap_slot++, address);
 }
 
+#include "checks/depth.h"
 #include "checks/distant.h"
+#include "checks/addresses.h"
 #include "checks/poison.h"
 #include "checks/access.h"
 #include "checks/attribution.h"
@@ -115,6 +124,12 @@ static INLINE void *add_object(u32 address, u64 size, u32 label) {
 #include "checks/output.h"
 
 int cordon_is_starting(void) { return !request; }
+long cordon_start_time(void) { return cordon_state.has_read_time = 1, start_time; }
+
+void cordon_spend(size_t steps) {
+    static volatile size_t left;
+    for (left = steps; left;) left--;
+}
 
 /* Runs start-up, once. The host then takes a snapshot of the variables and the heap, but not of the
  * stack. */
@@ -125,6 +140,7 @@ void cordon_start(void) {
     cordon_state.restarts = 1;
     cordon_construct();
     cordon_initialize();
+    require_no_jump();
     if (!leaves_room_for_requests(0)) cordon_exhausted();
 
     /* Requests allocate only new memory, since clearing that is quicker than restoring the
@@ -137,9 +153,11 @@ void cordon_start(void) {
 }
 
 /* Runs one request, which the host has written after the blocks of start-up. */
-void cordon_run(u32 size) {
+void cordon_run(u32 size, long time) {
+    start_time = time;
     request = (u64)add_object(cordon_state.heap_top, size ? size : 1, REQUEST);
     request_size = size;
     cordon_state.heap_top = heap_floor;
     cordon_main((const uint8_t *)request, size);
+    require_no_jump();
 }

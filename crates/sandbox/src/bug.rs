@@ -136,6 +136,8 @@ impl Classifier<'_> {
                 // The only object that has no label and can be overrun is the one that holds the
                 // arguments of variadic calls.
                 _ if violation.label == 0 => ("stack-buffer-overflow", None),
+                // A stack overflow is named after a cycle of functions, which is not an object.
+                ("", _) if violation.place.kind == Kind::StackExhausted => ("", None),
                 ("", "") => ("heap-buffer-overflow", Some("the request".to_string())),
                 ("", function) => {
                     let block =

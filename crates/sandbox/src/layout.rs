@@ -8,7 +8,7 @@
 //! tells a stale pointer from a current one.
 //!
 //! ```text
-//! pointer   slot: 22 bits | generation: 8 | bias: 2 | address: 32
+//! pointer   zero: 1 bit | slot: 22 | generation: 7 | bias: 2 | address: 32
 //! object    pointer to its start: 64 bits | size: 32 | label: 32
 //! memory    scratch, stack <- | object table <- | constants | variables | heap -> |
 //!           shadow bytes | distant pointers | card table
@@ -17,7 +17,7 @@
 //!
 //! An arrow shows the direction in which an area grows.
 
-pub const SLOT_SHIFT: u64 = 42;
+pub const SLOT_SHIFT: u64 = 41;
 pub const GENERATION_SHIFT: u64 = 34;
 /// Bits that are set in every new pointer, so that subtracting from it does not borrow from the
 /// fields above. A pointer can move 8 GB either way before its generation changes, and can reach
@@ -31,13 +31,17 @@ pub const MANUFACTURED_SLOT: u64 = 1;
 pub const VARARGS_SLOT: u64 = 2;
 /// Slots are given to constants first, then to global variables, and then to heap blocks.
 pub const FIRST_GLOBAL_SLOT: u64 = 3;
-pub const SLOTS: u64 = 1 << (64 - SLOT_SHIFT);
+/// No slot reaches the sign bit, since a program may take a negative pointer for an error number.
+pub const SLOTS: u64 = 1 << (63 - SLOT_SHIFT);
 /// The first slot for pointers that have moved more than 8 GB from their object. See
 /// `runtime/checks/distant.h`.
 pub const FIRST_DISTANT_SLOT: u64 = FIRST_STACK_SLOT - (1 << 18);
-pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 19);
+pub const FIRST_STACK_SLOT: u64 = SLOTS - (1 << 20);
 /// The first of the slots that replace stack slots whose generations are used up.
 pub const FIRST_SPARE_SLOT: u64 = SLOTS - (1 << 18);
+
+/// The slot of the addresses that `__builtin_frame_address` returns. It has no object.
+pub const FRAME_SLOT: u64 = FIRST_SPARE_SLOT - 1;
 
 /// The value of the first function pointer. It is large and arbitrary, so that a small number
 /// written over a function pointer is not a valid one.
@@ -45,7 +49,9 @@ pub const FIRST_CALLEE: u64 = 0x5a3c_9600;
 
 /// The memory to which an access is redirected when it fails its check.
 pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
-pub const STACK_TOP: u64 = 32 << 20;
+/// The stack is much larger than a server's, because a frame here keeps variables that an optimizer
+/// removes there, and a recursion must still be able to go as deep.
+pub const STACK_TOP: u64 = 96 << 20;
 /// The address of the first constant. The globals' entries in the object table are the first
 /// constants, and the rest of the table grows downwards from them.
 pub const DATA_START: u64 = STACK_TOP + SLOTS * OBJECT_BYTES;
@@ -55,7 +61,7 @@ pub const REQUEST_ROOM: u64 = 20 << 20;
 /// Where, within that space, the program's first copy of a whole request of up to 7 MB is put. This
 /// too keeps later addresses independent of the request's size.
 pub const COPY_OFFSET: u64 = REQUEST_ROOM / 2;
-pub const HEAP_END: u64 = (384 << 20) + REQUEST_ROOM;
+pub const HEAP_END: u64 = DATA_START + (288 << 20) + REQUEST_ROOM;
 pub const SHADOW_START: u64 = HEAP_END;
 pub const DISTANT_START: u64 = SHADOW_START + HEAP_END / 8;
 /// The card table has a byte for each KB of memory, which is set when that KB is written to. After
@@ -63,12 +69,13 @@ pub const DISTANT_START: u64 = SHADOW_START + HEAP_END / 8;
 /// same technique, and call it card marking.)
 pub const CARDS_START: u64 = DISTANT_START + 16 * (FIRST_STACK_SLOT - FIRST_DISTANT_SLOT);
 pub const CARD_SHIFT: u32 = 10;
-pub const MEMORY_BYTES: u64 = CARDS_START + (1 << 19);
+pub const MEMORY_BYTES: u64 = CARDS_START + (1 << 20);
 const _: () = assert!(CARDS_START >> CARD_SHIFT < MEMORY_BYTES - CARDS_START);
 /// Roughly where Linux puts the stack and (below) the other objects. These addresses decide how
 /// large an offset must be to wrap a pointer around on a server.
 pub const NATIVE_STACK_ADDRESS: u64 = 0x7f00 << 32;
 pub const NATIVE_DATA_ADDRESS: u64 = 0x5000 << 32;
+pub const NATIVE_ADDRESS_BITS: u64 = 47;
 
 /// The locals that `build/finish.rs` appends to each function. The interpreter recognizes the added
 /// code by its use of them.
@@ -98,6 +105,8 @@ pub mod label {
     /// The block was allocated with a constant size, so if it holds the whole request that is a
     /// coincidence.
     pub const CONSTANT_SIZE: u32 = 1 << 27;
+    /// The variable is an `alloca` or a variable-length array. Only a block can have the flag above.
+    pub const DYNAMIC: u32 = CONSTANT_SIZE;
     pub const SITE_MASK: u32 = CONSTANT_SIZE - 1;
 }
 
@@ -142,10 +151,12 @@ pub fn defines() -> Vec<String> {
         HEAP_END SHADOW_START DISTANT_START NATIVE_STACK_ADDRESS NATIVE_DATA_ADDRESS
         OUTPUT_BYTES NATIVE_STACK_BYTES RECURSION_GRANT_BYTES BACKED_BYTES BLOCK_BYTES_MAX
         QUARANTINE_BYTES QUARANTINE_AFTER_FAULT_BYTES REZEROED_BYTES_MAX RUNAWAY_ITERATIONS_MIN
+        SLOTS FRAME_SLOT NATIVE_ADDRESS_BITS SAFE_STACK_BYTES OVERFLOWED_STACK_BYTES DEEP_BYTES
+        DEEP_FRAMES ESTIMATED_STACK_BYTES_MAX FRAMES_MAX FIXED_TIME_SECONDS
     );
     let narrow = define!("u":
         DEAD HUGE_BLOCK REQUEST NAME_FINAL CONSTANT_SIZE SITE_MASK WRITE IN_HELPER RANGE SITE_SHIFT
-        CALL BAD_FREE OVERLAP STACK_OVERFLOW DIVISION
+        CALL BAD_FREE OVERLAP STACK_OVERFLOW DIVISION DYNAMIC
     );
     wide.into_iter().chain(narrow).collect()
 }

@@ -32,13 +32,40 @@ pub const BYTES_PER_STEP: i64 = 128;
 pub const BENIGN_STEPS_MAX: i64 = 2_000_000_000;
 /// The steps allowed for start-up, which are about ten seconds of work.
 pub const START_UP_STEPS_MAX: i64 = 4_000_000_000;
-/// The stack that Linux gives a program by default. Recursion that would need more is a fault.
+
+// ---- The stack. See `runtime/checks/depth.h` ----
+
+/// The stack that Linux gives a program by default.
 pub const NATIVE_STACK_BYTES: u64 = 8 << 20;
+/// Recursion whose measured frames take this much is a fault. AddressSanitizer keeps the first
+/// megabyte of frames off the stack.
+pub const OVERFLOWED_STACK_BYTES: u64 = NATIVE_STACK_BYTES + (1 << 20);
+/// Recursion whose measured frames take more than this is not called clean, since the server has
+/// other frames too.
+pub const SAFE_STACK_BYTES: u64 = NATIVE_STACK_BYTES - (1 << 20);
+/// A replay ends when its estimated frames take this much, or number [`FRAMES_MAX`]. That bounds the
+/// host's own stack, and is enough to overflow a server's with frames of 16 bytes.
+pub const ESTIMATED_STACK_BYTES_MAX: u64 = 24 * NATIVE_STACK_BYTES;
+pub const FRAMES_MAX: u64 = 2 << 20;
+/// A program that measures its stack is followed until it has this many bytes of recursion, in
+/// [`DEEP_FRAMES`] frames. Such programs set their limits higher.
+pub const DEEP_BYTES: u64 = 128 << 10;
+pub const DEEP_FRAMES: u64 = 256;
 /// A short request has too few steps to fill a native stack. So each time that recursion goes this
 /// much deeper than before, the replay is granted [`RECURSION_GRANT_STEPS`] more.
 pub const RECURSION_GRANT_BYTES: u64 = 32 << 10;
 /// The steps in each such grant. They allow 32 steps for each byte of stack.
 pub const RECURSION_GRANT_STEPS: i64 = 1 << 20;
+/// The grants that one replay can get. The smallest frames are estimated at twice their size.
+pub const RECURSION_GRANTS_MAX: u64 = 2 * OVERFLOWED_STACK_BYTES / RECURSION_GRANT_BYTES;
+/// A recursive function does not inline a callee with more bytes of variables than this, because
+/// they would then fill the module's stack at every level.
+pub const INLINED_FRAME_BYTES_MAX: u64 = 64;
+
+// ---- Time ----
+
+/// The calendar time of start-up, and of every replay on which hosts must agree: 14 November 2023.
+pub const FIXED_TIME_SECONDS: u64 = 1_700_000_000;
 
 // ---- The heap ----
 
@@ -47,7 +74,7 @@ pub const RECURSION_GRANT_STEPS: i64 = 1 << 20;
 pub const BACKED_BYTES: u64 = 32 << 20;
 /// A larger allocation returns null. A pointer can reach all of a block of this size without
 /// changing its slot.
-pub const BLOCK_BYTES_MAX: u64 = 1 << 40;
+pub const BLOCK_BYTES_MAX: u64 = (1 << 40) - (1 << 34);
 /// Freed memory is not reused until a request has taken this much of the heap. It is small because
 /// the host must clear whatever a request has used.
 pub const QUARANTINE_BYTES: u64 = 256 << 10;

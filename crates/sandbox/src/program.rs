@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::UNIX_EPOCH;
 
 use crate::Error;
 use crate::bug::{BugId, Classifier, Fault};
-use crate::limits::REQUEST_BYTES_MAX;
+use crate::limits::{FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
-use crate::replay::{Attempt, Image, Run, Runner, TrustedCopy, Violation};
+use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation};
 
 /// A loaded module. It uses little more than a mapped file until its first request, and threads may
 /// share it.
@@ -123,7 +124,8 @@ impl Program {
     /// stops after a few failed checks, which usually finds the bug.
     pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
-        let start = self.runner.attempt(input, self.budget(input.len())?, Attempt::Brief)?;
+        let conditions = self.conditions(input.len(), FIXED_TIME_SECONDS)?;
+        let start = self.runner.attempt(input, conditions, Attempt::Brief)?;
         let found =
             Outcome::classified(&start, &self.classifier()?, &self.manifest).bugs.contains(&bug);
         Ok(found || (start.checks_left == 0 && self.run(input)?.bugs.contains(&bug)))
@@ -131,34 +133,46 @@ impl Program {
 
     /// Runs a request for the guard. It tries the quick copy first, so it is faster than
     /// [`Program::run`] for a clean request and slower for an exploit. The two find different bugs
-    /// only for a request that comes close to its budget.
+    /// only for a request that comes close to its budget, or whose path depends on the date: this
+    /// replay starts at the present time, as the server's will.
     ///
     /// It accepts up to [`REQUEST_BYTES_MAX`], whatever the service's `max_request_bytes`, because
     /// an attacker could otherwise pad a request until it was too large to check.
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
-        Ok(self.screen_and_count(request)?.0)
+        Ok(self.screen_and_count(request, present())?.0)
     }
 
     /// Like [`Program::screen`], but also returns the steps that the request took. There is no
     /// count if it tripped a fault, since the thorough copy takes more steps than the quick one.
-    pub(crate) fn screen_and_count(&self, request: &[u8]) -> Result<(Outcome, Option<u64>), Error> {
-        let steps = self.budget(request.len())?;
-        let run = self.runner.screen(request, steps)?;
+    pub(crate) fn screen_and_count(
+        &self,
+        request: &[u8],
+        time: u64,
+    ) -> Result<(Outcome, Option<u64>), Error> {
+        let conditions = self.conditions(request.len(), time)?;
+        let run = self.runner.screen(request, conditions)?;
         if run.violations.is_empty() {
             return Ok((Outcome::faultless(&run), Some(run.steps)));
         }
         let classifier = self.classifier()?;
         let mut outcome = Outcome::classified(&run, &classifier, &self.manifest);
+        // Other hosts check a report at the fixed time. A fault that they would not find must not be
+        // reported, or they would take this host for a liar.
+        if run.has_read_time && !outcome.reportable.is_empty() {
+            let agreed = Outcome::classified(&self.replay(request)?, &classifier, &self.manifest);
+            outcome.reportable.retain(|bug| agreed.bugs.contains(bug));
+        }
         // The sandbox cannot know what lies beside an object on a server. If reading a zero there
         // ends the parse, a request could hide a confirmed bug behind an out-of-bounds read. So the
         // request is run again with other values.
         if !run.finished {
             return Ok((outcome, None));
         } else if outcome.bugs.is_empty() {
-            outcome.depends_on_guess = self.depends_on_guess(request, &run, &classifier)?;
+            outcome.depends_on_guess =
+                self.depends_on_guess(request, conditions, &run, &classifier)?;
         } else if run.guessed {
             let attempt = Attempt::Second { checks_left: run.checks_left };
-            let second = self.runner.attempt(request, steps, attempt)?;
+            let second = self.runner.attempt(request, conditions, attempt)?;
             outcome.over_budget = !second.finished;
             outcome.guesses =
                 Outcome::classified(&second, &classifier, &self.manifest).aliases.concat();
@@ -172,6 +186,7 @@ impl Program {
     fn depends_on_guess(
         &self,
         request: &[u8],
+        conditions: Conditions,
         first: &Run,
         classifier: &Classifier,
     ) -> Result<bool, Error> {
@@ -179,7 +194,7 @@ impl Program {
             return Ok(false);
         }
         let differs = |attempt| {
-            let run = self.runner.attempt(request, self.budget(request.len())?, attempt)?;
+            let run = self.runner.attempt(request, conditions, attempt)?;
             let is_harmless = run.violations.iter().all(|it| classifier.tolerates(it));
             Ok::<_, Error>(!run.finished || run.steps != first.steps || !is_harmless)
         };
@@ -209,12 +224,12 @@ impl Program {
     }
 
     fn replay(&self, input: &[u8]) -> Result<Run, Error> {
-        self.runner.run(input, self.budget(input.len())?)
+        self.runner.run(input, self.conditions(input.len(), FIXED_TIME_SECONDS)?)
     }
 
-    pub(crate) fn budget(&self, size: usize) -> Result<i64, Error> {
+    pub(crate) fn conditions(&self, size: usize, time: u64) -> Result<Conditions, Error> {
         fits(size, REQUEST_BYTES_MAX)?;
-        Ok(self.manifest.budget.for_request(size))
+        Ok(Conditions { steps: self.manifest.budget.for_request(size), time })
     }
 
     fn module(&self) -> Result<Module<'_>, Error> {
@@ -226,6 +241,11 @@ impl Program {
             Module::decode_sites(self.bytes.as_ref()).map_err(Error::bad_module(&self.path))?;
         Ok(Classifier { sites, tolerated: &self.manifest.tolerated })
     }
+}
+
+/// Returns the host's calendar time in seconds.
+pub(crate) fn present() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(FIXED_TIME_SECONDS, |since| since.as_secs())
 }
 
 fn fits(size: usize, limit: usize) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::limits::SHORT_SESSION_STEPS;
+use crate::program::present;
 use crate::replay::IncrementalRun;
 use crate::{Error, Outcome, Program};
 
@@ -11,6 +12,8 @@ use crate::{Error, Outcome, Program};
 pub struct Session {
     program: Arc<Program>,
     input: Vec<u8>,
+    /// When the session began. Every replay of it starts at this time.
+    time: u64,
     incremental: IncrementalRun,
     /// The steps that a whole replay took, or would have taken, when the input last tripped no
     /// fault.
@@ -22,7 +25,14 @@ impl Program {
     /// Starts a session for a new connection.
     pub fn session(self: &Arc<Self>) -> Session {
         let (input, incremental) = Default::default();
-        Session { program: self.clone(), input, incremental, steps: 0, whole_replays: 0 }
+        Session {
+            program: self.clone(),
+            input,
+            time: present(),
+            incremental,
+            steps: 0,
+            whole_replays: 0,
+        }
     }
 }
 
@@ -30,7 +40,7 @@ impl Session {
     /// Adds the client's next bytes, and returns what [`Program::screen`] would for the whole input.
     /// After [`Error::TooLarge`], the bytes have not been added.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<Outcome, Error> {
-        let budget = self.program.budget(self.input.len() + bytes.len())?;
+        let conditions = self.program.conditions(self.input.len() + bytes.len(), self.time)?;
         self.input.extend_from_slice(bytes);
         // An instruction of the interpreter takes about as long as a step of compiled code. With
         // this much fuel, a message therefore never costs more than a few whole replays.
@@ -38,12 +48,12 @@ impl Session {
         if self.steps > SHORT_SESSION_STEPS
             && let Some(image) = self.program.image()
             && let Some(steps) =
-                self.incremental.follow(image, &self.input, budget, fuel, self.steps)
+                self.incremental.follow(image, &self.input, conditions, fuel, self.steps)
         {
             self.steps = steps;
             return Ok(Outcome::default());
         }
-        let (outcome, steps) = self.program.screen_and_count(&self.input)?;
+        let (outcome, steps) = self.program.screen_and_count(&self.input, self.time)?;
         (self.steps, self.whole_replays) = (steps.unwrap_or(self.steps), self.whole_replays + 1);
         Ok(outcome)
     }
@@ -89,10 +99,10 @@ mod tests {
                 let (mut incremental, mut size) = (IncrementalRun::default(), 0);
                 while size < input.len() {
                     size = input.len().min(size + rng.usize(..200));
-                    let (prefix, budget) = (&input[..size], program.budget(size).unwrap());
-                    let (outcome, steps) = program.screen_and_count(prefix).unwrap();
+                    let (prefix, given) = (&input[..size], program.conditions(size, 0).unwrap());
+                    let (outcome, steps) = program.screen_and_count(prefix, 0).unwrap();
                     let followed =
-                        incremental.follow(program.image().unwrap(), prefix, budget, u64::MAX, 0);
+                        incremental.follow(program.image().unwrap(), prefix, given, u64::MAX, 0);
                     let expected = steps.filter(|_| !outcome.over_budget);
                     assert_eq!(followed, expected, "{} {size}", service.name);
                 }

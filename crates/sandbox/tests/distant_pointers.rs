@@ -23,7 +23,7 @@ fn offsets() -> Vec<i64> {
     let mut rng = fastrand::Rng::with_seed(1);
     let round = (8..64).map(|bit| 1i64 << bit);
     let random: Vec<_> = (0..96).map(|turn| rng.i64(..) >> (turn % 32)).collect();
-    let aimed = [1, 2].into_iter().flat_map(|slots| (-8..8).map(move |at| (slots << 42) + 16 * at));
+    let aimed = [1, 2].into_iter().flat_map(|slots| (-8..8).map(move |at| (slots << 41) + 16 * at));
     round.chain(random).chain(aimed).flat_map(|it| [it, it.wrapping_neg()]).collect()
 }
 

@@ -92,7 +92,7 @@ fn using_up_the_checks_before_the_second_guess_hides_nothing() {
 #[test]
 fn no_offset_turns_a_pointer_into_one_whose_use_is_excused() {
     for slots in 1..100 {
-        assert_eq!(bugs(&PROGRAM, &request(b'o', -slots << 42, 17)).len(), 1, "{slots}");
+        assert_eq!(bugs(&PROGRAM, &request(b'o', -slots << 41, 17)).len(), 1, "{slots}");
     }
 }
 
@@ -110,7 +110,7 @@ fn a_tolerated_fault_is_tolerated_whether_or_not_its_block_holds_the_whole_reque
 fn a_read_of_any_address_sees_nothing_of_an_earlier_request() {
     let program = common::load(common::folder(SOURCE, &[]).path());
     for address in [4096, 1 << 19] {
-        let probe = request(b'p', 5 << 41 | 1 << 33 | address, 7);
+        let probe = request(b'p', 5 << 40 | 1 << 33 | address, 7);
         let before = outcome(&program, &probe);
         outcome(&program, &request(b'w', 0, 7));
         assert_eq!(outcome(&program, &probe), before);

@@ -20,7 +20,8 @@ static void *check_slowly(u64 base, u64 pointer, u64 size, u32 access) {
     u64 sum = sum_of(base) + (pointer - base), provenance = provenance_of(base);
     if (tags_differ(provenance, sum) && (moves_between_objects(provenance, sum) || (cordon_state.restarts && is_address(sum))))
         provenance = sum;
-    return allows(provenance, sum, size, access) ? address_of(sum) : cordon_fault(provenance, sum, size, access);
+    if (allows(provenance, sum, size, access)) return address_of(sum);
+    return rule_out_native_pointer(provenance, sum, size), cordon_fault(provenance, sum, size, access);
 }
 
 /* Checks an access at `pointer`, and returns the address at which to make it. `base` is the pointer
@@ -38,6 +39,7 @@ INLINE void *cordon_check(void *base, void *pointer, u64 size, u32 access, char 
 /* Checks an access that names its variable. The optimizer removes most of these checks. */
 INLINE void *cordon_check_variable(char *variable, u64 room, u32 label, void *offset, u64 size, u32 access, char *redirected) {
     if (LIKELY(fits((u64)offset, size, room))) return *redirected = 0, variable + (u64)offset;
+    give_up_if_quick(), rule_out_short_offset((u64)variable, room, label, (int64_t)offset, size);
     return *redirected = 1, cordon_overrun(variable, room, label, (u64)offset, size, access);
 }
 
@@ -76,14 +78,19 @@ INLINE size_t cordon_room(const void *pointer) {
     return offset < object->size ? object->size - offset : 0;
 }
 
+static __attribute__((noinline, cold)) void report_range(u64 provenance, u64 sum, u64 size, u32 access) {
+    rule_out_native_pointer(provenance, sum, size), cordon_fault(provenance, sum, size, access);
+}
+
 /* Checks a range, and reports it if it is not wholly valid. Returns how many of its first bytes
  * are. */
 static INLINE u64 check_range(const void *pointer, u64 size, u32 access) {
     u64 room = (access & WRITE) && !writable((u64)pointer) ? 0 : cordon_room(pointer);
     access |= RANGE | IN_HELPER;
     if (LIKELY(size <= room) && unpoisoned((u64)pointer, size) == size) return size;
+    give_up_if_quick();
     if (size <= room) report_poison((u64)pointer, size, access);
-    else cordon_fault(provenance_of((u64)pointer), sum_of((u64)pointer), size, access);
+    else report_range(provenance_of((u64)pointer), sum_of((u64)pointer), size, access);
     return unpoisoned((u64)pointer, size < room ? size : room);
 }
 

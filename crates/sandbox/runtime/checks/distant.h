@@ -45,21 +45,11 @@ static __attribute__((noinline)) void add_fact(u64 provenance, u32 fact) {
 }
 
 static INLINE void expose(u64 provenance) {
+    if (provenance >> SLOT_SHIFT >= FIRST_STACK_SLOT && is_address(provenance)) look_at_stack();
     if (!LIKELY(is_exposed(provenance)) && object_of(provenance)->start) add_fact(provenance, EXPOSED);
 }
 
 INLINE void cordon_expose(void *pointer) { if (cordon_thorough) expose(provenance_of((u64)pointer)); }
-
-INLINE void cordon_subtract(void *a, void *b) {
-    if (cordon_thorough && !LIKELY(!tags_differ((u64)a, (u64)b)) && tags_differ(provenance_of((u64)a), provenance_of((u64)b)))
-        cordon_expose(a), cordon_expose(b);
-}
-
-/* Called on a subtraction of integers, because a union can turn pointers into integers without a
- * cast. */
-INLINE void cordon_subtract_numbers(u64 a, u64 b) {
-    if (cordon_thorough && !LIKELY(!tags_differ(a, b)) && is_address(b) && (!a || is_address(a))) expose(a), expose(b);
-}
 
 /* Returns whether a sum validly moves from one object to another, as `p += new - old` does
  * natively. That requires the program to have exposed both addresses. An attacker's offset could
@@ -104,13 +94,6 @@ INLINE void *cordon_cursor_base(void *base, void *from, void *moved) {
 }
 
 INLINE void *cordon_number(void *pointer) { return (void *)sum_of((u64)pointer); }
-
-/* Casts an integer back to a pointer. `origin` is the pointer that it was derived from, or null if
- * that is unknown. */
-INLINE void *cordon_pointer(void *origin, u64 sum) {
-    if (LIKELY(!origin || !tags_differ(provenance_of((u64)origin), sum)) || is_starting_up()) return (void *)sum;
-    return give_up_if_quick(), (void *)pointer_for_sum(provenance_of((u64)origin), sum);
-}
 
 static INLINE u32 order(u64 a, u64 b) { return (a >= b) + (a > b); }
 

@@ -6,7 +6,6 @@ enum { LINK_BYTES = 4, FILLED_BYTES = 4096 };
 static u32 free_lists[96];
 static u32 heap_floor; /* The address at which the blocks of this request, or of start-up, begin. */
 static u64 rezeroed_bytes;
-extern char __heap_base[];
 
 /* There are four size classes for each power of two. Each block has a link for the free list just
  * before it. */

@@ -1,4 +1,4 @@
-/* The objects of local variables whose address escapes, the limit on recursion, and longjmp. */
+/* The objects of local variables whose address escapes, variadic arguments, and longjmp. */
 
 INLINE u32 cordon_stack_mark(void) { return stack_slots; }
 
@@ -14,9 +14,9 @@ static INLINE u64 slot_at(u64 depth) {
  * are any. */
 INLINE void *cordon_push(void *variable, u64 size, u32 label) {
     u64 depth = stack_slots++;
-    if (depth == FIRST_SPARE_SLOT - FIRST_STACK_SLOT) cordon_exhausted();
-    u64 slot = slot_at(depth), generation = (uint8_t)((in_slot(slot)->start >> GENERATION_SHIFT) + 1);
-    if (!LIKELY(generation) && !((FIRST_SPARE_SLOT + spare_slots) >> (64 - SLOT_SHIFT))) {
+    if (depth == FRAME_SLOT - FIRST_STACK_SLOT) cordon_exhausted();
+    u64 slot = slot_at(depth), generation = ((in_slot(slot)->start >> GENERATION_SHIFT) + 1) % (1 << (SLOT_SHIFT - GENERATION_SHIFT));
+    if (!LIKELY(generation) && FIRST_SPARE_SLOT + spare_slots < SLOTS) {
         slot = FIRST_SPARE_SLOT + spare_slots++;
         in_slot(FIRST_STACK_SLOT + depth)->label = DEAD | NAME_FINAL | slot;
     }
@@ -37,6 +37,15 @@ INLINE void cordon_pop(u32 mark) {
     while (stack_slots > mark) end_lifetime(in_slot(slot_at(--stack_slots)));
 }
 
+/* The same, in a function that has an alloca or a variable-length array. */
+INLINE void cordon_pop_dynamic(u32 mark) {
+    while (stack_slots > mark) {
+        struct object *object = in_slot(slot_at(--stack_slots));
+        if (object->label & DYNAMIC) depth.least -= object->size;
+        end_lifetime(object);
+    }
+}
+
 INLINE void cordon_lifetime_end(void *variable) { end_lifetime(object_of((u64)variable)); }
 
 INLINE void cordon_lifetime_start(void *variable, u64 size) {
@@ -49,31 +58,9 @@ INLINE void cordon_lifetime_start(void *variable, u64 size) {
 INLINE void *cordon_stack_save(void *stack) { return (void *)((u64)stack | (u64)stack_slots << 32); }
 
 INLINE void *cordon_stack_restore(void *saved) {
-    cordon_pop((u64)saved >> 32);
+    cordon_pop_dynamic((u64)saved >> 32);
     return address_of((u64)saved);
 }
-
-/* Returns the size to give an alloca. If it would overflow a native stack, this reports a fault and
- * returns 0. */
-INLINE u64 cordon_alloca_size(void *stack, u64 size, u32 label) {
-    if (LIKELY(fits(STACK_TOP - (u64)stack, size, NATIVE_STACK_BYTES))) return size;
-    cordon_misuse(STACK_OVERFLOW, label);
-    return 0;
-}
-
-/* Reports a stack overflow, or asks the host for more steps. A short request has too few steps to
- * fill a native stack, so more are granted each time that recursion goes RECURSION_GRANT_BYTES
- * deeper than before. */
-static __attribute__((noinline, cold)) void recurse_deeper(u64 depth, u32 label) {
-    if (depth >= NATIVE_STACK_BYTES) cordon_misuse(STACK_OVERFLOW, label), cordon_exit();
-    for (; depth >= next_grant; next_grant += RECURSION_GRANT_BYTES) cordon_grant_steps();
-}
-
-INLINE void cordon_enter(u64 *depth, u64 frame_bytes, u32 label) {
-    if (!LIKELY((*depth += frame_bytes) < next_grant)) recurse_deeper(*depth, label);
-}
-
-INLINE void cordon_leave(u64 *depth, u64 frame_bytes) { *depth -= frame_bytes; }
 
 /* va_start stores an address with no slot. This gives it the slot of an object that spans the whole
  * stack. */
@@ -94,9 +81,15 @@ void cordon_longjmp(long frame, int place, int value) {
 INLINE _Bool cordon_jumping(void) { return jump.frame; }
 INLINE int cordon_jump_value(void) { return jump.value; }
 
-/* Returns which setjmp of this frame to resume at, or 0 if the function must return too. */
-INLINE int cordon_jump_target(void *frame) {
+static INLINE void require_no_jump(void) {
+    if (jump.frame) cordon_diverge("a longjmp to a setjmp that comes later in its function, or has returned");
+}
+
+/* Returns which setjmp of this frame to resume at, or 0 if the function must return too. Only the
+ * first `places` of them can be resumed from here. */
+INLINE int cordon_jump_target(void *frame, int places) {
     if (jump.frame != (long)frame) return 0;
+    if (jump.place > places) require_no_jump();
     jump.frame = 0;
     return jump.place;
 }

@@ -1,4 +1,8 @@
-/* What the C library needs from the runtime (runtime.c) and from the host (replay/imports.rs). */
+/* What the C library needs from the runtime (runtime.c) and from the host (replay/imports.rs).
+ *
+ * Each function of the library must give an answer that glibc could give, or else end the replay
+ * with cordon_diverge or cordon_unsupported. Any other answer could make a correct program fault,
+ * or hide an exploit. tests/glibc.rs compares the two libraries. */
 #define _GNU_SOURCE
 #include <stddef.h>
 #include <stdint.h>
@@ -32,12 +36,26 @@ void cordon_log_output(const void *text, size_t size);
 /* Adds a line to that output, about a call that failed or that ends the program. */
 void cordon_log_call(const char *call, const char *detail);
 
+/* Returns whether a number that is about to be printed is an object's address. */
+int cordon_is_printed_address(uint64_t number, int is_pointer);
+/* Returns the calendar time at which this replay began, in seconds. */
+long cordon_start_time(void);
 int cordon_is_starting(void);
+/* Uses up steps, to pay for work that the host does. */
+void cordon_spend(size_t steps);
 _Noreturn void cordon_exit(void);
 /* Ends the replay as over budget. */
 _Noreturn void cordon_exhausted(void);
 /* Ends the replay as over budget because of an unsupported call. The host is told which function
  * called this. */
 _Noreturn void cordon_unsupported(void);
+/* Ends the replay as over budget, because the program has done something that the sandbox cannot
+ * follow as a server would. `what` names that thing for the service's owner. */
+_Noreturn void cordon_diverge(const char *what);
 size_t cordon_print_double(char *to, size_t room, double value, int style, int precision, int alternate);
 double cordon_parse_double(const char *text, size_t length);
+
+/* Ends the replay if the program has chosen a UTF-8 locale and this text is not ASCII. */
+void __cordon_require_ascii(const char *text);
+/* Returns how far a number's binary exponent is from 0. The host's work grows with that. */
+size_t __cordon_exponent(double value);

@@ -9,11 +9,12 @@ extern const struct listed { const char *path, *bytes; size_t size; } __cordon_l
 
 enum { PATH_BYTES = 4096 };
 
-/* An open file. One with no bytes is like /dev/null. */
+/* An open file. One with no bytes is like /dev/null, unless it `is_random`. If it is a regular file,
+ * its size is that of what has been written to it. */
 struct description {
     const char *bytes;
     size_t size, position, inode;
-    int flags, type;
+    int flags, type, is_random;
 };
 
 /* Writes the absolute form of a path, which is empty for the root, and returns 0 if it fits. */
@@ -27,3 +28,9 @@ size_t __cordon_copy(struct description *file, void *to, size_t size, size_t off
 /* These return the unread part of a stream, and consume some of it. */
 const char *__cordon_peek(void *stream, size_t *size);
 void __cordon_take(void *stream, size_t size);
+/* Records that so many bytes were written to a descriptor. Returns that number, or -1. */
+long __cordon_count_written(int descriptor, size_t size);
+/* These write a text that has already been read with checks, and a run of one byte, to a stream. */
+void __cordon_put(void *stream, const char *text, size_t size);
+void __cordon_pad(void *stream, int byte, size_t size);
+void __cordon_entropy(void *to, size_t size);

@@ -1,10 +1,16 @@
-/* Complex numbers, by the textbook formulas. Unlike glibc's, these take no care over infinities or
- * rounding. */
+/* Complex numbers, by the textbook formulas. Unlike glibc's, these take no care over rounding, and
+ * end the replay at an infinity. */
+#include <cordon.h>
 #include <math.h>
 
 #define re(z) (__real__(z))
 #define im(z) (__imag__(z))
-#define make(Real, x, y) __builtin_complex((Real)(x), (Real)(y))
+#define make(Real, x, y) __builtin_complex((Real)finite_part(x), (Real)finite_part(y))
+
+static double finite_part(double x) {
+    if (!isfinite(x)) cordon_diverge("a complex number that is not finite");
+    return x;
+}
 
 /* The functions that the compiler calls for `*` and `/`. */
 #define ARITHMETIC(Real, mode) \

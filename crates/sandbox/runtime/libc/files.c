@@ -1,10 +1,12 @@
 /* File descriptors for the files that a service lists, and for their folders. Any other file can be
- * opened only for writing, and then behaves like /dev/null. So does a descriptor that was never
- * opened, which a harness may use as a socket. */
+ * opened only for writing. What is written is not kept, so a request that looks for it again ends
+ * the replay. A descriptor that was never opened, which a harness may use as a socket, behaves like
+ * /dev/null. */
 #include <cordon_files.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <stdarg.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -41,13 +43,33 @@ static const struct listed *first_from(const char *path) {
     return low;
 }
 
+/* The paths of the files and folders that this request has made. */
+static struct made { struct made *next; char path[]; } *made;
+
+static struct made **find_made(const char *path) {
+    char name[PATH_BYTES];
+    struct made **link = &made;
+    if (!made || __cordon_resolve(path, name)) return 0;
+    while (*link && strcmp((*link)->path, name)) link = &(*link)->next;
+    return *link ? link : 0;
+}
+
+static void note_made(const char *path) {
+    char name[PATH_BYTES];
+    if (cordon_is_starting() || __cordon_resolve(path, name)) return;
+    struct made *new = cordon_allocate(sizeof *new + strlen(name) + 1, 0);
+    new->next = made, made = new, strcpy(new->path, name);
+}
+
 static int find(const char *path, struct description *file) {
+    if (find_made(path)) cordon_diverge("looking for a file that the request has made");
     char name[PATH_BYTES + 1];
     if (__cordon_resolve(path, name)) return -1;
     const struct listed *listed = first_from(name);
     if (listed->path && !strcmp(listed->path, name))
         return *file = (struct description){listed->bytes, listed->size, 0, listed - __cordon_listed + 1, 0, S_IFREG}, 0;
     if (!strcmp(name, "/dev/null")) return *file = nothing, 0;
+    if (!strcmp(name, "/dev/urandom") || !strcmp(name, "/dev/random")) return *file = nothing, file->is_random = 1, 0;
     size_t size = stpcpy(name + strlen(name), "/") - name;
     listed = first_from(name);
     if (size > 1 && (!listed->path || strncmp(listed->path, name, size))) return fail(ENOENT);
@@ -79,10 +101,15 @@ static int install_from(struct description *file, int least) {
 int __cordon_open(const char *path, int flags) {
     struct description file, *kept;
     int earlier = errno, writes = (flags & O_ACCMODE) != O_RDONLY;
-    if (find(path, &file)) {
+    /* A program may open its log again for each line. */
+    if ((flags & (O_ACCMODE | O_EXCL)) == O_WRONLY && find_made(path)) {
+        file = (struct description){.type = S_IFREG};
+    } else if (find(path, &file)) {
         if (!writes || !*path || !(flags & O_CREAT || (flags & O_ACCMODE) == O_WRONLY))
             return cordon_log_call("not in `files`: ", path), -1;
-        errno = earlier, file = (struct description){.type = S_IFREG};
+        note_made(path), errno = earlier, file = (struct description){.type = S_IFREG};
+    } else if (flags & O_CREAT && flags & O_EXCL) {
+        return fail(EEXIST);
     } else if (writes && file.type == S_IFDIR) {
         return fail(EISDIR);
     } else if (writes && file.bytes && !(flags & O_APPEND)) {
@@ -96,13 +123,16 @@ int __cordon_open(const char *path, int flags) {
 
 /* The description is not freed, since a duplicate may share it. */
 int __cordon_close(int descriptor) {
-    if (descriptor >= 0 && descriptor < table_size) table[descriptor] = 0;
+    if (descriptor < 0) return fail(EBADF);
+    if (descriptor < table_size) table[descriptor] = 0;
     if (descriptor >= FIRST_DESCRIPTOR && descriptor < first_free) first_free = descriptor;
     return 0;
 }
 
 size_t __cordon_copy(struct description *file, void *to, size_t size, size_t offset) {
+    if (file->is_random) return __cordon_entropy(to, size), size;
     if (offset >= file->size) return 0;
+    if (!file->bytes) cordon_diverge("reading back what was written to a file");
     if (size > file->size - offset) size = file->size - offset;
     return cordon_copy(to, file->bytes + offset, size, 1), size;
 }
@@ -124,8 +154,15 @@ static long read_next(int descriptor, void *to, size_t size) {
     return file->position += got > 0 ? got : 0, got;
 }
 
+long __cordon_count_written(int descriptor, size_t size) {
+    struct description *file = __cordon_described(descriptor);
+    if (descriptor < 0 || (file->flags & O_ACCMODE) == O_RDONLY) return fail(EBADF);
+    if (file->type == S_IFREG && !file->bytes && (file->position += size) > file->size) file->size = file->position;
+    return size;
+}
+
 static long discard(int descriptor, const void *from, size_t size) {
-    if ((__cordon_described(descriptor)->flags & O_ACCMODE) == O_RDONLY) return fail(EBADF);
+    if (__cordon_count_written(descriptor, size) == -1 && size != -1) return -1;
     return cordon_read(from, size), cordon_log_output(from, size), size;
 }
 
@@ -138,7 +175,12 @@ off_t lseek(int descriptor, off_t offset, int whence) { return __cordon_seek(__c
 ssize_t read(int descriptor, void *to, size_t size) { return read_next(descriptor, to, size); }
 ssize_t pread(int descriptor, void *to, size_t size, off_t offset) { return read_at(descriptor, to, size, offset); }
 ssize_t write(int descriptor, const void *from, size_t size) { return discard(descriptor, from, size); }
-ssize_t pwrite(int descriptor, const void *from, size_t size, off_t offset) { return discard(descriptor, from, size); }
+ssize_t pwrite(int descriptor, const void *from, size_t size, off_t offset) {
+    struct description *file = __cordon_described(descriptor);
+    size_t position = file->position;
+    long written = (file->position = offset, discard(descriptor, from, size));
+    return file->position = position, written;
+}
 
 #define EACH_PART(name, call)                                                  \
     ssize_t name(int descriptor, const struct iovec *parts, int count) {       \
@@ -151,15 +193,18 @@ EACH_PART(readv, read_next)
 EACH_PART(writev, discard)
 
 int openat(int base, const char *path, int flags, ...) {
-    return base == AT_FDCWD || *path == '/' ? __cordon_open(path, flags) : fail(ENOTSUP);
+    if (base != AT_FDCWD && *path != '/') cordon_diverge("openat of a path inside an open folder");
+    return __cordon_open(path, flags);
 }
 
-/* Locks and flags are accepted and have no effect. */
+/* Locks and flags are accepted and have no effect. No other process holds a lock. */
 int fcntl(int descriptor, int command, ...) {
     va_list arguments;
     va_start(arguments, command);
     struct description *file = __cordon_described(descriptor);
     if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return install_from(file, va_arg(arguments, int));
+    if (command == F_GETLK) va_arg(arguments, struct flock *)->l_type = F_UNLCK;
+    if (command == F_SETFL) file->flags = (file->flags & ~O_NONBLOCK) | (va_arg(arguments, int) & O_NONBLOCK);
     return command == F_GETFL ? file->flags : 0;
 }
 
@@ -185,6 +230,33 @@ int fstat(int descriptor, struct stat *to) { return descriptor < 0 ? fail(EBADF)
 int access(const char *path, int mode) {
     struct description file;
     return find(path, &file) ? -1 : file.bytes && mode & (W_OK | X_OK) ? fail(EACCES) : 0;
+}
+
+int mkdir(const char *path, mode_t mode) {
+    struct description file;
+    return find_made(path) || !find(path, &file) ? fail(EEXIST) : (note_made(path), 0);
+}
+
+static int remove_path(const char *path) {
+    struct description file;
+    struct made **link = find_made(path);
+    if (link) return *link = (*link)->next, 0;
+    if (!find(path, &file)) cordon_diverge("removing one of `files`");
+    return -1;
+}
+int unlink(const char *path) { return remove_path(path); }
+int rmdir(const char *path) { return remove_path(path); }
+int remove(const char *path) { return remove_path(path); }
+int rename(const char *path, const char *new_path) { return remove_path(path) ? -1 : (note_made(new_path), 0); }
+
+int ftruncate(int descriptor, off_t size) {
+    struct description *file = __cordon_described(descriptor);
+    return file->type != S_IFREG || file->bytes || size < 0 ? fail(EINVAL) : (file->size = size, 0);
+}
+
+ssize_t readlink(const char *path, char *to, size_t room) {
+    struct description file;
+    return find(path, &file) ? -1 : fail(EINVAL);
 }
 
 static char *give(const char *absolute, char *to, size_t room) {

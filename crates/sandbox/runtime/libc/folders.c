@@ -40,15 +40,24 @@ struct dirent *readdir(DIR *folder) {
 
 int closedir(DIR *folder) { return cordon_release(folder), 0; }
 
+/* Returns whether a pattern is absolute, and matches no folder. */
+static int finds_only_files(const char *pattern, int flags) {
+    for (const struct listed *file = __cordon_listed; file->path; file++)
+        if (!fnmatch(pattern, file->path, FNM_PATHNAME | FNM_LEADING_DIR) && fnmatch(pattern, file->path, FNM_PATHNAME)) return 0;
+    return *pattern == '/' && !(flags & (GLOB_BRACE | GLOB_ONLYDIR | GLOB_NOMAGIC));
+}
+
 static void add(glob_t *found, const char *path) {
     found->gl_pathv = realloc(found->gl_pathv, (found->gl_offs + ++found->gl_pathc + 1) * sizeof(char *));
     char **last = found->gl_pathv + found->gl_offs + found->gl_pathc - 1;
     last[0] = strdup(path), last[1] = 0;
 }
 
-/* Unlike glibc's, this finds only files and not folders, and returns absolute paths. */
+/* Unlike glibc's, this finds only files and not folders, and returns absolute paths. That serves a
+ * server that reads its configuration. A request must not be able to tell the difference. */
 int glob(const char *pattern, int flags, int (*on_error)(const char *, int), glob_t *found) {
     char absolute[PATH_BYTES];
+    if (!cordon_is_starting() && !finds_only_files(pattern, flags)) cordon_unsupported();
     if (!(flags & GLOB_APPEND)) {
         found->gl_pathc = 0, found->gl_offs = flags & GLOB_DOOFFS ? found->gl_offs : 0;
         found->gl_pathv = calloc(found->gl_offs + 1, sizeof(char *));

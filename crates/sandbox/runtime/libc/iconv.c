@@ -1,5 +1,4 @@
-/* Conversion between ASCII, Latin-1 and the forms of Unicode. Other character sets are unknown, as
- * on a server without glibc's conversion modules. */
+/* Conversion between ASCII, Latin-1 and the forms of Unicode. */
 #include <cordon.h>
 #include <errno.h>
 #include <iconv.h>
@@ -10,7 +9,8 @@ enum { CUT_SHORT = 0, ILLEGAL = -1, MARK = 0xfeff };
 
 /* `marked` is set until the byte order mark has been read or written. */
 struct encoding { const char *names; uint32_t last; int unit, big_endian, marked; };
-struct conversion { struct encoding from, to; };
+/* A conversion `is_lenient` if it has a suffix such as "//IGNORE". */
+struct conversion { struct encoding from, to; int is_lenient; };
 
 static int look_up(const char *name, struct encoding *found) {
     static const struct encoding known[] = {
@@ -28,7 +28,8 @@ static int look_up(const char *name, struct encoding *found) {
 
 iconv_t iconv_open(const char *to, const char *from) {
     struct conversion c;
-    if (!look_up(to, &c.to) || !look_up(from, &c.from)) return errno = EINVAL, (iconv_t)-1;
+    if (!look_up(to, &c.to) || !look_up(from, &c.from)) cordon_diverge("iconv for that character set");
+    c.is_lenient = !!strchr(to, '/');
     return memcpy(malloc(sizeof c), &c, sizeof c);
 }
 int iconv_close(iconv_t c) { return c == (iconv_t)-1 ? errno = EBADF, -1 : (free(c), 0); }
@@ -88,6 +89,8 @@ size_t iconv(iconv_t conversion, char **in, size_t *in_left, char **out, size_t 
         uint8_t bytes[6];
         uint32_t c;
         int read = decode(from, (void *)*in, *in_left, &c);
+        if (((struct conversion *)conversion)->is_lenient && (read < 0 || (read && c > to->last)))
+            cordon_diverge("iconv that ignores or replaces characters");
         if (read <= 0) return errno = read == CUT_SHORT ? EINVAL : EILSEQ, -1;
         if (to->marked) c = MARK, read = 0;
         int written = c > to->last ? to->unit : encode(to, bytes, c);

@@ -14,6 +14,7 @@ static unsigned digit(int c) { return isdigit(c) ? c - '0' : isalpha(c) ? (c | 3
 
 static unsigned long integer(const char *text, char **end, int base, int is_signed) {
     const char *s = text;
+    if (base < 0 || base == 1 || base > 36) return errno = EINVAL, 0;
     while (isspace(*s)) s++;
     int negative = *s == '-', overflow = 0;
     if (negative || *s == '+') s++;
@@ -88,8 +89,10 @@ static double magnitude(const char **text) {
     *text = skip_exponent(s, hex ? 'p' : 'e');
     if (!hex && *text == s && !places && digits < 16) return value;
     int nonzero = value != 0;
-    if (hex) value = ldexp(value, (*text == s ? 0 : cordon_parse_double(s + 1, *text - s - 1)) - 4 * places);
+    if (hex && digits > 14) cordon_diverge("a hexadecimal fraction of more than 14 digits");
+    if (hex) value = ldexp(value, (*text == s ? 0 : fmax(-9999, fmin(9999, cordon_parse_double(s + 1, *text - s - 1)))) - 4 * places);
     else value = cordon_parse_double(first, *text - first);
+    if (hex && value && value < DBL_MIN) cordon_diverge("a hexadecimal fraction that is not normal");
     if (isinf(value) || (nonzero && value < DBL_MIN)) errno = ERANGE;
     return value;
 }
@@ -111,7 +114,15 @@ float strtof(const char *text, char **end) {
     if (narrow != value && (isinf(narrow) || fabsf(narrow) < FLT_MIN)) errno = ERANGE;
     return narrow;
 }
-long double strtold(const char *text, char **end) { return strtod(text, end); }
+/* A long double is only a double here. On a server it has a far greater range, so a number that is
+ * near the edge of a double's, or that a few sums could take there, cannot be followed. */
+long double strtold(const char *text, char **end) {
+    int earlier = errno;
+    errno = 0;
+    double value = strtod(text, end), size = fabs(value);
+    if (errno || (size && isfinite(size) && (size < 1e-300 || size > 1e300))) cordon_diverge("a number that needs a long double");
+    return errno = earlier, value;
+}
 double strtod_l(const char *text, char **end, locale_t locale) { return strtod(text, end); }
 double atof(const char *text) { return strtod(text, 0); }
 
@@ -133,7 +144,44 @@ INSTRUCTION(ceil)
 INSTRUCTION(trunc)
 INSTRUCTION(rint)
 INSTRUCTION(nearbyint)
-INSTRUCTION(sqrt)
+
+/* Sets errno as glibc does, given a result, its arguments, and whether it can be too small to hold. */
+static double with_errno(double result, double x, double y, int can_underflow) {
+    if (isnan(result) && !isnan(x) && !isnan(y)) errno = EDOM;
+    if (isfinite(x) && isfinite(y) && (isinf(result) || (can_underflow && !result))) errno = ERANGE;
+    return result;
+}
+
+double sqrt(double x) { return with_errno(__builtin_sqrt(x), x, 0, 0); }
+float sqrtf(float x) { return with_errno(__builtin_sqrtf(x), x, 0, 0); }
+
+size_t __cordon_exponent(double value) {
+    union { double value; uint64_t bits; } number = {value};
+    return value && isfinite(value) ? labs((long)(number.bits >> 52 & 2047) - 1023) : 0;
+}
+
+/* These wrap the host's functions, which it also supplies under a second name. A remainder takes
+ * time for each bit between its operands, and a sine for each bit of a large angle. */
+#define UNARY_AS(Real, name, can_underflow) \
+    Real cordon_math_##name(Real); \
+    Real name(Real x) { \
+        cordon_spend(8 + __cordon_exponent(x) / 4); \
+        return with_errno(cordon_math_##name(x), x, 0, can_underflow); \
+    }
+#define BINARY_AS(Real, name, can_underflow) \
+    Real cordon_math_##name(Real, Real); \
+    Real name(Real x, Real y) { \
+        cordon_spend(8 + __cordon_exponent(x) + __cordon_exponent(y)); \
+        return with_errno(cordon_math_##name(x, y), x, y, can_underflow); \
+    }
+#define MAY_FAIL(ARITY, name, can_underflow) \
+    ARITY##_AS(double, name, can_underflow) ARITY##_AS(float, name##f, can_underflow) ARITY##_AS(long double, name##l, can_underflow)
+MAY_FAIL(UNARY, acos, 0) MAY_FAIL(UNARY, asin, 0) MAY_FAIL(UNARY, acosh, 0) MAY_FAIL(UNARY, atanh, 0)
+MAY_FAIL(UNARY, cos, 0) MAY_FAIL(UNARY, sin, 0) MAY_FAIL(UNARY, tan, 0) MAY_FAIL(UNARY, cosh, 0) MAY_FAIL(UNARY, sinh, 0)
+MAY_FAIL(UNARY, exp, 1) MAY_FAIL(UNARY, exp2, 1) MAY_FAIL(UNARY, exp10, 1) MAY_FAIL(UNARY, expm1, 0)
+MAY_FAIL(UNARY, log, 0) MAY_FAIL(UNARY, log2, 0) MAY_FAIL(UNARY, log10, 0) MAY_FAIL(UNARY, log1p, 0)
+MAY_FAIL(UNARY, lgamma, 0) MAY_FAIL(UNARY, tgamma, 1)
+MAY_FAIL(BINARY, pow, x != 0) MAY_FAIL(BINARY, fmod, 0) MAY_FAIL(BINARY, remainder, 0) MAY_FAIL(BINARY, hypot, 0)
 
 void sincos(double x, double *sine, double *cosine) { *sine = sin(x), *cosine = cos(x); }
 

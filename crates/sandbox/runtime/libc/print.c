@@ -1,6 +1,8 @@
-/* The printf family. Output to a stream goes nowhere, but its arguments are still read. */
-#include <cordon.h>
+/* The printf family. Most output to a stream goes nowhere, but its arguments are still read. */
+#include <cordon_files.h>
 #include <ctype.h>
+#include <errno.h>
+#include <limits.h>
 #include <math.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -8,8 +10,10 @@
 #include <string.h>
 #include <wchar.h>
 
-struct output { char *to; size_t room, length; int is_stream; };
+struct output { char *to; size_t room, length; FILE *stream; };
 struct style { int left, zero, alternate, wide, narrow, starred; long width, precision; const char *plus; };
+/* `first` stays at the first argument, for formats such as "%2$s". */
+struct arguments { va_list first; typeof(&(va_list){0}[0]) rest; };
 
 static size_t space(struct output *out, size_t n) {
     size_t left = out->length < out->room ? out->room - out->length : 0;
@@ -17,12 +21,13 @@ static size_t space(struct output *out, size_t n) {
 }
 static void put(struct output *out, const char *text, size_t n) {
     if (space(out, n)) memmove(out->to + out->length, text, space(out, n));
-    if (out->is_stream) cordon_log_output(text, n);
+    if (out->stream) __cordon_put(out->stream, text, n);
     out->length += n;
 }
 static void pad(struct output *out, int c, long n) {
     if (n <= 0) return;
     if (space(out, n)) memset(out->to + out->length, c, space(out, n));
+    if (out->stream) __cordon_pad(out->stream, c, n);
     out->length += n;
 }
 
@@ -35,32 +40,40 @@ static void field(struct output *out, struct style *style, const char *prefix, l
     if (style->left) pad(out, ' ', gap);
 }
 
-static void integer(struct output *out, struct style *style, int letter, va_list *arguments) {
+static void integer(struct output *out, struct style *style, int letter, unsigned long value) {
     int is_signed = letter == 'd' || letter == 'i', spare = style->wide ? 0 : 64 - (32 >> style->narrow);
-    unsigned long value = (style->wide ? va_arg(*arguments, unsigned long) : va_arg(*arguments, unsigned)) << spare;
+    long least = style->precision < 0 ? 1 : style->precision, n = 0;
+    unsigned base = letter == 'o' ? 8 : is_signed || letter == 'u' ? 10 : 16;
+    /* An address must take as many digits as on a server. */
+    if (style->wide && value >> 32 && cordon_is_printed_address(value, letter == 'p')) {
+        value %= 1ul << NATIVE_ADDRESS_BITS;
+        if (base == 16 && least < 12) least = 12;
+    }
+    value <<= spare;
     const char *prefix = !is_signed ? "" : (long)value < 0 ? "-" : style->plus;
     value = is_signed ? labs((long)value >> spare) : value >> spare;
-    unsigned base = letter == 'o' ? 8 : is_signed || letter == 'u' ? 10 : 16;
-    if (style->alternate && value && base != 10) prefix = base == 8 ? "0" : letter == 'X' ? "0X" : "0x";
+    if (style->alternate && value && base == 16) prefix = letter == 'X' ? "0X" : "0x";
     char digits[24];
-    long n = 0, least = style->precision < 0 ? 1 : style->precision;
     for (; value; value /= base)
         digits[sizeof digits - ++n] = (letter == 'X' ? "0123456789ABCDEF" : "0123456789abcdef")[value % base];
+    if (style->alternate && base == 8 && least <= n) least = n + 1;
     style->zero &= style->precision < 0;
     field(out, style, prefix, least > n ? least - n : 0, digits + sizeof digits - n, n);
 }
 
 static void real(struct output *out, struct style *style, int letter, double value) {
-    char digits[1500];
+    char digits[1500], prefix[4];
+    if (style->precision > 1100) cordon_diverge("printf with a precision over 1100");
     size_t n = cordon_print_double(digits, sizeof digits, fabs(value), letter, style->precision, style->alternate);
+    cordon_spend((n > 24 ? 4 * n : 0) + __cordon_exponent(value) / 4);
+    char *after_sign = stpcpy(prefix, signbit(value) ? "-" : style->plus);
+    if ((letter | 32) == 'a' && isfinite(value)) strcpy(after_sign, letter == 'a' ? "0x" : "0X");
     style->zero &= isfinite(value);
-    field(out, style, signbit(value) ? "-" : style->plus, 0, digits, n);
+    field(out, style, prefix, 0, digits, n);
 }
 
 static void string(struct output *out, struct style *style, const char *text) {
-    char narrowed[1024];
-    if (!text) text = "(null)";
-    else if (style->wide) narrowed[wcstombs(narrowed, (wchar_t *)text, 1022) % 1024] = 0, text = narrowed;
+    if (!text) text = style->precision < 6ul ? "" : "(null)";
     /* AddressSanitizer does not check "%.*s". */
     if (style->starred && style->precision > (long)cordon_valued_bytes(text)) style->precision = cordon_valued_bytes(text);
     style->zero = 0;
@@ -69,12 +82,38 @@ static void string(struct output *out, struct style *style, const char *text) {
     cordon_suppress_reports(-style->starred);
 }
 
-static long count(const char **format, va_list *arguments) {
-    if (**format == '*') return ++*format, va_arg(*arguments, int);
+/* Returns whether the locale has these characters. */
+static int wide_string(struct output *out, struct style *style, const wchar_t *text, size_t n) {
+    char *narrowed = cordon_allocate(n, 0);
+    size_t done = 0;
+    while (done < n && wcrtomb(narrowed + done, text[done], 0) == 1) done++;
+    style->zero = 0;
+    if (done == n) field(out, style, "", 0, narrowed, n);
+    return cordon_release(narrowed), done == n;
+}
+
+/* Reads the "2$" of a numbered argument. Returns 0 if there is none. */
+static long position(const char **format) {
+    char *end;
+    long number = isdigit(**format) ? strtol(*format, &end, 10) : 0;
+    return number && *end == '$' ? *format = end + 1, number : 0;
+}
+
+/* Returns the bits of an argument. Each fills 8 bytes, whatever its type. */
+static unsigned long argument(struct arguments *arguments, long position) {
+    if (!position) return va_arg(arguments->rest, unsigned long);
+    va_list list;
+    va_copy(list, arguments->first);
+    while (--position) va_arg(list, unsigned long);
+    return va_arg(list, unsigned long);
+}
+
+static long count(const char **format, struct arguments *arguments) {
+    if (**format == '*') return ++*format, (int)argument(arguments, position(format));
     return isdigit(**format) ? strtol(*format, (char **)format, 10) : 0;
 }
 
-static const char *read_style(const char *format, struct style *style, va_list *arguments) {
+static const char *read_style(const char *format, struct style *style, struct arguments *arguments) {
     *style = (struct style){.precision = -1, .plus = ""};
     for (;; format++)
         if (*format == '-') style->left = 1;
@@ -90,39 +129,73 @@ static const char *read_style(const char *format, struct style *style, va_list *
         style->precision = count(&format, arguments);
         if (style->precision < 0) style->precision = -1;
     }
-    for (; *format && strchr("hlLqjzt", *format); format++)
-        if (*format == 'h') style->narrow += style->narrow < 2;
-        else style->wide = 1;
+    if (*format == 'h') style->narrow = 1 + (format[1] == 'h'), format += style->narrow;
+    else if (*format && strchr("lLqjzt", *format)) style->wide = 1, format += 1 + (*format == 'l' && format[1] == 'l');
     return format;
 }
 
-static int print(char *to, size_t size, int is_stream, const char *format, va_list arguments) {
-    struct output out = {to, size ? size - 1 : 0, 0, is_stream};
+/* Prints one conversion that takes an argument. Returns whether it could. */
+static int convert(struct output *out, struct style *style, char letter, unsigned long bits) {
+    union { unsigned long bits; double real; char *text; wchar_t *wide_text, wide; char byte; } value = {bits};
+    if (letter == 'C' || letter == 'S') style->wide = 1, letter |= 32;
+    if (letter == 'p') style->wide = style->alternate = 1;
+    if (letter == 's' && style->wide && bits) return wide_string(out, style, value.wide_text, wcsnlen(value.wide_text, style->precision));
+    if (letter == 'c' && style->wide) return wide_string(out, style, &value.wide, 1);
+    if (letter == 's') string(out, style, value.text);
+    else if (letter == 'p' && !bits) style->precision = -1, string(out, style, "(nil)");
+    else if (strchr("duixXop", letter)) integer(out, style, letter, bits);
+    else if (strchr("fFeEgGaA", letter)) real(out, style, letter, value.real);
+    else if (letter == 'c') style->zero = 0, field(out, style, "", 0, &value.byte, 1);
+    else if (letter == 'n') memcpy(value.text, &out->length, style->wide ? 8 : 4 >> style->narrow);
+    else cordon_diverge("an unknown conversion in printf");
+    return 1;
+}
+
+static int print(char *to, size_t size, FILE *stream, const char *format, va_list list) {
+    struct output out = {to, size ? size - 1 : 0, 0, stream};
+    struct arguments arguments = {.rest = list};
     struct style style;
-    for (;;) {
+    int works = 1, error = errno;
+    va_copy(arguments.first, list);
+    while (works) {
         const char *percent = strchrnul(format, '%');
         put(&out, format, percent - format);
-        if (!*percent || !*(format = read_style(percent + 1, &style, &arguments))) break;
+        if (*percent++ != '%') break;
+        long number = position(&percent);
+        format = read_style(percent, &style, &arguments);
         char letter = *format++;
-        if (letter == 'p') style.wide = style.alternate = 1;
-        if (letter == 's') string(&out, &style, va_arg(arguments, char *));
-        else if (strchr("duixXop", letter)) integer(&out, &style, letter, &arguments);
-        else if (strchr("fega", letter | 32)) real(&out, &style, letter, va_arg(arguments, double));
-        else if (letter == 'c') letter = va_arg(arguments, int), field(&out, &style, "", 0, &letter, 1);
-        else if (letter == 'n') memcpy(va_arg(arguments, void *), &out.length, style.wide ? 8 : 4 >> style.narrow);
-        else put(&out, &letter, 1);
+        if (!letter) works = 0, errno = EINVAL;
+        else if (style.width > INT_MAX || style.precision > INT_MAX) works = 0, errno = EOVERFLOW;
+        else if (letter == '%') put(&out, "%", 1);
+        else if (letter == 'm' && !style.alternate) string(&out, &style, strerror(error));
+        else works = convert(&out, &style, letter, argument(&arguments, number));
     }
     if (size) to[out.length < out.room ? out.length : out.room] = 0;
-    return out.length;
+    return !works ? -1 : out.length > INT_MAX ? errno = EOVERFLOW, -1 : out.length;
 }
 
 int vsnprintf(char *to, size_t size, const char *format, va_list arguments) { return print(to, size, 0, format, arguments); }
 int vsprintf(char *to, const char *format, va_list arguments) { return vsnprintf(to, SIZE_MAX, format, arguments); }
-int vprintf(const char *format, va_list arguments) { return print(0, 0, 1, format, arguments); }
-int vfprintf(FILE *stream, const char *format, va_list arguments) { return vprintf(format, arguments); }
-int vdprintf(int descriptor, const char *format, va_list arguments) { return vprintf(format, arguments); }
+int vfprintf(FILE *stream, const char *format, va_list arguments) { return print(0, 0, stream, format, arguments); }
+int vprintf(const char *format, va_list arguments) { return print(0, 0, stdout, format, arguments); }
+int vdprintf(int descriptor, const char *format, va_list arguments) {
+    int size = print(0, 0, stderr, format, arguments);
+    return size < 0 ? size : __cordon_count_written(descriptor, size);
+}
 int vasprintf(char **to, const char *format, va_list arguments) {
-    return vsprintf(*to = cordon_allocate(print(0, 0, 0, format, arguments) + 1, 0), format, arguments);
+    va_list copy;
+    va_copy(copy, arguments);
+    int size = print(0, 0, 0, format, copy);
+    return size < 0 ? size : vsprintf(*to = cordon_allocate(size + 1l, 0), format, arguments);
+}
+
+/* A wide format has the same conversions. */
+int vfwprintf(FILE *stream, const wchar_t *format, va_list arguments) {
+    size_t size = wcslen(format) + 1;
+    char *narrowed = cordon_allocate(size, 0);
+    if (wcstombs(narrowed, format, size) == -1) cordon_diverge("wprintf with a format that is not ASCII");
+    int printed = print(0, 0, stream, narrowed, arguments);
+    return cordon_release(narrowed), printed;
 }
 
 #define VARIADIC(call) { va_list arguments; va_start(arguments, format); return call; }
@@ -130,5 +203,7 @@ int snprintf(char *to, size_t size, const char *format, ...) VARIADIC(vsnprintf(
 int sprintf(char *to, const char *format, ...) VARIADIC(vsprintf(to, format, arguments))
 int asprintf(char **to, const char *format, ...) VARIADIC(vasprintf(to, format, arguments))
 int printf(const char *format, ...) VARIADIC(vprintf(format, arguments))
-int fprintf(FILE *stream, const char *format, ...) VARIADIC(vprintf(format, arguments))
-int dprintf(int descriptor, const char *format, ...) VARIADIC(vprintf(format, arguments))
+int fprintf(FILE *stream, const char *format, ...) VARIADIC(vfprintf(stream, format, arguments))
+int dprintf(int descriptor, const char *format, ...) VARIADIC(vdprintf(descriptor, format, arguments))
+int wprintf(const wchar_t *format, ...) VARIADIC(vfwprintf(stdout, format, arguments))
+int fwprintf(FILE *stream, const wchar_t *format, ...) VARIADIC(vfwprintf(stream, format, arguments))

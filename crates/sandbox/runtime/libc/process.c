@@ -1,4 +1,4 @@
-/* A process with one thread and no environment, which cannot change any file. The functions are
+/* A process with one thread. The functions are
  * declared here without the system's headers, because only the sizes of their arguments matter. */
 #include <cordon.h>
 #include <errno.h>
@@ -20,16 +20,24 @@ int *__errno_location(void) {
     return &error;
 }
 
+static void (*at_exit[64])(void);
+static int at_exit_count;
+
+int atexit(void (*function)(void)) {
+    if (at_exit_count == 64) cordon_unsupported();
+    return at_exit[at_exit_count++] = function, 0;
+}
+static void run_at_exit(void) {
+    while (at_exit_count && !cordon_is_starting()) at_exit[--at_exit_count]();
+}
+
 /* These functions end the program, which is not a memory fault. */
-#define ENDS(detail, name, ...) void name(__VA_ARGS__) { cordon_log_call(#name "() ", detail), cordon_exit(); }
-ENDS("", abort, void)
-ENDS("", exit, int status)
-ENDS("", _exit, int status)
-ENDS("", _Exit, int status)
-ENDS(claim, __assert_fail, char *claim, char *file, unsigned line, char *function)
-ENDS(format, err, int status, char *format, ...)
-ENDS(format, errx, int status, char *format, ...)
-int raise(int signal) { cordon_log_call("raise()", ""), cordon_exit(); }
+#define ENDS(detail, last, name, ...) void name(__VA_ARGS__) { cordon_log_call(#name "() ", detail), last, cordon_exit(); }
+ENDS("", run_at_exit(), exit, int status)
+ENDS("", 0, _exit, int status)
+ENDS("", 0, _Exit, int status)
+ENDS(format, run_at_exit(), err, int status, char *format, ...)
+ENDS(format, run_at_exit(), errx, int status, char *format, ...)
 
 /* The instrumenter replaces setjmp with a call of this function, followed by a point at which to
  * resume. */
@@ -39,31 +47,11 @@ void _longjmp(long *buffer, int value) { longjmp(buffer, value); }
 void siglongjmp(long *buffer, int value) { longjmp(buffer, value); }
 
 #define RETURNS(Type, value, name, ...) Type name(__VA_ARGS__) { return value; }
-#define FAILS(Type, value, name, ...) Type name(__VA_ARGS__) { return errno = ENOENT, (Type)value; }
 #define NOTHING(name, ...) void name(__VA_ARGS__) {}
 #define SUCCEEDS(name, ...) RETURNS(int, 0, name, __VA_ARGS__)
 
-SUCCEEDS(wprintf, void *, ...)
-SUCCEEDS(fwprintf, void *, void *, ...)
-SUCCEEDS(isatty, int)
+RETURNS(int, (errno = ENOTTY, 0), isatty, int)
 SUCCEEDS(setvbuf, void *, char *, int, size_t)
-FAILS(void *, 0, open_memstream, char **, size_t *)
-FAILS(void *, 0, popen, char *, char *)
-FAILS(int, -1, pclose, void *)
-FAILS(char *, 0, tmpnam, char *)
-FAILS(void *, 0, tmpfile, void)
-FAILS(int, -1, system, char *)
-FAILS(int, -1, mkstemp, char *)
-FAILS(int, -1, remove, char *)
-FAILS(int, -1, unlink, char *)
-FAILS(int, -1, rename, char *, char *)
-FAILS(int, -1, ftruncate, int, long)
-FAILS(int, -1, fchmod, int, int)
-FAILS(int, -1, fchown, int, int, int)
-FAILS(int, -1, rmdir, char *)
-FAILS(int, -1, utimes, char *, void *)
-FAILS(long, -1, readlink, char *, char *, size_t)
-FAILS(void *, -1, mremap, void *, size_t, size_t, int, ...)
 SUCCEEDS(fsync, int)
 NOTHING(setbuf, void *, char *)
 NOTHING(setlinebuf, void *)
@@ -79,31 +67,17 @@ TELLS(warnx, char *text, ...)
 TELLS(syslog, int priority, char *text, ...)
 TELLS(vsyslog, int priority, char *text, void *arguments)
 
-RETURNS(char *, 0, getenv, char *)
-RETURNS(char *, 0, secure_getenv, char *)
 RETURNS(int, 1, getpid, void)
 RETURNS(int, 4096, getpagesize, void)
-RETURNS(void *, 0, signal, int, void *)
-SUCCEEDS(atexit, void *)
 SUCCEEDS(sched_yield, void)
-SUCCEEDS(sleep, unsigned)
-SUCCEEDS(usleep, unsigned)
-SUCCEEDS(nanosleep, void *, void *)
 SUCCEEDS(alarm, unsigned)
-SUCCEEDS(sigemptyset, void *)
-SUCCEEDS(sigaction, int, void *, void *)
-SUCCEEDS(madvise, void *, size_t, int)
 RETURNS(int, 1, getuid, void)
 RETURNS(int, 1, geteuid, void)
 
 RETURNS(long, 1, pthread_self, void)
 RETURNS(int, a == b, pthread_equal, long a, long b)
 SUCCEEDS(pthread_key_delete, unsigned)
-SUCCEEDS(pthread_mutex_init, void *, void *)
 SUCCEEDS(pthread_mutex_destroy, void *)
-SUCCEEDS(pthread_mutex_lock, void *)
-SUCCEEDS(pthread_mutex_trylock, void *)
-SUCCEEDS(pthread_mutex_unlock, void *)
 SUCCEEDS(pthread_mutexattr_init, void *)
 SUCCEEDS(pthread_mutexattr_settype, void *, int)
 SUCCEEDS(pthread_mutexattr_destroy, void *)
@@ -113,6 +87,16 @@ SUCCEEDS(pthread_rwlock_rdlock, void *)
 SUCCEEDS(pthread_rwlock_wrlock, void *)
 SUCCEEDS(pthread_rwlock_unlock, void *)
 
+/* The first word of a mutex counts how often it is held. Whether it may be taken again depends on
+ * its type, which is not kept. */
+int pthread_mutex_init(int *held, void *attributes) { return *held = 0; }
+int pthread_mutex_lock(int *held) { return ++*held, 0; }
+int pthread_mutex_unlock(int *held) { return *held -= *held > 0, 0; }
+int pthread_mutex_trylock(int *held) {
+    if (*held) cordon_diverge("pthread_mutex_trylock of a mutex that is held");
+    return ++*held, 0;
+}
+
 int pthread_once(int *done, void (*function)(void)) {
     if (!*done) *done = 1, function();
     return 0;
@@ -121,7 +105,8 @@ int pthread_once(int *done, void (*function)(void)) {
 static void *specifics[32];
 int pthread_key_create(unsigned *key, void *destructor) {
     static unsigned keys;
-    return keys < 32 ? *key = keys++, 0 : EAGAIN;
+    if (keys == 32) cordon_unsupported();
+    return *key = keys++, 0;
 }
-void *pthread_getspecific(unsigned key) { return specifics[key]; }
-int pthread_setspecific(unsigned key, void *value) { return specifics[key] = value, 0; }
+void *pthread_getspecific(unsigned key) { return key < 32 ? specifics[key] : 0; }
+int pthread_setspecific(unsigned key, void *value) { return key < 32 ? specifics[key] = value, 0 : EINVAL; }

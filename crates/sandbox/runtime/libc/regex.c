@@ -12,11 +12,11 @@ enum { STEPS_MAX = 1 << 16, NO_LIMIT = -1 };
 /* One instruction of a compiled pattern. Jumps are relative, so a run of steps can be moved or
  * copied. EITHER tries the next step first. */
 struct step { int kind, value; uint64_t set[4]; };
-struct program { struct step *steps; int count, room, flags, groups, depth, error; const char *at; };
+struct program { struct step *steps; int count, room, flags, groups, depth, error, repeats_nothing; const char *at; };
 
 static struct step *insert(struct program *p, int place, int kind, int value) {
     if (p->count == p->room) p->steps = reallocarray(p->steps, p->room = 2 * p->room + 16, sizeof *p->steps);
-    if (p->count == STEPS_MAX) p->error = REG_ESIZE;
+    if (p->count == STEPS_MAX) cordon_diverge("a very large pattern in regcomp");
     memmove(p->steps + place + 1, p->steps + place, (p->count++ - place) * sizeof *p->steps);
     p->steps[place] = (struct step){kind, value};
     return p->steps + place;
@@ -60,6 +60,7 @@ static void brackets(struct program *p, uint64_t *set) {
         for (int i = 0; i < 12 && p->at == before; i++)
             if (take(p, classes[i].name)) admit_class(p, set, classes[i].test);
         if (p->at != before) continue;
+        if (take(p, "[.") || take(p, "[=")) cordon_diverge("a collating element in regcomp");
         if (!*p->at || take(p, "[:")) return (void)(p->error = REG_EBRACK);
         unsigned char low = *p->at++, high = low;
         if (*p->at == '-' && p->at[1] && p->at[1] != ']') high = p->at[1], p->at += 2;
@@ -92,6 +93,7 @@ static void atom(struct program *p, int first) {
         return;
     }
     if (!extended && sees(p, ')')) p->error = REG_EPAREN;
+    if (!extended && sees(p, '{')) p->error = REG_BADRPT;
     char c = *p->at++;
     if (extended && strchr("*+?{", c)) p->error = REG_BADRPT;
     else if (c == '\\') escape(p);
@@ -101,10 +103,22 @@ static void atom(struct program *p, int first) {
     else admit(p, append(p, ONE_OF, 0)->set, c);
 }
 
+/* Returns whether the last steps, from this one on, can match without taking a character. */
+static int can_be_empty(struct program *p, int index) {
+    for (; index < p->count && p->steps[index].kind != ONE_OF; index++) {
+        struct step *step = p->steps + index;
+        if (step->kind == EITHER && can_be_empty(p, index + step->value)) return 1;
+        if (step->kind == JUMP && step->value > 0) index += step->value - 1;
+    }
+    return index >= p->count;
+}
+
 /* Replaces the steps from `start` with between `least` and `most` copies of them. */
 static void repeat(struct program *p, int start, int least, int most) {
     int length = p->count - start, copies = most == NO_LIMIT ? least + 1 : most;
     struct step *body = memcpy(calloc(length, sizeof *body), p->steps + start, length * sizeof *body);
+    if (!(p->flags & REG_EXTENDED) && length && p->steps[p->count - 1].kind == JUMP) cordon_diverge("a repeated repetition in regcomp");
+    p->repeats_nothing |= most != 1 && p->groups && can_be_empty(p, start);
     p->count = start;
     for (int copy = 0; copy < copies && !p->error; copy++) {
         if (copy >= least) append(p, EITHER, (copies - copy) * (length + 1) + (most == NO_LIMIT));
@@ -152,7 +166,7 @@ void regfree(regex_t *regex) {
 
 int regcomp(regex_t *regex, const char *pattern, int flags) {
     struct program *p = calloc(1, sizeof *p);
-    p->at = pattern, p->flags = flags;
+    __cordon_require_ascii(p->at = pattern), p->flags = flags;
     append(p, SAVE, 0), alternatives(p), append(p, SAVE, 1), append(p, MATCH, 0);
     *regex = (regex_t){.buffer = (void *)p, .re_nsub = p->groups};
     int error = p->error;
@@ -161,6 +175,8 @@ int regcomp(regex_t *regex, const char *pattern, int flags) {
 }
 
 size_t regerror(int error, const regex_t *regex, char *to, size_t size) {
+    /* glibc tells more kinds of bad pattern apart than regcomp does here. */
+    if (error != REG_NOMATCH && !cordon_is_starting()) cordon_diverge("regerror for a bad pattern");
     return strlcpy(to, error == REG_NOMATCH ? "No match" : "Invalid regular expression", size) + 1;
 }
 
@@ -213,7 +229,7 @@ static void follow(struct search *s, int index, int at) {
         case ANCHOR: if (!is_anchored(s, step->value, at)) return; break;
         /* Back-references need more than linear time. Guessing the result could cause a false
          * fault, so the replay ends. */
-        case BACK_REFERENCE: cordon_exhausted();
+        case BACK_REFERENCE: cordon_diverge("a back-reference in regexec");
         case MATCH:
             if (at > s->best[1]) memcpy(s->best, s->marks, 2 * (s->program->groups + 1) * sizeof(int));
             return;
@@ -225,6 +241,7 @@ int regexec(const regex_t *regex, const char *text, size_t wanted, regmatch_t ma
     struct program *p = (void *)regex->buffer;
     int marks = 2 * (p->groups + 1), both[2 * marks], start = flags & REG_STARTEND ? matches->rm_so : 0;
     struct search s = {p, (void *)text, flags & REG_STARTEND ? matches->rm_eo : strlen(text), flags, both, both + marks};
+    if (!(flags & REG_STARTEND)) __cordon_require_ascii(text);
     memset(both, -1, sizeof both);
     s.tried = calloc(s.length + 1, p->count / 8 + 1);
     for (; start <= s.length && s.best[1] < 0; start++)
@@ -235,6 +252,7 @@ int regexec(const regex_t *regex, const char *text, size_t wanted, regmatch_t ma
         }
     free(s.tried), free(s.choices);
     if (s.best[1] < 0) return REG_NOMATCH;
+    if (p->repeats_nothing && wanted > 1 && !(p->flags & REG_NOSUB)) cordon_diverge("the place of a repeated group that can be empty, in regexec");
     for (size_t i = 0; i < wanted && !(p->flags & REG_NOSUB); i++)
         matches[i] = i <= p->groups ? (regmatch_t){s.best[2 * i], s.best[2 * i + 1]} : (regmatch_t){-1, -1};
     return 0;

@@ -6,9 +6,13 @@
 #include <stdlib.h>
 #include <string.h>
 
-struct input { const char *at, *end; };
+struct input { const char *at, *end; int is_file; };
 
-static int more(struct input *in) { return in->at < in->end && *in->at; }
+/* A NUL ends a string. In a file it is an ordinary byte. */
+static int more(struct input *in) {
+    if (in->is_file && in->at < in->end && !*in->at) cordon_diverge("scanf of a file with a NUL in it");
+    return in->at < in->end && *in->at;
+}
 static void skip_space(struct input *in) {
     while (more(in) && isspace(*in->at)) in->at++;
 }
@@ -24,14 +28,24 @@ static const char *read_set(const char *format, char accepted[256]) {
     return (const char *)s + (*s != 0);
 }
 
-static int scan_text(struct input *in, int letter, const char *accepted, size_t width, char *to) {
+/* Stores a text as chars, or as wide characters. With "%m", `to` is where to put a new block. */
+static void store_text(const char *text, size_t n, int is_string, int is_wide, int allocates, void *to) {
+    if (allocates) to = *(void **)to = cordon_allocate((n + is_string) * (is_wide ? sizeof(wchar_t) : 1), 0);
+    if (!is_wide) memmove(to, text, n);
+    for (size_t i = 0; is_wide && i < n; i++) {
+        if (!isascii(text[i])) cordon_diverge("scanf of wide text that is not ASCII");
+        ((wchar_t *)to)[i] = text[i];
+    }
+    if (is_string && is_wide) ((wchar_t *)to)[n] = 0;
+    else if (is_string) ((char *)to)[n] = 0;
+}
+
+/* Moves past the text of a "%s", "%c" or "%[", and returns its length. */
+static size_t scan_text(struct input *in, int letter, const char *accepted, size_t width) {
     const char *first = in->at;
     for (; width && more(in); width--, in->at++)
         if (letter == 's' ? isspace(*in->at) : letter == '[' && !accepted[(unsigned char)*in->at]) break;
-    size_t n = in->at - first;
-    if (to && n) memmove(to, first, n);
-    if (to && n && letter != 'c') to[n] = 0;
-    return n != 0;
+    return in->at - first;
 }
 
 /* Skips the start of a prefix or exponent that has no digits. Unlike strtol and strtod, scanf
@@ -39,6 +53,8 @@ static int scan_text(struct input *in, int letter, const char *accepted, size_t 
 static char *skip_unfinished(const char *first, char *end, int real, int base) {
     first += *first == '+' || *first == '-';
     if (!real) return end + ((!base || base == 16) && end == first + 1 && *first == '0' && (*end | 32) == 'x');
+    if (isalpha(*first) && ((*first | 32) == 'n' ? end != first + 3 : (*end | 32) == 'i' && end == first + 3))
+        cordon_diverge("scanf of an unusual infinity or NaN");
     if (isalpha(*first)) return end;
     int mark = *first == '0' && (first[1] | 32) == 'x' ? 'p' : 'e';
     if (mark == 'p' && end == first + 1) return first[2] == '.' ? end + 2 : 0;
@@ -82,9 +98,12 @@ static int scan(struct input *in, const char *format, va_list arguments) {
             continue;
         }
         int keep = *format != '*';
-        size_t width = strtoul(format + !keep, (char **)&format, 10), size = 4;
+        for (format += !keep; *format == '\'';) format++;
+        size_t width = isdigit(*format) ? strtoul(format, (char **)&format, 10) : 0, size = 4;
+        int allocates = *format == 'm';
+        format += allocates;
         for (; *format && strchr("hlLqjzt", *format); format++) size = *format == 'h' ? size / 2 : 8;
-        if (!*format) break;
+        if (!*format || !strchr("diuoxXpfFeEgGaAsc[n", *format)) cordon_diverge("an unknown conversion in scanf");
         char letter = *format++, accepted[256];
         void *to = keep ? va_arg(arguments, void *) : 0;
         if (letter == 'n') {
@@ -95,8 +114,10 @@ static int scan(struct input *in, const char *format, va_list arguments) {
         else if (letter != 'c') skip_space(in);
         if (!more(in)) return assigned ? assigned : EOF;
         if (!width) width = letter == 'c' ? 1 : SIZE_MAX;
-        if (!(strchr("sc[", letter) ? scan_text(in, letter, accepted, width, to) : scan_number(in, letter, width, size, to)))
-            break;
+        const char *first = in->at;
+        int is_text = !!strchr("sc[", letter);
+        if (is_text ? !scan_text(in, letter, accepted, width) : !scan_number(in, letter, width, size, to)) break;
+        if (is_text && keep) store_text(first, in->at - first, letter != 'c', size == 8, allocates, to);
         assigned += keep;
     }
     return assigned;
@@ -112,7 +133,7 @@ int vsscanf(const char *text, const char *format, va_list arguments) {
 int vfscanf(FILE *stream, const char *format, va_list arguments) {
     size_t size;
     const char *text = __cordon_peek(stream, &size);
-    struct input in = {text, text + size};
+    struct input in = {text, text + size, 1};
     cordon_suppress_reports(1);
     int assigned = scan(&in, format, arguments);
     cordon_suppress_reports(-1);

@@ -1,4 +1,4 @@
-/* Memory, sorting and pseudo-random numbers. */
+/* Memory and sorting. */
 #include <cordon_files.h>
 #include <errno.h>
 #include <stdlib.h>
@@ -9,33 +9,60 @@ static size_t product(size_t count, size_t size) {
     return (count | size) >> 32 && size && count > SIZE_MAX / size ? SIZE_MAX : count * size;
 }
 
-void *malloc(size_t size) { return cordon_allocate(size, 0); }
+static void *or_no_memory(void *block) { return block ? block : (errno = ENOMEM, NULL); }
+
+void *malloc(size_t size) { return or_no_memory(cordon_allocate(size, 0)); }
 void *aligned_alloc(size_t alignment, size_t size) {
-    return alignment & (alignment - 1) ? 0 : cordon_allocate(size, alignment);
+    if (alignment & (alignment - 1)) cordon_diverge("an alignment that is not a power of two");
+    return or_no_memory(cordon_allocate(size, alignment));
 }
 void *memalign(size_t alignment, size_t size) { return aligned_alloc(alignment, size); }
-int posix_memalign(void **block, size_t alignment, size_t size) {
-    return (*block = aligned_alloc(alignment, size)) ? 0 : ENOMEM;
+int posix_memalign(void **to, size_t alignment, size_t size) {
+    if (alignment < sizeof *to || alignment & (alignment - 1)) return EINVAL;
+    void *block = cordon_allocate(size, alignment);
+    return block ? *to = block, 0 : ENOMEM;
 }
-void *calloc(size_t count, size_t size) { return cordon_allocate_zeroed(product(count, size)); }
+void *calloc(size_t count, size_t size) { return or_no_memory(cordon_allocate_zeroed(product(count, size))); }
 void free(void *block) {
     if (block) cordon_release(block);
 }
 void *realloc(void *block, size_t size) {
-    if (!block) return cordon_allocate(size, 0);
-    return size ? cordon_resize(block, size) : (cordon_release(block), NULL);
+    if (!block) return or_no_memory(cordon_allocate(size, 0));
+    return size ? or_no_memory(cordon_resize(block, size)) : (cordon_release(block), NULL);
 }
 void *reallocarray(void *block, size_t count, size_t size) { return realloc(block, product(count, size)); }
+
+static size_t whole_pages(size_t size) { return size > SIZE_MAX - 4095 ? SIZE_MAX : (size + 4095) & -4096; }
+
+/* Zeroes pages of an earlier mapping. */
+static void *zero_pages(void *start, size_t size) {
+    if (whole_pages(size) > cordon_room(start)) cordon_diverge("replacing pages that have no memory here");
+    return memset(start, 0, whole_pages(size));
+}
+
+int mprotect(void *start, size_t size, int protection) {
+    if (protection & PROT_EXEC) cordon_diverge("executable memory");
+    return 0;
+}
+
 void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t offset) {
-    size_t pages = (size + 4095) & -4096;
     struct description *mapped = flags & MAP_ANONYMOUS ? 0 : __cordon_described(file);
-    void *block = !mapped || mapped->bytes ? cordon_allocate(pages, 4096) : 0;
+    if (!size || offset % 4096) return errno = EINVAL, MAP_FAILED;
+    if (mapped && !mapped->bytes) cordon_diverge("mmap of a file that is not in `files`");
+    if (protection & PROT_EXEC) cordon_diverge("executable memory");
+    if (flags & MAP_FIXED_NOREPLACE) cordon_diverge("MAP_FIXED_NOREPLACE");
+    void *block = flags & MAP_FIXED ? zero_pages(hint, size) : or_no_memory(cordon_allocate(whole_pages(size), 4096));
     if (!block) return MAP_FAILED;
-    memset(block, 0, cordon_room(block));
-    if (mapped) __cordon_copy(mapped, block, pages, offset);
+    if (!(flags & MAP_FIXED)) memset(block, 0, cordon_room(block));
+    if (mapped) __cordon_copy(mapped, block, whole_pages(size), offset);
     return block;
 }
 int munmap(void *start, size_t size) { return 0; }
+int madvise(void *start, size_t size, int advice) {
+    if ((uintptr_t)start % 4096) return errno = EINVAL, -1;
+    if (advice == MADV_DONTNEED) zero_pages(start, size);
+    return 0;
+}
 size_t malloc_usable_size(void *block) { return cordon_usable(block); }
 void __asan_poison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 1); }
 void __asan_unpoison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 0); }
@@ -83,20 +110,3 @@ void *bsearch(const void *key, const void *items, size_t count, size_t size, __c
     }
     return 0;
 }
-
-/* Every replay must see the same "random" numbers. */
-static unsigned seed = 1;
-int rand_r(unsigned *state) { return (*state = *state * 1103515245 + 12345) >> 1; }
-int rand(void) { return rand_r(&seed); }
-long random(void) { return rand(); }
-long lrand48(void) { return rand(); }
-double drand48(void) { return rand() / 2147483648.0; }
-void srand48(long value) { seed = value; }
-void srand(unsigned value) { seed = value; }
-void srandom(unsigned value) { seed = value; }
-uint32_t arc4random(void) { return rand(); }
-void arc4random_buf(void *to, size_t n) {
-    while (n--) ((char *)to)[n] = rand() >> 16;
-}
-long getrandom(void *to, size_t n, unsigned flags) { return arc4random_buf(to, n), n; }
-int getentropy(void *to, size_t n) { return arc4random_buf(to, n), 0; }

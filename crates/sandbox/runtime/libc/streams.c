@@ -1,5 +1,5 @@
-/* stdio. A stream has no buffer, and what is written to one goes nowhere. The functions are
- * declared here without the system's headers, because only the sizes of their arguments matter. */
+/* stdio. A stream has no buffer, and only open_memstream keeps what is written. The
+ * functions are declared here without the system's headers, because only the sizes of their arguments matter. */
 #include <cordon_files.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -9,8 +9,14 @@
 enum { EOF = -1 };
 
 /* A standard stream has no `file`. Some programs read the fields of glibc's FILE, so space is left
- * for them. */
-typedef struct { char glibc[216]; struct description *file; int descriptor, ended, has_pushed, pushed; } FILE;
+ * for them. A stream from open_memstream has a `text`, which it keeps up to date for its owner. */
+typedef struct {
+    char glibc[216];
+    struct description *file;
+    int descriptor, ended, has_pushed, pushed;
+    char *text, **owners_text;
+    size_t size, room, *owners_size;
+} FILE;
 
 static FILE standard[3] = {{.descriptor = 0}, {.descriptor = 1}, {.descriptor = 2}};
 FILE *stdin = standard, *stdout = standard + 1, *stderr = standard + 2;
@@ -22,6 +28,7 @@ static FILE *attach(FILE *stream, struct description *file, int descriptor) {
 
 static FILE *open_as(FILE *stream, const char *path, const char *mode) {
     int access = strchr(mode, '+') ? O_RDWR : *mode == 'r' ? O_RDONLY : O_WRONLY;
+    if (*mode == 'w' && strchr(mode, 'x')) access |= O_EXCL;
     int descriptor = __cordon_open(path, access | (*mode == 'r' ? 0 : *mode == 'a' ? O_CREAT | O_APPEND : O_CREAT));
     return descriptor < 0 ? 0 : attach(stream, __cordon_described(descriptor), descriptor);
 }
@@ -33,19 +40,56 @@ FILE *fdopen(int descriptor, const char *mode) {
 }
 
 FILE *fmemopen(void *bytes, size_t size, const char *mode) {
-    if (*mode != 'r' || strchr(mode, '+')) return errno = EINVAL, NULL;
+    if (*mode != 'r' || strchr(mode, '+')) cordon_diverge("fmemopen for writing");
     struct description *file = cordon_allocate(sizeof *file, 0);
     return *file = (struct description){bytes, size}, attach(0, file, -1);
 }
 
+/* Makes space for more text in a stream from open_memstream, and returns where it goes. */
+static char *extend(FILE *stream, size_t size) {
+    if (stream->size + size >= stream->room) stream->text = cordon_resize(stream->text, stream->room = 2 * (stream->size + size));
+    stream->text[stream->size += size] = 0;
+    return stream->text + stream->size - size;
+}
+
+FILE *open_memstream(char **text, size_t *size) {
+    FILE *stream = attach(0, 0, -1);
+    stream->text = cordon_allocate_zeroed(stream->room = 8192), stream->owners_text = text, stream->owners_size = size;
+    return stream;
+}
+
+static int flush(FILE *stream) {
+    if (stream && stream->text) *stream->owners_text = stream->text, *stream->owners_size = stream->size;
+    return 0;
+}
+
+/* Records the size of a write whose bytes are not kept. */
+static void count_written(FILE *stream, size_t size) {
+    if (stream->file && __cordon_count_written(stream->descriptor, size) == -1) cordon_diverge("writing to a stream that is only for reading");
+}
+
+void __cordon_put(void *opaque, const char *text, size_t size) {
+    FILE *stream = opaque;
+    if (stream->text) memmove(extend(stream, size), text, size);
+    else count_written(stream, size), cordon_log_output(text, size);
+}
+
+void __cordon_pad(void *opaque, int byte, size_t size) {
+    FILE *stream = opaque;
+    if (stream->text) memset(extend(stream, size), byte, size);
+    else count_written(stream, size);
+}
+
 int fclose(FILE *stream) {
-    __cordon_close(stream->descriptor);
+    flush(stream);
+    if (stream->descriptor >= 0) __cordon_close(stream->descriptor);
     if (stream != standard && stream != standard + 1 && stream != standard + 2) cordon_release(stream);
     return 0;
 }
 
 const char *__cordon_peek(void *stream, size_t *size) {
     struct description *file = ((FILE *)stream)->file;
+    if (((FILE *)stream)->has_pushed || (file && !file->bytes && (file->size || file->is_random))) cordon_diverge("scanf of that stream");
     *size = file && file->position < file->size ? file->size - file->position : 0;
     return *size ? file->bytes + file->position : "";
 }
@@ -59,14 +103,16 @@ void __cordon_take(void *opaque, size_t size) {
 static int next(FILE *stream) {
     struct description *file = stream->file;
     if (stream->has_pushed) return stream->has_pushed = 0, stream->pushed;
-    if (!file || file->position >= file->size) return stream->ended = 1, EOF;
-    return (unsigned char)file->bytes[file->position++];
+    if (file && file->bytes && file->position < file->size) return (unsigned char)file->bytes[file->position++];
+    unsigned char byte;
+    return file && __cordon_copy(file, &byte, 1, file->position) ? byte : (stream->ended = 1, EOF);
 }
 
 int ungetc(int c, FILE *stream) {
     struct description *file = stream->file;
-    if (c == EOF || stream->has_pushed) return EOF;
-    if (file && file->position - 1 < file->size && file->bytes[file->position - 1] == (char)c) file->position--;
+    if (c == EOF) return EOF;
+    if (stream->has_pushed) cordon_diverge("ungetc of two bytes that were not read");
+    if (file && file->bytes && file->position - 1 < file->size && file->bytes[file->position - 1] == (char)c) file->position--;
     else stream->has_pushed = 1, stream->pushed = (unsigned char)c;
     return stream->ended = 0, (unsigned char)c;
 }
@@ -96,17 +142,18 @@ static long read_until(char **line, size_t *room, int end, FILE *stream) {
 }
 
 static int seek(FILE *stream, long offset, int whence) {
+    if (stream->text) cordon_diverge("fseek in a stream from open_memstream");
     if (!stream->file) return errno = ESPIPE, -1;
     if (__cordon_seek(stream->file, offset - (whence == SEEK_CUR && stream->has_pushed), whence) < 0) return -1;
     return stream->ended = stream->has_pushed = 0;
 }
 
-static long tell(FILE *stream) { return stream->file ? stream->file->position - stream->has_pushed : (errno = ESPIPE, -1); }
-static size_t discard(const void *from, size_t size) { return cordon_read(from, size), cordon_log_output(from, size), size; }
-static int discard_byte(char c) { return cordon_log_output(&c, 1), (unsigned char)c; }
-static int discard_text(const char *text) {
-    size_t size = strlen(text);
-    return cordon_log_output(text, size), size;
+static long tell(FILE *stream) {
+    return stream->text ? stream->size : stream->file ? stream->file->position - stream->has_pushed : (errno = ESPIPE, -1);
+}
+static int put_byte(char c, FILE *stream) { return __cordon_put(stream, &c, 1), (unsigned char)c; }
+static size_t put_items(const void *from, size_t size, size_t count, FILE *stream) {
+    return cordon_read(from, size * count), __cordon_put(stream, from, size * count), size ? count : 0;
 }
 
 /* With one thread, a call and its unlocked form are the same. */
@@ -123,16 +170,16 @@ CALL(int, stream->ended, feof, FILE *stream)
 CALL(int, 0, ferror, FILE *stream)
 CALL(int, stream->descriptor, fileno, FILE *stream)
 CALL(void, (void)(stream->ended = 0), clearerr, FILE *stream)
-CALL(int, discard_byte(c), fputc, int c, FILE *stream)
-CALL(int, discard_byte(c), putc, int c, FILE *stream)
-CALL(int, discard_byte(c), putchar, int c)
-CALL(int, discard_text(text), fputs, const char *text, FILE *stream)
-CALL(size_t, (discard(from, size * count), count), fwrite, void *from, size_t size, size_t count, FILE *stream)
-CALL(int, 0, fflush, FILE *stream)
+CALL(int, put_byte(c, stream), fputc, int c, FILE *stream)
+CALL(int, put_byte(c, stream), putc, int c, FILE *stream)
+CALL(int, put_byte(c, stdout), putchar, int c)
+CALL(int, (__cordon_put(stream, text, strlen(text)), 1), fputs, const char *text, FILE *stream)
+CALL(size_t, put_items(from, size, count, stream), fwrite, void *from, size_t size, size_t count, FILE *stream)
+CALL(int, flush(stream), fflush, FILE *stream)
 
 int puts(const char *text) {
-    int size = discard_text(text);
-    return discard_byte('\n'), size + 1;
+    size_t size = strlen(text);
+    return __cordon_put(stdout, text, size), put_byte('\n', stdout), size + 1;
 }
 
 long getdelim(char **line, size_t *room, int end, FILE *stream) { return read_until(line, room, end, stream); }

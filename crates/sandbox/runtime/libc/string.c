@@ -52,10 +52,13 @@ void *memchr(const void *s, int c, size_t n) {
     cordon_read_inside(s, found + (found < inside));
     if (found < inside) return (char *)s + found;
     if (n <= room) return 0;
-    cordon_read(s, n);
-    for (n = kept(s, n); found < n; found++)
-        if (peek(s, found) == (unsigned char)c) return (char *)s + found;
-    return 0;
+    /* Most of a huge block is beyond its room, so the search may yet end inside the block. */
+    int is_huge = cordon_usable(s) > room;
+    if (!is_huge) cordon_read(s, n);
+    size_t searched = kept(s, n);
+    while (found < searched && peek(s, found) != (unsigned char)c) found++;
+    if (is_huge) cordon_read(s, found < searched ? found + 1 : n);
+    return found < searched ? (char *)s + found : 0;
 }
 void *rawmemchr(const void *s, int c) {
     bytes at = memchr(s, c, cordon_room(s));
@@ -168,18 +171,17 @@ char *strsep(char **rest, const char *separators) {
 }
 char *strtok_r(char *s, const char *separators, char **rest) {
     if (!s && !(s = *rest)) return 0;
-    *rest = s + strspn(s, separators);
-    return **rest ? strsep(rest, separators) : 0;
+    s += strspn(s, separators);
+    if (!*s) return *rest = s, NULL;
+    *rest = s + strcspn(s, separators);
+    if (**rest) *(*rest)++ = 0;
+    return s;
 }
 char *strtok(char *s, const char *separators) {
     static char *rest;
     return strtok_r(s, separators, &rest);
 }
 
-char *strerror(int error) { return "Unknown error"; }
-const char *strerrordesc_np(int error) { return strerror(error); }
-char *strerror_r(int error, char *to, size_t n) { return strerror(error); }
-int __xpg_strerror_r(int error, char *to, size_t n) { return strlcpy(to, strerror(error), n), 0; }
 int ffs(int bits) { return __builtin_ffs(bits); }
 int ffsl(long bits) { return __builtin_ffsl(bits); }
 int ffsll(long long bits) { return __builtin_ffsll(bits); }

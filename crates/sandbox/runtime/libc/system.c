@@ -5,11 +5,12 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <grp.h>
-#include <netdb.h>
 #include <pwd.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -25,16 +26,27 @@
 
 SUCCEEDS(setuid) SUCCEEDS(seteuid) SUCCEEDS(setreuid) SUCCEEDS(setresuid) SUCCEEDS(initgroups)
 SUCCEEDS(setgid) SUCCEEDS(setegid) SUCCEEDS(setregid) SUCCEEDS(setresgid) SUCCEEDS(setgroups)
-SUCCEEDS(setpgid) SUCCEEDS(setpriority) SUCCEEDS(getpriority) SUCCEEDS(nice) SUCCEEDS(prctl)
-SUCCEEDS(setrlimit) SUCCEEDS(setrlimit64) SUCCEEDS(sched_setaffinity) SUCCEEDS(getgroups)
-SUCCEEDS(sigaddset) SUCCEEDS(sigdelset) SUCCEEDS(sigfillset) SUCCEEDS(sigismember) SUCCEEDS(sigaltstack)
-SUCCEEDS(sigprocmask) SUCCEEDS(pthread_sigmask) SUCCEEDS(setitimer) SUCCEEDS(timerfd_settime)
-SUCCEEDS(mprotect) SUCCEEDS(mlock) SUCCEEDS(munlock) SUCCEEDS(mlockall) SUCCEEDS(msync)
+SUCCEEDS(setpgid) SUCCEEDS(setpriority) SUCCEEDS(getpriority) SUCCEEDS(nice) SUCCEEDS(sched_setaffinity)
+SUCCEEDS(getgroups) SUCCEEDS(sigaltstack) SUCCEEDS(setitimer) SUCCEEDS(timerfd_settime)
+SUCCEEDS(mlock) SUCCEEDS(munlock) SUCCEEDS(mlockall) SUCCEEDS(msync)
 SUCCEEDS(posix_fadvise) SUCCEEDS(posix_fadvise64) SUCCEEDS(flock) SUCCEEDS(fdatasync)
-SUCCEEDS(mkdir) SUCCEEDS(chmod) SUCCEEDS(chown) SUCCEEDS(setenv) SUCCEEDS(unsetenv) SUCCEEDS(putenv)
-SUCCEEDS(setsockopt) SUCCEEDS(shutdown) SUCCEEDS(epoll_ctl) SUCCEEDS(clearenv) SUCCEEDS(getauxval)
+SUCCEEDS(chmod) SUCCEEDS(chown) SUCCEEDS(fchmod) SUCCEEDS(fchown) SUCCEEDS(utimes)
+SUCCEEDS(setsockopt) SUCCEEDS(shutdown) SUCCEEDS(epoll_ctl)
 GIVES(1, getppid) GIVES(1, gettid) GIVES(1, getpgrp) GIVES(1, setsid) GIVES(1, getgid) GIVES(1, getegid)
-GIVES(022, umask) GIVES(1, get_nprocs) GIVES(65536, getdtablesize)
+GIVES(1, get_nprocs) GIVES(65536, getdtablesize)
+
+DEFINE(umask, int mask) {
+    static int current = 022;
+    int old = current;
+    return current = mask & 0777, old;
+}
+
+DEFINE(prctl, int option) {
+    int only_sets = option == PR_SET_NAME || option == PR_SET_DUMPABLE || option == PR_SET_KEEPCAPS
+        || option == PR_SET_PDEATHSIG || option == PR_SET_NO_NEW_PRIVS || option == PR_SET_THP_DISABLE;
+    if (!only_sets) cordon_unsupported();
+    return 0;
+}
 
 /* ---- Locks, which one thread never has to wait for ---- */
 
@@ -49,7 +61,7 @@ DEFINE(pthread_attr_getstacksize, void *attributes, size_t *size) { return *size
 /* ---- The server's identity and environment ---- */
 
 static char *no_words[1];
-char **environ = no_words, *program_invocation_name = "service", *program_invocation_short_name = "service";
+char *program_invocation_name = "service", *program_invocation_short_name = "service";
 /* instrument/system.rs makes stubs only for functions, so the variables that go with those
  * functions are defined here. */
 char *optarg, *tzname[2] = {"UTC", "UTC"};
@@ -58,9 +70,27 @@ const struct in6_addr in6addr_any = IN6ADDR_ANY_INIT, in6addr_loopback = IN6ADDR
 
 int gethostname(char *to, size_t room) { return strncpy(to, "localhost", room), 0; }
 int uname(struct utsname *to) { return *to = (struct utsname){"Linux", "localhost", "6.1.0", "#1", "x86_64"}, 0; }
-DEFINE(getrlimit, int resource, rlim_t to[2]) { return to[0] = to[1] = resource == RLIMIT_STACK ? 8 << 20 : 65536, 0; }
+
+/* The limits that the program has set. */
+static struct { int is_set; rlim_t soft, hard; } limits[RLIM_NLIMITS];
+DEFINE(getrlimit, unsigned resource, rlim_t to[2]) {
+    if (resource >= RLIM_NLIMITS) return errno = EINVAL, -1;
+    if (limits[resource].is_set) return to[0] = limits[resource].soft, to[1] = limits[resource].hard, 0;
+    int is_counted = resource == RLIMIT_NOFILE || resource == RLIMIT_NPROC;
+    return to[0] = to[1] = resource == RLIMIT_STACK ? 8 << 20 : is_counted ? 65536 : (rlim_t)-1, 0;
+}
+DEFINE(setrlimit, unsigned resource, const rlim_t from[2]) {
+    if (resource >= RLIM_NLIMITS || from[0] > from[1]) return errno = EINVAL, -1;
+    if (resource == RLIMIT_STACK && from[0] > 8 << 20) cordon_diverge("a stack of more than 8 MB");
+    return limits[resource] = (typeof(*limits)){1, from[0], from[1]}, 0;
+}
 DEFINE(getrlimit64, int resource, rlim_t to[2]) { return stands_for_getrlimit(resource, to); }
-DEFINE(getrusage, int who, struct rusage *to) { return *to = (struct rusage){0}, 0; }
+DEFINE(setrlimit64, int resource, const rlim_t from[2]) { return stands_for_setrlimit(resource, from); }
+
+unsigned long getauxval(unsigned long type) {
+    if (type != AT_PAGESZ && type != AT_SECURE) cordon_unsupported();
+    return type == AT_PAGESZ ? 4096 : 0;
+}
 
 /* Portable programs use `syscall` for calls that are newer than their C library. */
 DEFINE(syscall, long number, void *to, size_t size) {
@@ -78,17 +108,26 @@ long sysconf(int name) {
     case _SC_PAGESIZE: return 4096;
     case _SC_OPEN_MAX: return 65536;
     case _SC_PHYS_PAGES: case _SC_AVPHYS_PAGES: return 2 << 20;
-    default: return 1;
+    case _SC_NPROCESSORS_CONF: case _SC_NPROCESSORS_ONLN: return 1;
+    case _SC_HOST_NAME_MAX: return 64;
+    case _SC_LINE_MAX: return 2048;
+    case _SC_NGROUPS_MAX: return 65536;
+    default: cordon_unsupported();
     }
 }
 
-/* Every user and group exists, and is the one that the server runs as. */
+/* Every user and group that start-up asks for exists, and is the one that the server runs as. The
+ * sandbox cannot know whether one that a request names does. */
 static struct passwd user = {"service", "x", 1, 1, "", "/", "/bin/false"};
 static struct group group = {"service", "x", 1, no_words};
-struct passwd *getpwnam(const char *name) { return &user; }
-struct passwd *getpwuid(uid_t id) { return &user; }
-struct group *getgrnam(const char *name) { return &group; }
-struct group *getgrgid(gid_t id) { return &group; }
+static void *account(void *own, int is_own) {
+    if (!is_own && !cordon_is_starting()) cordon_diverge("looking up a user or a group");
+    return own;
+}
+struct passwd *getpwnam(const char *name) { return account(&user, 0); }
+struct passwd *getpwuid(uid_t id) { return account(&user, id == 1); }
+struct group *getgrnam(const char *name) { return account(&group, 0); }
+struct group *getgrgid(gid_t id) { return account(&group, id == 1); }
 
 /* ---- Sockets. Each is like /dev/null, and both of its ends are on the loopback address ---- */
 
@@ -120,9 +159,16 @@ DEFINE(getsockname, int socket, void *to, socklen_t *room) {
     return *room = sizeof address, 0;
 }
 DEFINE(getpeername, int socket, void *to, socklen_t *room) { return stands_for_getsockname(socket, to, room); }
-int getsockopt(int socket, int level, int option, void *to, socklen_t *room) { return memset(to, 0, *room), 0; }
+int getsockopt(int socket, int level, int option, void *to, socklen_t *room) {
+    int is_buffer = option == SO_SNDBUF || option == SO_RCVBUF;
+    if (level != SOL_SOCKET || *room < sizeof(int) || !(is_buffer || option == SO_ERROR || option == SO_TYPE)) cordon_unsupported();
+    *(int *)to = is_buffer ? 212992 : option == SO_TYPE ? SOCK_STREAM : 0;
+    return *room = sizeof(int), 0;
+}
 int ioctl(int descriptor, unsigned long request, ...) {
-    return request == FIONBIO || request == FIOASYNC || request == FIOCLEX ? 0 : (errno = ENOTTY, -1);
+    if (request == TIOCGWINSZ || request == TCGETS) return errno = ENOTTY, -1;
+    if (request != FIONBIO && request != FIOASYNC && request != FIOCLEX) cordon_unsupported();
+    return 0;
 }
 
 DEFINE(send, int socket, const void *from, size_t size) { return cordon_read(from, size), size; }
@@ -135,25 +181,3 @@ ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
         total += stands_for_send(socket, message->msg_iov[part].iov_base, message->msg_iov[part].iov_len);
     return total;
 }
-
-/* There is no name service, so the host must be a number or localhost, and the port a number. */
-int getaddrinfo(const char *host, const char *port, const struct addrinfo *hints, struct addrinfo **found) {
-    struct addrinfo wanted = hints ? *hints : (struct addrinfo){0};
-    int is_v6 = wanted.ai_family == AF_INET6 || (host && strchr(host, ':'));
-    if (!host && wanted.ai_flags & AI_PASSIVE) host = is_v6 ? "::" : "0.0.0.0";
-    if (!host || !strcmp(host, "localhost")) host = is_v6 ? "::1" : "127.0.0.1";
-    union { struct sockaddr_in v4; struct sockaddr_in6 v6; } address;
-    memset(&address, 0, sizeof address);
-    int family = address.v4.sin_family = is_v6 ? AF_INET6 : AF_INET;
-    address.v4.sin_port = htons(port ? atoi(port) : 0);
-    if (!inet_pton(family, host, is_v6 ? (void *)&address.v6.sin6_addr : &address.v4.sin_addr)) {
-        if (!(wanted.ai_flags & AI_NUMERICHOST)) cordon_unsupported();
-        return EAI_NONAME;
-    }
-    *found = malloc(sizeof wanted + sizeof address);
-    **found = (struct addrinfo){0, family, wanted.ai_socktype ? wanted.ai_socktype : SOCK_STREAM, wanted.ai_protocol,
-                                is_v6 ? sizeof address.v6 : sizeof address.v4, memcpy(*found + 1, &address, sizeof address)};
-    return 0;
-}
-void freeaddrinfo(struct addrinfo *found) { free(found); }
-const char *gai_strerror(int error) { return "Name or service not known"; }

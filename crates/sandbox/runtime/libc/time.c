@@ -1,20 +1,22 @@
-/* The calendar. The zone is UTC and the clock stands still, so that every replay is the same. */
+/* The calendar. The zone is UTC. */
 #include <cordon.h>
 #include <ctype.h>
+#include <errno.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
-#include <sys/time.h>
 #include <time.h>
 
-enum { NOW = 1700000000, DAY = 86400 };
+enum { DAY = 86400 };
 long timezone;
 
-time_t time(time_t *to) { return to ? *to = NOW : NOW; }
-clock_t clock(void) { return 0; }
-int clock_gettime(clockid_t clock, struct timespec *to) { return *to = (struct timespec){NOW}, 0; }
-int gettimeofday(struct timeval *to, void *zone) { return *to = (struct timeval){NOW}, 0; }
 double difftime(time_t later, time_t earlier) { return (double)later - earlier; }
 void tzset(void) {}
+
+static void require_utc(void) {
+    const char *zone = getenv("TZ");
+    if (zone && *zone && strcmp(zone, "UTC") && strcmp(zone, "UTC0")) cordon_diverge("a time zone other than UTC");
+}
 
 static long floor_divide(long a, long b) { return a / b - (a % b < 0); }
 
@@ -32,7 +34,7 @@ struct tm *gmtime_r(const time_t *time, struct tm *to) {
     long year = 1971 + floor_divide(days * 400, 146097);
     while (days_before(year, 0) > days) year--;
     while (days_before(year, month) > days) month--;
-    if (year - 1900 != (int)(year - 1900)) return 0;
+    if (year - 1900 != (int)(year - 1900)) return errno = EOVERFLOW, NULL;
     *to = (struct tm){
         .tm_sec = seconds % 60, .tm_min = seconds / 60 % 60, .tm_hour = seconds / 3600,
         .tm_mday = days - days_before(year, month) + 1, .tm_mon = month, .tm_year = year - 1900,
@@ -40,58 +42,92 @@ struct tm *gmtime_r(const time_t *time, struct tm *to) {
     };
     return to;
 }
-struct tm *gmtime(const time_t *time) {
-    static struct tm shared;
-    return gmtime_r(time, &shared);
+struct tm *localtime_r(const time_t *time, struct tm *to) { return require_utc(), gmtime_r(time, to) ? to->tm_zone = "UTC", to : 0; }
+static struct tm shared_time;
+struct tm *gmtime(const time_t *time) { return gmtime_r(time, &shared_time); }
+struct tm *localtime(const time_t *time) { return localtime_r(time, &shared_time); }
+
+static time_t seconds_of(const struct tm *t) {
+    return (days_before(t->tm_year + 1900L, t->tm_mon) + t->tm_mday - 1) * DAY + t->tm_hour * 3600L + t->tm_min * 60L + t->tm_sec;
 }
-struct tm *localtime_r(const time_t *time, struct tm *to) { return gmtime_r(time, to); }
-struct tm *localtime(const time_t *time) { return gmtime(time); }
+/* Where there is no summer time, glibc takes it to be one hour ahead. */
+static time_t local_seconds_of(const struct tm *t) { return require_utc(), seconds_of(t) - 3600 * (t->tm_isdst > 0); }
 
 time_t timegm(struct tm *t) {
-    time_t time = (days_before(t->tm_year + 1900L, t->tm_mon) + t->tm_mday - 1) * DAY;
-    time += t->tm_hour * 3600L + t->tm_min * 60L + t->tm_sec;
+    time_t time = seconds_of(t);
     return gmtime_r(&time, t) ? time : -1;
 }
-time_t mktime(struct tm *t) { return timegm(t); }
+time_t mktime(struct tm *t) {
+    time_t time = local_seconds_of(t);
+    return localtime_r(&time, t) ? time : -1;
+}
 
 static const char *const DAYS[] = {"Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"};
 static const char *const MONTHS[] = {"January", "February", "March",     "April",   "May",      "June",
                                      "July",    "August",   "September", "October", "November", "December"};
 
-static size_t convert(char to[64], int letter, const struct tm *t) {
+/* Returns the week of ISO 8601, which belongs to the year of its Thursday. */
+static int iso_week(const struct tm *t, long *year) {
+    long thursday = days_before(*year = t->tm_year + 1900L, 0) + t->tm_yday - (t->tm_wday + 6) % 7 + 3;
+    *year += (thursday >= days_before(*year + 1, 0)) - (thursday < days_before(*year, 0));
+    return (thursday - days_before(*year, 0)) / 7 + 1;
+}
+
+/* Prints one conversion. `flag` is 0, or the "-", "_" or "0" that replaces its usual padding. */
+static size_t convert(char to[96], int letter, int flag, const struct tm *t) {
+#define NUMBER(padding, width, value) \
+    sprintf(to, (flag ? flag : padding) == '0' ? "%0*ld" : "%*ld", flag == '-' ? 0 : width, (long)(value))
     const char *day = t->tm_wday < 7u ? DAYS[t->tm_wday] : "?", *month = t->tm_mon < 12u ? MONTHS[t->tm_mon] : "?";
+    long year = t->tm_year + 1900L, hour = t->tm_hour > 12 ? t->tm_hour - 12 : t->tm_hour ? t->tm_hour : 12;
     switch (letter) {
     case 'a': return sprintf(to, "%.3s", day);
     case 'A': return sprintf(to, "%s", day);
     case 'b': case 'h': return sprintf(to, "%.3s", month);
     case 'B': return sprintf(to, "%s", month);
-    case 'c': return strftime(to, 64, "%a %b %e %T %Y", t);
-    case 'd': return sprintf(to, "%02d", t->tm_mday);
-    case 'D': case 'x': return strftime(to, 64, "%m/%d/%y", t);
-    case 'e': return sprintf(to, "%2d", t->tm_mday);
-    case 'F': return strftime(to, 64, "%Y-%m-%d", t);
-    case 'H': return sprintf(to, "%02d", t->tm_hour);
-    case 'I': return sprintf(to, "%02d", (t->tm_hour + 11) % 12 + 1);
-    case 'j': return sprintf(to, "%03d", t->tm_yday + 1);
-    case 'm': return sprintf(to, "%02d", t->tm_mon + 1);
-    case 'M': return sprintf(to, "%02d", t->tm_min);
+    case 'c': return strftime(to, 96, "%a %b %e %T %Y", t);
+    case 'C': return NUMBER('0', 1, floor_divide(year, 100));
+    case 'd': return NUMBER('0', 2, t->tm_mday);
+    case 'D': case 'x': return strftime(to, 96, "%m/%d/%y", t);
+    case 'e': return NUMBER('_', 2, t->tm_mday);
+    case 'F': return strftime(to, 96, "%Y-%m-%d", t);
+    case 'g': return iso_week(t, &year), NUMBER('0', 2, (year % 100 + 100) % 100);
+    case 'G': return iso_week(t, &year), NUMBER('0', 1, year);
+    case 'H': case 'k': return NUMBER(letter == 'H' ? '0' : '_', 2, t->tm_hour);
+    case 'I': case 'l': return NUMBER(letter == 'I' ? '0' : '_', 2, hour);
+    case 'j': return NUMBER('0', 3, t->tm_yday + 1);
+    case 'm': return NUMBER('0', 2, t->tm_mon + 1);
+    case 'M': return NUMBER('0', 2, t->tm_min);
+    case 'n': return sprintf(to, "\n");
     case 'p': return sprintf(to, t->tm_hour < 12 ? "AM" : "PM");
-    case 'R': return strftime(to, 64, "%H:%M", t);
-    case 'S': return sprintf(to, "%02d", t->tm_sec);
-    case 'T': case 'X': return strftime(to, 64, "%H:%M:%S", t);
-    case 'y': return sprintf(to, "%02d", (t->tm_year % 100 + 100) % 100);
-    case 'Y': return sprintf(to, "%ld", t->tm_year + 1900L);
-    case 'z': return sprintf(to, "+0000");
-    case 'Z': return sprintf(to, "GMT");
-    default: return sprintf(to, letter == '%' ? "%c" : "%%%c", letter);
+    case 'P': return sprintf(to, t->tm_hour < 12 ? "am" : "pm");
+    case 'r': return strftime(to, 96, "%I:%M:%S %p", t);
+    case 'R': return strftime(to, 96, "%H:%M", t);
+    case 's': return NUMBER('_', 1, local_seconds_of(t));
+    case 'S': return NUMBER('0', 2, t->tm_sec);
+    case 't': return sprintf(to, "\t");
+    case 'T': case 'X': return strftime(to, 96, "%H:%M:%S", t);
+    case 'u': return NUMBER('0', 1, (t->tm_wday + 6) % 7 + 1);
+    case 'U': return NUMBER('0', 2, (t->tm_yday - t->tm_wday + 7) / 7);
+    case 'V': return NUMBER('0', 2, iso_week(t, &year));
+    case 'w': return NUMBER('0', 1, t->tm_wday);
+    case 'W': return NUMBER('0', 2, (t->tm_yday - (t->tm_wday + 6) % 7 + 7) / 7);
+    case 'y': return NUMBER('0', 2, (year % 100 + 100) % 100);
+    case 'Y': return NUMBER('0', 1, year);
+    case 'z':
+        if (flag) break;
+        if (t->tm_isdst < 0) return 0;
+        return sprintf(to, "%c%02ld%02ld", t->tm_gmtoff < 0 ? '-' : '+', labs(t->tm_gmtoff) / 3600, labs(t->tm_gmtoff) / 60 % 60);
+    case 'Z': return sprintf(to, "%.64s", t->tm_zone && *t->tm_zone ? t->tm_zone : t->tm_isdst < 0 ? "" : "UTC");
+    case '%': return sprintf(to, "%%");
     }
+    cordon_diverge("an unknown conversion in strftime");
 }
 
 size_t strftime(char *to, size_t size, const char *format, const struct tm *t) {
     size_t length = 0;
     for (; *format; format++) {
-        char piece[64] = {*format};
-        size_t n = *format == '%' && format[1] ? convert(piece, *++format, t) : 1;
+        char piece[96], flag = *format == '%' && format[1] && strchr("-_0", format[1]) ? format[1] : 0;
+        size_t n = *format == '%' ? convert(piece, *(format += 1 + !!flag), flag, t) : (*piece = *format, 1);
         if (length + n >= size) return 0;
         memcpy(to + length, piece, n), length += n;
     }
@@ -100,9 +136,9 @@ size_t strftime(char *to, size_t size, const char *format, const struct tm *t) {
 }
 
 static const char *read_name(const char *s, const char *const *names, int count, int *to) {
-    for (*to = 0; *to < count; ++*to) {
-        if (!strncasecmp(s, names[*to], strlen(names[*to]))) return s + strlen(names[*to]);
-        if (!strncasecmp(s, names[*to], 3)) return s + 3;
+    for (int i = 0; i < count; i++) {
+        if (!strncasecmp(s, names[i], strlen(names[i]))) return *to = i, s + strlen(names[i]);
+        if (!strncasecmp(s, names[i], 3)) return *to = i, s + 3;
     }
     return 0;
 }
@@ -119,7 +155,7 @@ static const char *read_seconds(const char *s, struct tm *t) {
     time_t seconds = 0;
     if (!isdigit(*s)) return 0;
     while (isdigit(*s)) seconds = seconds * 10 + *s++ - '0';
-    return gmtime_r(&seconds, t) ? s : 0;
+    return localtime_r(&seconds, t) ? s : 0;
 }
 
 static const char *read_zone(const char *s, struct tm *t) {
@@ -136,57 +172,93 @@ static const char *read_zone(const char *s, struct tm *t) {
     return t->tm_gmtoff = sign * (value / 100 * 3600 + value % 100 * 60), s;
 }
 
-/* The state for a 12-hour clock, whose hour and AM or PM can come in either order. */
-struct halves { int used, afternoon; };
-static const char *read_all(const char *s, const char *format, struct tm *t, struct halves *halves);
+/* What strptime has read so far. It works out the other fields at the end. */
+struct seen { int half_day, afternoon, date, weekday, day_of_year, month, day; };
+static const char *read_all(const char *s, const char *format, struct tm *t, struct seen *seen);
 
-static const char *read_field(const char *s, int letter, struct tm *t, struct halves *halves) {
+/* Reads a conversion that stands for several, which changes nothing unless they all match. */
+static const char *read_group(const char *s, const char *format, struct tm *t, struct seen *seen) {
+    struct tm copy = *t;
+    return (s = read_all(s, format, &copy, seen)) ? *t = copy, s : 0;
+}
+
+static const char *read_field(const char *s, int letter, struct tm *t, struct seen *seen) {
+    seen->date |= letter && strchr("bBhdemyY", letter);
     switch (letter) {
-    case 'a': case 'A': return read_name(s, DAYS, 7, &t->tm_wday);
-    case 'b': case 'B': case 'h': return read_name(s, MONTHS, 12, &t->tm_mon);
-    case 'c': return read_all(s, "%a %b %e %T %Y", t, halves);
-    case 'd': case 'e': return read_number(s, 1, 31, 0, &t->tm_mday);
-    case 'D': case 'x': return read_all(s, "%m/%d/%y", t, halves);
-    case 'F': return read_all(s, "%Y-%m-%d", t, halves);
-    case 'H': case 'k': return halves->used = 0, read_number(s, 0, 23, 0, &t->tm_hour);
-    case 'I': case 'l': return halves->used = 1, read_number(s, 1, 12, 0, &t->tm_hour);
-    case 'j': return read_number(s, 1, 366, 1, &t->tm_yday);
-    case 'm': return read_number(s, 1, 12, 1, &t->tm_mon);
+    case 'a': case 'A': return seen->weekday = 1, read_name(s, DAYS, 7, &t->tm_wday);
+    case 'b': case 'B': case 'h': return seen->month = 1, read_name(s, MONTHS, 12, &t->tm_mon);
+    case 'c': return read_group(s, "%a %b %e %T %Y", t, seen);
+    case 'd': case 'e': return seen->day = 1, read_number(s, 1, 31, 0, &t->tm_mday);
+    case 'D': case 'x': return read_group(s, "%m/%d/%y", t, seen);
+    case 'F': return read_group(s, "%Y-%m-%d", t, seen);
+    case 'H': case 'k': return seen->half_day = 0, read_number(s, 0, 23, 0, &t->tm_hour);
+    case 'I': case 'l': return seen->half_day = 1, (s = read_number(s, 1, 12, 0, &t->tm_hour)) ? t->tm_hour %= 12, s : 0;
+    case 'j': return seen->day_of_year = 1, read_number(s, 1, 366, 1, &t->tm_yday);
+    case 'm': return seen->month = 1, read_number(s, 1, 12, 1, &t->tm_mon);
     case 'M': return read_number(s, 0, 59, 0, &t->tm_min);
-    case 'n': case 't': return read_all(s, " ", t, halves);
-    case 'p': return (halves->afternoon = !strncasecmp(s, "PM", 2)) || !strncasecmp(s, "AM", 2) ? s + 2 : 0;
-    case 'r': return read_all(s, "%I:%M:%S %p", t, halves);
-    case 'R': return read_all(s, "%H:%M", t, halves);
+    case 'n': case 't': return read_all(s, " ", t, seen);
+    case 'p': return (seen->afternoon = !strncasecmp(s, "PM", 2)) || !strncasecmp(s, "AM", 2) ? s + 2 : 0;
+    case 'r': return read_group(s, "%I:%M:%S %p", t, seen);
+    case 'R': return read_group(s, "%H:%M", t, seen);
     case 's': return read_seconds(s, t);
     case 'S': return read_number(s, 0, 61, 0, &t->tm_sec);
-    case 'T': case 'X': return read_all(s, "%H:%M:%S", t, halves);
+    case 'T': case 'X': return read_group(s, "%H:%M:%S", t, seen);
+    case 'u': return seen->weekday = 1, (s = read_number(s, 1, 7, 0, &t->tm_wday)) ? t->tm_wday %= 7, s : 0;
+    case 'w': return seen->weekday = 1, read_number(s, 0, 6, 0, &t->tm_wday);
     case 'y': return (s = read_number(s, 0, 99, 0, &t->tm_year)) ? t->tm_year += t->tm_year < 69 ? 100 : 0, s : 0;
     case 'Y': return read_number(s, 0, 9999, 1900, &t->tm_year);
     case 'z': return read_zone(s, t);
-    case 'Z': return s + strcspn(s, " \t\r\n");
-    default: return letter == '%' && *s == '%' ? s + 1 : 0;
+    case 'Z': return s = read_all(s, " ", t, seen), s + strcspn(s, " \t\n\v\f\r");
+    case '%': return *s == '%' ? s + 1 : 0;
+    default: cordon_diverge("an unknown conversion in strptime");
     }
 }
 
-static const char *read_all(const char *s, const char *format, struct tm *t, struct halves *halves) {
+static const char *read_all(const char *s, const char *format, struct tm *t, struct seen *seen) {
     for (; s && *format; format++) {
         if (isspace(*format)) s += strspn(s, " \t\n\v\f\r");
-        else if (*format == '%' && format[1]) s = read_field(s, *++format, t, halves);
+        else if (*format == '%') s = read_field(s, *++format, t, seen);
         else s = *s == *format ? s + 1 : 0;
     }
     return s;
 }
 
+/* Works out the fields of a date that were not in the text. */
+static void complete_date(struct tm *t, struct seen *seen) {
+    long year = t->tm_year + 1900L, new_year = days_before(year, 0);
+    if (!seen->weekday && seen->day_of_year && !(seen->month && seen->day)) {
+        int month = 0;
+        while (days_before(year, month + 1) - new_year <= t->tm_yday) month++;
+        if (month > 11) cordon_diverge("strptime of day 366 in a common year");
+        if (!seen->month) t->tm_mon = month;
+        if (!seen->day) t->tm_mday = t->tm_yday - (days_before(year, month) - new_year) + 1;
+    }
+    if (t->tm_mon >= 12u) return;
+    if (year < 1) cordon_diverge("strptime of a date before the year 1");
+    long day = days_before(year, t->tm_mon) + t->tm_mday - 1;
+    if (!seen->weekday) t->tm_wday = (day % 7 + 11) % 7;
+    if (!seen->day_of_year) t->tm_yday = day - new_year;
+}
+
 char *strptime(const char *s, const char *format, struct tm *t) {
-    struct halves halves = {0};
-    if ((s = read_all(s, format, t, &halves)) && halves.used) t->tm_hour = t->tm_hour % 12 + 12 * halves.afternoon;
+    struct seen seen = {0};
+    if (!(s = read_all(s, format, t, &seen))) return 0;
+    if (seen.half_day && seen.afternoon) t->tm_hour += 12;
+    if (seen.date) complete_date(t, &seen);
     return (char *)s;
 }
 
-char *asctime_r(const struct tm *t, char *to) { return strftime(to, 26, "%c\n", t) ? to : 0; }
-char *asctime(const struct tm *t) {
-    static char shared[26];
-    return asctime_r(t, shared);
+static char *print_time(const struct tm *t, char *to, size_t room) {
+    if (!t) return errno = EINVAL, NULL;
+    const char *day = t->tm_wday < 7u ? DAYS[t->tm_wday] : "???", *month = t->tm_mon < 12u ? MONTHS[t->tm_mon] : "???";
+    int size = snprintf(to, room, "%.3s %.3s%3d %.2d:%.2d:%.2d %ld\n", day, month, t->tm_mday, t->tm_hour, t->tm_min, t->tm_sec, t->tm_year + 1900L);
+    return size < room ? to : (errno = EOVERFLOW, NULL);
 }
-char *ctime_r(const time_t *time, char *to) { return asctime_r(gmtime(time), to); }
-char *ctime(const time_t *time) { return asctime(gmtime(time)); }
+
+char *asctime_r(const struct tm *t, char *to) { return print_time(t, to, 26); }
+char *asctime(const struct tm *t) {
+    static char shared[114];
+    return print_time(t, shared, sizeof shared);
+}
+char *ctime_r(const time_t *time, char *to) { return asctime_r(localtime_r(time, &(struct tm){0}), to); }
+char *ctime(const time_t *time) { return asctime(localtime(time)); }

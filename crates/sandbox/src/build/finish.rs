@@ -3,7 +3,7 @@
 //! - The program counts its own steps, so that a verdict does not depend on how an engine meters
 //!   work.
 //! - It records the lowest address that its stack reached, so that the host clears only what was
-//!   used.
+//!   used. It traps if the stack reaches the scratch memory, which holds bytes of earlier requests.
 //! - If it has much memory to restore after a request, each store marks the card table.
 //! - Its memory becomes a 32-bit one. Pointers stay 64 bits wide, but the engine can then rely on
 //!   guard pages instead of checking every access a second time.
@@ -17,7 +17,7 @@ use wasm_encoder::{
 use wasmparser::{DataKind, Operator, Parser, Payload};
 
 use crate::Error;
-use crate::layout::{CARD_SHIFT, CARDS_START, DATA_START, spare_local};
+use crate::layout::{CARD_SHIFT, CARDS_START, DATA_START, SCRATCH, spare_local};
 use crate::limits::BYTES_PER_STEP;
 use crate::module::MemoryMap;
 
@@ -251,6 +251,8 @@ impl Reencode for Finisher {
             match operator {
                 Operator::Loop { .. } => self.charge(code.i64_const(-1), spare),
                 Operator::GlobalSet { global_index: STACK } => {
+                    code.global_get(STACK).i64_const(SCRATCH.end as i64).i64_lt_s();
+                    code.if_(BlockType::Empty).unreachable().end();
                     code.global_get(STACK).global_get(lowest).global_get(STACK).global_get(lowest);
                     code.i64_lt_u().select().global_set(lowest);
                 }

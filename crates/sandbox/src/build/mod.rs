@@ -5,6 +5,7 @@ mod config;
 mod files;
 mod finish;
 mod flags;
+mod frames;
 mod progress;
 mod toolchain;
 
@@ -20,9 +21,11 @@ pub use config::Config;
 use crate::Error;
 use crate::bug::Classifier;
 use crate::instrument::{Instrumented, instrument};
-use crate::limits::{BENIGN_STEPS_MAX, BUDGET_HEADROOM, STEPS_MIN, STEPS_PER_BYTE_MIN};
+use crate::limits::{
+    BENIGN_STEPS_MAX, BUDGET_HEADROOM, FIXED_TIME_SECONDS, STEPS_MIN, STEPS_PER_BYTE_MIN,
+};
 use crate::module::{Budget, Executable, FORMAT, Manifest, Module};
-use crate::replay::{Run, Runner};
+use crate::replay::{Conditions, Run, Runner};
 use crate::sites::Sites;
 use progress::Progress;
 use toolchain::Toolchain;
@@ -84,8 +87,14 @@ pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Bui
     inputs.dedup();
     let fingerprint = fingerprint(service_dir, &inputs, &benign)?;
     progress("adding the checks");
-    let program = instrument(&units, &config.allocators)?;
-    let (module, warnings) = assemble(&toolchain, &config, program, &benign)?;
+    let mut warnings = Vec::new();
+    let program = instrument(&units, &config.allocators, |chosen| {
+        let calls;
+        (calls, warnings) = toolchain.measure_calls(service_dir, &config, &units, chosen)?;
+        Ok(calls)
+    })?;
+    let (module, further_warnings) = assemble(&toolchain, &config, program, &benign)?;
+    warnings.extend(further_warnings);
 
     let digest = blake3::hash(&module);
     let path = folder.join(format!("{digest}.module"));
@@ -167,7 +176,7 @@ fn replay_benign(
     for Benign { path, bytes } in benign {
         let steps =
             config.budget.map_or(BENIGN_STEPS_MAX, |budget| budget.for_request(bytes.len()));
-        let run = runner.run(bytes, steps)?;
+        let run = runner.run(bytes, Conditions { steps, time: FIXED_TIME_SECONDS })?;
         if !run.finished {
             let why = run.why_it_ended(sites);
             let problem = format!("cannot be replayed to its end, so fix or remove it: {why}");

@@ -1,13 +1,14 @@
 //! Runs clang and its linker. Version 19 is pinned, because the instrumenter parses the IR that it
 //! prints.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use super::progress::{Progress, in_parallel};
-use super::{Config, flags};
+use super::{Config, flags, frames};
 use crate::Error;
-use crate::instrument::{Instrumented, Origin, Unit};
+use crate::instrument::{Instrumented, NativeCalls, Origin, Unit};
 use crate::layout::{self, DATA_START, MEMORY_BYTES, STACK_TOP};
 
 const CLANG: &str = "clang-19";
@@ -21,7 +22,9 @@ macro_rules! embed {
 /// The name and text of each C file that is compiled into every module.
 pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/cordon_files.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
-    "include/sanitizer/asan_interface.h" "runtime.c"
+    "include/sanitizer/asan_interface.h" "include/cordon_arguments.h" "runtime.c"
+    "checks/addresses.h" "checks/depth.h" "libc/clock.c" "libc/environment.c" "libc/errors.c"
+    "libc/random.c" "libc/signals.c"
     "checks/access.h" "checks/attribution.h" "checks/distant.h" "checks/heap.h" "checks/loops.h"
     "checks/output.h" "checks/poison.h" "checks/pools.h" "checks/stack.h" "libc/system.c"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
@@ -32,8 +35,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";
 
 /// The flags that give unoptimized IR with line numbers and variable lifetimes. The source is
-/// compiled as for a 64-bit Linux server, against the system's own headers, and old C is accepted
-/// as most compilers accept it.
+/// compiled as for a 64-bit Linux server, against the system's own headers.
 ///
 /// AddressSanitizer's pass never runs, but the source is told that the sanitizer is on, because
 /// some libraries then leave out a harmless over-read.
@@ -41,8 +43,10 @@ const FRONT_END: &str = "-S -emit-llvm -o - -O1 -Xclang -disable-llvm-passes -gl
     -fdebug-compilation-dir=. -fno-discard-value-names -fno-builtin -fwrapv -fno-strict-aliasing \
     -Xclang -fsanitize=address -fno-stack-protector -ffp-contract=off -Xclang -mlong-double-64 \
     -D__linux__ -D__linux -D__gnu_linux__ -D__unix__ -D__unix \
-    -U__wasm -U__wasm__ -U__wasm64 -U__wasm64__ -U_FORTIFY_SOURCE \
-    -D__NO_INLINE__ -D__NO_CTYPE -D__DATE__=\"1970-01-01\" -D__TIME__=\"00:00:00\" \
+    -U__wasm -U__wasm__ -U__wasm64 -U__wasm64__ -D__NO_INLINE__ -D__NO_CTYPE";
+
+/// The flags for every compilation of a source file. Old C is accepted as most compilers accept it.
+const ANY_SOURCE: &str = "-U_FORTIFY_SOURCE -D__DATE__=\"1970-01-01\" -D__TIME__=\"00:00:00\" \
     -w -Wno-implicit-function-declaration -Wno-implicit-int -Wno-int-conversion \
     -Wno-incompatible-function-pointer-types -fno-color-diagnostics";
 
@@ -105,10 +109,10 @@ impl<'a> Toolchain<'a> {
         } else {
             clang.current_dir(self.folder());
         }
+        clang.arg("-include").arg(self.folder().join("include/cordon_arguments.h"));
         clang.args(flags).args(TARGET.split(' ')).args(FRONT_END.split_whitespace());
         clang.arg("-isystem").arg(self.folder().join("include"));
-        clang.arg(format!("-idirafter/usr/include/{}-linux-gnu", std::env::consts::ARCH));
-        let ir = run(clang.args(["-idirafter/usr/include", "-xc", "--", file]), CLANG, file)?;
+        let [ir, _] = run(with_source(&mut clang, file), CLANG, file)?;
         // The dependency file is a rule for make: a target, then the files, with their spaces
         // escaped.
         let rule = std::fs::read_to_string(&rule)
@@ -122,6 +126,40 @@ impl<'a> Toolchain<'a> {
             |path: &Path| path.starts_with("/usr") || path.starts_with(self.folder());
         let read = read.filter(|path| !is_installed(path));
         Ok((Unit { file: file.to_string(), origin, ir }, read.collect()))
+    }
+
+    /// Compiles some of the units natively, to measure their calls. Also returns a warning for each
+    /// that would not compile.
+    pub fn measure_calls(
+        &self,
+        service: &Path,
+        config: &Config,
+        units: &[Unit],
+        chosen: &[usize],
+    ) -> Result<(NativeCalls, Vec<String>), Error> {
+        let flags: HashMap<_, _> =
+            config.sources.iter().zip(flags::for_sources(service, config)?).collect();
+        let measured = in_parallel(self.progress, "measuring stack frames", chosen, |&unit| {
+            let (file, mut clang) = (&units[unit].file, Command::new(CLANG));
+            clang.current_dir(service).args(&flags[file]).args(frames::FLAGS.split_whitespace());
+            clang.arg("-idirafter").arg(self.folder().join("include"));
+            match run(with_source(&mut clang, file), CLANG, file) {
+                Ok([assembly, remarks]) => Ok(Some(frames::call_costs(&assembly, &remarks))),
+                Err(Error::Compile { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        })?;
+        let (mut calls, mut warnings) = (HashMap::new(), Vec::new());
+        for (&unit, costs) in chosen.iter().zip(measured) {
+            match costs {
+                Some(costs) => _ = calls.insert(unit, costs),
+                None => warnings.push(format!(
+                    "{} does not compile for x86-64, so a stack overflow in it can never become a signature",
+                    units[unit].file
+                )),
+            }
+        }
+        Ok((NativeCalls(calls), warnings))
     }
 
     /// Optimizes and links the two copies of the instrumented program, the quick one first.
@@ -163,13 +201,23 @@ impl<'a> Toolchain<'a> {
     }
 }
 
-fn run(command: &mut Command, tool: &'static str, file: &str) -> Result<String, Error> {
+/// Adds the last arguments for compiling a source file.
+fn with_source<'c>(clang: &'c mut Command, file: &str) -> &'c mut Command {
+    clang.args(ANY_SOURCE.split_whitespace());
+    clang.arg(format!("-idirafter/usr/include/{}-linux-gnu", std::env::consts::ARCH));
+    clang.args(["-idirafter/usr/include", "-xc", "--", file])
+}
+
+/// Returns the command's standard output and standard error.
+fn run(command: &mut Command, tool: &'static str, file: &str) -> Result<[String; 2], Error> {
     let output = command.output().map_err(|cause| match cause.kind() {
         std::io::ErrorKind::NotFound => Error::MissingTool(tool),
         _ => Error::File { path: tool.into(), cause },
     })?;
     if output.status.success() {
-        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+        return Ok(
+            [output.stdout, output.stderr].map(|it| String::from_utf8_lossy(&it).into_owned())
+        );
     }
     let output = String::from_utf8_lossy(&output.stderr).chars().take(4000).collect();
     Err(Error::Compile { file: file.to_string(), output })

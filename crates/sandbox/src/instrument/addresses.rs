@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use super::link::Linked;
 use super::syntax::{Function, Instruction, Op};
 use super::text::{names, split};
+use crate::layout::NATIVE_ADDRESS_BITS;
 
 /// Returns `P`, given `ptrtoint ptr P to i64` or the constant `ptrtoint (ptr P to i64)`.
 pub fn pointer_in(cast: &str) -> Option<&str> {
@@ -26,6 +27,14 @@ pub fn address_operands(text: &str) -> Option<[&str; 2]> {
     operands(text, "add i64 ").or_else(|| operands(text, "sub i64 ")).or_else(aligned)
 }
 
+/// Returns whether an instruction keeps as many bits of a number as a server's addresses have, and
+/// drops some above them.
+pub fn drops_top_bits(text: &str) -> bool {
+    let mask = operands(text, "and i64 ").and_then(|[_, mask]| mask.parse::<u64>().ok());
+    mask.map(|mask| (mask | 15).wrapping_add(1))
+        .is_some_and(|limit| limit.is_power_of_two() && limit >> NATIVE_ADDRESS_BITS != 0)
+}
+
 pub struct Addresses<'a> {
     /// Maps each direct result of a cast to the pointer that was cast.
     casts: HashMap<&'a str, &'a str>,
@@ -41,11 +50,12 @@ impl<'a> Addresses<'a> {
     pub fn new(function: &'a Function, whole: &BTreeSet<&'a str>) -> Self {
         let casts = function.body.iter();
         let casts = casts.filter_map(|it| Some((it.result.as_deref()?, pointer_in(&it.text)?)));
-        let mut this = Self {
-            casts: casts.collect(),
-            exposing: HashSet::new(),
-            address_variables: BTreeSet::new(),
-        };
+        let mut casts: HashMap<_, _> = casts.collect();
+        for Instruction { result, text, .. } in &function.body {
+            let cut = text.strip_prefix("trunc i64 ").and_then(|it| it.strip_suffix(" to i32"));
+            casts.extend(result.as_deref().zip(cut.and_then(|number| casts.get(number).copied())));
+        }
+        let mut this = Self { casts, exposing: HashSet::new(), address_variables: BTreeSet::new() };
         let used = function.body.iter().filter(|it| this.may_expose(&it.text));
         let used = used.flat_map(|it| names(&it.text)).map(|(_, name)| name);
         this.exposing = used.filter(|name| this.casts.contains_key(name)).collect();
@@ -78,7 +88,7 @@ impl<'a> Addresses<'a> {
 
     /// Returns the two pointers, if this instruction subtracts one pointer from another.
     pub fn difference(&self, text: &'a str) -> Option<[&'a str; 2]> {
-        let [a, b] = operands(text, "sub i64 ")?;
+        let [a, b] = operands(text, "sub i64 ").or_else(|| operands(text, "sub i32 "))?;
         Some([self.cast(a)?, self.cast(b)?])
     }
 
@@ -89,13 +99,18 @@ impl<'a> Addresses<'a> {
     }
 }
 
-/// Returns the globals whose addresses a constant expression exposes.
-pub fn exposed_globals(linked: &Linked) -> BTreeSet<&str> {
+/// Returns the globals whose addresses a constant expression exposes, and those among them whose
+/// distance from something it takes.
+pub fn constant_addresses(linked: &Linked) -> (BTreeSet<&str>, BTreeSet<&str>) {
     let in_code = linked.functions.values().flat_map(|function| {
         let addresses = Addresses::new(function, &BTreeSet::new());
         function.body.iter().map(|it| it.text.as_str()).filter(move |it| addresses.may_expose(it))
     });
     let texts = in_code.chain(linked.globals.values().map(|global| global.value.as_str()));
-    let casts = texts.filter(|text| text.contains("ptrtoint ("));
-    casts.flat_map(names).map(|(_, name)| name).filter(|name| name.starts_with('@')).collect()
+    let casts: Vec<_> = texts.filter(|text| text.contains("ptrtoint (")).collect();
+    let globals = |operation: &str| {
+        let names = casts.iter().filter(|text| text.contains(operation)).flat_map(|it| names(it));
+        names.map(|(_, name)| name).filter(|name| name.starts_with('@')).collect()
+    };
+    (globals("ptrtoint ("), globals("sub ("))
 }

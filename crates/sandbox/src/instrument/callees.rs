@@ -31,9 +31,10 @@ struct Shape {
 
 impl Shape {
     fn of(call: &Call) -> Shape {
-        let arguments = call.arguments.iter().enumerate().map(|(index, argument)| {
-            if is_widened(call, index) { "i64".to_string() } else { argument.ty.clone() }
-        });
+        let arguments =
+            call.arguments.iter().enumerate().map(|(index, argument)| {
+                passed_as(call, index).unwrap_or(&argument.ty).to_string()
+            });
         Shape { ty: call.ty.clone(), arguments: arguments.collect() }
     }
 
@@ -56,13 +57,16 @@ fn function_type(function: &Function) -> String {
     format!("{} ({})", function.returns, parameters.join(", "))
 }
 
-/// Returns whether this is a variadic argument of less than 8 bytes, which must be widened. On
-/// x86-64 each fills 8 bytes, so a callee that takes an `int` for a `long`, or the reverse, still
-/// finds the arguments after it.
-pub fn is_widened(call: &Call, index: usize) -> bool {
-    let fixed = call.ty.strip_suffix("...)").map(|fixed| fixed.matches(',').count());
-    fixed.is_some_and(|fixed| index >= fixed)
-        && ["i8", "i16", "i32"].contains(&call.arguments[index].ty.as_str())
+/// Returns the type as which a variadic argument must be passed, if that is not its own. On x86-64
+/// each fills at least 8 bytes, so a callee that takes an `int` for a `long`, or the reverse, still
+/// finds the arguments after it. `va_arg` also expects a 128-bit integer to be aligned as a vector.
+pub fn passed_as(call: &Call, index: usize) -> Option<&'static str> {
+    call.ty.strip_suffix("...)").filter(|fixed| index >= fixed.matches(',').count())?;
+    match call.arguments[index].ty.as_str() {
+        "i8" | "i16" | "i32" | "float" => Some("i64"),
+        "i128" => Some("<2 x i64>"),
+        _ => None,
+    }
 }
 
 pub struct Callees<'a> {

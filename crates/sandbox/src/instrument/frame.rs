@@ -82,12 +82,13 @@ impl<'a> Frame<'a> {
         text::rename(address, |name| (name == root).then(|| "null".to_string()))
     }
 
-    /// Returns an expression that estimates the size of this frame in a native build with
-    /// AddressSanitizer. It counts a return address, 8 bytes for each scalar, and each object with
+    /// Returns an expression that generously estimates the size of this frame in a native build
+    /// with AddressSanitizer. It counts a return address, 8 bytes for each scalar, and each object with
     /// its redzone.
     pub fn native_bytes(&self) -> String {
-        let in_memory =
-            |(name, ty): &(&&str, &&str)| self.escaping.contains(*name) || ty.starts_with('[');
+        let in_memory = |(name, ty): &(&&str, &&str)| {
+            self.escaping.contains(*name) || ty.starts_with(['[', '%', '{'])
+        };
         let kept: BTreeMap<_, _> = self.variables.iter().filter(in_memory).collect();
         let scalars = (16 + 8 * (self.variables.len() - kept.len())).max(32);
         let overhead = scalars + if kept.is_empty() { 0 } else { 64 + 32 * kept.len() };

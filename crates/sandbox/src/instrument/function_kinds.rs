@@ -31,6 +31,8 @@ pub struct FunctionKinds<'a> {
     /// Maps each recursive function to the first, by name, of the functions in its cycle.
     pub cycles: BTreeMap<&'a str, &'a str>,
     graph: DiGraphMap<&'a str, ()>,
+    /// A number for each node's strongly connected component.
+    components: HashMap<&'a str, usize>,
     jumping: BTreeSet<&'a str>,
 }
 
@@ -44,7 +46,8 @@ impl<'a> FunctionKinds<'a> {
         };
         // The components come with callees before callers, which is the order needed: whether a
         // function is a helper or an allocator depends on what its callees are.
-        for component in kosaraju_scc(&graph) {
+        for (number, component) in kosaraju_scc(&graph).into_iter().enumerate() {
+            kinds.components.extend(component.iter().map(|name| (*name, number)));
             let recursive = component.len() > 1 || graph.contains_edge(component[0], component[0]);
             let first = component.iter().copied().filter(service).min().filter(|_| recursive);
             for function in component.iter().filter_map(|name| linked.functions.get(*name)) {
@@ -82,6 +85,11 @@ impl<'a> FunctionKinds<'a> {
 
     pub fn allocates(&self, call: &Call) -> bool {
         allocates(call, &self.allocators)
+    }
+
+    /// Returns whether a call can lead back to its caller.
+    pub fn may_recurse(&self, caller: &str, call: &Call) -> bool {
+        self.components.get(caller) == self.components.get(target(call))
     }
 
     /// Returns whether a `longjmp` may be under way when this call returns.

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use super::syntax::Call;
+use super::syntax::{Call, Function};
 use super::text::rename;
 
 /// A variable whose address identifies one activation of a function.
@@ -16,6 +16,8 @@ pub fn is_setjmp(call: &Call) -> bool {
 
 #[derive(Default)]
 pub struct Jumps {
+    /// Whether the function calls `setjmp` anywhere, and how many of those calls have been written.
+    sets: bool,
     places: usize,
     unwinds: bool,
     /// The label of the basic block that is being written, or `None` for the entry block.
@@ -26,6 +28,10 @@ pub struct Jumps {
 }
 
 impl Jumps {
+    pub fn new(function: &Function) -> Jumps {
+        Jumps { sets: function.calls().any(is_setjmp), ..Jumps::default() }
+    }
+
     pub fn enter(&mut self, block: &str) {
         self.block = Some(block.to_string());
     }
@@ -62,18 +68,20 @@ impl Jumps {
 
     /// Emits the test that follows a call. The jump can resume only at a `setjmp` that comes
     /// earlier in the function, so the values computed before that `setjmp` are still defined.
+    /// A jump to a later one ends the replay.
     pub fn follow_call(&mut self, lines: &mut Vec<String>) {
         self.unwinds = true;
         let [jumping, handler, place, tail] = ["jumping", "handler", "place", "tail"]
             .map(|name| format!("%\":{name}{}\"", lines.len()));
         lines.push(format!("{jumping} = call i1 @cordon_jumping()"));
         lines.push(format!("br i1 {jumping}, label {handler}, label {tail}\n{}:", &handler[1..]));
-        if self.places == 0 {
+        if !self.sets {
             lines.push("br label %\":unwind\"".to_string());
         } else {
             let cases = (1..=self.places).map(|n| format!(" i32 {n}, label %\":landed{n}\""));
             let cases: String = cases.collect();
-            lines.push(format!("{place} = call i32 @cordon_jump_target(ptr {FRAME})"));
+            let arguments = format!("ptr {FRAME}, i32 {}", self.places);
+            lines.push(format!("{place} = call i32 @cordon_jump_target({arguments})"));
             lines.push(format!("switch i32 {place}, label %\":unwind\" [{cases} ]"));
         }
         self.split(lines, tail);

@@ -167,7 +167,8 @@ impl<'a> Reader<'a> {
         let mut function = parsed.ok_or_else(|| self.unreadable(header))?;
         let group = header.split(' ').find(|word| word.starts_with('#'));
         let group = group.and_then(|group| self.nodes.get(group));
-        function.always_inline = group.is_some_and(|group| group.contains("alwaysinline"));
+        let is_given = |attribute: &&str| group.is_some_and(|group| group.contains(attribute));
+        function.inlining = ["alwaysinline", "noinline"].into_iter().find(is_given).unwrap_or("");
         function.exempt = !group.is_some_and(|group| group.contains(" sanitize_address"));
         let file = self.debug(header, "file").and_then(|file| self.nodes.get(file));
         let file = file.and_then(|file| field(file, "filename")).unwrap_or(&self.unit.file);
@@ -183,7 +184,9 @@ impl<'a> Reader<'a> {
             }
             let line = self.line(text).unwrap_or(function.line);
             let instruction = Instruction::parse(text.split(", !").next().unwrap_or(text), line);
-            function.body.push(instruction.ok_or_else(|| self.unreadable(text))?);
+            let instruction = instruction.ok_or_else(|| self.unreadable(text))?;
+            let column = self.debug(text, "column").and_then(|it| it.parse().ok()).unwrap_or(0);
+            function.body.push(Instruction { column, ..instruction });
             pending.clear();
         }
         Ok(function)

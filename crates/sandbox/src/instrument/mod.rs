@@ -9,6 +9,7 @@ mod addresses;
 mod callees;
 mod codegen_units;
 mod declared_bounds;
+mod depth;
 mod factories;
 mod frame;
 mod function_kinds;
@@ -22,12 +23,14 @@ mod text;
 
 use std::collections::{BTreeSet, HashMap};
 
+pub use depth::{CallCosts, CallPlace, NativeCalls};
 pub use link::Unit;
 pub use pools::Allocator;
 pub use syntax::Origin;
 
 use crate::Error;
 use crate::layout::{self, FIRST_GLOBAL_SLOT, STACK_TOP, VARARGS_SLOT};
+use crate::limits::INLINED_FRAME_BYTES_MAX;
 use crate::sites::SiteTable;
 use callees::Callees;
 use function_kinds::FunctionKinds;
@@ -69,6 +72,7 @@ struct Context<'a> {
     factories: BTreeSet<&'a str>,
     objects: HashMap<&'a str, GlobalObject<'a>>,
     callees: Callees<'a>,
+    native_calls: NativeCalls,
     /// See [`pools::sizes`].
     pool_sizes: HashMap<&'a str, &'a Operand>,
     setjmp: &'a str,
@@ -121,7 +125,12 @@ impl Instrumented {
     }
 }
 
-pub fn instrument(units: &[Unit], allocators: &[Allocator]) -> Result<Instrumented, Error> {
+/// `measure` is given the numbers of the units that have recursive functions.
+pub fn instrument(
+    units: &[Unit],
+    allocators: &[Allocator],
+    measure: impl FnOnce(&[usize]) -> Result<NativeCalls, Error>,
+) -> Result<Instrumented, Error> {
     let mut linked = link::link(units)?;
     system::supply(&mut linked)?;
     inline_small_copies(&mut linked);
@@ -149,6 +158,7 @@ pub fn instrument(units: &[Unit], allocators: &[Allocator]) -> Result<Instrument
     let factories = factories::find(&linked, &kinds);
     let context = Context {
         linked: &linked,
+        native_calls: measure(&NativeCalls::units_to_measure(&kinds))?,
         kinds,
         factories,
         objects,
@@ -173,18 +183,27 @@ pub fn instrument(units: &[Unit], allocators: &[Allocator]) -> Result<Instrument
     );
     ir.extend(linked.declarations.values().filter_map(declare));
     ir.extend(linked.functions.values().map(|function| define(function, &context, &mut sites)));
-    let constructors = linked.constructors.iter().map(|(_, name)| format!("call void {name}()\n"));
-    let exposed = addresses::exposed_globals(&linked).into_iter();
-    let exposed = exposed.filter(|name| context.objects.contains_key(name));
-    let exposures =
-        exposed.map(|name| context.tagged(&format!("call void @cordon_expose(ptr {name})\n")));
-    let constructors: String = exposures.chain(constructors).collect();
-    ir.push(format!("define internal void @cordon_construct() #0 {{\n{constructors}ret void\n}}"));
+    ir.push(construct(&context));
     let static_slots = FIRST_GLOBAL_SLOT + globals.len() as u64;
     let mut services = linked.functions.values().filter(|f| f.origin == Origin::Service);
     let starts_up = !linked.constructors.is_empty()
         || services.any(|function| function.source_name == "LLVMFuzzerInitialize");
     Ok(Instrumented { codegen_units: codegen_units::divide(&ir), sites, static_slots, starts_up })
+}
+
+/// Returns the IR of the function that start-up runs first. It tells the runtime what constant
+/// expressions do with addresses, and then calls the constructors.
+fn construct(context: &Context) -> String {
+    let (exposed, subtracted) = addresses::constant_addresses(context.linked);
+    let notes = [("expose", exposed), ("note_subtracted", subtracted)].into_iter();
+    let notes = notes.flat_map(|(function, globals)| {
+        let objects = globals.into_iter().filter(|name| context.objects.contains_key(name));
+        objects.map(move |it| context.tagged(&format!("call void @cordon_{function}(ptr {it})\n")))
+    });
+    let constructors = context.linked.constructors.iter();
+    let body: String =
+        notes.chain(constructors.map(|(_, it)| format!("call void {it}()\n"))).collect();
+    format!("define internal void @cordon_construct() #0 {{\n{body}ret void\n}}")
 }
 
 /// Replaces calls such as `memcpy(&word, p, 4)` with the intrinsic. C programs write unaligned
@@ -248,7 +267,7 @@ fn declare(function: &Function) -> Option<String> {
         "cordon_unsupported" | "llvm.memset.p0.i64" => return None,
         "cordon_fault" | "cordon_overrun" | "cordon_host_valued_bytes" | "cordon_misuse" => "#1",
         "cordon_commit_store" | "cordon_transfer" | "cordon_reallocated" => "nounwind cold",
-        "cordon_give_up" | "cordon_restart" => "nounwind cold noreturn",
+        "cordon_give_up" | "cordon_restart" | "cordon_diverge" => "nounwind cold noreturn",
         _ => "",
     };
     Some(format!("declare {} {attributes}", function.signature()))
@@ -260,7 +279,12 @@ fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> Stri
     let signature = function.signature();
     if function.origin != Origin::Runtime {
         let body = rewrite::rewrite(function, context, sites);
-        return format!("define {linkage} {signature} #0 {{\n{body}\n}}");
+        let noinline = if function.inlining == "noinline" { "noinline" } else { "" };
+        let limit = match context.kinds.cycles.contains_key(function.name.as_str()) {
+            true => format!(r#""inline-max-stacksize"="{INLINED_FRAME_BYTES_MAX}""#),
+            false => String::new(),
+        };
+        return format!("define {linkage} {signature} {noinline} #0 {limit} {{\n{body}\n}}");
     }
     let body = function.body.iter().map(|instruction| {
         let result =
@@ -274,6 +298,6 @@ fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> Stri
             _ => format!("{result}{}\n", instruction.text),
         }
     });
-    let inline = if function.always_inline { "alwaysinline" } else { "" };
+    let inline = function.inlining;
     format!("define {linkage} {signature} {inline} #0 {{\n{}}}", body.collect::<String>())
 }

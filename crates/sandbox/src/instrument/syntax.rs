@@ -68,6 +68,7 @@ pub struct Instruction {
     /// The instruction's text after the `=`, without metadata.
     pub text: String,
     pub line: u32,
+    pub column: u32,
 }
 
 pub struct Function {
@@ -76,7 +77,9 @@ pub struct Function {
     pub file: String,
     pub line: u32,
     pub origin: Origin,
-    pub always_inline: bool,
+    /// The attribute that the source gives for inlining, if any. A program that measures its stack
+    /// relies on `noinline`.
+    pub inlining: &'static str,
     /// Whether the source marks the function `no_sanitize("address")`.
     pub exempt: bool,
     pub returns: String,
@@ -124,7 +127,7 @@ impl Instruction {
             "ret" => Op::Return,
             _ => Op::Other,
         };
-        Some(Instruction { result, op, text: text.to_string(), line })
+        Some(Instruction { result, op, text: text.to_string(), line, column: 0 })
     }
 
     pub fn call(&self) -> Option<&Call> {
@@ -203,7 +206,7 @@ impl Function {
             file: String::new(),
             line: 0,
             origin,
-            always_inline: false,
+            inlining: "",
             exempt: false,
             returns: words.get(at.checked_sub(1)?)?.to_string(),
             parameters: Vec::new(),

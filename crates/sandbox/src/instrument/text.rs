@@ -97,6 +97,15 @@ pub fn size_of(ty: &str) -> String {
     format!("ptrtoint (ptr getelementptr ({ty}, ptr null, i32 1) to i64)")
 }
 
+/// Returns the number of bytes that a load or a store of a type touches. For an integer such as the
+/// `i24` that holds some bit-fields, that is less than its size, which includes padding.
+pub fn stored_size_of(ty: &str) -> String {
+    match ty.strip_prefix('i').and_then(|bits| bits.parse::<u64>().ok()) {
+        Some(bits) => bits.div_ceil(8).to_string(),
+        None => size_of(ty),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -9,7 +9,7 @@ use super::numbers;
 use super::recorder::Recorder;
 use super::region::Region;
 use super::violation::Stop;
-use crate::limits::{NATIVE_STACK_BYTES, RECURSION_GRANT_BYTES, RECURSION_GRANT_STEPS};
+use crate::limits::{RECURSION_GRANT_STEPS, RECURSION_GRANTS_MAX};
 use crate::module::MemoryMap;
 
 pub struct Host {
@@ -24,7 +24,7 @@ pub struct Host {
 type Guest<'a> = Caller<'a, Host>;
 
 fn enter<'a>(guest: &'a mut Guest) -> Result<(&'a mut Recorder, Memory<'a>), Stop> {
-    let (bytes, host) = guest.data().memory.ok_or(Stop::Exit)?.data_and_store_mut(guest);
+    let (bytes, host) = guest.data().memory.ok_or(Stop::Exhausted)?.data_and_store_mut(guest);
     Ok((&mut host.recorder, Memory { bytes, map: host.map }))
 }
 
@@ -45,6 +45,9 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_unsupported" => Func::wrap(store, |function: u32| -> Result<()> {
             Err(Stop::Unsupported(function).into())
         }),
+        "cordon_diverge" => {
+            Func::wrap(store, |what: u64| -> Result<()> { Err(Stop::Diverged(what as u32).into()) })
+        }
         "cordon_print_double" => Func::wrap(store, print_double),
         "cordon_parse_double" => Func::wrap(store, parse_double),
         _ => match (numbers::math(name), numbers::wide(name)) {
@@ -123,7 +126,7 @@ fn grant_steps(mut guest: Guest) -> Result<()> {
     let steps = guest.get_export("steps").and_then(|export| export.into_global());
     let earned = &mut guest.data_mut().steps_earned;
     if let Some(steps) = steps
-        && *earned < (NATIVE_STACK_BYTES / RECURSION_GRANT_BYTES) as i64 * RECURSION_GRANT_STEPS
+        && *earned < RECURSION_GRANTS_MAX as i64 * RECURSION_GRANT_STEPS
     {
         *earned += RECURSION_GRANT_STEPS;
         let left = steps.get(&mut guest).i64().unwrap_or(0);
@@ -144,7 +147,7 @@ fn print_double(
     let text = numbers::print(value, letter as u8, precision, alternate != 0);
     let size = room.min(text.len() as u64);
     let (_, mut memory) = enter(&mut guest)?;
-    memory.at(to, size).ok_or(Stop::Exit)?.copy_from_slice(&text.as_bytes()[..size as usize]);
+    memory.at(to, size).ok_or(Stop::Exhausted)?.copy_from_slice(&text.as_bytes()[..size as usize]);
     Ok(size)
 }
 
@@ -183,9 +186,9 @@ fn wide(store: &mut Store<Host>, ty: FuncType, function: fn(u128, u128) -> Optio
                 Some(Val::I32(shift)) => u128::from(*shift as u32),
                 _ => 0,
             });
-        let result = function(a_high << 64 | a_low, b_high << 64 | b_low).ok_or(Stop::Exit)?;
+        let result = function(a_high << 64 | a_low, b_high << 64 | b_low).ok_or(Stop::Exhausted)?;
         let (_, mut memory) = enter(&mut guest)?;
-        memory.at(to as u64, 16).ok_or(Stop::Exit)?.copy_from_slice(&result.to_le_bytes());
+        memory.at(to as u64, 16).ok_or(Stop::Exhausted)?.copy_from_slice(&result.to_le_bytes());
         Ok(())
     })
 }

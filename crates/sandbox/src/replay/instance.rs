@@ -9,12 +9,20 @@ use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
 use super::snapshot::Snapshot;
 use super::termination::{Cause, Termination};
-use super::violation::{Stop, Violation};
+use super::violation::{Kind, Stop, Violation};
 use crate::Error;
-use crate::layout::{MEMORY_BYTES, STACK_TOP};
+use crate::layout::{MEMORY_BYTES, SCRATCH, STACK_TOP};
 use crate::limits::START_UP_STEPS_MAX;
 use crate::module::MemoryMap;
 use crate::sites::Sites;
+
+/// What a run is given besides the request.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub steps: i64,
+    /// The time on the program's calendar clock, in seconds since 1970.
+    pub time: u64,
+}
 
 pub struct Run {
     pub violations: Vec<Violation>,
@@ -25,6 +33,8 @@ pub struct Run {
     /// Whether an out-of-bounds read was given a value that a second [`Attempt`] would change.
     pub guessed: bool,
     pub checks_left: u64,
+    /// Whether the program read the calendar clock.
+    pub has_read_time: bool,
 }
 
 impl Run {
@@ -54,7 +64,7 @@ pub struct Instance {
     store: Store<Host>,
     memory: wasmtime::Memory,
     start: TypedFunc<(), ()>,
-    entry: TypedFunc<u32, ()>,
+    entry: TypedFunc<(u32, u64), ()>,
     stack: Global,
     lowest_stack: Global,
     steps: Global,
@@ -112,13 +122,13 @@ impl Instance {
         &mut self,
         snapshot: &Snapshot,
         request: &[u8],
-        steps: i64,
+        conditions: Conditions,
         attempt: Attempt,
     ) -> Result<Result<Run, Undecided>, Error> {
-        match self.run_once(snapshot, request, steps, attempt)? {
+        match self.run_once(snapshot, request, conditions, attempt)? {
             Err(Undecided::Restart) => {
                 self.memory().count(Counter::Restarts);
-                self.run_once(snapshot, request, steps, attempt)
+                self.run_once(snapshot, request, conditions, attempt)
             }
             run => Ok(run),
         }
@@ -128,14 +138,14 @@ impl Instance {
         &mut self,
         snapshot: &Snapshot,
         request: &[u8],
-        steps: i64,
+        conditions: Conditions,
         attempt: Attempt,
     ) -> Result<Result<Run, Undecided>, Error> {
-        self.prepare(steps, Recorder::new(request.len(), attempt))?;
+        self.prepare(conditions.steps, Recorder::new(request.len(), attempt))?;
         let address = snapshot.request_address();
         self.memory.write(&mut self.store, address, request).map_err(Error::engine)?;
-        let result = self.entry.call(&mut self.store, request.len() as u32);
-        let run = self.conclude(result, steps);
+        let result = self.entry.call(&mut self.store, (request.len() as u32, conditions.time));
+        let run = self.conclude(result, conditions.steps);
         let lowest_stack = self.lowest_stack.get(&mut self.store).unwrap_i64();
         snapshot.restore(&mut self.memory(), request.len(), lowest_stack as u64);
         run
@@ -166,6 +176,7 @@ impl Instance {
     ) -> Result<Result<Run, Undecided>, Error> {
         let steps = steps.saturating_add(std::mem::take(&mut self.store.data_mut().steps_earned));
         let left = self.steps.get(&mut self.store).unwrap_i64();
+        let stack = self.stack.get(&mut self.store).unwrap_i64();
         let Recorder { violations, oblivious, .. } =
             std::mem::take(&mut self.store.data_mut().recorder);
         let memory = self.memory();
@@ -176,13 +187,20 @@ impl Instance {
                 (Some(Trap::StackOverflow), _) => return Ok(Err(Undecided::TooDeep)),
                 (_, Some(Stop::GaveUp)) => return Ok(Err(Undecided::GaveUp)),
                 (_, Some(Stop::Restart)) if !state.restarted => return Ok(Err(Undecided::Restart)),
+                (Some(_), _) if stack < SCRATCH.end as i64 => Cause::DeepStack,
                 (Some(_), _) if left < 0 => Cause::OutOfSteps,
                 (Some(trap), _) => Cause::Trap(*trap),
                 (_, Some(Stop::Unsupported(function))) => Cause::Unsupported(*function),
+                (_, Some(Stop::Diverged(what))) => Cause::Diverged(*what),
                 (_, Some(Stop::Exit)) => Cause::Exit,
                 (_, Some(Stop::Exhausted | Stop::Restart)) => Cause::Exhausted,
                 (None, None) => return Err(Error::engine(error)),
             }),
+        };
+        let overflowed = violations.iter().any(|it| it.place.kind == Kind::StackExhausted);
+        let cause = match state.may_overflow && !overflowed && cause.is_none_or(Cause::is_native) {
+            true => Some(Cause::DeepStack),
+            false => cause,
         };
         Ok(Ok(Run {
             violations,
@@ -193,6 +211,7 @@ impl Instance {
             termination: cause.map(|cause| Termination::new(cause, &memory)),
             guessed: oblivious.guessed,
             checks_left: oblivious.checks_left,
+            has_read_time: state.has_read_time,
         }))
     }
 }

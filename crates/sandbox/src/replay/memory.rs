@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CARD_SHIFT, CARDS_START, FIRST_DISTANT_SLOT, SCRATCH, SHADOW_START, STACK_TOP, label,
+    CARD_SHIFT, CARDS_START, FIRST_DISTANT_SLOT, SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
 };
 use crate::limits::{OUTPUT_BYTES, RESIDENT_BYTES};
 use crate::module::MemoryMap;
@@ -12,7 +12,7 @@ use crate::module::MemoryMap;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
 /// The number of 32-bit words in `cordon_state` before its output fields.
-const STATE_WORDS: usize = 13;
+const STATE_WORDS: usize = 15;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -39,6 +39,8 @@ pub struct State {
     pub restarted: bool,
     pub distant_count: u32,
     pub has_copy: bool,
+    pub may_overflow: bool,
+    pub has_read_time: bool,
 }
 
 /// The counters in `cordon_state` that the host increments, by their index in words.
@@ -97,7 +99,8 @@ impl Memory<'_> {
             bad_bound_end,
             rest @ ..,
         ] = self.words::<STATE_WORDS>(self.map.state as usize);
-        let [suppressed, ended_early, restarts, distant_count, has_copy] = rest;
+        let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
+        let [may_overflow, has_read_time] = rest;
         State {
             call_site: call_site & label::SITE_MASK,
             responsible_site,
@@ -110,6 +113,8 @@ impl Memory<'_> {
             restarted: restarts != 0,
             distant_count,
             has_copy: has_copy != 0,
+            may_overflow: may_overflow != 0,
+            has_read_time: has_read_time != 0,
         }
     }
 
@@ -121,6 +126,14 @@ impl Memory<'_> {
         let positions = (output_bytes as usize).saturating_sub(size)..output_bytes as usize;
         let bytes: Vec<_> = positions.map(|at| ring[at % size]).collect();
         String::from_utf8_lossy(&bytes).replace(|it: char| it.is_control() && it != '\n', " ")
+    }
+
+    /// Returns the short C string at an address.
+    pub fn text(&self, address: u32) -> String {
+        let bytes = self.bytes.get(address as usize..).unwrap_or_default().iter();
+        let bytes =
+            bytes.take(OUTPUT_BYTES as usize).take_while(|byte| (b' '..=b'~').contains(byte));
+        bytes.map(|byte| char::from(*byte)).collect()
     }
 
     pub fn count(&mut self, counter: Counter) {
@@ -140,6 +153,9 @@ impl Memory<'_> {
     }
 
     pub fn object(&self, slot: u64) -> Object {
+        if slot >= SLOTS {
+            return Object::default();
+        }
         let [low, high, size, label] = self.words(self.map.objects(slot..slot + 1).start);
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
     }

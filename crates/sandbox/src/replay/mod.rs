@@ -26,7 +26,7 @@ mod violation;
 pub use cache::TrustedCopy;
 pub use failure_oblivious::Attempt;
 pub use incremental::{Image, IncrementalRun};
-pub use instance::Run;
+pub use instance::{Conditions, Run};
 pub use numbers::is_math;
 pub use runner::Runner;
 pub use violation::{Kind, Place, Violation};

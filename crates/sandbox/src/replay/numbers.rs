@@ -26,8 +26,10 @@ fn double(name: &str) -> Option<Math> {
     }
 }
 
-/// Finds a function such as `pow` by name. `powf` and `powl` use the same implementation.
+/// Finds a function such as `pow` by name. `powf` and `powl` use the same implementation. The C
+/// library wraps some, and calls them as `cordon_math_pow`.
 pub fn math(name: &str) -> Option<Math> {
+    let name = name.trim_start_matches("cordon_math_");
     double(name).or_else(|| double(name.strip_suffix(['f', 'l'])?))
 }
 
@@ -41,8 +43,8 @@ pub fn wide(name: &str) -> Option<fn(u128, u128) -> Option<u128>> {
         "__multi3" => |a, b| Some(a.wrapping_mul(b)),
         "__udivti3" => u128::checked_div,
         "__umodti3" => u128::checked_rem,
-        "__divti3" => |a, b| Some((a as i128).checked_div(b as i128)? as u128),
-        "__modti3" => |a, b| Some((a as i128).checked_rem(b as i128)? as u128),
+        "__divti3" => |a, b| (b != 0).then(|| (a as i128).wrapping_div(b as i128) as u128),
+        "__modti3" => |a, b| (b != 0).then(|| (a as i128).wrapping_rem(b as i128) as u128),
         "__ashlti3" => |a, b| Some(a.wrapping_shl(b as u32)),
         "__lshrti3" => |a, b| Some(a.wrapping_shr(b as u32)),
         "__ashrti3" => |a, b| Some((a as i128).wrapping_shr(b as u32) as u128),
@@ -55,9 +57,27 @@ pub fn parse(text: &[u8]) -> f64 {
     str::from_utf8(text).ok().and_then(|text| text.parse().ok()).unwrap_or(0.0)
 }
 
-/// Formats a number that is not negative as printf's `%f`, `%e` or `%g` would. `%a` is treated as
-/// `%e`.
+/// Formats a finite number that is not negative as printf's `%a` would, without the `0x`.
+fn hexadecimal(value: f64, precision: i32, alternate: bool) -> String {
+    const DIGITS: usize = 13;
+    let (biased, fraction) = ((value.to_bits() >> 52) as i32, value.to_bits() % (1 << 52));
+    let exponent = if value == 0.0 { 0 } else { biased.max(1) - 1023 };
+    let shortest = DIGITS - DIGITS.min(fraction.trailing_zeros() as usize / 4);
+    let wanted = usize::try_from(precision).map_or(shortest, |digits| digits.min(1100));
+    let (kept, mantissa) = (wanted.min(DIGITS), u64::from(biased != 0) << 52 | fraction);
+    // The division is exact, because the mantissa has 53 bits and the divisor is a power of two.
+    let rounded = (mantissa as f64 / (1u64 << (4 * (DIGITS - kept))) as f64).round_ties_even();
+    let digits = format!("{:01$x}", rounded as u64, kept + 1);
+    let point = if wanted > 0 || alternate { "." } else { "" };
+    format!("{}{point}{:0<wanted$}p{exponent:+}", &digits[..1], &digits[1..])
+}
+
+/// Formats a number that is not negative as printf's `%f`, `%e`, `%g` or `%a` would.
 pub fn print(value: f64, letter: u8, precision: i32, alternate: bool) -> String {
+    if letter.eq_ignore_ascii_case(&b'a') && value.is_finite() {
+        let digits = hexadecimal(value, precision, alternate);
+        return if letter == b'A' { digits.to_uppercase() } else { digits };
+    }
     let precision = usize::try_from(precision).map_or(6, |digits| digits.min(1100));
     let scientific = |digits: usize| {
         let text = format!("{value:.digits$e}");

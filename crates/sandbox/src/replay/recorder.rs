@@ -185,7 +185,9 @@ impl Recorder {
         let freed =
             object.label & label::DEAD != 0 && object.start == subject && slot < FIRST_STACK_SLOT;
         let (kind, label, site) = match misuse {
-            misuse::STACK_OVERFLOW => (Kind::StackExhausted, subject as u32, subject as u32),
+            misuse::STACK_OVERFLOW => {
+                (Kind::StackExhausted, subject as u32, (subject >> 32) as u32)
+            }
             misuse::OVERLAP => (Kind::Overlap, object.label, 0),
             misuse::DIVISION => (Kind::Division, 0, subject as u32),
             _ if slot == MANUFACTURED_SLOT && self.oblivious.made_pointer => {

@@ -8,7 +8,7 @@ use super::cache;
 use super::code::{Code, Stack};
 use super::failure_oblivious::Attempt;
 use super::incremental::Image;
-use super::instance::{Instance, Run, StartUp, Undecided};
+use super::instance::{Conditions, Instance, Run, StartUp, Undecided};
 use super::snapshot::Snapshot;
 use super::violation::Violation;
 use crate::Error;
@@ -54,19 +54,24 @@ impl Runner {
         [&self.quick, &self.thorough].into_iter().flat_map(paths).collect()
     }
 
-    pub fn screen(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
-        match self.quick.run(request, steps, Attempt::First)? {
+    pub fn screen(&self, request: &[u8], conditions: Conditions) -> Result<Run, Error> {
+        match self.quick.run(request, conditions, Attempt::First)? {
             Some(run) => Ok(run),
-            None => self.run(request, steps),
+            None => self.run(request, conditions),
         }
     }
 
-    pub fn run(&self, request: &[u8], steps: i64) -> Result<Run, Error> {
-        self.attempt(request, steps, Attempt::First)
+    pub fn run(&self, request: &[u8], conditions: Conditions) -> Result<Run, Error> {
+        self.attempt(request, conditions, Attempt::First)
     }
 
-    pub fn attempt(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Run, Error> {
-        let run = self.thorough.run(request, steps, attempt)?;
+    pub fn attempt(
+        &self,
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+    ) -> Result<Run, Error> {
+        let run = self.thorough.run(request, conditions, attempt)?;
         run.ok_or_else(|| Error::engine("the request recurses too deeply"))
     }
 }
@@ -110,12 +115,17 @@ impl InstancePool {
     }
 
     /// Runs a request in an idle or new instance. Returns `None` if this copy gave up.
-    fn run(&self, request: &[u8], steps: i64, attempt: Attempt) -> Result<Option<Run>, Error> {
+    fn run(
+        &self,
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+    ) -> Result<Option<Run>, Error> {
         let Some(snapshot) = &self.snapshot else { return Ok(None) };
         let idle = self.idle().pop();
         let mut instance =
             idle.map_or_else(|| self.instantiate(Stack::Callers)?.started(snapshot), Ok)?;
-        let run = instance.run(snapshot, request, steps, attempt)?;
+        let run = instance.run(snapshot, request, conditions, attempt)?;
         let mut idle = self.idle();
         if idle.len() < IDLE_INSTANCES_MAX {
             idle.push(instance);
@@ -123,7 +133,7 @@ impl InstancePool {
         drop(idle);
         match run {
             Err(Undecided::TooDeep) => self.on_a_deep_stack(|instance| {
-                instance.started(snapshot)?.run(snapshot, request, steps, attempt)
+                instance.started(snapshot)?.run(snapshot, request, conditions, attempt)
             }),
             run => Ok(run.ok()),
         }

@@ -17,6 +17,11 @@ pub enum Cause {
     /// The program called a function that the sandbox does not support. This is the function's
     /// site.
     Unsupported(u32),
+    /// The program did something that the sandbox cannot follow as a server would. This is the
+    /// address of a text that says what.
+    Diverged(u32),
+    /// The module's stack ran out, or a server's may have.
+    DeepStack,
 }
 
 impl Cause {
@@ -38,11 +43,18 @@ pub struct Termination {
     site: u32,
     /// The end of the program's output. See `output.h`.
     output: String,
+    /// The text of [`Cause::Diverged`].
+    divergence: String,
 }
 
 impl Termination {
     pub fn new(cause: Cause, memory: &Memory) -> Termination {
-        Termination { cause, site: memory.state().call_site, output: memory.last_output() }
+        let divergence = match cause {
+            Cause::Diverged(address) => memory.text(address),
+            _ => String::new(),
+        };
+        let (site, output) = (memory.state().call_site, memory.last_output());
+        Termination { cause, site, output, divergence }
     }
 
     /// Returns the explanation, worded to complete a sentence that has said what was being run.
@@ -56,6 +68,10 @@ impl Termination {
                  in the harness",
                 sites.get(function).function
             ),
+            Cause::Diverged(_) => {
+                format!("the sandbox cannot follow what the program did: {}", self.divergence)
+            }
+            Cause::DeepStack => "the program may have overflowed a server's stack".to_string(),
             Cause::Exhausted => "the program needed more memory, or tripped more faults, than the \
                 sandbox allows (see docs/signatures.md)"
                 .to_string(),

@@ -97,6 +97,9 @@ pub enum Stop {
     /// The field is the site of the function that was called.
     #[error("the service made a call that the sandbox does not support")]
     Unsupported(u32),
+    /// The field is the address of a text that says what the service did.
+    #[error("the service did something that the sandbox cannot follow")]
+    Diverged(u32),
     #[error("a check failed in the quick copy")]
     GaveUp,
     #[error("the request must be run again without distant pointers")]

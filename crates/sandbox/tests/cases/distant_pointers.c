@@ -52,7 +52,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     WRAPS(char *end = same(local) + 32; if (end - n >= same(local)) memset(local, 0, n))
     WRAPS(sink = look(); sink = fill(n))
     CLEAN(size_t k = (1ull << 33) - (uintptr_t)block % (1ull << 32) - 4; char *p = block + k; p += 8; p -= k; strcpy(p, "home"))
-    CLEAN(for (size_t i = 0; i < 5 * size; i++) sink = within(block, block, i << 35); char *p = block + (0xd8ull << 56); p -= 0xd8ull << 56; strcpy(p, "home"))
+    CLEAN(for (size_t i = 0; i < 5 * size; i++) sink = within(block, block, i << 35); char *p = block + (0x5cull << 56); p -= 0x5cull << 56; strcpy(p, "home"))
     CLEAN(char *p = block + n; if (block + 24 <= p && p < block + 32) *p = 1)
     CLEAN(char *p = same(local) + n; if (p >= local && below(p, local + 32)) *p = 1)
     CLEAN(char *end = same(local) + 32; if (n <= (uintptr_t)end && end - n >= local) memset(local, 0, n))

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::Instant;
 
 use cordon_sandbox::{BugId, Config, Outcome, Program};
@@ -122,6 +122,11 @@ impl Native {
         )
     }
 
+    /// Builds as the trials do, so that the optimizer may also remove frames from the stack.
+    pub fn with_tail_calls(service: &Path) -> Native {
+        Native::build(service, &["-O1", "-fsanitize=address"])
+    }
+
     /// Builds without optimization. The optimizer assumes that pointer arithmetic never wraps, and
     /// rewrites checks that depend on it.
     pub fn unoptimized(service: &Path) -> Native {
@@ -156,16 +161,26 @@ impl Native {
         Native { dir }
     }
 
-    fn drive(&self, requests: &[Vec<u8>], arguments: &[&str]) -> String {
+    fn run(&self, requests: &[Vec<u8>], arguments: &[&str], errors: Stdio) -> Output {
         let file = tempfile::NamedTempFile::new_in(&self.dir).unwrap();
         let records = requests
             .iter()
             .map(|request| [&(request.len() as u32).to_le_bytes()[..], request].concat());
         fs::write(&file, records.collect::<Vec<_>>().concat()).unwrap();
         let mut driver = Command::new(self.dir.path().join("driver"));
-        let output =
-            driver.arg(file.path()).args(arguments).stderr(Stdio::null()).output().unwrap();
-        String::from_utf8(output.stdout).unwrap()
+        driver.arg(file.path()).args(arguments).stderr(errors).output().unwrap()
+    }
+
+    fn drive(&self, requests: &[Vec<u8>], arguments: &[&str]) -> String {
+        String::from_utf8(self.run(requests, arguments, Stdio::null()).stdout).unwrap()
+    }
+
+    /// Returns the line that the harness writes to standard error for each request.
+    pub fn lines(&self, requests: &[Vec<u8>]) -> Vec<String> {
+        let text = String::from_utf8(self.run(requests, &[], Stdio::piped()).stderr).unwrap();
+        let lines: Vec<_> = text.lines().map(String::from).collect();
+        assert_eq!(lines.len(), requests.len());
+        lines
     }
 
     /// Returns whether AddressSanitizer reports a fault for each request.

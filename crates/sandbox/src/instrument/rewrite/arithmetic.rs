@@ -8,14 +8,15 @@ impl Rewriter<'_> {
     pub(super) fn divide(&mut self, result: &Option<String>, text: &str) {
         let parts = text.split_once(", %").and_then(|(left, divisor)| {
             let (head, dividend) = left.rsplit_once(' ')?;
-            let bits: u32 = head.rsplit_once(" i")?.1.parse().ok().filter(|bits| *bits <= 64)?;
+            let bits: u32 = head.rsplit_once(" i")?.1.parse().ok().filter(|bits| *bits <= 128)?;
             Some((left, bits, dividend, format!("%{divisor}")))
         });
         let Some((left, bits, dividend, divisor)) = parts else {
             return self.define(result, text.to_string());
         };
         let mut traps = self.value(format!("icmp eq i{bits} {divisor}, 0"));
-        if text.starts_with('s') {
+        // A wider division is a library call on x86-64, and traps only for a divisor of 0.
+        if text.starts_with('s') && bits <= 64 {
             let least =
                 self.value(format!("icmp eq i{bits} {dividend}, {}", i64::MIN >> (64 - bits)));
             let negates = self.value(format!("icmp eq i{bits} {divisor}, -1"));

@@ -4,7 +4,8 @@
 use super::Rewriter;
 use crate::instrument::frame::is_fixed_transfer;
 use crate::instrument::syntax::{Call, Operand, Origin};
-use crate::instrument::{callees, declared_bounds, jumps, system};
+use crate::instrument::text::derived;
+use crate::instrument::{CallPlace, callees, declared_bounds, jumps, system};
 use crate::layout::{access, label};
 
 impl<'a> Rewriter<'a> {
@@ -56,7 +57,9 @@ impl<'a> Rewriter<'a> {
         let is_factory = self.context.factories.contains(callee);
         let mark = is_factory.then(|| self.value("call i64 @cordon_allocation_mark()".to_string()));
         let text = self.as_on_x86_64(call).to_string();
+        let ascend = self.descend(call);
         self.define(result, text);
+        self.lines.extend(ascend);
         if let (Some(mark), Origin::Service) = (mark, self.function.origin) {
             let site = self.site();
             self.lines
@@ -67,13 +70,35 @@ impl<'a> Rewriter<'a> {
         }
     }
 
+    /// Charges a recursive call for what it keeps on a native stack. Returns the line that must
+    /// follow the call.
+    fn descend(&mut self, call: &Call) -> Option<String> {
+        let (caller, context) = (self.function.name.as_str(), self.context);
+        let first = context.kinds.cycles.get(caller)?;
+        let place = CallPlace { line: self.line, column: self.column };
+        let bytes = context.native_calls.bytes(caller, place, &call.callee);
+        if bytes == 0 || !context.kinds.may_recurse(caller, call) {
+            return None;
+        }
+        let charge = format!("ptr {}, i64 {bytes}", derived(first, "depth"));
+        let (cycle, site) = (self.sites.entrance(first), self.site());
+        self.lines.push(format!("call void @cordon_descend({charge}, i32 {cycle}, i32 {site})"));
+        Some(format!("call void @cordon_ascend({charge})"))
+    }
+
     /// Returns a call that passes its arguments as x86-64 would. See `callees.rs`.
     fn as_on_x86_64(&mut self, call: &Call) -> Call {
         let mut arguments = Vec::new();
         for (index, Operand { ty, value }) in call.arguments.iter().enumerate() {
             let (mut ty, mut value) = (ty.clone(), self.context.tagged(value));
-            if callees::is_widened(call, index) {
-                (value, ty) = (self.value(format!("zext {ty} {value} to i64")), "i64".to_string());
+            if let Some(passed) = callees::passed_as(call, index) {
+                if ty == "float" {
+                    (value, ty) =
+                        (self.value(format!("bitcast float {value} to i32")), "i32".into());
+                }
+                let cast = if passed == "i64" { "zext" } else { "bitcast" };
+                (value, ty) =
+                    (self.value(format!("{cast} {ty} {value} to {passed}")), passed.into());
             }
             arguments.push(Operand { ty, value });
         }
@@ -108,6 +133,9 @@ impl<'a> Rewriter<'a> {
             }
             "stacksave" => {
                 format!("call ptr @cordon_stack_save(ptr {})", self.value(call.to_string()))
+            }
+            "frameaddress" => {
+                format!("call ptr @cordon_frame_address(ptr {})", self.value(call.to_string()))
             }
             "stackrestore" => {
                 let stack =

@@ -13,7 +13,7 @@ use super::jumps::{self, Jumps};
 use super::syntax::{Function, Instruction, Op, Operand, Origin};
 use super::text::{self, derived, size_of};
 use super::{Context, PROGRAM_MEMORY, declared_bounds};
-use crate::layout::access;
+use crate::layout::{access, label};
 use crate::limits::INLINED_LINES_MAX;
 use crate::sites::SiteTable;
 
@@ -30,16 +30,18 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         frame,
         bounds: declared_bounds::fields(function, &context.linked.types),
         records_bad_bound: false,
-        jumps: Jumps::default(),
+        jumps: Jumps::new(function),
         bases: HashMap::new(),
         origins: HashMap::new(),
         lines: Vec::new(),
         line: function.line,
+        column: 0,
     };
     rewriter.lines.push("entry:".to_string());
     rewriter.prologue();
     for instruction in function.body.iter().skip(1) {
         rewriter.line = if instruction.line == 0 { function.line } else { instruction.line };
+        rewriter.column = instruction.column;
         rewriter.instruction(instruction);
     }
     let epilogue = rewriter.epilogue();
@@ -82,6 +84,7 @@ struct Rewriter<'a> {
     origins: HashMap<&'a str, String>,
     lines: Vec<String>,
     line: u32,
+    column: u32,
 }
 
 impl<'a> Rewriter<'a> {
@@ -153,20 +156,20 @@ impl<'a> Rewriter<'a> {
         if self.is_allocator() {
             self.lines.push("%\":allocation\" = call i64 @cordon_allocation_mark()".to_string());
         }
-        if let Some(first) = self.context.kinds.cycles.get(self.function.name.as_str()) {
-            let (bytes, label) = (self.frame.native_bytes(), self.sites.entrance(first));
-            let depth = derived(first, "depth");
-            self.lines
-                .push(format!("call void @cordon_enter(ptr {depth}, i64 {bytes}, i32 {label})"));
-        }
+        let alone = || format!("call void @cordon_check_frame(i64 {})", self.frame.native_bytes());
+        self.lines.push(self.count_frame("enter").unwrap_or_else(alone));
+    }
+
+    /// Returns the call that adds a recursive function's frame to the estimate, or takes it off.
+    fn count_frame(&self, action: &str) -> Option<String> {
+        let recurses = self.context.kinds.cycles.contains_key(self.function.name.as_str());
+        recurses.then(|| format!("call void @cordon_{action}(i64 {})", self.frame.native_bytes()))
     }
 
     fn epilogue(&self) -> Vec<String> {
-        let leave = self.context.kinds.cycles.get(self.function.name.as_str()).map(|first| {
-            let (depth, bytes) = (derived(first, "depth"), self.frame.native_bytes());
-            format!("call void @cordon_leave(ptr {depth}, i64 {bytes})")
-        });
-        let pop = || "call void @cordon_pop(i32 %\":mark\")".to_string();
+        let leave = self.count_frame("leave");
+        let kind = if self.frame.has_dynamic { "_dynamic" } else { "" };
+        let pop = || format!("call void @cordon_pop{kind}(i32 %\":mark\")");
         let restore_bad_bound =
             || "call void @cordon_restore_bad_bound(i32 %\":bad_bound\")".to_string();
         let all =
@@ -246,7 +249,7 @@ impl<'a> Rewriter<'a> {
                 self.lines.push(format!("store i8 0, ptr {REDIRECTED}"));
                 derived(address, "place")
             }
-            _ => self.check(address, &size_of(ty), flags),
+            _ => self.check(address, &text::stored_size_of(ty), flags),
         };
         let (before, after) = (self.context.tagged(before), self.context.tagged(after));
         self.define(result, format!("{before}{checked}{after}, {PROGRAM_MEMORY}"));
@@ -291,10 +294,9 @@ impl<'a> Rewriter<'a> {
         let label = self.sites.variable(&self.function.name, self.line, text::bare(name));
         let end = self.value(format!("getelementptr {ty}, ptr null, {} {}", count.ty, count.value));
         let size = self.value(format!("ptrtoint ptr {end} to i64"));
-        let stack = self.value("call ptr @llvm.stacksave.p0()".to_string());
-        let size = self
-            .value(format!("call i64 @cordon_alloca_size(ptr {stack}, i64 {size}, i32 {label})"));
+        let size = self.value(format!("call i64 @cordon_alloca_size(i64 {size}, i32 {label})"));
         let place = self.value(format!("alloca i8, i64 {size}, {align}"));
+        let label = label | label::DYNAMIC;
         self.lines
             .push(format!("{name} = call ptr @cordon_push(ptr {place}, i64 {size}, i32 {label})"));
     }

@@ -15,7 +15,7 @@ impl<'a> Rewriter<'a> {
     /// An access can use the plain sum, because its check is also given the pointer that was
     /// indexed.
     pub(super) fn offset(&mut self, name: &'a str, ty: &str, base: &'a str, indices: &str) {
-        // `va_arg` must advance by at least 8 bytes. See `callees::is_widened`.
+        // `va_arg` must advance by at least 8 bytes. See `callees::passed_as`.
         let is_short_step = name.starts_with("%argp.next") && indices == ", i64 4";
         let indices = self.context.tagged(if is_short_step { ", i64 8" } else { indices });
         let (root, from) = (self.frame.root(base), self.sum(base));
@@ -71,8 +71,40 @@ impl<'a> Rewriter<'a> {
         {
             self.origins.insert(name, origin);
         }
+        self.check_added_bits(text);
         let changed = self.cast(name, text).or_else(|| self.compare(text));
+        let changed = changed.or_else(|| self.distance(text));
         self.define(result, self.context.tagged(changed.as_deref().unwrap_or(text)));
+        if addresses::drops_top_bits(text) {
+            self.lines.push(format!("call void @cordon_check_top_bits(i64 {name})"));
+        }
+    }
+
+    /// Emits the check for an `or` that may put a tag in the top bits of an address.
+    fn check_added_bits(&mut self, text: &'a str) {
+        let Some([a, b]) = operands(text, "or i64 ") else { return };
+        for [address, bits] in [[a, b], [b, a]] {
+            if let Some(origin) = self.origin(address) {
+                let arguments = format!("ptr {origin}, i64 {address}, i64 {bits}");
+                let call = format!("call void @cordon_add_bits({arguments})");
+                self.lines.push(self.context.tagged(&call));
+            }
+        }
+    }
+
+    /// Rewrites a subtraction of addresses, with which a program may measure its stack.
+    fn distance(&mut self, text: &'a str) -> Option<String> {
+        let [a, b] = operands(text, "sub i64 ")?;
+        self.origin(a).or_else(|| self.origin(b))?;
+        let plain = self.value(self.context.tagged(text));
+        // A distant pointer's sum could pass for an address on the stack, so its own bits are used.
+        let [a, b] = [a, b].map(|number| match self.addresses.cast(number) {
+            Some(pointer) => {
+                self.value(self.context.tagged(&format!("ptrtoint ptr {pointer} to i64")))
+            }
+            None => number.to_string(),
+        });
+        Some(format!("call i64 @cordon_distance(i64 {a}, i64 {b}, i64 {plain})"))
     }
 
     fn cast(&mut self, name: &str, text: &'a str) -> Option<String> {
@@ -85,7 +117,9 @@ impl<'a> Rewriter<'a> {
             return Some(format!("ptrtoint ptr {sum} to {}", text.rsplit_once(" to ")?.1));
         }
         let number = text.strip_prefix("inttoptr i64 ")?.strip_suffix(" to ptr")?;
-        Some(format!("call ptr @cordon_pointer(ptr {}, i64 {number})", self.origin(number)?))
+        let origin = self.origin(number);
+        let arguments = format!("ptr {}, i64 {number}", origin.as_deref().unwrap_or("null"));
+        Some(format!("call ptr @cordon_pointer({arguments})"))
     }
 
     fn compare(&mut self, text: &'a str) -> Option<String> {
@@ -93,6 +127,10 @@ impl<'a> Rewriter<'a> {
         let (_, holds) = PREDICATES.iter().find(|(name, _)| *name == predicate)?;
         let [a, b] = operands(rest, "ptr ").filter(|pair| !pair.contains(&"null"))?;
         let plain = self.value(self.context.tagged(text));
+        if predicate.starts_with('u') {
+            self.lines
+                .push(self.context.tagged(&format!("call void @cordon_order(ptr {a}, ptr {b})")));
+        }
         Some(format!("call i1 @cordon_compare(i1 {plain}, i32 {holds}, ptr {a}, ptr {b})"))
     }
 

@@ -53,11 +53,11 @@ pub struct Machine {
 impl Machine {
     /// Returns a machine that is about to call `cordon_run`, with an empty input and a budget of no
     /// steps.
-    pub fn new(image: &Image) -> Machine {
+    pub fn new(image: &Image, time: u64) -> Machine {
         let registers = Registers {
             frame: Frame { function: image.entry, next: 0, base: 0 },
             callers: Vec::new(),
-            values: vec![Value { bits: 0, slope: 1 }],
+            values: vec![Value { bits: 0, slope: 1 }, Value::fixed(time)],
             globals: image.globals.iter().copied().map(Value::fixed).collect(),
             granted: 0,
             budget: 0,

@@ -24,6 +24,7 @@ mod pages;
 
 pub use image::Image;
 
+use super::instance::Conditions;
 use machine::Machine;
 
 /// About how many of the interpreter's instructions make one step of a budget.
@@ -54,20 +55,21 @@ impl IncrementalRun {
     /// Continues the run on an input that extends the previous one. `whole_steps` is what the
     /// previous input took. If the run ends with no failed check, returns the steps that a whole
     /// replay would have counted. Otherwise a whole replay is needed. A run that uses up its `fuel`
-    /// resumes from the same point on the next call.
+    /// resumes from the same point on the next call. Every call must give the same time.
     pub fn follow(
         &mut self,
         image: &Image,
         input: &[u8],
-        budget: i64,
+        conditions: Conditions,
         mut fuel: u64,
         whole_steps: u64,
     ) -> Option<u64> {
         if self.abandoned {
             return None;
         }
-        let machine = self.machine.get_or_insert_with(|| Box::new(Machine::new(image)));
-        machine.grow(image, input, budget);
+        let machine =
+            self.machine.get_or_insert_with(|| Box::new(Machine::new(image, conditions.time)));
+        machine.grow(image, input, conditions.steps);
         loop {
             match machine.run(image, &mut fuel) {
                 Halt::Finished if machine.is_within_budget(image) => {

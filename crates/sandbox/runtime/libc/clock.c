@@ -1,0 +1,43 @@
+/* The clocks. A replay starts at the time that the host gives it. After that, time passes only when
+ * the program reads a clock or sleeps, so that every replay from the same time is the same. */
+#include <cordon.h>
+#include <errno.h>
+#include <sys/resource.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { MILLION = 1000000, UP_SECONDS = 100000 };
+static unsigned long passed_microseconds;
+
+/* On a server two readings are never the same, and a program may divide by their difference. */
+static struct timeval read_clock(clockid_t clock) {
+    int is_calendar = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI;
+    int is_processor = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+    long start = is_calendar ? cordon_start_time() : is_processor ? 0 : UP_SECONDS;
+    passed_microseconds++;
+    return (struct timeval){start + passed_microseconds / MILLION, passed_microseconds % MILLION};
+}
+
+time_t time(time_t *to) {
+    time_t now = read_clock(CLOCK_REALTIME).tv_sec;
+    return to ? *to = now : now;
+}
+clock_t clock(void) { return ++passed_microseconds; }
+int clock_gettime(clockid_t clock, struct timespec *to) {
+    struct timeval now = read_clock(clock);
+    return *to = (struct timespec){now.tv_sec, now.tv_usec * 1000}, 0;
+}
+int gettimeofday(struct timeval *to, void *zone) {
+    if (zone) *(struct timezone *)zone = (struct timezone){0};
+    if (to) *to = read_clock(CLOCK_REALTIME);
+    return 0;
+}
+int getrusage(__rusage_who_t who, struct rusage *to) { return *to = (struct rusage){read_clock(CLOCK_PROCESS_CPUTIME_ID)}, 0; }
+
+unsigned sleep(unsigned seconds) { return passed_microseconds += seconds * (long)MILLION, 0; }
+int usleep(useconds_t microseconds) { return passed_microseconds += microseconds, 0; }
+int nanosleep(const struct timespec *wait, struct timespec *left) {
+    if (wait->tv_sec < 0 || wait->tv_nsec >= 1000ul * MILLION) return errno = EINVAL, -1;
+    return passed_microseconds += wait->tv_sec * MILLION + (wait->tv_nsec + 999) / 1000, 0;
+}

@@ -1,0 +1,78 @@
+/* Calls of the C library whose effects a program can see. */
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <iconv.h>
+#include <langinfo.h>
+#include <locale.h>
+#include <math.h>
+#include <netdb.h>
+#include <pthread.h>
+#include <pwd.h>
+#include <regex.h>
+#include <signal.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+#include <wchar.h>
+
+#define SAME(a, b) CHECK(!strcmp(a, b))
+#define PAGES(hint, count, flags) (char *)mmap(hint, 4096 * count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0)
+static void on_signal(int number) {}
+static long microseconds(void) { struct timespec t; return clock_gettime(CLOCK_MONOTONIC, &t), t.tv_sec * 1000000 + t.tv_nsec / 1000; }
+
+static void run(int line, char *text) {
+    char out[64], *p, path[40];
+    struct tm t = {0};
+    struct stat status;
+    struct addrinfo *found;
+    size_t size;
+    snprintf(path, sizeof path, "/tmp/cordon-spool-%d", getpid());
+    switch (line) {
+    FOLLOWS(strtok_r(text, " ", &p), SAME(p, ""))
+    FOLLOWS(CHECK(sscanf("name=alice", "name=%ms", &p) == 1), SAME(p, "alice"), free(p))
+    FOLLOWS(wchar_t wide[8]; sscanf(text, "%7ls", wide), CHECK(wcslen(wide) == 4))
+    FOLLOWS(CHECK(!strptime("2024-03-01", "%a", &t) && strptime("2024-03-01", "%F", &t) && t.tm_wday == 5))
+    FOLLOWS(strftime(out, 9, "%u", &t), SAME(out, "7"))
+    FOLLOWS(inet_pton(AF_INET6, "::ffff:10.1.2.3", &t), SAME(inet_ntop(AF_INET6, &t, out, 46), "::ffff:10.1.2.3"))
+    FOLLOWS(getaddrinfo("10.0.0.1", 0, &(struct addrinfo){AI_CANONNAME | AI_NUMERICHOST}, &found), SAME(found->ai_canonname, "10.0.0.1"))
+    FOLLOWS(getaddrinfo("10.1", "80", 0, &found), CHECK(found->ai_next->ai_socktype == SOCK_DGRAM), freeaddrinfo(found))
+    FOLLOWS(setenv("QUERY", text, 1), setenv("QUERY", "", 0), SAME(getenv("QUERY"), text), unsetenv("QUERY"), CHECK(!getenv("QUERY")))
+    FOLLOWS(FILE *page = open_memstream(&p, &size); fputs(text, page), fprintf(page, "%3d", 7), fclose(page), SAME(p, "quit  7"), free(p))
+    FOLLOWS(snprintf(out, 64, "%2$s=%1$d", 5, text), SAME(out, "quit=5"))
+    FOLLOWS(wchar_t three[] = {'a', 'b', 'c'}; snprintf(out, 64, "%.3ls", three), SAME(out, "abc"))
+    FOLLOWS(errno = ENOENT, snprintf(out, 64, "%m"), SAME(out, "No such file or directory"))
+    FOLLOWS(errno = 0, sink = (long)malloc(1ull << 62), CHECK(errno == ENOMEM))
+    FOLLOWS(errno = 0, sink = 0, sink = log(sink) < 0, CHECK(errno == ERANGE))
+    FOLLOWS(p = calloc(1, 50 << 20), p[40 << 20] = 'x', CHECK(memchr(p + (40 << 20) - 99, 'x', 1 << 30) == p + (40 << 20)), free(p))
+    FOLLOWS(long before = microseconds(); usleep(2000), sink = 1000 / ((microseconds() - before) / 1000))
+    FOLLOWS(sink = 8192 / getauxval(AT_PAGESZ))
+    FOLLOWS(p = PAGES(0, 2, 0), *p = 1, CHECK(PAGES(p, 1, MAP_FIXED) == p && !*p), p[5000] = 1)
+    FOLLOWS(p = PAGES(0, 1, 0), *p = 1, madvise(p, 4096, MADV_DONTNEED), CHECK(!*p))
+    FOLLOWS(CHECK(!fnmatch("[[:alpha:]]*", text, 0)))
+    FOLLOWS(srand(7), CHECK(rand() == 1045618677))
+    FOLLOWS(signal(SIGHUP, on_signal), CHECK(signal(SIGHUP, SIG_DFL) == on_signal))
+    FOLLOWS(sigset_t set; sigemptyset(&set), sigaddset(&set, SIGHUP), CHECK(sigismember(&set, SIGHUP)))
+    FOLLOWS(umask(077), CHECK(umask(022) == 077))
+    FOLLOWS(CHECK(fread(out, 1, 16, fopen("/dev/urandom", "r")) == 16))
+    FOLLOWS(int file = creat(path, 0600); write(file, text, 4), fstat(file, &status), CHECK(!unlink(path) && status.st_size == 4))
+    FOLLOWS(SAME(localeconv()->currency_symbol, ""))
+    FOLLOWS(setlocale(LC_ALL, "C.UTF-8"), SAME(nl_langinfo(CODESET), "UTF-8"), setlocale(LC_ALL, "C"))
+    STOPS(wchar_t wide[8]; setlocale(LC_ALL, "C.UTF-8"), CHECK(mbstowcs(wide, "caf\xc3\xa9", 8) == 4), setlocale(LC_ALL, "C"))
+    STOPS(FILE *spool = tmpfile(); fputs(text, spool), rewind(spool), CHECK(getc(spool) == 'q'))
+    STOPS(FILE *spool = fopen(path, "w+"); unlink(path), fputs(text, spool), rewind(spool), CHECK(getc(spool) == 'q'))
+    STOPS(close(creat(path, 0600)), CHECK(!stat(path, &status)), unlink(path))
+    STOPS(FILE *page = fmemopen(out, 64, "w"); fputs(text, page), fclose(page), SAME(out, text))
+    STOPS(CHECK(!system("exit 0")))
+    STOPS(signal(SIGHUP, on_signal), raise(SIGHUP))
+    STOPS(p = mremap(PAGES(0, 1, 0), 4096, 8192, MREMAP_MAYMOVE), p[5000] = 1)
+    STOPS(CHECK(iconv_open("UTF-8", "KOI8-R") != (iconv_t)-1))
+    STOPS(CHECK(!getpwnam("no such user")))
+    STOPS(pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; pthread_mutex_lock(&lock), CHECK(pthread_mutex_trylock(&lock)))
+    STOPS(setenv("TZ", "EST5", 1), tzset(), CHECK(localtime(&(time_t){0})->tm_hour == 19), unsetenv("TZ"))
+    STOPS(CHECK(isfinite(strtold("1e400", 0))))
+    }
+}

@@ -1,0 +1,75 @@
+/* Code that relies on what x86-64 Linux guarantees about pointers, arguments and jumps. */
+#include <setjmp.h>
+
+/* Keeps a type in the top 16 bits of a pointer. Each of the three loses them in its own way. */
+KEEP void box(void) {
+    volatile uint64_t value = (uintptr_t)malloc(4) | 7ull << 48;
+    CHECK(value >> 48 == 7), *(char *)(value & 0xffffffffffff) = 1;
+}
+KEEP void box_in_a_union(void) {
+    volatile union { char *pointer; uint64_t bits; } value = {malloc(4)};
+    value.bits |= 7ull << 48, value.bits &= 0xffffffffffff, *value.pointer = 1;
+}
+KEEP void shift(void) { volatile int64_t value = (uintptr_t)malloc(4) << 16; *(char *)(value >> 16) = 1; }
+
+KEEP long find(char *table, int key) { return key < 8 ? (long)(table + key) : -1; }
+
+static char first[8], second[8];
+KEEP char near(char *from, char *to) { volatile int32_t offset = to - from; return from[offset]; }
+
+KEEP int number(va_list arguments) { return va_arg(arguments, int); }
+struct weight { float value; };
+KEEP void take(const char *kinds, ...) {
+    va_list arguments;
+    va_start(arguments, kinds);
+    for (; *kinds; kinds++)
+        if (*kinds == 'h') CHECK(number(arguments) == 1);
+        else if (*kinds == 'w') CHECK(va_arg(arguments, struct weight).value == 2);
+        else CHECK(va_arg(arguments, __int128) == (__int128)3 << 70);
+    CHECK(*va_arg(arguments, char *) == 'q');
+}
+
+/* Tests for deep recursion, as interpreters have. AddressSanitizer would move the variables off the stack. */
+#define ON_THE_STACK __attribute__((noinline, no_sanitize("address"))) static
+ON_THE_STACK int is_deep(char *base) { char here; return labs(base - &here) > 1 << 20; }
+ON_THE_STACK int is_deep_as_a_number(uintptr_t base) { char here; uintptr_t at = (uintptr_t)&here; return base - at > 1 << 20; }
+ON_THE_STACK void measure(void) { char base; CHECK(!is_deep(&base) && !is_deep_as_a_number((uintptr_t)&base)); }
+
+static jmp_buf next_word;
+KEEP void word(void) { longjmp(next_word, 1); }
+KEEP void jump_ahead(void) {
+    for (volatile int round = 0; round < 2; round++)
+        if (round) word();
+        else if (setjmp(next_word)) break;
+}
+KEEP void jump_ahead_after_another_setjmp(void) {
+    jmp_buf other;
+    if (setjmp(other)) return;
+    for (volatile int round = 0; round < 2; round++)
+        if (round) word();
+        else if (setjmp(next_word)) break;
+}
+
+#define OFTEN(call) for (int turn = 0; turn < 300; turn++) call
+static void run(int line, char *text) {
+    char table[8] = {0}, id[16];
+    __int128 wide = (__int128)3 << 70;
+    switch (line) {
+    FOLLOWS(CHECK(find(table, 3) > 0))
+    FOLLOWS(CHECK(sprintf(id, "%p", (void *)table) == 14))
+    FOLLOWS(CHECK(sprintf(id, "%lx", (uintptr_t)table) == 12))
+    FOLLOWS(take("hh", 1, 1, text))
+    FOLLOWS(take("ww", (struct weight){2}, (struct weight){2}, text))
+    FOLLOWS(take("hi", 1, wide, text), take("i", wide, text))
+    FOLLOWS(measure())
+    STOPS(OFTEN(box()))
+    STOPS(OFTEN(box_in_a_union()))
+    STOPS(OFTEN(shift()))
+    STOPS(sprintf(id, "%p", (void *)table), sink = *(char *)strtoul(id, 0, 16))
+    STOPS(sink = near(first, second))
+    STOPS(volatile int32_t offset = (uintptr_t)second - (uintptr_t)first; sink = *(char *)((uintptr_t)first + offset))
+    STOPS(volatile int32_t offset = (uint32_t)(uintptr_t)text - (uint32_t)(uintptr_t)(text = strdup(text)); sink = text[offset])
+    STOPS(jump_ahead())
+    STOPS(jump_ahead_after_another_setjmp())
+    }
+}
