@@ -117,6 +117,11 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
     let confirming = [
         admit.clone(),
         says(Confirm { list: confirmation(&[1, 2]), seal: SEAL }),
+        says(committee::Message::Holds(committee::Holds {
+            height: Height(0),
+            signatures: confirmation(&[1, 2]).signatures.to_vec(),
+            wants_answer: true,
+        })),
         all(Message::Committee(Countersign {
             digest: confirmation(&[1]).digest(&chain()),
             seal: SEAL,

@@ -61,7 +61,7 @@ impl World {
             [&block.committee, chain.committee()].iter().any(|members| members.has(host))
                 || chain.evidence_replicas(signature).contains(&host)
         };
-        honest.into_iter().try_for_each(|host| match self.evidence(host, bug) {
+        honest.into_iter().try_for_each(|host| match self.evidence_for(host, signature) {
             Some(candidate) => Promise::Evidence.holds(
                 candidate.backs_the_log(chain)
                     && sandbox::replay(&candidate.input).contains(&signature.bug),

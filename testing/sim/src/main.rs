@@ -24,7 +24,7 @@ enum CliCommand {
     /// Run many seeds, and list those that break a promise. RAYON_NUM_THREADS limits the cores.
     ///
     /// Seeds from 1000000000 on have limits so small that every queue fills. Those from 2000000000
-    /// on take a checkpoint every few blocks.
+    /// on take a checkpoint every few blocks. Those from 3000000000 on repeat all these with upgrades.
     Sweep {
         #[command(flatten)]
         committee: Committee,

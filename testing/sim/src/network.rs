@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use cordon_host::{Message, committee};
-use cordon_ledger::Time;
+use cordon_ledger::{Phase, Time};
 use rand::RngExt;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -21,6 +21,8 @@ pub struct NetworkConditions {
     /// The share of links that are down for one step of one round, chosen anew for each step.
     /// Ballots are repeated, so plain loss hardly ever makes members see different votes.
     pub blind_spots: f64,
+    /// Whether every ballot with a precommit is lost, so that members lock on a batch and stay locked.
+    pub loses_precommits: bool,
 }
 
 pub(crate) struct Network {
@@ -63,6 +65,11 @@ impl Network {
 
     fn is_blind(&self, from: usize, to: usize, message: &Message) -> bool {
         let step = match message {
+            Message::Committee(committee::Message::Ballot(ballot))
+                if self.network_conditions.loses_precommits =>
+            {
+                return ballot.votes.iter().any(|vote| vote.phase == Phase::Precommit);
+            }
             _ if self.network_conditions.blind_spots == 0.0 => return false,
             Message::Committee(committee::Message::Ballot(ballot)) => {
                 (ballot.height, ballot.votes.last().map(|vote| (vote.round, Some(vote.phase))))

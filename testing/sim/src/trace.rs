@@ -60,6 +60,9 @@ pub(crate) fn message(message: &Message) -> String {
             format!("Polka #{height} r{} {}", polka.round, batch(&polka.batch))
         }
         Message::Committee(Confirm { list, .. }) => format!("Confirm {}", confirmation(list)),
+        Message::Committee(cordon_host::committee::Message::Holds(holds)) => {
+            format!("Holds {}", signatures(&holds.signatures))
+        }
         Message::Committee(Countersign { digest, .. }) => format!("Countersign {digest:?}"),
         Message::Gossip(gossip::Message::Certificate(certificate)) => {
             format!("Certificate {}", confirmation(&certificate.confirmation))

@@ -16,11 +16,13 @@
 //!   height. A silent leader costs a timeout, after which the round goes on without it. A leader that
 //!   leaves out what a quorum has just prevoted is not followed.
 //!
+//! No rule takes a large candidate before 2f+1 members hold it (`Pool::may_propose`).
+//!
 //! This file holds the rules, and `agreement/propose.rs` picks the one that applies.
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Batch, Context, Entry, Round, Time};
+use cordon_ledger::{Batch, Context, Entry, Round, Signature, Time};
 
 use crate::config::PROOFS_PER_ASK_MAX;
 use crate::pool::Pool;
@@ -58,7 +60,7 @@ impl NamedEntries {
         if let Some(until) = pool.fetcher.awaited_until(cx, earlier(), latest_start) {
             return Choice::Wait(until);
         }
-        Batch::select(earlier().filter(|entry| pool.has(entry)))
+        Batch::select(earlier().filter(|entry| pool.may_propose(entry)))
             .map_or_else(|| own(cx, pool), Choice::Propose)
     }
 }
@@ -75,25 +77,31 @@ pub(crate) fn common<'a>(
     if let Some(until) = pool.fetcher.awaited_until(cx, entries.iter().copied(), entered) {
         return Some(Choice::Wait(until));
     }
-    Batch::select(entries.into_iter().filter(|entry| pool.has(entry))).map(Choice::Propose)
+    Batch::select(entries.into_iter().filter(|entry| pool.may_propose(entry))).map(Choice::Propose)
 }
 
 /// A leader's rule: the entries that are in f+1 of `batches`, and as many others as a member can fetch
 /// in one request. Without that limit, traitors could give a correct leader more candidates than the
 /// other members can check in time.
+///
+/// They could do the same with a few large candidates. So in a late round the leader takes one of those
+/// only if it has nothing else.
 pub(crate) fn lead<'a>(
     cx: Context,
     pool: &Pool,
     batches: impl Iterator<Item = &'a Batch>,
     entered: Time,
+    is_late_round: bool,
 ) -> Choice {
     let mut known = named_by(cx.chain.committee().weak_quorum(), batches);
     if let Some(until) = pool.fetcher.awaited_until(cx, known.iter().copied(), entered) {
         return Choice::Wait(until);
     }
-    known.retain(|entry| pool.has(entry));
-    let more = pool.due(cx).filter(|entry| known.binary_search(entry).is_err());
+    let fits = |entry: &Entry| !(is_late_round && pool.has_large(entry));
+    known.retain(|entry| pool.may_propose(entry) && fits(entry));
+    let more = pool.due(cx).filter(|entry| fits(entry) && known.binary_search(entry).is_err());
     Batch::select(more.take(PROOFS_PER_ASK_MAX).chain(known.iter().copied()))
+        .or_else(|| Batch::select(pool.oldest(pool.due(cx))))
         .map_or(Choice::Nothing, Choice::Propose)
 }
 
@@ -110,6 +118,22 @@ pub(crate) fn named_by<'a>(
 /// Round 0's rule: everything in the pool that is due.
 pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {
     Batch::select(pool.due(cx)).map_or(Choice::Nothing, Choice::Propose)
+}
+
+/// Takes the activation out of `batch` if this member holds a signature of the build that it would
+/// retire. That signature may be confirmed, so it must be ordered first (see `crossing`). The batch then
+/// names such a signature, so that the other members fetch it and do the same.
+pub(crate) fn without_early_activation(cx: Context, pool: &Pool, batch: Batch) -> Choice {
+    let (staged, services) = (batch.activation(), cx.chain.services());
+    let is_retired = |signature: Signature| services.staged_after(signature.build) == staged;
+    let pooled = pool.entries().filter_map(Entry::signature);
+    if !pooled.chain(pool.inherited.iter().copied()).any(is_retired) {
+        return Choice::Propose(batch);
+    }
+    let rest = batch.entries().iter().filter(|entry| entry.command().is_none());
+    let mut reasons = rest.clone().chain(pool.due(cx));
+    let reason = reasons.find(|entry| entry.signature().is_some_and(is_retired));
+    Batch::select(rest.chain(reason)).map_or(Choice::Nothing, Choice::Propose)
 }
 
 /// Follows a leader's or a polka's batch, but only once this member has checked every entry in it.

@@ -25,6 +25,8 @@
 //! | | `pacing` | How soon the next certificate or block may begin |
 //! | | `config` | Every timing and limit, with its reason |
 //! | Confirmation | `confirm`, `lists` | The protocol, and the lists that members have proposed |
+//! | | `crossing` | How a confirmed signature survives a handover or an activation |
+//! | | `nominee` | The copies of unordered candidates that the next committee keeps |
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
 //! | | `rules`, `malachite` | Tendermint's votes and locks, on which alone the log's safety rests |
 //! | | `choice`, `leaders` | What to propose, and who leads once leaderless rounds have failed |
@@ -46,11 +48,13 @@ mod batches;
 mod choice;
 mod config;
 mod confirm;
+mod crossing;
 mod leaders;
 mod lists;
 mod malachite;
 mod member;
 mod message;
+mod nominee;
 mod output;
 mod own_votes;
 mod pacemaker;
@@ -61,9 +65,10 @@ mod reconfiguration_votes;
 mod rules;
 mod wal;
 
-pub use config::{Limits, timeout};
+pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
 pub use leaders::leaders;
 pub use member::{Member, TermSetup};
-pub use message::{Ballot, Equivocation, Message, Polka, Proof, Vote};
+pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};
+pub use nominee::Copies;
 pub use output::Output;
 pub use wal::{UnsealedVote, WalRecord};

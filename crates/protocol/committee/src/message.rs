@@ -2,11 +2,11 @@
 
 use cordon_ledger::{
     Batch, Candidate, Confirmation, Context, Digest, Entry, Height, Phase, Quorum, Round, Seal,
-    Seat, Sequence, Statement,
+    Seat, Sequence, Signature, Statement,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::config::BALLOT_VOTES_MAX;
+use crate::config::{BALLOT_VOTES_MAX, HOLDS_SIGNATURES_MAX};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -39,6 +39,17 @@ pub enum Message {
         digest: Digest,
         seal: Seal,
     },
+    Holds(Holds),
+}
+
+/// Says that the sender, a member or a nominee, has replayed these signatures' candidates and has them
+/// on its disk. It keeps each until a block above `height` has the signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holds {
+    pub height: Height,
+    pub signatures: Vec<Signature>,
+    /// Whether the receiver is to say which of them it has too.
+    pub wants_answer: bool,
 }
 
 /// A member's latest votes at one height. Each ballot repeats the votes just before the newest,
@@ -108,6 +119,12 @@ impl Ballot {
     /// The height and the latest step at which the ballot votes. A newer ballot has a greater value.
     pub(crate) fn progress(&self) -> (Height, Option<(Round, Phase)>) {
         (self.height, self.votes.iter().map(|vote| (vote.round, vote.phase)).max())
+    }
+}
+
+impl Holds {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.signatures.len() <= HOLDS_SIGNATURES_MAX
     }
 }
 

@@ -12,6 +12,8 @@ use crate::wal::UnsealedVote;
 pub(crate) struct OwnVotes {
     /// Written, oldest first, and each waiting for its sync. The flag marks a cumulative precommit.
     pub unsynced: VecDeque<(UnsealedVote, bool)>,
+    /// How many of those have been synced since, and are yet to be sealed.
+    pub synced: usize,
     /// The latest that were sealed, oldest first.
     sealed: VecDeque<(UnsealedVote, Seal, Option<Seal>)>,
     /// How many times the ballot has been sent since it last changed.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cordon_ledger::{Epoch, Height, HostId, PublicKey};
+use cordon_ledger::{Epoch, Height, HostId, PublicKey, Signature};
 
 use crate::interface::{Action, Message, RequestId};
 use crate::limits::SYNCS_MAX;
@@ -11,6 +11,8 @@ use crate::limits::SYNCS_MAX;
 pub(crate) enum AfterSync {
     /// Tell the member of this epoch, which may then seal what it has saved.
     Member(Epoch),
+    /// Tell the members that this nominee has these candidates.
+    Copies(Vec<Signature>),
     /// Tell these detectors that their detections are safe.
     Reply(Vec<RequestId>),
     /// Note beside the host's keys that its log has reached this height.
@@ -63,7 +65,9 @@ impl Outbox {
     /// The member is gone. One that takes the seat again in the same epoch must not mistake these
     /// syncs for its own.
     pub fn cancel_vote_syncs(&mut self) {
-        for sync in self.syncs.iter_mut().filter(|sync| matches!(sync, AfterSync::Member(_))) {
+        let is_cancelled =
+            |sync: &&mut _| matches!(sync, AfterSync::Member(_) | AfterSync::Copies(_));
+        for sync in self.syncs.iter_mut().filter(is_cancelled) {
             *sync = AfterSync::Nothing;
         }
     }

@@ -15,8 +15,8 @@ use crate::replays::{Rank, ReplayJob, Task};
 /// What intake needs to know about this host's seat on the committee. On a host that is not acting
 /// as a member, both answers are `false`.
 pub trait Seated {
-    /// Whether the member has room for another candidate.
-    fn takes_candidates(&self) -> bool;
+    /// Whether the member has room for a candidate for `signature`, with an input of this size.
+    fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool;
     /// Whether the member has already admitted a candidate for `signature`.
     fn has_pooled(&self, signature: Signature) -> bool;
 }
@@ -31,7 +31,7 @@ impl Intake {
         out: &mut Vec<Output>,
     ) {
         let reports = candidate.reports.len() as u64;
-        if !seated.takes_candidates() {
+        if !seated.takes_candidate(candidate.signature, candidate.input.len()) {
             self.counts.reports_refused += reports;
             out.push(Output::reply(from, Message::Busy(candidate.signature)));
         } else if candidate.check_reporters(cx.chain).is_err() {

@@ -37,7 +37,9 @@ impl Intake {
             Offer(_) | Candidate(_) if seated.has_pooled(signature) => {
                 out.push(Output::reply(from, Adopted(signature)))
             }
-            Offer(_) if seated.takes_candidates() => out.push(Output::reply(from, Want(signature))),
+            Offer(_) if seated.takes_candidate(signature, 0) => {
+                out.push(Output::reply(from, Want(signature)))
+            }
             Offer(_) if is_member => out.push(Output::reply(from, Busy(signature))),
             Candidate(candidate) => self.on_candidate(cx, seated, from, candidate, out),
             // As an aggregator.

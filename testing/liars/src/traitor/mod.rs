@@ -110,7 +110,7 @@ impl Traitor {
 
     fn send_to_members(&mut self, cx: &mut Context, to: Vec<HostId>, message: committee::Message) {
         use committee::Message::{
-            Accuse, Ballot, Confirm, Countersign, Heartbeat, Polka, Proof, WantProofs,
+            Accuse, Ballot, Confirm, Countersign, Heartbeat, Holds, Polka, Proof, WantProofs,
         };
         let newest =
             || cx.state.env.outbreak_signature(cx.chain(), Outbreak::Newest).map(Entry::Signature);
@@ -126,7 +126,9 @@ impl Traitor {
                 Heartbeat { height, sequence, reconfiguration_votes: Vec::new() }
             }
             // Only a slow traitor sends its seals, and they arrive too late to help.
-            Confirm { .. } | Countersign { .. } if self.traitor_kind != TraitorKind::Slow => {
+            Confirm { .. } | Countersign { .. } | Holds(_)
+                if self.traitor_kind != TraitorKind::Slow =>
+            {
                 return cx.count_lie();
             }
             // A polka would reveal the wrapped host's honest votes, and an accusation would expose

@@ -114,7 +114,8 @@ impl World {
 
     /// A candidate with reports by these hosts, who need not have replayed anything.
     fn candidate(&self, bug: u32, mut reporters: Vec<HostId>) -> Candidate {
-        let (signature, input) = (sandbox::signature(bug), sandbox::input(bug, 0));
+        let (signature, input) =
+            (sandbox::active_signature(self.chain(), bug), sandbox::input(bug, 0));
         let statement = Statement::Report { signature, input: Digest::of_bytes(&input) };
         let name = |host| KeyName::Identity(self.machines[self.home(host)].identity, 0);
         let seal = |host| key(name(host)).seal(self.chain().fleet().id(), &statement);

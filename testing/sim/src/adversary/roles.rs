@@ -45,7 +45,9 @@ impl Environment for Roles {
 
     /// Scripts number their bugs from 1.
     fn outbreak_signature(&self, chain: &Chain, _: Outbreak) -> Option<Signature> {
-        (1..).map(sandbox::signature).find(|&signature| chain.is_open(signature))
+        (1..)
+            .map(|bug| sandbox::active_signature(chain, bug))
+            .find(|&signature| chain.is_open(signature))
     }
 
     fn sample(&self, _: &Chain, sample: Sample, seed: u64) -> Option<(BuildId, Bytes)> {

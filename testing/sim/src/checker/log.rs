@@ -14,7 +14,10 @@ impl Checker {
         let after = self.log.get(height.0 as usize);
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
         self.host_state(host).must_have = self.saved_certificate;
+        self.confirmations.handed_over.retain(|&signature| self.chain.is_open(signature));
+        self.host_state(host).must_enforce = self.confirmations.handed_over.clone();
         let host_state = self.host_state(host);
+        host_state.enforcing.clear();
         (host_state.height, host_state.must_reach, host_state.may_finish) = (height, saved, open);
         host_state.answers.clear();
         host_state.found_on_disk.clear();
@@ -127,12 +130,6 @@ impl Checker {
             };
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
             self.note_unseated(entry);
-            if matches!(
-                new.block.batch.command(),
-                Some(Command::Leave(_) | Command::Expel(_) | Command::Update { .. })
-            ) {
-                self.confirmations.included_from = None;
-            }
         }
         let run = self.chain.certify(std::slice::from_ref(&new.block));
         let run = run.map_err(|why| Promise::Certified.broken(format!("#{}: {why}", new.height)));
@@ -155,6 +152,7 @@ impl Checker {
             return Ok(());
         }
         self.open_handovers.insert(new.height);
+        self.check_handed_over()?;
         self.check_handover(new)
     }
 

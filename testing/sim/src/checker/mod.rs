@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod confirmations;
+mod crossings;
 mod log;
 mod membership;
 mod votes;
@@ -34,7 +35,7 @@ pub enum Promise {
     /// So no fake is installed, and no command that the operator did not give.
     Verified,
     /// A correct member's vote is on its disk before it is sealed, and so is the candidate for what it
-    /// confirms. No certificate drops a signature that an earlier one had.
+    /// confirms. No certificate drops a signature that an earlier one had, and no handover or upgrade does.
     Durable,
     /// A correct member votes once a step, precommits only on a polka, and keeps its lock.
     Consistent,
@@ -97,12 +98,16 @@ struct HostState {
     /// The height that had been saved when the host last started, and the certificate that had been.
     must_reach: Height,
     must_have: Sequence,
+    /// The unordered signatures of earlier committees, when it last started.
+    must_enforce: BTreeSet<Signature>,
+    /// The signatures that it has enforced since it started, and that its log does not have.
+    enforcing: BTreeSet<Signature>,
     /// The newest certificate on its disk.
     certificate: Sequence,
     evidence: Evidence,
     /// The signatures of the log whose candidates the checker has found on its disk since it last started.
     found_on_disk: BTreeSet<(Height, Signature)>,
-    /// The signatures in every list that it has sealed, on this disk or an earlier one.
+    /// The signatures that it has sealed or has said that it holds, on this disk or an earlier one.
     confirmed: BTreeSet<Signature>,
     /// The handovers that were open when the host last started.
     may_finish: BTreeSet<Height>,
@@ -249,7 +254,9 @@ impl Checker {
     /// more than f members are faulty.
     pub fn on_disk_lost(&mut self, host: HostId, notes_too: bool) {
         self.excuse(host);
-        self.confirmations.included_from = None;
+        if self.chain.committee().has(host) {
+            self.confirmations.included_from = None;
+        }
         let host_state = self.host_state(host);
         host_state.has_lost_a_disk = true;
         (host_state.evidence, host_state.certificate) = Default::default();
@@ -312,6 +319,7 @@ impl Checker {
     }
 
     pub fn on_ready(&mut self, host: HostId, cx: Context) -> Verdict {
+        self.check_inherited(host, cx)?;
         let (height, certificate) = (cx.chain.height(), cx.sequence());
         let HostState { lies, must_reach, must_have, .. } = *self.host_state(host);
         let mut saved =

@@ -8,14 +8,14 @@ mod ending;
 mod faults;
 
 use cordon_host::{committee, intake};
-use cordon_ledger::{Height, HostId, Time};
+use cordon_ledger::{BuildId, Command, Height, HostId, Time};
 use cordon_liars::{BadRelay, Junk, JunkKind, Role, TraitorKind};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use crate::network::up_to;
 use crate::trace::note;
-use crate::{Plan, SimRng, Tactics, Verdict, World, ms};
+use crate::{Plan, SimRng, Tactics, Verdict, World, ms, sandbox};
 
 pub const HEIGHTS: Height = Height(5);
 /// Seeds from here on have limits so small that every queue fills, and bursts that fill a block.
@@ -23,6 +23,9 @@ pub const FIRST_CROWDED_SEED: u64 = 1_000_000_000;
 /// Seeds from here on take a checkpoint every few blocks and prune all but the last few, so that a
 /// host which is away for a moment needs a state transfer. A quarter of them are crowded.
 pub const FIRST_CHECKPOINT_SEED: u64 = 2_000_000_000;
+/// Seeds from here on repeat those of the other three ranges, with upgrades that race the outbreaks. Some
+/// inputs are large too, unless the seed is crowded.
+pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -73,6 +76,8 @@ pub struct RandomRun {
     rng: SimRng,
     /// Decides the changes of membership, apart from the faults. `None` in a run that has none.
     changes: Option<SimRng>,
+    /// Decides the upgrades and the large inputs, in a run that has them.
+    upgrades: Option<SimRng>,
     kinds: Vec<Fault>,
     is_crowded: bool,
     bugs: u32,
@@ -82,6 +87,8 @@ pub struct RandomRun {
 
 impl RandomRun {
     pub fn new(seats: u8, seed: u64) -> Self {
+        let upgrades = (seed >= FIRST_UPGRADE_SEED).then(|| SimRng::seed_from_u64(seed));
+        let seed = seed % FIRST_UPGRADE_SEED;
         let mut rng = SimRng::seed_from_u64(!seed ^ u64::from(seats) << 56);
         let mut plan = Plan::new(seats, seed);
         plan.datacenters = rng.random_range(1..=4);
@@ -115,6 +122,7 @@ impl RandomRun {
             confirmed: Time::ZERO,
             rng,
             changes: (seed % 3 == 1).then(|| SimRng::seed_from_u64(seed)),
+            upgrades,
             kinds,
             is_crowded,
             bugs: 0,
@@ -141,6 +149,7 @@ impl RandomRun {
                 self.world.command_rotation();
             }
             self.change_membership()?;
+            self.upgrade()?;
             self.outbreaks_with_faults()?;
         }
         self.stranded.clear();
@@ -216,6 +225,25 @@ impl RandomRun {
         Ok(())
     }
 
+    /// Stages a build or activates it, so that the next outbreaks fall about the activation's block.
+    fn upgrade(&mut self) -> Verdict {
+        let (Some(rng), world) = (&mut self.upgrades, &mut self.world) else { return Ok(()) };
+        let service = |world: &World| *world.chain().services().get("toy").expect("it is enrolled");
+        if service(world).staged.is_none() && !world.has_commands() {
+            world.command(Command::Enrol(sandbox::module(BuildId(service(world).active.0 + 1))));
+            world.run_until(ms(1000), |world| !world.has_commands())?;
+        }
+        if let Some(build) = service(world).staged {
+            world.command(Command::Activate { build, carried_through: world.chain().last().0 });
+            // The votes are lost for a while, so that signatures are confirmed during the height.
+            if rng.random() {
+                world.stop_ordering();
+            }
+            world.run_for(up_to(world.plan.round_trip, rng))?;
+        }
+        Ok(())
+    }
+
     /// Starts outbreaks that race each other, and injects faults in the middle of them.
     fn outbreaks_with_faults(&mut self) -> Verdict {
         let burst = match self.is_crowded {
@@ -228,7 +256,10 @@ impl RandomRun {
             self.bugs += 1;
             for _ in 0..self.rng.random_range(1..=2) {
                 let detector = self.any_host();
-                self.world.detect(detector, self.bugs);
+                let is_large = self.upgrades.as_mut().is_some_and(|rng| rng.random_ratio(1, 8));
+                let padding =
+                    usize::from(is_large && !self.is_crowded) * committee::SMALL_INPUT_BYTES_MAX;
+                self.world.detect_padded(detector, self.bugs, padding);
             }
         }
         if self.rng.random_ratio(1, 3) {

@@ -109,17 +109,26 @@ impl World {
 
     /// The candidate that the host would give to a peer that asked for the bug's evidence.
     pub fn evidence(&self, host: HostId, bug: u32) -> Option<Candidate> {
-        self.candidate_for(host, self.host(host)?.chain().ordered_in(sandbox::signature(bug))?, bug)
+        self.evidence_for(host, sandbox::signature(bug))
+    }
+
+    pub(crate) fn evidence_for(&self, host: HostId, signature: Signature) -> Option<Candidate> {
+        self.candidate_for(host, self.host(host)?.chain().ordered_in(signature)?, signature)
     }
 
     /// Whether the host has saved a candidate for the bug, certified or not.
     pub fn has_a_candidate(&self, host: HostId, bug: u32) -> bool {
         (1..=self.chain().height().next().0)
-            .any(|at| self.candidate_for(host, Height(at), bug).is_some())
+            .any(|at| self.candidate_for(host, Height(at), sandbox::signature(bug)).is_some())
     }
 
-    fn candidate_for(&self, host: HostId, height: Height, bug: u32) -> Option<Candidate> {
-        self.machine(host).process.as_ref()?.store.evidence(height, sandbox::signature(bug))
+    fn candidate_for(
+        &self,
+        host: HostId,
+        height: Height,
+        signature: Signature,
+    ) -> Option<Candidate> {
+        self.machine(host).process.as_ref()?.store.evidence(height, signature)
     }
 
     pub fn disk_bytes(&self, host: HostId) -> usize {

@@ -1,9 +1,11 @@
 //! Scripts for the hard cases, and sweeps of random seeds. The checker sees every step of each.
 
 mod anchors;
+mod backlogs;
 mod capture;
 mod checkpoints;
 mod confirmations;
+mod crossings;
 mod deadlines;
 mod disks;
 mod evidence;

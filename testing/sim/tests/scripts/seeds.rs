@@ -1,9 +1,11 @@
-//! Sweeps of random seeds in each of the three ranges, and one seed that is kept for a rare case.
+//! Sweeps of random seeds in each of the four ranges, and one seed that is kept for a rare case.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cordon_sim::random_run::{FIRST_CHECKPOINT_SEED, FIRST_CROWDED_SEED, RandomRun};
+use cordon_sim::random_run::{
+    FIRST_CHECKPOINT_SEED, FIRST_CROWDED_SEED, FIRST_UPGRADE_SEED, RandomRun,
+};
 use cordon_sim::sweep::sweep;
 
 /// The first seeds, as many as suit the machine: 6,400 + 1,280 + 64 on 32 cores.
@@ -33,6 +35,15 @@ fn no_seed_breaks_a_promise_where_checkpoints_are_frequent() {
         assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
         assert!(totals.transfers >= seeds / 2, "{totals}");
         assert!(seats > 4 || totals.covered > 0, "{totals}");
+    }
+}
+
+#[test]
+fn no_seed_breaks_a_promise_where_upgrades_race_the_outbreaks() {
+    for (range, seats, seeds) in [(0, 4, 300), (0, 7, 40), (FIRST_CROWDED_SEED, 4, 60)] {
+        let first = FIRST_UPGRADE_SEED + range;
+        let totals = sweep(seats, first..first + seeds);
+        assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
     }
 }
 

@@ -14,7 +14,9 @@ mod propose;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Batch, Block, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time};
+use cordon_ledger::{
+    Batch, Block, BuildId, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time,
+};
 
 use self::cumulative::CumulativeSeals;
 use crate::batches::Batches;
@@ -56,6 +58,8 @@ pub(crate) struct Agreement {
     /// Whether this member prevotes nil in round 0, because it may have forgotten a prevote there. A second
     /// prevote could give the round two polkas, and lock correct members on different batches for good.
     pub abstains: bool,
+    /// The builds that this member has voted to activate.
+    pub activations: BTreeSet<BuildId>,
     /// Before this time the member starts no round for signatures alone, unless f+1 seats have voted.
     pub earliest_start: Time,
     /// When this member first voted at this height, or saw that f+1 seats had.
@@ -86,6 +90,7 @@ impl Agreement {
             wake: None,
             decided: false,
             abstains: false,
+            activations: BTreeSet::new(),
             earliest_start: Time::ZERO,
             began: None,
             equivocations: Vec::new(),
@@ -121,6 +126,7 @@ impl Agreement {
         self.rules.take_casts();
 
         for vote in votes {
+            self.activations.extend(vote.batch.as_ref().and_then(Batch::activation));
             self.own_votes.unsynced.push_back((vote, false));
             out.push(Output::Sync);
         }
@@ -248,8 +254,30 @@ impl Agreement {
         self.rules.add_polka(round, head, &polka.prevotes);
     }
 
-    /// Seals and sends the oldest unsealed vote, which is now on the disk. No vote is sealed anywhere else.
-    pub fn on_synced(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
+    /// The oldest vote that was waiting for its sync is now on the disk.
+    pub fn on_synced(&mut self) {
+        self.own_votes.synced = self.own_votes.unsynced.len().min(self.own_votes.synced + 1);
+    }
+
+    /// Seals the synced votes in order, and stops at a precommit for the batch `held_back`.
+    pub fn seal_synced(
+        &mut self,
+        cx: Context,
+        key: &SecretKey,
+        held_back: Option<&Batch>,
+        out: &mut Vec<Output>,
+    ) {
+        while self.own_votes.synced > 0
+            && let Some((UnsealedVote { phase, batch, .. }, _)) = self.own_votes.unsynced.front()
+            && (*phase == Phase::Prevote || held_back.is_none() || batch.as_ref() != held_back)
+        {
+            self.own_votes.synced -= 1;
+            self.seal_oldest(cx, key, out);
+        }
+    }
+
+    /// Seals and sends the oldest unsealed vote, which is on the disk. No vote is sealed anywhere else.
+    fn seal_oldest(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
         let Some((unsealed_vote, is_cumulative)) = self.own_votes.unsynced.pop_front() else {
             return;
         };
@@ -376,6 +404,7 @@ impl Agreement {
             let batch = head
                 .map(|head| self.batches.get(head).expect("it was proposed in this round").clone());
             batch.iter().for_each(|batch| pool.save_proofs(cx.chain.height().next(), batch, out));
+            self.activations.extend(batch.as_ref().and_then(Batch::activation));
             // This is decided before the sync, so the sync makes every candidate durable that the seal attests to.
             let is_cumulative = self.has_all_evidence
                 && phase == Phase::Precommit

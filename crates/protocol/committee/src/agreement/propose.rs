@@ -11,7 +11,13 @@ impl Agreement {
     pub(super) fn propose(&mut self, cx: Context, pool: &mut Pool, peers: &Peers) {
         self.fetch_for_led_round(cx, pool);
         let deadline = self.pacemaker.proposal_deadline(cx);
-        match self.choose(cx, pool, peers) {
+        let choice = match self.choose(cx, pool, peers) {
+            Choice::Propose(batch) if batch.activation().is_some() && !self.has_polka(&batch) => {
+                choice::without_early_activation(cx, pool, batch)
+            }
+            choice => choice,
+        };
+        match choice {
             Choice::Propose(_) if self.abstains && self.round() == Round(0) => {
                 self.rules.give_up_step()
             }
@@ -22,6 +28,10 @@ impl Agreement {
             Choice::Nothing if cx.now < deadline => self.wake_at(deadline),
             Choice::Nothing => self.rules.give_up_step(),
         }
+    }
+
+    fn has_polka(&self, batch: &Batch) -> bool {
+        self.rules.polkas().any(|(_, head)| self.batches.get(head) == Some(batch))
     }
 
     /// Fetches the proofs that a led round needs: a leader asks for what f+1 seats prevoted in the last
@@ -75,7 +85,8 @@ impl Agreement {
             }
             None if round == Round(0) => choice::own(cx, pool),
             None if leader == Some(self.me) => {
-                choice::lead(cx, pool, self.prevoted(Round(round.0 - 1)), entered)
+                let is_late = self.pacemaker.is_late_round();
+                choice::lead(cx, pool, self.prevoted(Round(round.0 - 1)), entered, is_late)
             }
             None if round == Round(2)
                 && let Some(choice) =

@@ -92,17 +92,14 @@ impl Member {
         }
     }
 
-    /// Removes and returns the candidates that this member can no longer propose after the block. Those
-    /// are the ones that are no longer open, or `all` of them if the block has changed who may report.
+    /// Removes and returns the candidates that this member can no longer propose after the block.
     pub fn give_up_candidates(
         &mut self,
         cx: Context,
         installed: &Installed,
-        all: bool,
         out: &mut Vec<Output>,
     ) -> Vec<Candidate> {
-        self.pool.save_proofs(installed.height, &installed.block.batch, out);
-        self.pool.take_candidates(|signature| all || !cx.chain.is_open(signature))
+        self.pool.give_up(cx, installed, out)
     }
 
     /// The host has skipped to a checkpoint. Returns every candidate that this member held.

@@ -58,11 +58,17 @@ impl Member {
     /// Puts a candidate from this member's own disk back in the pool, without a replay. The member may
     /// have confirmed its signature, so the candidate is resubmitted if its reports no longer count.
     pub fn restore_candidate(&mut self, cx: Context, candidate: Candidate, out: &mut Vec<Output>) {
-        if !self.pool.has_candidate(candidate.signature) {
+        let signature = candidate.signature;
+        if !self.pool.has_candidate(signature) {
             match BackedCandidate::verify(candidate.clone(), cx.chain) {
                 Ok(backed) => self.admit(cx, backed.replayed_before_restart(), out),
                 Err(_) => out.push(Output::Resubmit(candidate)),
             }
+        }
+        if cx.chain.is_open(signature) {
+            self.inherit(signature);
+            self.confirmer.on_restored(signature);
+            self.pool.set_spread(signature);
         }
     }
 }

@@ -1,14 +1,14 @@
 //! What the host can ask about its member. Nothing here changes any state.
 
-use cordon_ledger::{Candidate, Context, Entry, Round, Signature};
+use cordon_ledger::{Candidate, Context, Round, Signature};
 
 use super::Member;
-use crate::pool::unaccepted_nominees;
 
 impl Member {
-    /// Whether the pool has room for another candidate.
-    pub fn takes_candidates(&self) -> bool {
-        self.pool.has_room_for_a_candidate()
+    /// Whether the pool has room for a candidate with an input of this size. It always has for an
+    /// inherited signature, for which a handover may be waiting.
+    pub fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
+        self.pool.has_room_for_a_candidate(input_bytes) || self.pool.inherited.contains(&signature)
     }
 
     /// Whether the pool has a candidate for the signature.
@@ -22,7 +22,7 @@ impl Member {
     }
 
     pub fn candidate(&self, signature: Signature) -> Option<&Candidate> {
-        self.pool.proof(&Entry::Signature(signature))?.candidate()
+        self.pool.candidate(signature)
     }
 
     /// How many entries in the pool are waiting for a block.
@@ -47,9 +47,7 @@ impl Member {
     /// Whether this member has precommitted a block that completes the next committee. That block may
     /// have been certified without this member hearing of it, and the next committee may be at work.
     pub fn may_have_handed_over(&self, cx: Context) -> bool {
-        let Some(batch) = self.agreement.locked() else { return false };
-        let all_accepted = unaccepted_nominees(cx, batch.entries().iter()).next().is_none();
-        !cx.chain.nominees().is_empty() && all_accepted
+        self.agreement.locked().is_some_and(|batch| self.crossing.hands_over(cx, batch))
     }
 
     /// Whether 2f+1 members, this one included, have been heard from lately.

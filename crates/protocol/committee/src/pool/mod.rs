@@ -4,19 +4,21 @@
 //! member proposes can therefore reach all of them, which is why a height can always be finished.
 
 mod fetcher;
+mod holders;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
-    BATCH_ENTRIES_MAX, Batch, Candidate, Context, Entry, Height, HostId, ReplayedCandidate, Seat,
-    Signature, Time,
+    BATCH_ENTRIES_MAX, Batch, Candidate, Command, Context, Entry, Height, HostId, Installed,
+    ReplayedCandidate, Seat, Signature, Time,
 };
 
-use crate::config::{ACCEPTS_WAIT, JOIN_SHARE, Limits, ORDER_AFTER};
-use crate::message::Proof;
+use crate::config::{ACCEPTS_WAIT, JOIN_SHARE, Limits, ORDER_AFTER, SMALL_INPUT_BYTES_MAX};
+use crate::message::{Holds, Proof};
 use crate::output::Output;
 use crate::wal::WalRecord;
 use fetcher::Fetcher;
+use holders::Holders;
 
 struct PoolEntry {
     proof: Proof,
@@ -24,17 +26,22 @@ struct PoolEntry {
     due: Time,
     /// Whether the proof has been written to the disk for the current height.
     saved: bool,
+    /// Whether the other members can soon have the proof, because it is small or 2f+1 of them hold it.
+    is_spread: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Pool {
     limits: Limits,
     checked: BTreeMap<Entry, PoolEntry>,
-    /// The total size of the candidates' inputs.
-    bytes: usize,
+    /// The total sizes of the candidates' inputs: the small ones, and then the large ones.
+    bytes: [usize; 2],
     /// The earliest `due` of any signature.
     signatures_due: Option<Time>,
     pub fetcher: Fetcher,
+    pub holders: Holders,
+    /// See [`crate::Member::inherit`]. The pool may not have these signatures' candidates yet.
+    pub inherited: BTreeSet<Signature>,
 }
 
 impl Pool {
@@ -58,9 +65,9 @@ impl Pool {
         self.checked.len()
     }
 
-    pub fn has_room_for_a_candidate(&self) -> bool {
+    pub fn has_room_for_a_candidate(&self, input_bytes: usize) -> bool {
         let candidates = self.checked.len() - self.others().count();
-        candidates < self.limits.entries && self.bytes < self.limits.bytes
+        candidates < self.limits.entries && self.bytes[size_class(input_bytes)] < self.limits.bytes
     }
 
     /// Whether there is room for an entry that is not a signature. Such entries are counted apart from
@@ -73,6 +80,59 @@ impl Pool {
 
     pub fn proof(&self, entry: &Entry) -> Option<&Proof> {
         self.checked.get(entry).map(|pooled| &pooled.proof)
+    }
+
+    pub fn candidate(&self, signature: Signature) -> Option<&Candidate> {
+        self.proof(&Entry::Signature(signature))?.candidate()
+    }
+
+    pub fn is_large(&self, signature: Signature) -> bool {
+        self.has_large(&Entry::Signature(signature))
+    }
+
+    pub fn has_large(&self, entry: &Entry) -> bool {
+        self.proof(entry).is_some_and(|proof| size(proof) > SMALL_INPUT_BYTES_MAX)
+    }
+
+    pub fn is_spread(&self, signature: Signature) -> bool {
+        self.may_propose(&Entry::Signature(signature))
+    }
+
+    /// Whether this member may be the first to put the entry in a batch or a list. It may follow
+    /// another member's batch with any entry that it has.
+    pub fn may_propose(&self, entry: &Entry) -> bool {
+        self.checked.get(entry).is_some_and(|pooled| pooled.is_spread)
+    }
+
+    pub fn set_spread(&mut self, signature: Signature) {
+        self.checked.entry(Entry::Signature(signature)).and_modify(|it| it.is_spread = true);
+    }
+
+    /// Fetches the candidates that a member holds, and notes who holds those that this pool has or wants.
+    pub fn on_holds(&mut self, cx: Context, from: HostId, holds: &Holds) {
+        if let Some(seat) = cx.chain.committee().seat_of(from) {
+            self.want_signatures(cx, seat, &holds.signatures);
+        }
+        for &signature in &holds.signatures {
+            // The sender has dropped a candidate that was ordered since, even if it is open again.
+            if self.has_or_wants(&Entry::Signature(signature))
+                && cx.chain.ordered_in(signature) <= Some(holds.height)
+            {
+                self.add_holder(cx, signature, from);
+            }
+        }
+    }
+
+    pub fn add_holder(&mut self, cx: Context, signature: Signature, host: HostId) {
+        self.holders.add(signature, host);
+        if !self.is_spread(signature) && self.holders.are_quorum(signature, cx.chain.committee()) {
+            self.set_spread(signature);
+        }
+    }
+
+    /// The entry among `entries` that has been in the pool for longest.
+    pub fn oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Option<&'a Entry> {
+        entries.min_by_key(|&entry| self.checked.get(entry).map(|pooled| pooled.due))
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> + Clone {
@@ -111,8 +171,9 @@ impl Pool {
         if entry.signature().is_some() {
             self.signatures_due.get_or_insert(due);
         }
-        self.bytes += size(&proof);
-        self.checked.insert(entry, PoolEntry { proof, due, saved: false });
+        self.bytes[size_class(size(&proof))] += size(&proof);
+        let is_spread = size(&proof) <= SMALL_INPUT_BYTES_MAX;
+        self.checked.insert(entry, PoolEntry { proof, due, saved: false, is_spread });
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of
@@ -120,7 +181,8 @@ impl Pool {
     pub fn due(&self, cx: Context) -> impl Iterator<Item = &Entry> {
         let all =
             self.checked.iter().any(|(entry, pooled)| can_wait(entry) && pooled.due <= cx.now);
-        self.entries().filter(move |entry| all || !can_wait(entry))
+        let spread = self.checked.iter().filter(|(_, pooled)| pooled.is_spread);
+        spread.map(|(entry, _)| entry).filter(move |entry| all || !can_wait(entry))
     }
 
     /// Until when round 0 should wait, if it should. It waits only while the pool does not fill a block
@@ -191,16 +253,41 @@ impl Pool {
         });
         // A record counts only for its own height, so the proofs that remain must be written again.
         self.checked.values_mut().for_each(|pooled| pooled.saved = false);
-        self.bytes = self.checked.values().map(|pooled| size(&pooled.proof)).sum();
+        self.bytes = [0; 2];
+        let sizes = self.checked.values().map(|pooled| size(&pooled.proof));
+        sizes.for_each(|bytes| self.bytes[size_class(bytes)] += bytes);
+        self.holders.retain(|signature| self.checked.contains_key(&Entry::Signature(signature)));
+        self.inherited.retain(|&signature| cx.chain.is_open(signature));
         let signatures = self.checked.iter().filter(|(entry, _)| entry.signature().is_some());
         self.signatures_due = signatures.map(|(_, pooled)| pooled.due).min();
         self.fetcher = Fetcher::default();
     }
 
-    /// Removes the candidates whose signatures pass `test`. This leaves the pool's totals stale, so call
+    /// Removes the candidates that cannot be proposed after the block. Those are the ones that are no
+    /// longer open or whose reports no longer count, and all of them at a handover.
+    pub fn give_up(
+        &mut self,
+        cx: Context,
+        installed: &Installed,
+        out: &mut Vec<Output>,
+    ) -> Vec<Candidate> {
+        self.save_proofs(installed.height, &installed.block.batch, out);
+        let has_lost_a_report = |candidate: &Candidate| match installed.block.batch.command() {
+            Some(&Command::Update { host, .. }) => candidate.reporters().any(|it| it == host),
+            Some(_) => candidate.check_reporters(cx.chain).is_err(),
+            None => false,
+        };
+        self.take_candidates(|it| {
+            installed.successor.is_some()
+                || !cx.chain.is_open(it.signature)
+                || has_lost_a_report(it)
+        })
+    }
+
+    /// Removes the candidates that pass `test`. This leaves the pool's totals stale, so call
     /// [`Pool::on_installed`] afterwards if the pool is still to be used.
-    pub fn take_candidates(&mut self, test: impl Fn(Signature) -> bool) -> Vec<Candidate> {
-        let taken = self.checked.extract_if(.., |entry, _| entry.signature().is_some_and(&test));
+    pub fn take_candidates(&mut self, test: impl Fn(&Candidate) -> bool) -> Vec<Candidate> {
+        let taken = self.checked.extract_if(.., |_, it| it.proof.candidate().is_some_and(&test));
         taken.filter_map(|(_, pooled)| pooled.proof.candidate().cloned()).collect()
     }
 
@@ -229,6 +316,10 @@ pub(crate) fn has_acceptance<'a>(
 /// Whether the entry is of a kind that waits for others of its kind. See [`ACCEPTS_WAIT`].
 fn can_wait(entry: &Entry) -> bool {
     matches!(entry, Entry::Accept(_) | Entry::Join(_))
+}
+
+fn size_class(input_bytes: usize) -> usize {
+    usize::from(input_bytes > SMALL_INPUT_BYTES_MAX)
 }
 
 fn size(proof: &Proof) -> usize {

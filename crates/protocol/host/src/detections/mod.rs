@@ -200,21 +200,27 @@ impl Detections {
         }
     }
 
+    /// Queues the input for a replay on the build that is about to replace the signature's.
+    pub fn replay_on_staged(&mut self, signature: Signature, input: Bytes) {
+        self.upgrades.add(signature, input);
+    }
+
     pub fn replay_on_new_builds(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
         self.upgrades.advance(cx, modules, out);
     }
 
+    /// Submits what the input trips on the new build, and returns that.
     pub fn on_replayed_on_new_build(
         &mut self,
         cx: Context,
         bugs: Option<Vec<BugId>>,
         intake: &mut Intake,
         out: &mut Outbox,
-    ) {
-        if let Some(detection) = self.upgrades.on_replayed(cx.now, bugs) {
-            out.actions.push(Action::Save(Record::Detection(detection.clone())));
-            self.resume(cx, detection, intake, out);
-        }
+    ) -> Option<Detection> {
+        let detection = self.upgrades.on_replayed(cx.now, bugs)?;
+        out.actions.push(Action::Save(Record::Detection(detection.clone())));
+        self.resume(cx, detection.clone(), intake, out);
+        Some(detection)
     }
 }
 

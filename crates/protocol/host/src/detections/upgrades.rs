@@ -2,7 +2,8 @@
 //!
 //! An operator's upgrade carries over only the signatures that the log has. So a host that has
 //! accepted a detection, or confirmed a signature, replays its input on the new build, and treats
-//! what that trips as a detection of its own.
+//! what that trips as a detection of its own. A member that has voted for an activation does the same
+//! on the staged build, before it confirms a signature of the old one.
 
 use std::collections::VecDeque;
 
@@ -24,7 +25,7 @@ pub(crate) struct Upgrades {
 
 impl Upgrades {
     pub fn add(&mut self, signature: Signature, input: Bytes) {
-        if self.waiting.iter().all(|(_, other)| *other != input) {
+        if self.waiting.iter().all(|(it, other)| it.build != signature.build || *other != input) {
             self.waiting.push_back((signature, input));
         }
     }
@@ -35,7 +36,7 @@ impl Upgrades {
         while let Some((signature, input)) = self.waiting.front()
             && (self.running, self.retry_at) == (None, None)
         {
-            let new = services.overtaken_by(*signature);
+            let new = services.overtaken_by(*signature).or(services.staged_after(signature.build));
             let Some((id, build)) = new.and_then(|id| Some((id, services.build(id)?))) else {
                 self.waiting.pop_front();
                 continue;

@@ -37,7 +37,11 @@ impl Host {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
             }
             Input::Replayed { job: Job::Upgrade, bugs } => {
-                self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out)
+                let replayed =
+                    self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out);
+                if let Some((it, member)) = replayed.zip(self.membership.member_mut()) {
+                    member.on_replayed_on(cx, it.build, &it.input, &it.bugs);
+                }
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
@@ -77,6 +81,9 @@ impl Host {
                     member.on_synced(cx, &mut out.committee);
                 }
             }
+            AfterSync::Copies(synced) => {
+                self.membership.on_copies_synced(cx, synced, &mut out.committee)
+            }
             AfterSync::Reply(request_ids) => {
                 Detections::reply_to_synced(cx, request_ids, &mut out.actions)
             }
@@ -107,9 +114,7 @@ impl Host {
                 self.intake.on_message(cx, &self.membership, from, message, &mut out.intake);
             }
             Message::Committee(message) => {
-                if let Some(member) = self.membership.member_mut() {
-                    member.on_message(cx, from, message, &mut out.committee);
-                }
+                self.membership.on_message(cx, from, message, &mut out.committee)
             }
             Message::Submit(entry) => {
                 self.membership.on_submit(cx, from, entry, &mut out.committee)

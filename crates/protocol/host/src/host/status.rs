@@ -23,6 +23,7 @@ impl Host {
             isolated: self.health.is_isolated(self.now),
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
+            inheriting: self.membership.awaits_confirmation(cx),
             stalled: self.health.is_stalled(self.now),
             copying: candidates_missing > 0 || self.storage.is_copying_blocks(cx),
             forgot_vote: self.startup.query.has_forgotten_vote(cx),

@@ -184,6 +184,8 @@ pub struct Presence {
     pub run: u64,
     /// The number of its newest certificate of confirmation by the committee of `epoch`.
     pub certificate: u64,
+    /// The host is a member, and has inherited a signature that its newest certificate lacks.
+    pub inheriting: bool,
     /// The host has had work for the log for some seconds, and the log has not moved.
     pub stalled: bool,
     /// The host has yet to copy evidence or old blocks that it should keep.

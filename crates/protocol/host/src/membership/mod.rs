@@ -2,15 +2,16 @@
 //! belong to the fleet is the ledger's concern.)
 //!
 //! A [`Member`] does the voting, and lives for one term. This module keeps what outlasts a member:
-//! the keys ([`term_keys`]), the age of the term ([`term_clock`]), and what a restart found on the
-//! disk for a member that does not exist yet.
+//! the keys ([`term_keys`]), the age of the term ([`term_clock`]), the unordered signatures
+//! ([`inheritance`]), and what a restart found on the disk for a member that does not exist yet.
 
+mod inheritance;
 mod term_clock;
 mod term_keys;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_committee::{Limits, Member, Output, TermSetup, WalRecord};
+use cordon_committee::{Copies, Limits, Member, Output, TermSetup, WalRecord};
 use cordon_intake::Seated;
 use cordon_ledger::{
     Candidate, Context, Entry, Epoch, Height, HostId, Installed, RateLimiter, SecretKey, Signature,
@@ -35,6 +36,11 @@ pub(crate) struct SavedWork {
 pub(crate) struct Membership {
     /// Present while this host holds a seat, has the key for it and is sure of its log.
     member: Option<Member>,
+    /// Present from when this host is a nominee without a member, until the handover.
+    copies: Option<Copies>,
+    /// The open signatures whose candidates came from the disk, from copies or from a member that gave
+    /// them up. It is bounded as those are.
+    inherited: BTreeSet<Signature>,
     /// The epoch of the last term that this host has begun, with or without a seat.
     begun: Option<Epoch>,
     keys: TermKeys,
@@ -59,6 +65,8 @@ impl Membership {
     ) -> Self {
         Self {
             member: None,
+            copies: None,
+            inherited: BTreeSet::new(),
             begun: None,
             keys,
             clock: TermClock::new(cx, term_age),
@@ -102,11 +110,14 @@ impl Membership {
     }
 
     /// The key with which to attest this host's height. There is none if the host may have helped to
-    /// certify a handover, because the next committee may have saved more since.
+    /// certify a handover, because the next committee may have saved more since. Nor is there
+    /// while it [awaits a confirmation](Membership::awaits_confirmation).
     pub fn attestation_key(&self, cx: Context) -> Option<SecretKey> {
         let still_in_office = cx.chain.nominees().is_empty()
             || self.member().is_some_and(|member| !member.may_have_handed_over(cx));
-        still_in_office.then(|| self.keys.seat(cx))?.map(|(_, key)| key)
+        (still_in_office && !self.awaits_confirmation(cx))
+            .then(|| self.keys.seat(cx))?
+            .map(|(_, key)| key)
     }
 
     pub fn set_date(&mut self, now: Time, date: Time) {
@@ -136,7 +147,7 @@ impl Membership {
     /// Takes this host's seat, if it has one and the key for it. With a key from before its start,
     /// the host may have forgotten prevotes up to the height `may_have_voted_through`.
     ///
-    /// Returns the saved candidates that the host must submit itself, because it has no member.
+    /// Returns the saved or copied candidates that the host must submit itself.
     pub fn begin_term(
         &mut self,
         cx: Context,
@@ -153,9 +164,11 @@ impl Membership {
             let mut member = Member::new(cx, term, wal_records, out);
             // Otherwise a traitor would be forgotten whenever another seat changed hands first.
             member.inherit_convicts(cx, known_traitors);
+            self.inherited.iter().for_each(|&signature| member.inherit(signature));
             member
         });
-        self.restore_candidates(cx, out)
+        let copies = if self.member.is_some() { self.take_copies() } else { Vec::new() };
+        [self.restore_candidates(cx, out), copies].concat()
     }
 
     /// Gives the member the saved candidates that the log has not ordered since. Without a member,
@@ -165,6 +178,9 @@ impl Membership {
         for (saved_for, candidate) in std::mem::take(&mut self.saved.candidates) {
             let ordered =
                 cx.chain.ordered_in(candidate.signature).is_some_and(|at| at >= saved_for);
+            if !ordered && cx.chain.is_open(candidate.signature) {
+                self.inherited.insert(candidate.signature);
+            }
             match &mut self.member {
                 _ if ordered => {}
                 Some(member) => member.restore_candidate(cx, candidate, out),
@@ -189,13 +205,20 @@ impl Membership {
         &mut self,
         cx: Context,
         installed: &Installed,
-        reporters_changed: bool,
         out: &mut Vec<Output>,
     ) -> Vec<Candidate> {
         self.clock.follow_log(cx);
         self.saved.wal_records.remove(&installed.height);
-        let Some(member) = &mut self.member else { return Vec::new() };
-        let candidates = member.give_up_candidates(cx, installed, reporters_changed, out);
+        self.inherited.retain(|&signature| cx.chain.is_open(signature));
+        let Some(member) = &mut self.member else {
+            return match &mut self.copies {
+                Some(copies) if installed.successor.is_none() => {
+                    copies.on_installed(cx, installed, out)
+                }
+                _ => self.take_copies(),
+            };
+        };
+        let candidates = member.give_up_candidates(cx, installed, out);
         if installed.committee.epoch() != cx.chain.committee().epoch() {
             self.known_traitors = member.convicts(&installed.committee);
             self.member = None;
@@ -212,7 +235,8 @@ impl Membership {
         self.begun = None;
         out.cancel_vote_syncs();
         self.saved.wal_records.retain(|&height, _| height > cx.chain.height());
-        self.member.take().map(Member::into_candidates).unwrap_or_default()
+        self.inherited.retain(|&signature| cx.chain.is_open(signature));
+        self.member.take().map_or_else(|| self.take_copies(), Member::into_candidates)
     }
 
     /// Has the member propose a checkpoint, if the log is due for one.
@@ -233,17 +257,21 @@ impl Membership {
             member.set_has_all_evidence(has_all_evidence);
             member.advance(cx, &mut out.committee);
         }
+        if let Some(copies) = &mut self.copies {
+            copies.advance(cx, &mut out.committee);
+        }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
         let member = self.member().map(Member::next_tick);
-        [member, self.keys.next_tick(), self.clock.next_tick()].into_iter().flatten().min()
+        let copies = self.copies.as_ref().and_then(Copies::next_tick);
+        [member, copies, self.keys.next_tick(), self.clock.next_tick()].into_iter().flatten().min()
     }
 }
 
 impl Seated for Membership {
-    fn takes_candidates(&self) -> bool {
-        self.member().is_some_and(Member::takes_candidates)
+    fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
+        self.member().is_some_and(|member| member.takes_candidate(signature, input_bytes))
     }
 
     fn has_pooled(&self, signature: Signature) -> bool {

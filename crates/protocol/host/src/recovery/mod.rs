@@ -188,6 +188,7 @@ impl Startup {
     ) {
         let next = membership.keys().next_succession(cx);
         let missing = membership.has_begun_term(cx).then_some(candidates_missing as u64);
+        self.query.awaits_confirmation = !self.is_ready() && membership.awaits_confirmation(cx);
         self.query.advance(cx, next, missing, rng, &mut out.actions);
         self.collector.advance(cx, &mut out.actions);
         self.stored_blocks.advance(cx, &mut out.actions);

@@ -87,6 +87,8 @@ pub(crate) struct RecoveryQuery {
     lost: bool,
     /// Whether the host will vote again where it has forgotten a vote, because more than f members have.
     has_given_up_vote: bool,
+    /// Whether the host has inherited a signature that the sitting committee has yet to confirm.
+    pub awaits_confirmation: bool,
 }
 
 /// What the host learns.
@@ -105,6 +107,7 @@ impl RecoveryQuery {
             may_have_voted_through: Height(0),
             lost: past.lost || past.forgotten_vote.is_some() || cx.chain.height() < past.high_water,
             has_given_up_vote: false,
+            awaits_confirmation: false,
             past,
         }
     }
@@ -299,8 +302,12 @@ impl RecoveryQuery {
         // If the block under way is a handover, a later committee may have saved more, so the host
         // has not caught up. A member votes meanwhile, or a committee that restarted at that moment
         // could never find out.
-        let no_handover = self.is_settled() || cx.chain.nominees().is_empty() || attested;
-        if self.is_sure() && no_handover {
+        let no_handover = self.is_settled() || cx.chain.nominees().is_empty();
+        // The last committee may have confirmed a signature that no certificate of this one has yet.
+        // The members that have inherited it then say so, and attest nothing.
+        let is_complete = |it: &Presence| !it.inheriting && it.sequence() <= cx.sequence();
+        let none_inherited = || !self.awaits_confirmation && self.quorum_says(cx, is_complete);
+        if self.is_sure() && (attested || (no_handover && (!seated || none_inherited()))) {
             self.progress = RecoveryProgress::HasNeededLog;
         }
         // The member prevotes nil in round 0 of the heights at which it may have voted before. That

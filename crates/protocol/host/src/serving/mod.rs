@@ -18,6 +18,8 @@ use reply_limiter::ReplyRateLimiter;
 #[derive(Default)]
 pub(crate) struct Server {
     limiter: ReplyRateLimiter,
+    /// Small proofs have accounts of their own, so that they never wait behind large ones.
+    small_proofs: ReplyRateLimiter,
 }
 
 impl Server {
@@ -37,6 +39,24 @@ impl Server {
                 || self.limiter.allows(cx, to))
         {
             self.answer(cx, to, Message::Gossip(gossip::Message::Certificate(newest.clone())), out);
+        }
+    }
+
+    /// Sends a proof to a member or a nominee, if that peer is within its rate.
+    pub fn answer_with_proof(
+        &mut self,
+        cx: Context,
+        to: HostId,
+        message: committee::Message,
+        out: &mut Outbox,
+    ) {
+        let is_large = matches!(&message, committee::Message::Proof(_, Proof::Candidate(candidate))
+            if candidate.input.len() > committee::SMALL_INPUT_BYTES_MAX);
+        let limiter = if is_large { &mut self.limiter } else { &mut self.small_proofs };
+        if limiter.allows(cx, to) {
+            let message = Message::Committee(message);
+            limiter.charge(cx, to, charged_bytes(&message), Time::ZERO);
+            out.send(vec![to], message);
         }
     }
 

@@ -2,8 +2,8 @@
 //!
 //! Each answer puts an account in debt for the time that its bytes take at the account's rate, or for a
 //! multiple of the time that it took to read if that is more.
-//! The account is refused while its debt exceeds a burst. Each member and operator has an account
-//! of its own, and all other hosts share one. A greedy host could use that one up, so it has a
+//! The account is refused while its debt exceeds a burst. Each member, nominee and operator has an
+//! account of its own, and all other hosts share one. A greedy host could use that one up, so it has a
 //! *reserve* of a second burst, of which each host gets only an equal share.
 
 use std::collections::BTreeMap;
@@ -70,5 +70,6 @@ impl ReplyRateLimiter {
 }
 
 fn account(cx: Context, peer: HostId) -> Option<HostId> {
-    (peer.as_operator().is_some() || cx.chain.committee().has(peer)).then_some(peer)
+    (peer.as_operator().is_some() || cx.chain.committee().has(peer) || cx.chain.is_nominee(peer))
+        .then_some(peer)
 }

@@ -4,12 +4,12 @@
 //! cumulative certificate vouches for them all. An ordinary block is a run of one.
 
 use std::borrow::Cow;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use crate::log::excerpt::check_run;
 use crate::{
-    Batch, Block, BlockCommittee, Chain, Digest, Entry, Installed, Phase, Rejection, Round,
-    SealClaim, Statement, encode,
+    Batch, Block, BlockCommittee, Chain, Committee, Digest, Entry, Installed, Phase, Rejection,
+    Round, SealClaim, Statement, encode,
 };
 
 /// A block whose certificate this host has checked. Only [`Chain::certify`] returns one to other
@@ -49,19 +49,23 @@ impl Chain {
     /// The committee that must certify `batch` as the next block, and its successor if the batch
     /// completes a handover. Signatures and checkpoints before `batch` would change neither.
     fn seats(&self, batch: &Batch) -> BlockCommittee {
-        let committee = self.committee().clone();
+        let successor = self.successor(batch).map(|next| next.digest());
+        BlockCommittee { committee: self.committee().clone(), successor }
+    }
+
+    /// The committee that `batch` would seat as the next block, if it completes a handover.
+    pub fn successor(&self, batch: &Batch) -> Option<Arc<Committee>> {
         let fills_seats = |entry: &Entry| matches!(entry, Entry::Accept(_) | Entry::Replace { .. });
-        let mut successor = None;
-        if !self.nominees().is_empty() && batch.entries().iter().any(fills_seats) {
-            let mut after = self.clone();
-            for entry in batch.entries() {
-                if !matches!(entry, Entry::Signature(_) | Entry::Checkpoint(_)) {
-                    after.apply_if_admitted(entry);
-                }
-            }
-            successor = after.hand_over();
+        if self.nominees().is_empty() || !batch.entries().iter().any(fills_seats) {
+            return None;
         }
-        BlockCommittee { committee, successor }
+        let mut after = self.clone();
+        for entry in batch.entries() {
+            if !matches!(entry, Entry::Signature(_) | Entry::Checkpoint(_)) {
+                after.apply_if_admitted(entry);
+            }
+        }
+        after.hand_over().map(|_| after.committee().clone())
     }
 
     /// What a member seals to vote on the next block. `head` is from [`Chain::head`].

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{BATCH_ENTRIES_MAX, BATCH_JOINS_MAX};
-use crate::{Checkpoint, Command, Digest, Entry, LogIndex, Quorum, Round, Signature};
+use crate::{BuildId, Checkpoint, Command, Digest, Entry, LogIndex, Quorum, Round, Signature};
 
 /// The entries of one block, in ascending order. A batch holds no reports and no inputs, so members
 /// who hold different variants of one worm still propose the same batch.
@@ -15,6 +15,9 @@ pub struct Batch(pub Arc<[Entry]>);
 impl Batch {
     /// Makes a well-formed batch of as many of `entries` as fit. The order of `entries` does not
     /// matter, so members who hold the same set make the same batch.
+    ///
+    /// If they do not all fit, the command comes first, and signatures and the other kinds each have a
+    /// right to half of the rest. A backlog of one kind therefore cannot keep another out of the log.
     pub fn select<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Self> {
         let mut sorted: Vec<&Entry> = entries.into_iter().collect();
         sorted.sort();
@@ -26,9 +29,13 @@ impl Batch {
         });
         // Commands sort last. A batch takes only the first command, so that a command is never
         // voted on before the effect of an earlier command is known.
-        let through_first_command = sorted.partition_point(|e| !matches!(e, Entry::Command(_))) + 1;
-        sorted.truncate(through_first_command.min(BATCH_ENTRIES_MAX));
-        (!sorted.is_empty()).then(|| Self(sorted.into_iter().cloned().collect()))
+        let (rest, commands) = sorted.split_at(sorted.partition_point(|e| e.command().is_none()));
+        let (signatures, others) = rest.split_at(rest.partition_point(|e| e.signature().is_some()));
+        let command = commands.first();
+        let room = BATCH_ENTRIES_MAX - usize::from(command.is_some());
+        let others = &others[..others.len().min(room - signatures.len().min(room / 2))];
+        let chosen = signatures.iter().take(room - others.len()).chain(others).chain(command);
+        (!sorted.is_empty()).then(|| Self(chosen.map(|&entry| entry.clone()).collect()))
     }
 
     pub fn is_well_formed(&self) -> bool {
@@ -65,6 +72,15 @@ impl Batch {
     /// The batch's command. A well-formed batch has at most one, as its last entry.
     pub fn command(&self) -> Option<&Command> {
         if let Some(Entry::Command(signed)) = self.0.last() { Some(&signed.command) } else { None }
+    }
+
+    pub fn has_signature(&self, signature: Signature) -> bool {
+        self.0.binary_search(&Entry::Signature(signature)).is_ok()
+    }
+
+    /// The build that the batch's command activates, if it is of that kind.
+    pub fn activation(&self) -> Option<BuildId> {
+        if let Some(&Command::Activate { build, .. }) = self.command() { Some(build) } else { None }
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {

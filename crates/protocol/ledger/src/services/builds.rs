@@ -141,6 +141,11 @@ impl Services {
         (active > signature.build && !settled).then_some(active)
     }
 
+    /// The build that is staged to replace `build`, if `build` is active.
+    pub fn staged_after(&self, build: BuildId) -> Option<BuildId> {
+        self.get(&self.build(build)?.module.name).filter(|service| service.active == build)?.staged
+    }
+
     pub(crate) fn enrol(&mut self, module: Module) {
         let id = BuildId(self.builds.len() as u32);
         self.by_name

@@ -1,0 +1,75 @@
+//! The unordered signatures that this host has taken over from an earlier run, term or committee.
+//!
+//! Other hosts may be enforcing any of them. A new committee starts its own sequence of certificates,
+//! so until one of those has a signature, a host that starts would not be told of it. A member that has
+//! inherited such a signature therefore does not vouch that anybody is up to date.
+
+use cordon_committee::{Copies, Message, Output};
+use cordon_ledger::{Candidate, Context, HostId, ReplayedCandidate, Signature};
+
+use super::Membership;
+
+impl Membership {
+    /// The host submits these candidates itself from now on, until the log has them.
+    pub fn inherit(&mut self, cx: Context, candidates: &[Candidate]) {
+        for signature in candidates.iter().map(|it| it.signature).filter(|&it| cx.chain.is_open(it))
+        {
+            self.inherited.insert(signature);
+            self.member.iter_mut().for_each(|member| member.inherit(signature));
+        }
+    }
+
+    /// Whether this host has a seat, and has inherited a signature that its newest certificate lacks.
+    pub fn awaits_confirmation(&self, cx: Context) -> bool {
+        let saved = self.saved.candidates.iter().filter(|(saved_for, candidate)| {
+            cx.chain.ordered_in(candidate.signature) < Some(*saved_for)
+        });
+        let mut all = saved.map(|(_, it)| it.signature).chain(self.inherited.iter().copied());
+        let newest = cx.confirmed.newest(cx.chain);
+        let is_listed = |signature| newest.is_some_and(|it| it.confirmation.contains(signature));
+        cx.chain.committee().has(cx.me) && all.any(|it| cx.chain.is_open(it) && !is_listed(it))
+    }
+
+    /// Passes a message to the member, or to a nominee's copies. A nominee keeps copies even before it
+    /// is ready, because members that wait for those copies attest nothing.
+    pub fn on_message(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        message: Message,
+        out: &mut Vec<Output>,
+    ) {
+        let is_needed = || cx.chain.is_nominee(cx.me) || cx.chain.committee().has(cx.me);
+        if let Some(member) = &mut self.member {
+            return member.on_message(cx, from, message, out);
+        }
+        if self.copies.is_none() && !cx.chain.nominees().is_empty() && is_needed() {
+            self.copies = Some(Copies::new(self.limits));
+        }
+        if let Some(copies) = &mut self.copies {
+            copies.on_message(cx, from, message, out);
+        }
+    }
+
+    /// Takes a candidate that this host has checked and replayed, but has no member for.
+    pub fn admit_copy(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
+        let is_open = cx.chain.is_open(replayed.candidate().signature);
+        match &mut self.copies {
+            Some(copies) if is_open && replayed.is_still_backed(cx.chain) => {
+                copies.admit(cx, replayed)
+            }
+            _ => out.push(Output::Resubmit(replayed.into_candidate())),
+        }
+    }
+
+    pub fn on_copies_synced(&mut self, cx: Context, synced: Vec<Signature>, out: &mut Vec<Output>) {
+        if let Some(copies) = &mut self.copies {
+            copies.on_synced(cx, synced, out);
+        }
+    }
+
+    /// Ends the keeping of copies, and returns them for the host to submit.
+    pub(super) fn take_copies(&mut self) -> Vec<Candidate> {
+        self.copies.take().map(Copies::into_candidates).unwrap_or_default()
+    }
+}

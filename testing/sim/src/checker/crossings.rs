@@ -1,0 +1,72 @@
+//! What is confirmed must outlast the handover or the upgrade that overtakes it.
+
+use std::collections::BTreeSet;
+
+use cordon_ledger::{Context, HostId, Signature};
+
+use super::{Checker, Promise, Verdict};
+use crate::sandbox;
+
+impl Checker {
+    /// 2f+1 of the sitting committee must have taken the candidate of each open signature that an earlier
+    /// committee could certify. It is called at each handover, and when a certificate becomes possible.
+    pub(super) fn check_handed_over(&mut self) -> Verdict {
+        let (epoch, height) = (self.chain.committee().epoch(), self.chain.height().next());
+        for (&signature, &(sequence, listed_at)) in &self.confirmations.certifiable {
+            let is_settled = self.chain.ordered_in(signature) > Some(listed_at);
+            if sequence.epoch == epoch || is_settled || !self.chain.is_open(signature) {
+                continue;
+            }
+            let has_taken = |member: HostId| {
+                self.hosts.get(member.0 as usize).is_some_and(|it| {
+                    it.confirmed.contains(&signature) || it.evidence.has_written(signature)
+                })
+            };
+            Promise::Durable.holds(self.could_be_quorum(height, has_taken), || {
+                let bug = sandbox::number(signature);
+                format!(
+                    "certificate {sequence} has bug {bug}, which committee {epoch} was not given"
+                )
+            })?;
+            self.confirmations.handed_over.insert(signature);
+        }
+        Ok(())
+    }
+
+    /// A host that is ready must enforce all that earlier committees had confirmed when it started.
+    pub(super) fn check_inherited(&mut self, host: HostId, cx: Context) -> Verdict {
+        let host_state = self.host_state(host);
+        let mut owed = std::mem::take(&mut host_state.must_enforce).into_iter();
+        let lacking = owed.find(|&it| !host_state.lies && follow(cx, it).is_err());
+        Promise::CaughtUp.holds(lacking.is_none(), || {
+            format!("h{host} is ready without bug {:?}", lacking.map(sandbox::number))
+        })
+    }
+
+    /// A running host must go on enforcing each signature until its log has that signature. If an
+    /// upgrade comes first, it must enforce the same bug on the new build, where every bug still trips.
+    pub fn check_still_enforced(&mut self, host: HostId, cx: Context) -> Verdict {
+        let host_state = self.host_state(host);
+        let mut unordered = BTreeSet::new();
+        for &signature in &host_state.enforcing {
+            unordered.extend(follow(cx, signature).map_err(|()| {
+                let (bug, height) = (sandbox::number(signature), cx.chain.height());
+                Promise::Durable.broken(format!("h{host} stopped enforcing bug {bug} at #{height}"))
+            })?);
+        }
+        host_state.enforcing = unordered;
+        Ok(())
+    }
+}
+
+/// The confirmed signature by which the host now blocks the same bug, or `None` if its log has taken over.
+fn follow(cx: Context, signature: Signature) -> Result<Option<Signature>, ()> {
+    let active = sandbox::active_signature(cx.chain, sandbox::number(signature));
+    let builds = signature.build.0..=active.build.0.max(signature.build.0);
+    let mut same =
+        builds.map(|build| Signature { build: cordon_ledger::BuildId(build), ..signature });
+    if same.clone().any(|it| cx.chain.ordered_in(it).is_some()) {
+        return Ok(None);
+    }
+    same.find(|&it| cx.is_confirmed(it)).map(Some).ok_or(())
+}
