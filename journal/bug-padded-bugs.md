@@ -1,6 +1,6 @@
 # True bugs with padded inputs held up the log and other signatures
 
-Ids: committee-3, committee-5. Fixed.
+Ids: committee-3, committee-5. Partly fixed.
 
 **How it showed.** Two traitors of seven gave each correct leader a bug padded to 4 MiB, and held one height for as long as the run lasted. The pool
 filled, and no outbreak from the tenth second on was enforced. With no traitor, ten padded bugs delayed a small one by up to 2.9 s.
@@ -20,3 +20,5 @@ account as large ones, and twelve large inputs filled the pool.
 
 **What is left.** Traitors who give many large inputs to exactly f+1 correct members, and claim to hold them too, still make other signatures wait while the remaining f fetch them.
 Proofs are still exempt from the pool's limits, so each true bug that traitors spend can cost a member 4 MiB until it is ordered.
+`testing/sim/src/adversary/known_bugs/padded_proofs.rs` shows that, and is expected to fail. A plain limit would not do: members whose pools were
+full of different large inputs could then never exchange them.

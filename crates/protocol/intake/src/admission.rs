@@ -43,7 +43,17 @@ impl Intake {
 
     /// Queues a candidate that the member `from` has sent as the proof of a signature that it
     /// proposed. The committee is waiting for this replay, so it goes ahead of all others.
-    pub fn on_proof(&mut self, from: HostId, candidate: Candidate, out: &mut Vec<Output>) {
+    pub fn on_proof(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        candidate: Candidate,
+        out: &mut Vec<Output>,
+    ) {
+        // The queue counts only the input, so the number of reports must be bounded first.
+        if candidate.check_reporters(cx.chain).is_err() {
+            return;
+        }
         self.enqueue(ReplayJob { from, rank: Rank::PROOF, task: Task::Candidate(candidate) }, out);
     }
 

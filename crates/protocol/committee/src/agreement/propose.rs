@@ -1,6 +1,6 @@
 //! The first step of a round: picks the rule of `choice` that applies, and prevotes its batch.
 
-use cordon_ledger::{Batch, Context, Digest, Phase, Round};
+use cordon_ledger::{Batch, Context, Digest, Phase, Round, Seat};
 
 use super::Agreement;
 use crate::choice::{self, Choice};
@@ -25,9 +25,20 @@ impl Agreement {
             Choice::Wait(until) => self.wake_at(until),
             // An idle committee stays in round 0, with no timers and no votes.
             Choice::Nothing if self.round() == Round(0) => {}
+            // After a restart it can be idle in a later round, and then waits there for an entry.
+            Choice::Nothing if self.is_idle(cx, pool) => {}
             Choice::Nothing if cx.now < deadline => self.wake_at(deadline),
             Choice::Nothing => self.rules.give_up_step(),
         }
+    }
+
+    /// Whether this member has nothing to order, and no correct member need have voted in this round.
+    fn is_idle(&self, cx: Context, pool: &Pool) -> bool {
+        let committee = cx.chain.committee();
+        let has_voted = |&seat: &Seat| self.pacemaker.has_passed(seat, Phase::Prevote);
+        pool.len() == 0
+            && self.rules.polkas().next().is_none()
+            && committee.seats().filter(has_voted).count() < committee.weak_quorum()
     }
 
     fn has_polka(&self, batch: &Batch) -> bool {

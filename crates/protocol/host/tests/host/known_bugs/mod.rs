@@ -3,7 +3,6 @@
 
 mod confirmation;
 mod early_pages;
-mod fat_proofs;
 mod fixed_bug;
 mod fleet_scans;
 mod quiet_liars;

@@ -1,4 +1,4 @@
-//! The queue of replays counts a proof's input and not its reports, so a traitor can overfill it.
+//! The queue of replays counts a proof's input and not its reports, so those must be bounded before it.
 
 use bytes::Bytes;
 use cordon_host::committee::{self, Proof};
@@ -43,7 +43,6 @@ fn held_bytes(candidate: Candidate) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "committee-6: the member holds too much")]
 fn a_traitors_proofs_take_bounded_memory() {
     let candidate = |input_bytes, reports| Candidate {
         signature: signature(1),
@@ -55,5 +54,5 @@ fn a_traitors_proofs_take_bounded_memory() {
         "the control, with large inputs"
     );
     let held = held_bytes(candidate(1, 62_000));
-    assert!(held <= HELD_BYTES_MAX, "committee-6: the member holds too much: {held} bytes");
+    assert!(held <= HELD_BYTES_MAX, "the member holds too much: {held} bytes");
 }
