@@ -81,6 +81,24 @@ fn a_signature_confirmed_during_a_handover_outlives_the_old_committee() -> Verdi
     Ok(())
 }
 
+/// No copy can be made, so the checker objects if there is both a certificate and a handover.
+#[test]
+fn members_that_cannot_reach_the_nominees_do_not_both_confirm_and_hand_over() -> Verdict {
+    for_each_case(6, |stuck, seed| {
+        let (mut world, mut new, rest) = handing_over(stuck, seed)?;
+        new.retain(|host| !world.members().contains(host));
+        world.cut(&world.hosts(), &new);
+        world.detect(rest[0], 1);
+        world.run_for(ms(1000))?;
+        world.set_network_conditions(NetworkConditions::default());
+        world.run_for(ms(1000))?;
+        world.heal();
+        world.expect("both are done", ms(5000), |world| {
+            world.chain().committee().epoch() > Epoch(0) && world.is_certified(1)
+        })
+    })
+}
+
 /// The checker requires each host to enforce the signature as soon as it is ready.
 #[test]
 fn no_host_is_ready_before_the_new_committee_has_confirmed_what_it_inherited() -> Verdict {
