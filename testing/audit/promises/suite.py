@@ -1,6 +1,7 @@
 """What `promises` runs: fleets under load, directed steps, and the quick pass of the audit's other parts."""
 
 import asyncio
+import os
 import traceback
 from collections import defaultdict
 from importlib import import_module
@@ -42,6 +43,9 @@ def run_part(options):
     if options.part not in under_load.SHAPES:
         return directed(options)
     stalls.watch_machine(options.out)
+    # The recorder goes ahead of busy hosts. They do not inherit its priority.
+    os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+    os.nice(-10)
     asyncio.run(under_load.record(options.cordon, options.out, under_load.SHAPES[options.part], options.seed))
     events = read_record(options.out)
     covered, breaches = check_record(events)

@@ -75,6 +75,7 @@ def processes(h):
 def complete(h):
     """The recorder did its work, so that no row holds for want of trying."""
     yield Seen("complete", not h.of["failed"], h.calm, h.of["failed"])
+    yield Seen("complete", h.of["fault"], h.calm, "there was no fault")
     for lie in (fault for fault in h.of["fault"] if fault["harm"] == "lie"):
         yield Seen("complete", lie["lies"], lie["at"], f"no lie was told in {lie['name']}")
 

@@ -70,7 +70,9 @@ async def no_verdict(t):
             t.fleet.pause([host])
             began, (reply, _) = time.time(), await proxy.exchange([sized(HARMLESS)])
             took = time.time() - began
-            t.expect("D73", reply[9:12] == status and took < 2.5, f"`--fail {fail}` gives {reply[:12]} after {took:.1f} s")
+            t.expect(
+                "D73", reply[9:12] == status and took < 2.5, f"`--fail {fail}` gives {reply[:12]} after {took:.1f} s"
+            )
             t.fleet.pause([host], False)
             counted = metric(
                 await get(asyncio.open_connection("127.0.0.1", port), "/metrics"), "cordon_proxy_unchecked_total"
