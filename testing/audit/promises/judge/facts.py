@@ -31,6 +31,8 @@ class Facts:
         self.names = self.of["end"][0]["names"]
         self.commands = grouped((command for command in self.of["command"] if "kind" in command), "kind")
         self.left = defaultdict(lambda: inf, {command["host"]: command["sent"] for command in self.commands["leave"]})
+        # The bugs that a guard may have reported, even if its host then began to lie.
+        self.held = {check["bug"] for check in self.of["check"] if check["report"]}
         self.forget_liars()
         self.statuses = grouped((status for status in self.of["status"] if status["code"] == 200), "host")
         self.checks, self.detections = grouped(self.of["check"], "bug"), grouped(self.of["detections"], "bug")

@@ -18,9 +18,7 @@ def certificates(h):
             if entry.get("kind", "signature") == "signature":
                 # Only the bugs of `fresh` that a flood or a liar was given have their names in the record.
                 bug = h.bug(entry)
-                shown = bug and (
-                    bug.startswith("fresh/") or h.detections[bug] or any(c["report"] for c in h.checks[bug])
-                )
+                shown = bug and (bug.startswith("fresh/") or h.detections[bug] or bug in h.held)
                 yield Seen("B2", shown, call["at"], entry)
 
 
@@ -77,7 +75,7 @@ def none_without_a_quorum(h):
         if h.f < len(set(committees[0]) & set(fault["hosts"])) <= 2 * h.f:
             for bug, calls in h.detections.items():
                 if bug and calls and fault["in_force"] < min(call["sent"] for call in calls) < fault["ending"]:
-                    if h.enforced[bug] and not any(check["report"] for check in h.checks[bug]):
+                    if h.enforced[bug] and bug not in h.held:
                         first = min(h.enforced[bug])[0]
                         yield Seen("B11", first > fault["ending"], first, f"{bug} is confirmed with no quorum")
 
