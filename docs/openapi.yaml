@@ -47,7 +47,7 @@ paths:
                     type: boolean
                     description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked`, and otherwise `allow`, which should be treated as no verdict
                   reason:
-                    enum: [too_large, busy, over_budget, undecided, faulting_read, unknown_bytes]
+                    enum: [too_large, busy, over_budget, undecided, faulting_read, unknown_bytes, isolated]
                     description: Why the request is unchecked. See "Unchecked requests" in signatures.md
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }
@@ -264,8 +264,8 @@ components:
         name: { type: string, description: "Absent until the host's own log has the entry that enrols it" }
         ready: { type: boolean, description: Whether this host can be relied on to block what the fleet blocks }
         not_ready_because:
-          enum: [catching_up, removed, no_module, isolated]
-          description: A host that is catching up or removed answers 503 to any check that it would have allowed. An isolated host keeps giving verdicts
+          enum: [catching_up, removed, no_module, isolated, no_committee]
+          description: A host that is catching up or removed answers 503 to any check that it would have allowed. An isolated host marks it as unchecked. While there is any reason, a detection gets only 202 or 429
         ready_at_us: { type: integer, description: When this host caught up after it started }
         height: { type: integer, description: "The number of entries in the log. A host shows an entry before it is saved, which means on disk at 2f+1 members. If the whole fleet loses power in between, this number can go back until the same entries are certified again" }
         head: { type: string, description: The hash of the last entry }

@@ -231,6 +231,8 @@ fn looking_ahead(member: HostId) -> Conversation {
     let messages = [
         Message::Gossip(gossip::Message::Certificate(certificate)),
         Message::LaterCommittee(vec![handover], later),
+        Message::Probe { nonce: 1 },
+        Message::Progress { nonce: 1, height: Height(1), sequence: Default::default() },
         Message::WantCommittee(Epoch(0)),
     ];
     messages.map(|message| (member, message)).into()

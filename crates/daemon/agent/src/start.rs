@@ -39,6 +39,7 @@ use crate::net::discovery::Discovery;
 use crate::net::sockets::Sockets;
 use crate::seals::member_keys::MemberKeyVerifier;
 use crate::shared::event_lines;
+use crate::shared::lease::SharedLease;
 use crate::shared::{Agent, EngineEvent};
 
 /// Runs an agent on the calling thread until it receives SIGTERM or SIGINT.
@@ -114,6 +115,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let discovery =
         Discovery::new(protocol.host().chain(), secret.link().public(), &peers, &config.seeds);
     let net = Net::new(sockets, link, discovery, hooks.wire, metrics.traffic.clone());
+    let started = Instant::now();
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),
         store: Mutex::new(store),
@@ -129,6 +131,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         metrics,
         event_log: EventLog::new(),
         ready_at_us: 0.into(),
+        lease: SharedLease::new(started),
         events: Mutex::default(),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
@@ -148,7 +151,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         verifier,
         workers,
         on_logged: hooks.on_logged,
-        started: Instant::now(),
+        started,
         state: EngineState::default(),
     })
 }

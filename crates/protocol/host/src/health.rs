@@ -1,13 +1,11 @@
-//! The signs of trouble that a host reports to operators: isolation, a stalled log and forgeries.
+//! The signs of trouble that a host reports to operators: a stalled log and forgeries.
 
 use cordon_ledger::{Context, Time};
 
-use crate::limits::{ISOLATED_AFTER, STALLED_AFTER};
+use crate::limits::STALLED_AFTER;
 
 #[derive(Default)]
 pub(crate) struct Health {
-    /// When a message last came from another host.
-    last_heard: Time,
     /// Since when this host has had work for the log, without the log moving.
     waiting_since: Option<Time>,
     pub certificates_checked: u64,
@@ -18,18 +16,6 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    pub fn new(now: Time) -> Self {
-        Self { last_heard: now, ..Self::default() }
-    }
-
-    pub fn on_heard(&mut self, now: Time) {
-        self.last_heard = now;
-    }
-
-    pub fn is_isolated(&self, now: Time) -> bool {
-        now > self.last_heard + ISOLATED_AFTER
-    }
-
     /// Notes whether the host has anything that it expects the log to order.
     pub fn set_has_work(&mut self, now: Time, has_work: bool) {
         self.waiting_since = has_work.then(|| self.waiting_since.unwrap_or(now));

@@ -14,6 +14,7 @@
 //! | `recovery` | Brings a host from a start to being ready, and to voting |
 //! | `detections` | Answers detectors, and keeps each accepted input until the log has its bugs |
 //! | `membership` | Holds the seat on the committee, the keys for it and the clock of its term |
+//! | `contact` | Finds out whether the host is still in touch with the committee, or with most of the fleet |
 //! | `health` | Tracks the signs of trouble that a host reports to operators |
 //! | `storage` | Decides what the disk keeps, copies and drops: checkpoints, old blocks, evidence and modules |
 //! | `lookahead` | Enforces the certificates of a later committee while the log is still catching up |
@@ -22,6 +23,7 @@
 //! | `interface` | Defines what is exchanged with the shell, with peers and with the disk |
 //! | `limits` | Gives every timing and limit, with its reason |
 
+mod contact;
 mod detections;
 mod health;
 mod host;
@@ -38,6 +40,7 @@ pub use cordon_committee as committee;
 pub use cordon_gossip as gossip;
 pub use cordon_intake as intake;
 
+pub use contact::Lease;
 pub use host::{Host, Protocol, Setup};
 pub use interface::*;
 pub use limits::CHUNK_BYTES;

@@ -3,7 +3,7 @@
 //! The timings decide how soon a host makes progress. Within f faults, safety depends on none of
 //! them. A wait that is called a *margin* is added to the fleet's longest round trip.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use cordon_ledger::Time;
 
@@ -23,11 +23,32 @@ pub const BLOCKS_CHECKED_INLINE_MAX: usize = 4;
 /// log on the disk has a gap. A member never leaves more heights than this unsynced.
 pub const WAL_HEIGHTS_MAX: usize = 16;
 
+// Contact with the committee.
+
+/// A host relies on an answer for this long after it asked. That is enough to find out that the whole
+/// committee is silent, which takes about 3 s, and then to ask a sample of the fleet.
+pub const CONTACT_LASTS: Time = Time::from_secs(5);
+/// A host probes one member in this time. Each of 31 members then answers 1,300 probes a second from
+/// 40,000 hosts, and 1,900 if f members are down. An answer is one small datagram, with no seal.
+pub const PROBE_PERIOD_MS: Range<u64> = 900..1100;
+/// The most probes in one period while nothing changes, as when a host is cut off.
+pub const PROBES_PER_PERIOD: usize = 3;
+/// A peer that starts or stops answering leads to this many more probes. With two, f traitors that answer
+/// every other probe cannot keep that going, since they are under a third of the committee.
+pub const PROBES_PER_CHANGE: usize = 2;
+/// Whatever happens, a host sends one probe in this time, after a burst of two for each peer. That bounds
+/// the load on each of 31 members at 7,800 probes a second from 40,000 hosts.
+pub const PROBE_COST: Time = Time::from_millis(166);
+/// The margin before a probe counts as unanswered. A later answer still counts when it comes.
+pub const PROBE_MARGIN: Time = Time::from_millis(200);
+/// A host has this long to fetch what a peer's answer shows, so that an outbreak does not count as a change.
+pub const CATCH_UP_PATIENCE: Time = Time::from_secs(1);
+/// The size of the sample of ordinary hosts, of which two thirds must answer. With 10% of the fleet down, or
+/// with 30% of it cut off together, fewer than one host in 100,000 draws a sample that misleads it.
+pub const SAMPLED_HOSTS: usize = 48;
+
 // Health.
 
-/// A host polls a peer every second, and tries another after each 200 ms of silence. After this
-/// long, some fifteen polls in a row have gone unanswered and no other message has arrived either.
-pub const ISOLATED_AFTER: Time = Time::from_secs(5);
 /// A healthy log takes well under a second to order an entry, so this long a wait is a stall.
 pub const STALLED_AFTER: Time = Time::from_secs(5);
 

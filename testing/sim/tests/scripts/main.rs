@@ -5,6 +5,7 @@ mod backlogs;
 mod capture;
 mod checkpoints;
 mod confirmations;
+mod contact;
 mod crossings;
 mod deadlines;
 mod disks;

@@ -5,7 +5,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leaders;
-use cordon_host::{LoggedBlock, NotReady, Waiting};
+use cordon_host::{Host, LoggedBlock, NotReady, Status, Waiting};
 use cordon_ledger::{BuildId, Chain, Epoch, Height, HostId, LogIndex, Round, Signature};
 use serde::Serialize;
 
@@ -61,11 +61,22 @@ struct MemberStatus {
     paused_because: Option<Waiting>,
 }
 
+/// The host judges itself by the time of its last step, which may be long ago if its engine has stopped.
+fn status_now(agent: &Agent, host: &Host) -> Status {
+    let status = host.status();
+    let lapsed =
+        if agent.lease.is_connected() { NotReady::NoCommittee } else { NotReady::Isolated };
+    Status {
+        not_ready: status.not_ready.or((!agent.lease.is_current()).then_some(lapsed)),
+        ..status
+    }
+}
+
 pub(crate) fn status(agent: &Agent) -> StatusView {
     let protocol = lock_mutex(&agent.protocol);
     let (host, chain) = (protocol.host(), protocol.host().chain());
     let committee: Vec<HostId> = chain.committee().hosts().collect();
-    let status = host.status();
+    let status = status_now(agent, host);
     let member = chain.committee().has(host.id()).then(|| {
         let round = status.round.unwrap_or_default();
         let leaders = leaders(chain, round).into_iter().map(|seat| committee[seat.index()]);
@@ -83,8 +94,8 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
     StatusView {
         host: host.id(),
         name: chain.fleet().name(host.id()).map(Into::into),
-        ready: host.not_ready_because().is_none(),
-        not_ready_because: host.not_ready_because(),
+        ready: status.not_ready.is_none(),
+        not_ready_because: status.not_ready,
         height: chain.last().0,
         head: chain.last().1.to_string(),
         certificates: chain.height(),
@@ -111,7 +122,7 @@ pub(crate) fn metrics(agent: &Agent) -> String {
         let blocks = tallies.into_iter().filter(|(_, tally)| tally.blocks > 0).filter_map(
             |(signature, tally)| Some((service_name(chain, signature)?, signature, tally.blocks)),
         );
-        (host.status(), chain.committee().has(host.id()), blocks.collect::<Vec<_>>())
+        (status_now(agent, host), chain.committee().has(host.id()), blocks.collect::<Vec<_>>())
     };
     agent.metrics.render(&status, member, &blocks)
 }

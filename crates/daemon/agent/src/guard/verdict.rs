@@ -42,6 +42,8 @@ pub(crate) enum Reason {
     FaultingRead,
     /// The request's faults are excused, but its path depends on bytes that only the server has.
     UnknownBytes,
+    /// The host may have missed a signature, because it is cut off or its engine is not running.
+    Isolated,
 }
 
 /// The guard's answer about one request.

@@ -186,7 +186,11 @@ fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {
             "Whether this host is enrolled, caught up and connected to its peers",
             status.not_ready.is_none().into(),
         ),
-        ("isolated", "Whether this host hears from no other host", presence.isolated.into()),
+        (
+            "isolated",
+            "Whether this host has lost touch with the committee",
+            presence.isolated.into(),
+        ),
         ("log_entries", "Entries in the log", presence.entries.0),
         ("log_certificates", "Blocks in the log", presence.height.0),
         (

@@ -72,7 +72,10 @@ impl Discovery {
         if !self.queries.admit(now, DISCOVERY_QUERY_INTERVAL) {
             return None;
         }
-        let is_current = matches!(host.not_ready_because(), None | Some(NotReady::NoModule));
+        let is_current = matches!(
+            host.not_ready_because(),
+            None | Some(NotReady::NoModule | NotReady::NoCommittee)
+        );
         let state = is_current.then(|| match &question {
             Question::Hello(key) => EnrolmentState::Operator(chain.fleet().operators().find(*key)),
             Question::Join { join, .. } => enrolment_state(chain, join),

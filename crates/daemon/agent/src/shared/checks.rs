@@ -78,7 +78,7 @@ impl Agent {
     fn check_with(&self, service: &str, run: RunInput) -> CheckOutcome {
         // Readiness is read before the replay. A host that becomes ready during the replay may have
         // gained signatures that the check did not use.
-        let ready = self.may_allow();
+        let (ready, is_connected) = (self.may_allow(), self.lease.is_connected());
         let build = || self.guard.active_build(service).map(|active| active.build);
         let before = build();
         let replay = self.guard.replay(&self.programs, service, run);
@@ -104,6 +104,9 @@ impl Agent {
             | Verdict::Unchecked { block: true, .. }
             | Verdict::UnknownSession => verdict,
             Verdict::Observed(_) if self.guard.is_switched_off(service) => verdict,
+            Verdict::Allow if ready && !is_connected && !self.guard.only_observes(service) => {
+                Verdict::Unchecked { block: false, reason: Reason::Isolated }
+            }
             _ if ready => verdict,
             _ => Verdict::CatchingUp,
         };

@@ -8,6 +8,7 @@ pub mod checks;
 mod detections;
 pub mod event_lines;
 mod holding;
+pub mod lease;
 
 use std::collections::VecDeque;
 use std::io;
@@ -32,6 +33,7 @@ use crate::locks::lock_mutex;
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
+use crate::shared::lease::SharedLease;
 
 /// What other threads hand to the engine. The queue needs no limit of its own: each background job
 /// or API request posts one event and then waits or ends, and their numbers are bounded.
@@ -66,6 +68,7 @@ pub(crate) struct Agent {
     /// When the host caught up, in microseconds since 1970. Zero until then, and once it is
     /// removed.
     pub ready_at_us: AtomicU64,
+    pub lease: SharedLease,
     /// Events that the engine has yet to handle.
     pub events: Mutex<VecDeque<EngineEvent>>,
     /// Wakes the engine from its wait for the sockets.

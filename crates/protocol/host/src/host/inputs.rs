@@ -21,12 +21,7 @@ impl Host {
                 self.detections.on_tick(cx.now, out);
                 self.look_ahead();
             }
-            Input::Message { from, message } => {
-                if from.as_operator().is_none() {
-                    self.health.on_heard(cx.now);
-                }
-                self.on_message(from, message);
-            }
+            Input::Message { from, message } => self.on_message(from, message),
             Input::Detected { request_id, detection, took } => {
                 self.detections.on_detected(cx, request_id, detection, took, &mut self.intake, out)
             }
@@ -129,6 +124,18 @@ impl Host {
                 }
             }
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
+            // A host that has not caught up cannot say that another has.
+            Message::Probe { nonce } => {
+                if self.startup.is_ready() {
+                    let (height, sequence) = (cx.chain.height(), cx.sequence());
+                    out.send(vec![from], Message::Progress { nonce, height, sequence });
+                }
+            }
+            Message::Progress { nonce, height, sequence } => {
+                if self.contact.on_progress(from, nonce, (height, sequence)) {
+                    self.gossip.on_heard(cx, from, (height, sequence), &mut out.gossip);
+                }
+            }
 
             Message::Transfer(message) => {
                 if let Some(query) = self.storage.on_message(cx, from, message, &mut out.actions) {

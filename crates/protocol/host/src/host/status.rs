@@ -20,7 +20,7 @@ impl Host {
             paused: waiting.is_some(),
             overridden: self.health.overridden,
             fetching: !self.storage.modules.has_all(cx),
-            isolated: self.health.is_isolated(self.now),
+            isolated: self.startup.is_ready() && self.now >= self.lease().current_until,
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
             inheriting: self.membership.awaits_confirmation(cx),
@@ -71,10 +71,12 @@ impl Host {
             Some(NotReady::Removed)
         } else if !self.startup.is_ready() {
             Some(NotReady::CatchingUp)
+        } else if self.now >= self.lease().connected_until {
+            Some(NotReady::Isolated)
         } else if !active.all(|build| self.storage.modules.has(build.module.digest)) {
             Some(NotReady::NoModule)
         } else {
-            self.health.is_isolated(self.now).then_some(NotReady::Isolated)
+            (self.now >= self.lease().current_until).then_some(NotReady::NoCommittee)
         }
     }
 }

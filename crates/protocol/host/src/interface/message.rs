@@ -67,6 +67,16 @@ pub enum Message {
     WantCommittee(Epoch),
     /// The latest committee that the sender knows, after the handovers that lead to it from that epoch.
     LaterCommittee(Vec<Handover>, Arc<Committee>),
+    /// A host that has caught up asks, usually a member, whether it is still current.
+    Probe {
+        nonce: u64,
+    },
+    /// Answers `Probe` with the sender's height and its newest certificate of confirmation.
+    Progress {
+        nonce: u64,
+        height: Height,
+        sequence: Sequence,
+    },
 }
 
 /// A member's count of how far the committee is through its term.
@@ -177,7 +187,7 @@ pub struct Presence {
     pub overridden: bool,
     /// The host lacks a module that the log names.
     pub fetching: bool,
-    /// The host hears from no other host.
+    /// The host has caught up once, and has no recent word from the committee.
     pub isolated: bool,
     /// A number drawn at each start, which shows whether the host has restarted between two
     /// answers.

@@ -63,6 +63,8 @@ pub enum NotReady {
     CatchingUp,
     /// It lacks the module of a service's active build.
     NoModule,
-    /// It hears from no other host, so it may be missing new signatures.
+    /// Neither the committee nor most of the fleet has shown lately that this host has every signature.
     Isolated,
+    /// It is in touch with most of the fleet, but not with f+1 members. The committee is probably down.
+    NoCommittee,
 }

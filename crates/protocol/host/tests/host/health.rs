@@ -27,18 +27,77 @@ fn obey(host: &mut Host, now: Time, command: Command) {
     assert_eq!(host.chain().serial(), 1);
 }
 
+/// Runs for `seconds`, while each probe is answered with the height that `answer` gives, if any.
+/// Returns the hosts that were probed.
+fn probed(
+    (host, now): &mut (Host, Time),
+    seconds: u64,
+    answer: impl Fn(HostId) -> Option<u64>,
+) -> Vec<HostId> {
+    let mut probed = Vec::new();
+    for _ in 0..100 * seconds {
+        *now += Time::from_millis(10);
+        let mut actions = step(host, *now, Input::Tick);
+        while let Some(action) = actions.pop() {
+            let Action::Send { to, message: Message::Probe { nonce } } = action else { continue };
+            probed.push(to[0]);
+            if let Some(height) = answer(to[0]).map(Height) {
+                let message = Message::Progress { nonce, height, sequence: Sequence::default() };
+                actions.extend(step(host, *now, Input::Message { from: to[0], message }));
+            }
+        }
+    }
+    probed
+}
+
 #[test]
-fn a_host_that_hears_only_an_operator_is_isolated_until_it_hears_a_peer() {
+fn packets_that_answer_no_probe_do_not_keep_a_host_ready() {
     let (mut host, start) = ready();
     let mut hear = |seconds, from| {
-        let message = Message::RecoveryQuery { nonce: 0 };
-        step(&mut host, start + Time::from_secs(seconds), Input::Message { from, message });
+        let (height, sequence) = Default::default();
+        for message in
+            [Message::RecoveryQuery { nonce: 0 }, Message::Progress { nonce: 0, height, sequence }]
+        {
+            step(&mut host, start + Time::from_secs(seconds), Input::Message { from, message });
+        }
         assert!(host.is_ready(), "it goes on giving verdicts");
         (host.not_ready_because(), host.status().presence.isolated)
     };
     assert_eq!(hear(4, HostId::of_operator(0)), (None, false));
-    assert_eq!(hear(6, HostId::of_operator(0)), (Some(NotReady::Isolated), true));
-    assert_eq!(hear(7, members::<1>()[0]), (None, false));
+    for from in [HostId::of_operator(0), HostId::provisional(0)].into_iter().chain(members::<4>()) {
+        assert_eq!(hear(6, from), (Some(NotReady::Isolated), true));
+    }
+}
+
+#[test]
+fn a_host_needs_the_word_of_more_than_f_members() {
+    let (mut running, [traitor, correct]) = (ready(), members());
+    probed(&mut running, 8, |host| (host == traitor).then_some(0));
+    assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
+    probed(&mut running, 3, |host| (host == traitor || host == correct).then_some(0));
+    assert_eq!(running.0.not_ready_because(), None);
+}
+
+#[test]
+fn liars_cannot_keep_a_host_ready_that_the_correct_members_show_to_be_behind() {
+    let (mut running, [traitor]) = (ready(), members());
+    let is_correct = |host| host != traitor && members::<4>().contains(&host);
+    probed(&mut running, 10, |host| Some(u64::from(is_correct(host))));
+    assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
+}
+
+#[test]
+fn a_traitors_false_height_leaves_a_host_ready_and_costs_the_others_little() {
+    let (mut running, [traitor]) = (ready(), members());
+    let probed = probed(&mut running, 60, |host| Some(if host == traitor { u64::MAX } else { 0 }));
+    assert_eq!(running.0.not_ready_because(), None);
+    for member in members::<4>() {
+        assert!(
+            (15..=23).contains(&probed.iter().filter(|&&it| it == member).count()),
+            "{probed:?}"
+        );
+    }
+    assert!(probed.iter().all(|host| members::<4>().contains(host)));
 }
 
 #[test]

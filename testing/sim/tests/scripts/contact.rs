@@ -1,0 +1,84 @@
+//! A host calls itself ready only while it has word from the committee, which costs the committee little.
+
+use cordon_host::NotReady;
+
+use super::*;
+
+fn large_fleet(seed: u64) -> Result<World, Broken> {
+    fleet(Plan { others: 40, datacenters: 4, replace_after: PATIENCE * 100, ..Plan::new(13, seed) })
+}
+
+/// Whether each of these hosts gives this reason for not being ready.
+fn all_say(world: &World, hosts: &[HostId], because: Option<NotReady>) -> bool {
+    hosts.iter().all(|&host| world.host(host).unwrap().not_ready_because() == because)
+}
+
+/// Runs for 20 s, during which none of these hosts may give this reason, or a worse one.
+fn none_says(world: &mut World, hosts: &[HostId], reasons: &[NotReady]) -> Verdict {
+    for _ in 0..200 {
+        world.run_for(ms(100))?;
+        for &host in hosts {
+            let because = world.host(host).unwrap().not_ready_because();
+            assert!(because.is_none_or(|it| !reasons.contains(&it)), "h{host} says {because:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn hosts_that_are_cut_off_together_are_isolated_even_with_f_members_among_them() -> Verdict {
+    for members in [0, 1, 4] {
+        let mut world = large_fleet(members as u64)?;
+        let island = [&world.members()[..members], &world.ordinary()[..12]].concat();
+        let rest = Vec::from_iter(world.hosts().into_iter().filter(|it| !island.contains(it)));
+        world.isolate(&island);
+        world.detect(*world.ordinary().last().unwrap(), 1);
+        // Members on the island renew a host's lease until it has found that the others are silent.
+        let within = ms(if members == 0 { 5100 } else { 7000 + 1100 * members as u64 });
+        world.expect("isolated", within, |it| all_say(it, &island, Some(NotReady::Isolated)))?;
+        none_says(&mut world, &rest, &[NotReady::Isolated, NotReady::NoCommittee])?;
+
+        world.heal();
+        let is_wrong = |world: &World, &host: &HostId| {
+            all_say(world, &[host], None) && !world.enforces(host, 1)
+        };
+        world.expect("ready again", ms(3000), |world| {
+            assert!(!island.iter().any(|host| is_wrong(world, host)), "it is ready too early");
+            all_say(world, &island, None)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_committee_that_has_lost_its_quorum_leaves_every_host_ready() -> Verdict {
+    let mut world = large_fleet(1)?;
+    let (members, ordinary) = (world.members(), world.ordinary());
+    members[..8].iter().for_each(|&host| world.crash(host));
+    let running = [&members[8..], &ordinary].concat();
+    none_says(&mut world, &running, &[NotReady::Isolated, NotReady::NoCommittee])
+}
+
+#[test]
+fn a_committee_that_is_wholly_down_isolates_no_host() -> Verdict {
+    let mut world = large_fleet(2)?;
+    let (members, ordinary) = (world.members(), world.ordinary());
+    members.iter().chain(&ordinary[..5]).for_each(|&host| world.crash(host));
+    none_says(&mut world, &ordinary[5..], &[NotReady::Isolated])?;
+    assert!(all_say(&world, &ordinary[5..], Some(NotReady::NoCommittee)));
+    world.start_all()?;
+    world.expect("ready again", ms(5000), |world| all_say(world, &ordinary, None))
+}
+
+#[test]
+fn a_rolling_restart_of_the_committee_leaves_every_ordinary_host_ready() -> Verdict {
+    let mut world = large_fleet(3)?;
+    let ordinary = world.ordinary();
+    for members in world.members().chunks(4) {
+        members.iter().for_each(|&host| world.crash(host));
+        none_says(&mut world, &ordinary, &[NotReady::Isolated, NotReady::NoCommittee])?;
+        world.start_all()?;
+        catch_up(&mut world, PATIENCE)?;
+    }
+    Ok(())
+}
