@@ -8,6 +8,8 @@ Ids: agent-6, agent-14. Fixed.
 
 **Fix.** A line that cannot be written at once waits in a queue of 1 MiB, and further ones are dropped and counted. A stopping agent syncs first, and writes its waiting lines without any replay.
 
+A stuck or stopping engine also stops renewing [the lease](bug-cut-off-host-allows.md) without which the API gives no plain `allow`.
+
 **Test.** `lines_that_nobody_reads_hold_nobody_up_and_are_written_or_counted` in `crates/daemon/agent/src/monitoring/log_writer.rs`.
 
 **Cost.** Lines can be lost while nothing reads them, and a line from an agent's last second may not name its fault.
