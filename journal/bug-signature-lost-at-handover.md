@@ -11,6 +11,7 @@ own sequence of certificates, so its attestations said nothing of the signature.
 **Fix.** Nominees copy the unordered candidates. A member seals its precommit for a handover, and any signature after it, only once 2f+1 of the
 next committee hold what the batch lacks. A new member attests nothing until its committee has confirmed what it inherited.
 [The argument](../docs/safety.md#across-a-handover-or-an-upgrade) is checked by the model `crossing`.
+The first version also counted the answers of members that had yet to install the handover. The simulator's seed 819, with 7 seats, found that.
 
 We did not take the simpler rule, that a locked member seals nothing and one that has sealed does not precommit. The model shows that it is safe, and that with one
 member of each kind, silent traitors stop both confirmation and the log.

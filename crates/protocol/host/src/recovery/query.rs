@@ -304,8 +304,13 @@ impl RecoveryQuery {
         // could never find out.
         let no_handover = self.is_settled() || cx.chain.nominees().is_empty();
         // The last committee may have confirmed a signature that no certificate of this one has yet.
-        // The members that have inherited it then say so, and attest nothing.
-        let is_complete = |it: &Presence| !it.inheriting && it.sequence() <= cx.sequence();
+        // The members that have inherited it then say so, and attest nothing. One that has yet to install
+        // the handover cannot say so.
+        let is_complete = |it: &Presence| {
+            it.epoch == cx.chain.committee().epoch()
+                && !it.inheriting
+                && it.sequence() <= cx.sequence()
+        };
         let none_inherited = || !self.awaits_confirmation && self.quorum_says(cx, is_complete);
         if self.is_sure() && (attested || (no_handover && (!seated || none_inherited()))) {
             self.progress = RecoveryProgress::HasNeededLog;
