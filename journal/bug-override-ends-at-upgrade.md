@@ -10,3 +10,5 @@ Ids: agent-11, operator-24. Open.
 service until it is cleared.
 
 **Test.** [`override_ends_at_upgrade.py`](../testing/known-bugs/cases/override_ends_at_upgrade.py). Run `testing/known-bugs/run agent-11 operator-24`.
+
+**Tried.** Matching the override to the same bug name on earlier builds passed the test, and was undone. Names come from the numbers of sites, which shift when the source changes, so it could switch off another signature.

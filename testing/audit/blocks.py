@@ -93,11 +93,14 @@ COMMANDS = [
 def read_entry(r):
     kind = r.number()
     if kind == COMMAND:
-        serial, command = r.number(), r.number()
+        serial, basis, command = r.number(), r.take(32), r.number()
         if command >= len(COMMANDS):
             raise Invalid(f"a command of kind {command}")
         argument, raw = r.spanned(lambda: COMMANDS[command][1](r))
-        return COMMAND, serial, command, argument, b"\4" + number(serial) + number(command) + raw, read_seals(r)
+        approvals = r.listed(lambda: (r.byte(), r.spanned(lambda: (r.number(), r.number()))[1], r.take(64)))
+        before = b"\4" + number(serial) + basis
+        seals = [(n, before + expires + number(command) + raw, seal) for n, expires, seal in approvals]
+        return COMMAND, serial, command, argument, basis, seals
     if kind >= len(KINDS):
         raise Invalid(f"an entry of kind {kind}")
     return kind, *{

@@ -21,6 +21,7 @@ class Chain:
     def __init__(self, roster):
         self.roster, self.services, self.registry = roster, Services(roster.services), Registry(roster)
         self.entries, self.height, self.serial, self.seats = [], 0, 0, Seats(roster, self.registry)
+        self.commanded = roster.fleet
         # For each draw: the index and kind of the entry that made it, and the hosts that it named.
         self.drawn = [(0, None, self.seats.last_drawn)]
 
@@ -91,6 +92,7 @@ class Chain:
             draws, index = self.seats.draws, len(self.entries) + 1
             if fields[0] == COMMAND:
                 effective = self.command(index, kind, *fields[1:])
+                self.commanded = head if effective else self.commanded
             else:
                 effective = self.apply(index, kind, fields[1:], raw)
             if self.seats.draws > draws:
@@ -124,13 +126,37 @@ class Chain:
             seats.draw(bytes(32))
         return True
 
-    def command(self, index, kind, serial, _, argument, statement, seals):
+    def basis(self, kind, argument):
+        """The hash of the state for which a command must have been made."""
+        hosts, subject = self.registry.hosts, b"\0"
+        if kind in ("revoke", "allow") and 0 < argument <= len(self.entries):
+            subject = b"\1" + self.entries[argument - 1].raw[1:]
+        elif kind == "update" and (host := hosts.get(argument[0])):
+            address = bytes(10) + b"\xff\xff" + host.address[0] + host.address[1].to_bytes(2, "big")
+            subject = b"\2" + b"".join(host[:3]) + address + bytes(host[4:])
+        elif kind in ("leave", "expel") and argument in hosts:
+            subject = b"\3" + hosts[argument].identity
+        elif kind == "operator" and (keys := self.registry.operators.get(argument[0])):
+            subject = b"\4" + (b"\1" + keys[0] if keys[0] else b"\0") + keys[1]
+        return H("cordon command basis", self.commanded, subject)
+
+    def next_command(self, kind, argument, encoded, signers):
+        """The entry of the next command, which never expires. Each of `signers` is (its number, its keys)."""
+        start, expires = number(self.serial + 1) + self.basis(kind, argument), number(2**32) + number(0)
+        command = number([name for name, _ in COMMANDS].index(kind)) + encoded
+        statement = b"\4" + start + expires + command
+        approvals = [bytes([n]) + expires + keys.seal(self.roster.fleet, statement) for n, keys in signers]
+        return number(COMMAND) + start + command + listed(approvals)
+
+    def command(self, index, kind, serial, _, argument, basis, seals):
         """Returns whether the command takes effect."""
         keys = self.registry.signing_keys()
-        good = {n for n, seal in seals if n in keys and sealed_by(keys[n], seal, self.roster.fleet, statement)}
-        if len(good) < self.registry.needed or serial <= self.serial:
+        good = {n for n, statement, seal in seals if n in keys and sealed_by(keys[n], seal, self.roster.fleet, statement)}
+        if len(good) < self.registry.needed or serial != self.serial + 1:
             raise Invalid("a command is unsealed or stale")
-        if kind in SERVICE_COMMANDS:
+        if basis != self.basis(kind, argument):
+            effective = False
+        elif kind in SERVICE_COMMANDS:
             effective = self.services.apply(index, kind, argument)
         elif kind == "observe":
             effective = argument[0] in self.services.active

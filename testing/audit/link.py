@@ -91,8 +91,12 @@ class Link:
             return epoch, r.number()
 
     async def copying(self):
-        """The last field of the host's answer to a recovery query."""
-        return (await self.ask(b"\3\1", b"\4\1") or b"\1")[-1]
+        """That field of the host's answer to a recovery query, or 1 if there is no answer."""
+        if not (answer := await self.ask(b"\3\1", b"\4\1")):
+            return 1
+        r = Reader(answer[2:])
+        # Three numbers, seven flags, two numbers and two more flags come first.
+        return [r.number() for _ in range(15)][-1]
 
     async def pull(self, first):
         """Yields each block that the host has from this height on, as (height, bytes)."""

@@ -157,9 +157,8 @@ async def full_of_tokens(t):
             registry = t.chain.registry
             if len(registry.tokens) == 1024:
                 break
-            command = number(t.chain.serial + 1) + number(10) + Secret(os.urandom(32)).key + sized(b"dc0")
-            command += number(1) + number(2**32) + number(0) + b"\0"
-            entry = b"\7" + command + listed([b"\0" + operator.seal(t.plan.roster.fleet, b"\4" + command)])
+            terms = Secret(os.urandom(32)).key + sized(b"dc0") + number(1) + number(2**32) + number(0) + b"\0"
+            entry = t.chain.next_command("token", None, terms, [(0, operator)])
             serial = t.chain.serial
             for _ in range(1000):
                 for member in t.members():

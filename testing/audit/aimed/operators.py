@@ -3,7 +3,7 @@
 import asyncio
 import re
 
-from codec import Secret, listed, number
+from codec import Secret, number
 from link import OPERATOR, Link
 from patched import Patched
 from steps import SECOND, THIRD
@@ -14,12 +14,9 @@ from aimed.trial import ANY_FLEET
 FLEET, CHECKS = {"hosts": 7}, ANY_FLEET
 
 
-def revocation(t, index, signers, serial=1):
+def revocation(t, index, signers):
     """A command with these operators' seals, each given as (its number, its keys)."""
-    command = number(t.chain.serial + serial) + number(4) + number(index)
-    return (
-        b"\7" + command + listed([bytes([n]) + keys.seal(t.plan.roster.fleet, b"\4" + command) for n, keys in signers])
-    )
+    return t.chain.next_command("revoke", index, number(index), signers)
 
 
 async def takes_effect(t, entries):
@@ -93,7 +90,8 @@ async def replaced_or_removed(t):
             t.expect(
                 "old_key_is_shut_out", not await reads_evidence(t, n, old, index), f"it read evidence after {verb}"
             )
-            entry = revocation(t, index, [(n, old)], serial=1000)
+            await t.follow()
+            entry = revocation(t, index, [(n, old)])
             t.expect("old_key_is_shut_out", not await takes_effect(t, [entry]), f"it gave a command after {verb}")
             await t.power_cut()
             await t.all_current()

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
 use cordon_host::{Message, Presence, freshness, gossip, intake};
 use cordon_ledger::{
-    Accept, Applicant, Batch, Block, BlockCommittee, BuildId, Candidate, Certificate, Command,
-    Committee, Confirmation, Digest, Entry, Epoch, Handover, Height, HostId, Join, LogIndex,
-    Module, Operator, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Sequence, Signature,
-    SignedCommand, Time, Token, decode, encode,
+    Accept, Applicant, Approval, Batch, Block, BlockCommittee, BuildId, Candidate, Certificate,
+    Chain, Command, Committee, Confirmation, Digest, Entry, Epoch, Handover, Height, HostId, Join,
+    LogIndex, Module, Operator, Phase, PublicKey, Quorum, Report, Round, Seal, Seat, Sequence,
+    Signature, SignedCommand, Time, Token, decode, encode,
 };
 
 use crate::fleet::{ROSTER, chain};
@@ -48,6 +48,11 @@ pub fn join() -> Join {
     Join { applicant, seals: [SEAL; 2] }
 }
 
+fn append(chain: &mut Chain, entry: &Entry) {
+    let block = Block::new(Batch([entry.clone()].into()), Round(0), quorum());
+    chain.install(chain.certify(&[block]).expect("any seal is valid here").remove(0));
+}
+
 fn entries() -> Vec<Entry> {
     let (record, member) = (ROSTER.hosts()[9], chain().committee().members()[1].host);
     let (key, datacenter) = (PublicKey([3; 32]), "north".into());
@@ -69,16 +74,22 @@ fn entries() -> Vec<Entry> {
         Command::Rotate { entropy: Digest::default() },
         Command::Retire { service: "toy".into() },
     ];
-    let command = |(serial, command)| {
-        Entry::Command(Box::new(SignedCommand { serial, command, seals: vec![(0, SEAL)] }))
-    };
-    let (epoch, key) = (Epoch(1), PublicKey([0; 32]));
-    let accept =
-        |host| Entry::Accept(Box::new(Accept { host: HostId(host), epoch, key, seal: SEAL }));
+    let mut state = chain();
     let mut entries = vec![Entry::Signature(candidate(1).signature)];
     entries.push(Entry::Replace { epoch: Epoch(0), draw: 0, host: member });
     entries.push(Entry::Draw { epoch: Epoch(0), draw: 0 });
-    entries.extend((0..6).map(accept).chain((1..).zip(commands).map(command)));
+    let (epoch, key) = (Epoch(1), PublicKey([0; 32]));
+    let accept =
+        |host| Entry::Accept(Box::new(Accept { host: HostId(host), epoch, key, seal: SEAL }));
+    entries.extend((0..6).map(accept));
+    entries.iter().for_each(|entry| append(&mut state, entry));
+    // A command is valid only in the state that it was made for.
+    for command in commands {
+        let approvals = vec![Approval { operator: 0, expires: Time::MAX, seal: SEAL }];
+        let entry = Entry::Command(Box::new(SignedCommand { approvals, ..state.draft(command) }));
+        append(&mut state, &entry);
+        entries.push(entry);
+    }
     entries.push(Entry::Join(Box::new(join())));
     entries.push(Entry::Expire { epoch: Epoch(0), token: PublicKey([3; 32]) });
     entries

@@ -2,16 +2,16 @@
 
 Trigger: one ordinary host is down in the smallest fleet that set-up accepts, which leaves only f of them.
 Control: with every host up, an attack is confirmed and the fleet is healthy. With that one down, an attack is not.
-Expected failure: `cordon status --tolerate 1` exits with 0.
+Before the fix: `cordon status --tolerate 1` exits with 0.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import wait_for, within
 from rig.services import bug
-from rig.verdict import GLANCE, expect, never, open_bug
+from rig.verdict import GLANCE, expect, never, fixed_bug
 
 
-@open_bug("outside-10", gates=True)
+@fixed_bug("outside-10", gates=True)
 def case():
     fleet = FoundedFleet(hosts=6)
     (member, *_), (down, detector) = fleet.split()

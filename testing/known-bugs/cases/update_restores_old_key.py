@@ -3,13 +3,13 @@
 Trigger: with a threshold of two, `host update --card` and `host update --eligible false` are both drafted, and are then
 approved in that order.
 Control: if the second is drafted after the first was approved, members answer the new key and not the old one.
-Expected failure: members answer the old key again.
+Before the fix: members answer the old key again.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK, cordon, summary
-from rig.verdict import expect, open_bug, say
-from rig.wire import ask_as, identity
+from rig.verdict import expect, fixed_bug, say
+from rig.wire import ask_as, identity, secret
 
 RECOVERY_QUERY, PRESENT = b"\3\1", b"\4\1"
 
@@ -30,10 +30,10 @@ def keys_that_work(fleet, host, drafts_early):
     fleet.command("approve", renewal, by="bob")
     say(summary(fleet.attempt("approve", early or fleet.draft(*demotion), by="bob")))
     fleet.settle()
-    return works(old), works(identity(host))
+    return works(old), works(secret(host.keys / "identity-1.key"))
 
 
-@open_bug("operator-13")
+@fixed_bug("operator-13")
 def case():
     fleet = FoundedFleet(hosts=10)
     fleet.add_bob()

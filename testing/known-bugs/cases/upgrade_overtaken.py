@@ -2,7 +2,7 @@
 
 Trigger: the command is slow once its build is enrolled, and meanwhile another operator upgrades the same service.
 Control: an upgrade that nothing overtakes prints the build that is active.
-Expected failure: within 20 tries, one exits with 0 although only the other operator's build was activated.
+Before the fix: within 20 tries, one exits with 0 although only the other operator's build was activated.
 """
 
 import signal
@@ -10,7 +10,7 @@ import signal
 from rig.fleet import FoundedFleet
 from rig.program import each, spawn, wait_for
 from rig.services import toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def active_module(fleet):
@@ -31,7 +31,7 @@ def claims_falsely(fleet, hers, his):
     return upgrade.returncode == 0 and activations == 1 and active_module(fleet) not in upgrade.said()
 
 
-@open_bug("operator-22")
+@fixed_bug("operator-22")
 def case():
     fleet = FoundedFleet()
     builds = [fleet.service, *each(toy, (1, 2, 3))]

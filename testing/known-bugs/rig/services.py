@@ -104,6 +104,22 @@ def toy(version=0, name="toy", bugs=64, **options):
     return build_service(name, source, benign=[bug(0, slot=3)], version=version, **options)
 
 
+def changed_toy(version, *changes):
+    """Builds `toy` with eight bugs, after each pair of `changes` has been replaced in its source."""
+    routes = "".join(ROUTE % number for number in range(8))
+    routes += "static void (*const routes[])(unsigned) = {%s};" % ", ".join(f"route{n}" for n in range(8))
+    source = TOY % {"routes": routes, "version": version}
+    for old, new in changes:
+        assert old in source
+        source = source.replace(old, new)
+    return build_service("toy", source, benign=[bug(0, slot=3)], version=version)
+
+
+def fixing(number):
+    """The change that fixes this bug of `toy`."""
+    return ROUTE % number, f"static void route{number}(unsigned slot) {{ sink = {number}; }}\n"
+
+
 def command_service(name, source, **options):
     """Builds a service in which the request `COMMAND ARGUMENT` calls the source's `do_COMMAND(ARGUMENT)`."""
     commands = re.findall(r"void do_(\w+)\(", source)

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cordon_host::{Input, Message};
-use cordon_ledger::{Command, Digest, Entry, HostId, SignedCommand, Statement, Time};
+use cordon_ledger::{Command, Digest, Entry, HostId, SignedCommand, Time};
 use rand::RngExt;
 
 use crate::daemon::Event;
@@ -14,11 +14,18 @@ use crate::{Verdict, World, ms};
 
 const SEND_AGAIN: Time = ms(150);
 
+/// Real commands last ten times as long. This is short enough to expire during the faults of a run.
+/// Those faults also put members' clocks ahead, so the operator doubles it after each expiry, as the
+/// guide says to do.
+const LIFETIME: Time = ms(3000);
+
 #[derive(Default)]
 pub(crate) struct Operator {
     waiting: VecDeque<Command>,
     sent: Option<SignedCommand>,
     awake: bool,
+    /// How often the present command has expired.
+    expiries: u32,
     /// Whether hosts that are ordered to leave are left running.
     pub spares_leavers: bool,
     /// How often the operators have changed.
@@ -118,7 +125,12 @@ impl World {
             return Ok(());
         }
         if let Some(done) = self.operator.sent.take_if(|sent| sent.serial <= serial) {
+            self.operator.expiries = 0;
             self.follow_up(done.command)?;
+        }
+        if let Some(expired) = self.operator.sent.take_if(|sent| sent.expires() <= self.now) {
+            self.operator.expiries += 1;
+            self.operator.waiting.push_front(expired.command);
         }
         if self.operator.sent.is_none() {
             self.operator.sent =
@@ -146,11 +158,13 @@ impl World {
 
     fn sign(&mut self, command: Command) -> SignedCommand {
         note!(self, "THE OPERATOR commands: {}", command.kind());
-        let serial = self.chain().serial() + 1;
-        let statement = Statement::Command { serial, command: &command };
-        let seal = |(number, name)| (number, key(name).seal(self.chain().fleet().id(), &statement));
-        let seals = self.operator_keys().into_iter().map(seal).collect();
-        let signed = SignedCommand { serial, command, seals };
+        let (mut signed, expires) = (
+            self.chain().draft(command),
+            self.now + LIFETIME * (1 << self.operator.expiries.min(8)),
+        );
+        for (number, name) in self.operator_keys() {
+            signed.approve(self.chain().fleet().id(), number, &key(name), expires);
+        }
         self.checker.commands.push(signed.clone());
         signed
     }

@@ -317,3 +317,13 @@ pub const PREVIOUS_AGENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// It tries again this often, so that the wait adds little to a restart.
 pub const PREVIOUS_AGENT_RETRY: Duration = Duration::from_millis(10);
+
+// Renewing keys
+
+/// How many new identities may wait for the log. The agent sends each datagram under every one, so
+/// `cordon keygen host --renew` refuses to add more.
+pub const RENEWALS_MAX: usize = 3;
+
+/// How long a host is ready, with its new identity in its log, before it erases the old one. That is
+/// twice the time in which any other host catches up, and so learns of the new one.
+pub const OLD_IDENTITY_KEPT: Duration = Duration::from_secs(10);

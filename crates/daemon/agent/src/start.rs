@@ -18,11 +18,12 @@ use tracing_subscriber::prelude::*;
 
 use crate::api::{self, scrape, threads};
 use crate::clock::wall_clock;
+use crate::engine::renewal::Renewal;
 use crate::engine::{Engine, EngineState};
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_folder::KeyFolder;
-use crate::files::setup;
+use crate::files::setup::{self, Secret};
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
@@ -36,6 +37,7 @@ use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
 use crate::net::Net;
 use crate::net::discovery::Discovery;
+use crate::net::links::Links;
 use crate::net::sockets::Sockets;
 use crate::seals::member_keys::MemberKeyVerifier;
 use crate::shared::event_lines;
@@ -69,16 +71,19 @@ fn start_serving(agent: &Arc<Agent>, listener: &UnixListener) -> Result<Handle> 
 /// returns. Only the host keeps them after that, and it erases each when its term is over.
 pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
-    let secret = keys.identity()?;
+    let identities = keys.identities()?;
+    let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
     let listener = workers.is_none().then(|| listen(config)).transpose()?;
     let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
-    let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public())).context(
+    let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public()));
+    let me = me.or_else(|| keys.host()).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",
     )?;
     // The link needs a time after which no earlier agent of this host accepted a datagram. Holding
     // the store's file lock shows that any earlier agent has stopped by now.
-    let link = Link::new(me, secret.link(), usize::MAX, wall_clock());
+    let link = |secret: &Secret| Link::new(me, secret.link(), usize::MAX, wall_clock());
+    let links = Links(identities.iter().map(link).collect());
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
     let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
@@ -114,7 +119,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let peers = keys.peers();
     let discovery =
         Discovery::new(protocol.host().chain(), secret.link().public(), &peers, &config.seeds);
-    let net = Net::new(sockets, link, discovery, hooks.wire, metrics.traffic.clone());
+    let net = Net::new(sockets, links, discovery, hooks.wire, metrics.traffic.clone());
     let started = Instant::now();
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),
@@ -147,6 +152,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         net,
         disk,
         keys: Arc::new(keys),
+        renewal: Renewal::new(identities),
         peers: Arc::new(Mutex::new(peers)),
         verifier,
         workers,

@@ -136,6 +136,12 @@ pub(crate) fn without_early_activation(cx: Context, pool: &Pool, batch: Batch) -
     Batch::select(rest.chain(reason)).map_or(Choice::Nothing, Choice::Propose)
 }
 
+/// Follows a leader's batch, unless an entry in it has expired.
+pub(crate) fn led(cx: Context, pool: &Pool, batch: &Batch) -> Choice {
+    let has_expired = |entry| pool.has_expired(entry);
+    if batch.entries().iter().any(has_expired) { Choice::Nothing } else { checked(cx, pool, batch) }
+}
+
 /// Follows a leader's or a polka's batch, but only once this member has checked every entry in it.
 pub(crate) fn checked(cx: Context, pool: &Pool, batch: &Batch) -> Choice {
     if batch.entries().iter().all(|entry| pool.has(entry)) {

@@ -125,3 +125,8 @@ fn the_package_installs_by_hand_by_ansible_and_by_cloud_init() {
 fn a_name_that_two_services_share_revokes_neither() {
     run("crates/tools/cordon/tests/transcripts/same_name.md");
 }
+
+#[test]
+fn old_keys_last_until_the_new_ones_are_in_the_log() {
+    run("crates/tools/cordon/tests/transcripts/renewal.md");
+}

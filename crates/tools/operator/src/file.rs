@@ -14,9 +14,13 @@ pub(crate) trait Format: Serialize + DeserializeOwned {
     /// The format's name with its version, such as `cordon log 1`.
     const NAME: &str;
 
+    /// Whether the file must survive a power cut.
+    const IS_DURABLE: bool = true;
+
     fn save(&self, path: &Path) -> Result<()> {
         let body = encode(self);
-        replace(path, &[Self::NAME.as_bytes(), b"\n", &Digest::of_bytes(&body).0, &body].concat())
+        let bytes = [Self::NAME.as_bytes(), b"\n", &Digest::of_bytes(&body).0, &body].concat();
+        write(path, &bytes, 0o600, Self::IS_DURABLE)
     }
 
     fn load(path: &Path) -> Result<Self> {

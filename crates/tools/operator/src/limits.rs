@@ -31,9 +31,13 @@ pub const CACHE_AFTER_BLOCKS: usize = 16;
 
 // Catching up
 
-/// After this many rounds of recovery queries without a quorum's replies, a command goes on with
+/// After this many rounds of recovery queries without a quorum's replies, a catch-up ends with
 /// the log that it has. An operator must be able to look at a fleet whose committee is down.
 pub const QUERY_ROUNDS_MAX: u32 = 8;
+
+/// How long a subcommand that only reads repeats a catch-up that reaches no quorum. It then shows
+/// what it has, and fails. This outlasts a handover, or a member's restart.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Each round also asks this many random hosts, in case the known members are all gone.
 pub const RANDOM_HOSTS_PER_ROUND: usize = 16;
@@ -84,6 +88,10 @@ pub const RETRY_WINDOW_MAX: usize = 16;
 
 /// Retries end when no candidate has arrived for this long. It outlasts a pause of some seconds.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How many signatures' inputs are requested from every member at once. With 31 members and inputs of
+/// 64 KiB, the replies about fill the socket's buffer.
+pub const COPIES_AT_ONCE: usize = 4;
 
 /// How many random hosts, besides the members, may be asked for a module. Every host should have
 /// it.
@@ -142,11 +150,21 @@ pub const TOKEN_LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 86_400)
 
 // Commands
 
-/// How long a command may take to enter the log. It usually takes under a second, so this allows
-/// for many failed rounds.
+/// How long the last approval of a command lasts, and so how long the command may take to enter the
+/// log. It usually takes under a second, so this allows for many failed rounds, and for members'
+/// clocks that differ by some seconds.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The same for an enrolment, whose module the members fetch and compile before they vote.
+/// How long a command is still awaited after its expiry, for the votes that were cast just before.
+pub const EXPIRY_SLACK: Duration = Duration::from_secs(2);
+
+/// How long an approval lasts if the command still needs others, which people must give.
+pub const DRAFT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// How often a command is made again because another operator's came first.
+pub const COMMAND_ATTEMPTS_MAX: usize = 64;
+
+/// As [`COMMAND_TIMEOUT`], for an enrolment, whose module the members fetch and compile first.
 pub const ENROL_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// How long a revocation waits for a confirmed signature to enter the log, which usually takes a

@@ -7,8 +7,7 @@ use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster};
 use cordon_host::{Message, Presence, Record, gossip};
 use cordon_ledger::{
     Accept, Batch, Block, BuildId, Chain, Command, Digest, Ed25519, Entry, Epoch, Genesis, Height,
-    HostId, LogIndex, Module, Phase, Roster, Round, SecretKey, Signature, SignedCommand, Statement,
-    Time, encode,
+    HostId, LogIndex, Module, Phase, Roster, Round, SecretKey, Signature, Statement, Time, encode,
 };
 use cordon_link::{Frame, Link};
 use cordon_memory_disk::MemoryDisk;
@@ -101,10 +100,10 @@ impl Log {
         let host = self.chain.committee().members()[1].host;
         self.certify(&[Entry::Replace { epoch: Epoch(1), draw: 1, host }]);
         self.hand_over();
-        let command = Command::Revoke(LogIndex(1));
-        let statement = Statement::Command { serial: 1, command: &command };
-        let seals = vec![(0, OPERATOR.signing().seal(self.chain.fleet().id(), &statement))];
-        self.certify(&[Entry::Command(Box::new(SignedCommand { serial: 1, command, seals }))]);
+        let mut signed = self.chain.draft(Command::Revoke(LogIndex(1)));
+        let expires = Time::from_secs(1_800_000_000);
+        signed.approve(self.chain.fleet().id(), 0, &OPERATOR.signing(), expires);
+        self.certify(&[Entry::Command(Box::new(signed))]);
     }
 }
 

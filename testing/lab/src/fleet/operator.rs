@@ -15,7 +15,7 @@ pub fn configure(layout: &Layout, hosts: &cordon_agent::Config, secret: &Secret)
     if !key.exists() {
         secret.save(&key)?;
     }
-    let config = Config { fleet, roster, key, cache, modules, seeds: Vec::new() };
+    let config = Config { fleet, roster, key, cache, modules, ..Config::default() };
     write_toml(&layout.operator(), &config)
 }
 

@@ -5,7 +5,7 @@ use cordon_host::gossip::Message::{Have, Poll};
 use cordon_host::{Message, freshness, gossip, intake};
 use cordon_ledger::{
     Accept, Applicant, Batch, Candidate, Command, Digest, Entry, Height, HostId, Join, Phase,
-    Quorum, Report, Round, SignedCommand, Statement, encode,
+    Quorum, Report, Round, Statement, Time, encode,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -237,12 +237,10 @@ impl World {
         if let Some(nominee) = self.checker.chain.nominees().choose(&mut self.rng).copied() {
             return Entry::Accept(Box::new(self.accept(liar, nominee.host)));
         }
-        let (serial, command) =
-            (self.chain().serial() + 1, Command::Rotate { entropy: Digest::default() });
-        let statement = Statement::Command { serial, command: &command };
-        let keys = self.stolen_keys().unwrap_or(vec![(0, KeyName::Identity(liar, 0))]);
-        let seal = |(number, name)| (number, key(name).seal(self.chain().fleet().id(), &statement));
-        let seals = keys.into_iter().map(seal).collect();
-        Entry::Command(Box::new(SignedCommand { serial, command, seals }))
+        let mut signed = self.chain().draft(Command::Rotate { entropy: Digest::default() });
+        for (number, name) in self.stolen_keys().unwrap_or(vec![(0, KeyName::Identity(liar, 0))]) {
+            signed.approve(self.chain().fleet().id(), number, &key(name), Time::MAX);
+        }
+        Entry::Command(Box::new(signed))
     }
 }

@@ -4,24 +4,27 @@
 //! height that it has recorded for its log), the note of its last vote, its anchors, and a mark that it
 //! has started before.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use anyhow::{Context, Result};
-use cordon_ledger::{Anchor, Epoch, Height, PublicKey, SecretKey};
+use anyhow::{Context, Result, ensure};
+use cordon_ledger::{Anchor, Epoch, Height, HostId, PublicKey, SecretKey};
 
 use crate::files::peers::{self, PeersFile};
-use crate::files::replace::{Note, replace};
+use crate::files::replace::{Note, replace, replace_file};
 use crate::files::setup::{HostPublicKeys, Secret};
+use crate::limits::RENEWALS_MAX;
 use crate::locks::lock_mutex;
 
 const IDENTITY: &str = "identity.key";
 /// The store's key is separate from the identity, so the store stays readable if the identity
 /// changes.
 const DISK: &str = "disk.key";
+const HOST: &str = "host";
 const STARTED: &str = "started";
 const HIGH_WATER: &str = "high-water";
 pub(crate) const LAST_VOTE: &str = "last-vote";
@@ -51,14 +54,60 @@ impl KeyFolder {
         Ok(HostPublicKeys::new(identity, first_term))
     }
 
-    /// Replaces the identity and nothing else, so the host keeps its data and any seat.
+    /// Adds an identity, and changes nothing else, so the host keeps its data and any seat. The
+    /// earlier identities stay until the log names this one: see [`Self::erase_identities_before`].
     pub fn renew(&self, identity: &Secret) -> Result<HostPublicKeys> {
         self.identity()?;
-        let next = self.path.join("identity.next");
-        fs::remove_file(&next).ok();
-        self.write("identity.next", identity.0)?.sync_all()?;
-        fs::rename(next, self.path.join(IDENTITY))?;
+        let renewals = self.renewals()?;
+        ensure!(
+            renewals.len() < RENEWALS_MAX,
+            "{} has {RENEWALS_MAX} new identities already; give the last card to `cordon host update` \
+             and restart the agent, or delete each identity-N.key whose card was never used",
+            self.path.display()
+        );
+        let number = renewals.last_key_value().map_or(1, |(last, _)| last.saturating_add(1));
+        let text = hex::encode(identity.0) + "\n";
+        replace_file(&self.path.join(renewal_name(number)), text.as_bytes(), 0o600, true)?;
         Ok(HostPublicKeys::new(identity, rand::random()))
+    }
+
+    /// The identities that [`Self::renew`] has added, by the numbers in their files' names.
+    fn renewals(&self) -> Result<BTreeMap<u64, Secret>> {
+        let number = |entry: fs::DirEntry| {
+            entry
+                .file_name()
+                .to_str()?
+                .strip_prefix("identity-")?
+                .strip_suffix(".key")?
+                .parse()
+                .ok()
+        };
+        let load = |number| Ok((number, Secret::load(&self.path.join(renewal_name(number)))?));
+        fs::read_dir(&self.path)?.flatten().filter_map(number).map(load).collect()
+    }
+
+    /// Every identity that the fleet may know this host by, oldest first.
+    pub(crate) fn identities(&self) -> Result<Vec<Secret>> {
+        Ok([self.identity()?].into_iter().chain(self.renewals()?.into_values()).collect())
+    }
+
+    /// Ends a renewal: the identity with this key takes the place of all older ones. The host's id
+    /// is saved first, because the roster gives it only for the founding identity.
+    pub(crate) fn erase_identities_before(&self, key: PublicKey, me: HostId) -> Result<()> {
+        let renewals = self.renewals()?;
+        let found = renewals.iter().find(|(_, secret)| secret.signing().public() == key);
+        let Some((&number, _)) = found else { return Ok(()) };
+        replace_file(&self.path.join(HOST), format!("{me}\n").as_bytes(), 0o600, true)?;
+        for (&older, _) in renewals.range(..number) {
+            fs::remove_file(self.path.join(renewal_name(older)))?;
+        }
+        fs::rename(self.path.join(renewal_name(number)), self.path.join(IDENTITY))?;
+        Ok(File::open(&self.path)?.sync_all()?)
+    }
+
+    /// The host's id, if a renewal has saved it.
+    pub fn host(&self) -> Option<HostId> {
+        fs::read_to_string(self.path.join(HOST)).ok()?.trim().parse().ok().map(HostId)
     }
 
     /// Saves `anchor`, which lets a new host start from a checkpoint. It must be the
@@ -162,6 +211,10 @@ impl KeyFolder {
         }
         note.write(format!("{:020}\n", height.0).as_bytes())
     }
+}
+
+fn renewal_name(number: u64) -> String {
+    format!("identity-{number}.key")
 }
 
 fn term_name(epoch: Epoch) -> String {

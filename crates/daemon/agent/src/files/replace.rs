@@ -11,7 +11,10 @@ pub(super) const NEXT: &str = "next";
 
 /// Opens `path` for reading and writing, and creates it for its owner alone if it does not exist.
 pub(super) fn create(path: &Path, truncate: bool) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(truncate).mode(0o600).open(path)
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).truncate(truncate).mode(0o600);
+    // Whoever can write in the data folder could otherwise have the agent overwrite its own keys.
+    options.custom_flags(libc::O_NOFOLLOW).open(path)
 }
 
 /// Replaces the file at `path` with `parts`, by writing a new file and renaming it. With `sync`, a

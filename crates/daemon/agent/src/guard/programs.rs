@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
-use cordon_ledger::{Chain, Digest, MODULE_BYTES_MAX, Module, chunk_hashes};
+use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, chunk_hashes};
 use cordon_sandbox::Program;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -105,6 +105,31 @@ impl Programs {
         let mut unsaved = std::mem::take(&mut *lock_mutex(&self.unsaved));
         unsaved.retain(|&digest, bytes| self.save(digest, bytes).is_err());
         lock_mutex(&self.unsaved).append(&mut unsaved);
+    }
+
+    /// The bugs to submit on the `new` module for an input that was reported as `bug` on the `old` one.
+    ///
+    /// A guard may have reported the input for one fault, although it also makes a harmless read. So
+    /// reads that a guard would not report are left out, unless `bug` was itself such a read. If the
+    /// old module is gone, they are left out only if the input trips something else.
+    pub fn overtaken_bugs(
+        &self,
+        (old, bug): (Option<Digest>, BugId),
+        new: Digest,
+        input: &[u8],
+    ) -> Option<Vec<BugId>> {
+        let after = match self.get(new)?.run(input) {
+            Err(cordon_sandbox::Error::TooLarge { .. }) => return Some(Vec::new()),
+            outcome => outcome.ok()?,
+        };
+        let was_reportable = || {
+            let retired = |path: PathBuf| Program::load(&path, &self.code_cache).ok().map(Arc::new);
+            let program = self.get(old?).or_else(|| self.paths(old?).find_map(retired))?;
+            Some(program.run(input).ok()?.reportable.contains(&bug))
+        };
+        let skips_reads = after.bugs.len() == after.reportable.len()
+            || was_reportable().unwrap_or(!after.reportable.is_empty());
+        Some(if skips_reads { after.reportable } else { after.bugs })
     }
 
     fn paths(&self, digest: Digest) -> impl Iterator<Item = PathBuf> {

@@ -26,7 +26,7 @@ pub(crate) enum DiscoveryAction {
 }
 
 pub(crate) struct Discovery {
-    link: LinkKey,
+    pub(super) link: LinkKey,
     pub bootstrap: Bootstrap,
     /// The configuration's `seeds`. A separate thread resolves them, since DNS may be slow or down.
     seeds: Vec<String>,

@@ -27,6 +27,8 @@ impl Agreement {
             Choice::Nothing if self.round() == Round(0) => {}
             // After a restart it can be idle in a later round, and then waits there for an entry.
             Choice::Nothing if self.is_idle(cx, pool) => {}
+            // If the height was begun for entries that have all expired, it rests in this round too.
+            Choice::Nothing if pool.len() > 0 && pool.expired() == pool.len() => {}
             Choice::Nothing if cx.now < deadline => self.wake_at(deadline),
             Choice::Nothing => self.rules.give_up_step(),
         }
@@ -67,8 +69,13 @@ impl Agreement {
 
     fn choose(&self, cx: Context, pool: &Pool, peers: &Peers) -> Choice {
         let (round, highest_polka) = (self.round(), self.rules.polkas().max());
-        let follow =
-            |head| self.batches.get(head).map_or(Choice::Nothing, |b| choice::checked(cx, pool, b));
+        let follow = |head| match self.batches.get(head) {
+            None => Choice::Nothing,
+            Some(batch) if self.rules.polkas().any(|polka| polka.1 == head) => {
+                choice::checked(cx, pool, batch)
+            }
+            Some(batch) => choice::led(cx, pool, batch),
+        };
         let has_polka_now = highest_polka.is_some_and(|(polka_round, _)| polka_round == round);
         let (leader, deadline) = (self.leader, self.pacemaker.leader_deadline(cx));
         if let Some(leader) = leader.filter(|&leader| leader != self.me && !has_polka_now) {

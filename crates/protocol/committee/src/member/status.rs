@@ -27,7 +27,7 @@ impl Member {
 
     /// How many entries in the pool are waiting for a block.
     pub fn pending(&self) -> usize {
-        self.pool.len()
+        self.pool.len() - self.pool.expired()
     }
 
     pub fn round(&self) -> Round {

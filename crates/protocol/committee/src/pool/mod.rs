@@ -28,6 +28,14 @@ struct PoolEntry {
     saved: bool,
     /// Whether the other members can soon have the proof, because it is small or 2f+1 of them hold it.
     is_spread: bool,
+    /// See [`cordon_ledger::Chain::expiry`].
+    expires: Option<Time>,
+}
+
+impl PoolEntry {
+    fn has_expired(&self, date: Time) -> bool {
+        self.expires.is_some_and(|expires| expires <= date)
+    }
 }
 
 #[derive(Default)]
@@ -38,6 +46,8 @@ pub(crate) struct Pool {
     bytes: [usize; 2],
     /// The earliest `due` of any signature.
     signatures_due: Option<Time>,
+    /// The time since 1970, by this host's wall clock.
+    pub date: Time,
     pub fetcher: Fetcher,
     pub holders: Holders,
     /// See [`crate::Member::inherit`]. The pool may not have these signatures' candidates yet.
@@ -51,6 +61,19 @@ impl Pool {
 
     pub fn has(&self, entry: &Entry) -> bool {
         self.checked.contains_key(entry)
+    }
+
+    /// Whether `entry` has expired, so that this member prevotes for it only after a polka.
+    ///
+    /// An entry that has expired stays in the pool until the height ends. Members may be locked on
+    /// it, and the height can then end only if the others follow their polka.
+    pub fn has_expired(&self, entry: &Entry) -> bool {
+        self.checked.get(entry).is_some_and(|pooled| pooled.has_expired(self.date))
+    }
+
+    /// How many of the entries have expired.
+    pub fn expired(&self) -> usize {
+        self.others().filter(|pooled| pooled.has_expired(self.date)).count()
     }
 
     pub fn has_or_wants(&self, entry: &Entry) -> bool {
@@ -101,7 +124,7 @@ impl Pool {
     /// Whether this member may be the first to put the entry in a batch or a list. It may follow
     /// another member's batch with any entry that it has.
     pub fn may_propose(&self, entry: &Entry) -> bool {
-        self.checked.get(entry).is_some_and(|pooled| pooled.is_spread)
+        !self.has_expired(entry) && self.checked.get(entry).is_some_and(|pooled| pooled.is_spread)
     }
 
     pub fn set_spread(&mut self, signature: Signature) {
@@ -171,9 +194,10 @@ impl Pool {
         if entry.signature().is_some() {
             self.signatures_due.get_or_insert(due);
         }
+        let expires = cx.chain.expiry(&entry);
         self.bytes[size_class(size(&proof))] += size(&proof);
         let is_spread = size(&proof) <= SMALL_INPUT_BYTES_MAX;
-        self.checked.insert(entry, PoolEntry { proof, due, saved: false, is_spread });
+        self.checked.insert(entry, PoolEntry { proof, due, saved: false, is_spread, expires });
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of
@@ -181,7 +205,10 @@ impl Pool {
     pub fn due(&self, cx: Context) -> impl Iterator<Item = &Entry> {
         let all =
             self.checked.iter().any(|(entry, pooled)| can_wait(entry) && pooled.due <= cx.now);
-        let spread = self.checked.iter().filter(|(_, pooled)| pooled.is_spread);
+        let spread = self
+            .checked
+            .iter()
+            .filter(|(_, pooled)| pooled.is_spread && !pooled.has_expired(self.date));
         spread.map(|(entry, _)| entry).filter(move |entry| all || !can_wait(entry))
     }
 
@@ -191,7 +218,7 @@ impl Pool {
         let until = self.signatures_due?.max(earliest_start);
         let may_wait = cx.now < until
             && self.checked.len() < BATCH_ENTRIES_MAX
-            && self.others().all(|pooled| cx.now < pooled.due);
+            && self.others().all(|pooled| cx.now < pooled.due || pooled.has_expired(self.date));
         may_wait.then_some(until)
     }
 
@@ -247,7 +274,8 @@ impl Pool {
         self.save_proofs(cx.chain.height(), batch, out);
         // A command may have changed a nominee's key, and then no other member would take its acceptance.
         let has_command = batch.command().is_some();
-        self.checked.retain(|entry, _| match entry {
+        self.checked.retain(|entry, pooled| match entry {
+            _ if pooled.has_expired(self.date) => false,
             Entry::Accept(accept) if has_command && !accept.is_sealed(cx.chain) => false,
             entry => cx.chain.admits(entry).is_ok(),
         });

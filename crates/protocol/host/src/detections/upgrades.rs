@@ -5,7 +5,7 @@
 //! what that trips as a detection of its own. A member that has voted for an activation does the same
 //! on the staged build, before it confirms a signature of the old one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use cordon_ledger::{BugId, BuildId, Context, Signature, Time};
@@ -18,6 +18,9 @@ use crate::storage::Modules;
 pub(crate) struct Upgrades {
     /// The host has accepted these inputs already, within the limits of intake, so none is dropped.
     waiting: VecDeque<(Signature, Bytes)>,
+    /// An input is replayed once for each of its signatures. These are the bugs found so far for the
+    /// inputs that have more signatures waiting.
+    found: BTreeMap<Bytes, Vec<BugId>>,
     /// The build on which the first input is being replayed.
     running: Option<BuildId>,
     retry_at: Option<Time>,
@@ -25,7 +28,7 @@ pub(crate) struct Upgrades {
 
 impl Upgrades {
     pub fn add(&mut self, signature: Signature, input: Bytes) {
-        if self.waiting.iter().all(|(it, other)| it.build != signature.build || *other != input) {
+        if self.waiting.iter().all(|(it, other)| *it != signature || *other != input) {
             self.waiting.push_back((signature, input));
         }
     }
@@ -38,6 +41,7 @@ impl Upgrades {
         {
             let new = services.overtaken_by(*signature).or(services.staged_after(signature.build));
             let Some((id, build)) = new.and_then(|id| Some((id, services.build(id)?))) else {
+                self.found.remove(input);
                 self.waiting.pop_front();
                 continue;
             };
@@ -45,10 +49,10 @@ impl Upgrades {
             if modules.has(module) {
                 self.running = Some(id);
                 out.push(Action::Replay {
-                    job: Job::Upgrade,
+                    job: Job::Upgrade(signature.build),
                     module,
                     input: input.clone(),
-                    claim: None,
+                    claim: Some(signature.bug),
                 });
             }
             break;
@@ -60,7 +64,15 @@ impl Upgrades {
     pub fn on_replayed(&mut self, now: Time, bugs: Option<Vec<BugId>>) -> Option<Detection> {
         let build = self.running.take()?;
         self.retry_at = bugs.is_none().then(|| now + UPGRADE_RETRY_AFTER);
-        Some(Detection { build, bugs: bugs?, input: self.waiting.pop_front()?.1 })
+        let (mut bugs, (signature, input)) = (bugs?, self.waiting.pop_front()?);
+        bugs.extend(self.found.remove(&input).unwrap_or_default());
+        bugs.sort();
+        bugs.dedup();
+        if self.waiting.iter().any(|(it, other)| it.build == signature.build && *other == input) {
+            self.found.insert(input, bugs);
+            return None;
+        }
+        Some(Detection { build, bugs, input })
     }
 
     pub fn next_tick(&self) -> Option<Time> {

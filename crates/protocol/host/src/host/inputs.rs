@@ -31,7 +31,7 @@ impl Host {
             Input::Replayed { job: Job::Evidence, bugs } => {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
             }
-            Input::Replayed { job: Job::Upgrade, bugs } => {
+            Input::Replayed { job: Job::Upgrade(_), bugs } => {
                 let replayed =
                     self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out);
                 if let Some((it, member)) = replayed.zip(self.membership.member_mut()) {
@@ -41,6 +41,10 @@ impl Host {
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
             Input::Date(date) => self.membership.set_date(cx.now, date),
+            Input::Identity(key) => {
+                self.membership.keys_mut().set_identity(key.clone());
+                self.intake.set_identity(key);
+            }
             Input::Join(join) => {
                 out.send(cx.chain.committee().hosts().collect(), Message::Submit(Entry::Join(join)))
             }

@@ -28,6 +28,9 @@ impl Host {
             copying: candidates_missing > 0 || self.storage.is_copying_blocks(cx),
             forgot_vote: self.startup.query.has_forgotten_vote(cx),
             candidates_missing: candidates_missing as u64,
+            head: self.chain.last().1,
+            date_seconds: self.membership.date(cx.now).as_secs(),
+            in_office: member.is_some_and(|member| !member.may_have_handed_over(cx)),
         };
         Status {
             presence,

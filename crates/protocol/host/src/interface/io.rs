@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cordon_intake::JobId;
 use cordon_ledger::{
-    BugId, Committee, Digest, Epoch, Handover, Height, HostId, Installed, Join, LogIndex, Module,
-    PublicKey, SecretKey, Signature, Time,
+    BugId, BuildId, Committee, Digest, Epoch, Handover, Height, HostId, Installed, Join, LogIndex,
+    Module, PublicKey, SecretKey, Signature, Time,
 };
 
 use super::checkpoint::{KeptCheckpoint, Prune};
@@ -24,7 +24,8 @@ pub struct RequestId(pub u64);
 pub enum Job {
     Intake(JobId),
     Evidence,
-    Upgrade,
+    /// The input was reported on this build, which an upgrade has overtaken.
+    Upgrade(BuildId),
     /// A host never issues this. It is for code that wraps a host.
     Other(u64),
 }
@@ -78,9 +79,11 @@ pub enum Input {
     },
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
-    /// The time since 1970, by the wall clock. Tokens expire by it, and nothing else depends on it.
+    /// The time since 1970, by the wall clock. Tokens and commands expire by it, and nothing else depends on it.
     /// The host counts on from here, so this is needed only at a start and when that clock is set.
     Date(Time),
+    /// The log names another of this host's identity keys now, and the host is to seal with this.
+    Identity(SecretKey),
     /// A host that is not enrolled yet has sent this request, for the members.
     Join(Box<Join>),
 }
@@ -103,7 +106,9 @@ pub enum Action {
         job: Job,
         module: Digest,
         input: Bytes,
-        /// If this is given, the answer need not name any other bug.
+        /// If this is given, the answer need not name any other bug. For [`Job::Upgrade`] it is the
+        /// bug that was reported on the old build. If a guard may have reported that, the answer must
+        /// name only bugs that a guard may report, because a faulting read may be harmless.
         claim: Option<BugId>,
     },
     /// Call [`Page::check`], at a low priority if that is possible. A host has one page checked at

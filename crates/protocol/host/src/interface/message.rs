@@ -204,6 +204,12 @@ pub struct Presence {
     pub forgot_vote: bool,
     /// How many candidates the host should keep, and has yet to copy.
     pub candidates_missing: u64,
+    /// The hash of its last entry.
+    pub head: Digest,
+    /// Its wall clock, in seconds since 1970. Operators set a command's expiry by the members' clocks.
+    pub date_seconds: u64,
+    /// The host is a member, and knows that it has precommitted no handover as the next block.
+    pub in_office: bool,
 }
 
 impl Presence {

@@ -124,6 +124,11 @@ impl Membership {
         self.date_at_zero = date.saturating_sub(now);
     }
 
+    /// The time since 1970, by this host's wall clock.
+    pub fn date(&self, now: Time) -> Time {
+        self.date_at_zero + now
+    }
+
     pub fn on_term_age(&mut self, cx: Context, from: HostId, age: TermAge, out: &mut Vec<Action>) {
         self.clock.on_claim(cx, from, age, out);
     }

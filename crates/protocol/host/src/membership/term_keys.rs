@@ -41,6 +41,10 @@ impl TermKeys {
         Self { identity, keys, old, requested: None, accept_at: None }
     }
 
+    pub fn set_identity(&mut self, identity: SecretKey) {
+        self.identity = identity;
+    }
+
     pub fn add(&mut self, epoch: Epoch, key: SecretKey) {
         self.keys.push((epoch, key));
     }

@@ -19,9 +19,8 @@ fn ready() -> (Host, Time) {
 }
 
 fn obey(host: &mut Host, now: Time, command: Command) {
-    let mut signed = SignedCommand { serial: 1, command, seals: Vec::new() };
-    let seal = identity(HostId(99)).seal(genesis_chain().fleet().id(), &signed.statement());
-    signed.seals.push((0, seal));
+    let mut signed = genesis_chain().draft(command);
+    signed.approve(genesis_chain().fleet().id(), 0, &identity(HostId(99)), Time::MAX);
     let block = certify(&mut genesis_chain(), &[Entry::Command(Box::new(signed))]);
     step(host, now, first_blocks(members::<1>()[0], vec![block]));
     assert_eq!(host.chain().serial(), 1);

@@ -13,8 +13,8 @@ fn module_of(file: &[u8]) -> Module {
 }
 
 fn command(chain: &Chain, command: Command) -> Entry {
-    let mut signed = SignedCommand { serial: chain.serial() + 1, command, seals: Vec::new() };
-    signed.seals.push((0, identity(HostId(99)).seal(chain.fleet().id(), &signed.statement())));
+    let mut signed = chain.draft(command);
+    signed.approve(chain.fleet().id(), 0, &identity(HostId(99)), Time::MAX);
     Entry::Command(Box::new(signed))
 }
 

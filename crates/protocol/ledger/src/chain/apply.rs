@@ -1,6 +1,6 @@
 //! The condition that each kind of entry must meet, and its effect on the state.
 
-use crate::{Accept, Chain, Digest, Entry, LogIndex, Rejection, Statement};
+use crate::{Accept, Chain, Digest, Entry, LogIndex, Rejection, Statement, Time};
 
 impl Chain {
     /// Checks the condition that `entry` must meet in the present state. The evidence for the
@@ -27,6 +27,16 @@ impl Chain {
             Ok(())
         } else {
             Err(Rejection::Inadmissible("the log has moved past it"))
+        }
+    }
+
+    /// From when on members no longer propose `entry`, as the time since 1970. The log has no clock,
+    /// so this is no part of the entry's condition.
+    pub fn expiry(&self, entry: &Entry) -> Option<Time> {
+        match entry {
+            Entry::Command(signed) => Some(signed.expires()),
+            Entry::Join(join) => Some(self.fleet.tokens().get(join.applicant.token)?.expires),
+            _ => None,
         }
     }
 
@@ -57,7 +67,7 @@ impl Chain {
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
             Entry::Draw { .. } => self.rotation.draw(&self.fleet, Digest::default()),
             Entry::Command(signed) => {
-                self.serial = signed.serial;
+                (self.serial, self.commanded) = (signed.serial, self.last.1);
                 self.apply_command(&signed.command);
             }
         }

@@ -1,11 +1,42 @@
 //! The conditions that an operator's command must meet, and the command's effect on the state.
 
-use crate::{Chain, Command, HostId, Rejection, SignedCommand};
+use crate::{Chain, Command, Digest, HostId, Rejection, SignedCommand, Subject};
 
 impl Chain {
+    /// Makes `command` the next command, for the present state. It has no approvals yet.
+    pub fn draft(&self, command: Command) -> SignedCommand {
+        let (serial, basis) = (self.serial + 1, self.basis(&command));
+        SignedCommand { serial, basis, command, approvals: Vec::new() }
+    }
+
+    /// Covers the log up to the last command, and what this command acts on. Other entries, such
+    /// as signatures and handovers, may come between a draft and its last approval.
+    fn basis(&self, command: &Command) -> Digest {
+        Digest::of("cordon command basis", &(self.commanded, self.subject(command)))
+    }
+
+    /// The signature, host or operator that `command` names, as it is now.
+    pub fn subject(&self, command: &Command) -> Subject {
+        let (fleet, operators) = (self.fleet(), self.fleet.operators());
+        let subject = match command {
+            Command::Revoke(index) => self.services.in_force_at(*index).map(Subject::Signature),
+            Command::Allow(index) => self.services.revoked_at(*index).map(Subject::Signature),
+            Command::Update { host, .. } => fleet.get(*host).copied().map(Subject::Record),
+            // The address is left out, or a host could escape its removal by moving.
+            Command::Leave(host) | Command::Expel(host) => {
+                fleet.get(*host).map(|it| Subject::Identity(it.identity()))
+            }
+            Command::Operator { name, .. } => {
+                operators.named(name).and_then(|it| operators.get(it)).map(Subject::Operator)
+            }
+            _ => None,
+        };
+        subject.unwrap_or(Subject::None)
+    }
+
     pub(super) fn admits_command(&self, signed: &SignedCommand) -> Result<(), Rejection> {
-        if signed.serial <= self.serial {
-            return refuse("a later command is already in the log; make this one again");
+        if signed.serial != self.serial + 1 {
+            return refuse("it does not follow the last command in the log; make it again");
         }
         let (fleet, operators) = (self.fleet(), self.fleet.operators());
         match &signed.command {
@@ -19,9 +50,11 @@ impl Chain {
             Command::Threshold(needed) => drop(operators.with_needed(*needed)?),
             command => self.services.check(command)?,
         }
+        if signed.basis != self.basis(&signed.command) {
+            return refuse("what it acts on has changed since it was made; make it again");
+        }
         // Every host checks the seals, so even a captured committee cannot forge a command.
-        let digest = signed.statement().digest(fleet.id());
-        if operators.have_sealed(digest, &signed.seals, &*self.verifier) {
+        if operators.have_approved(fleet.id(), signed, &*self.verifier) {
             Ok(())
         } else {
             Err(Rejection::TooFewOperators)

@@ -101,9 +101,10 @@ impl Chain {
             last,
             seated,
             serial,
+            commanded,
         } = self;
         encode(&(
-            (height, last, seated, serial, rotation),
+            (height, last, seated, serial, commanded, rotation),
             (checkpoints, archivists),
             (services, certifiers, &fleet.state),
         ))
@@ -111,7 +112,7 @@ impl Chain {
 
     fn with_state(&self, state: &[u8]) -> Option<Self> {
         let (
-            (height, last, seated, serial, rotation),
+            (height, last, seated, serial, commanded, rotation),
             (checkpoints, archivists),
             (services, certifiers, fleet),
         ) = decode(state)?;
@@ -128,6 +129,7 @@ impl Chain {
             last,
             seated,
             serial,
+            commanded,
         })
     }
 }

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Operator, PublicKey, Seal, Token,
+    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Operator, PublicKey, Seal, Signature,
+    Time, Token,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
@@ -63,13 +64,43 @@ impl Command {
     }
 }
 
-/// A command with the seals of the operators who gave it.
+/// A command with the approvals of the operators who gave it. [`crate::Chain::draft`] makes one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SignedCommand {
-    /// The serial number must exceed that of every earlier command, so that no command takes effect
-    /// twice.
+    /// One more than the serial number of the last command that took effect. So no command takes
+    /// effect twice, and each command cancels all others that were made at the same time.
     pub serial: u64,
+    /// The hash of the state that the command was made for. It is valid in no other.
+    pub basis: Digest,
     pub command: Command,
-    /// Each operator's number and seal, in ascending order of the numbers.
-    pub seals: Vec<(u8, Seal)>,
+    /// In ascending order of the operators' numbers.
+    pub approvals: Vec<Approval>,
+}
+
+/// One operator's consent to a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Approval {
+    /// The operator's number.
+    pub operator: u8,
+    /// When the consent ends, as the time since 1970. Each approval has its own time, because the
+    /// first must wait for other people, and the last only for the committee.
+    pub expires: Time,
+    pub seal: Seal,
+}
+
+impl SignedCommand {
+    /// When the first of the approvals expires.
+    pub fn expires(&self) -> Time {
+        self.approvals.iter().map(|approval| approval.expires).min().unwrap_or_default()
+    }
+}
+
+/// What a command acts on, as it is before the command. See [`crate::Chain::subject`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Subject {
+    None,
+    Signature(Signature),
+    Record(HostRecord),
+    Identity(PublicKey),
+    Operator(Operator),
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::OPERATORS_MAX;
 use crate::{
-    Digest, Genesis, LinkKey, Operator, Rejection, Seal, SealClaim, SignedCommand, Verifier,
-    check_name,
+    Approval, Digest, Genesis, LinkKey, Operator, Rejection, Seal, SealClaim, SignedCommand,
+    Verifier, check_name,
 };
 
 /// The fleet's operators, and how many of them must seal a command.
@@ -38,8 +38,8 @@ impl Operators {
 
     /// The names of the operators who sealed `command`, including any that have since been removed.
     pub fn signers(&self, command: &SignedCommand) -> Vec<String> {
-        let name = |&(number, _): &(u8, Seal)| Some(self.all.get(usize::from(number))?.0.clone());
-        command.seals.iter().filter_map(name).collect()
+        let name = |it: &Approval| Some(self.all.get(usize::from(it.operator))?.0.clone());
+        command.approvals.iter().filter_map(name).collect()
     }
 
     /// The number that this name has, or had.
@@ -58,6 +58,18 @@ impl Operators {
         numbered.filter_map(|(number, (name, keys))| Some((number, name.as_str(), (*keys)?)))
     }
 
+    /// Whether enough distinct operators have approved `signed`.
+    pub(crate) fn have_approved(
+        &self,
+        fleet: Digest,
+        signed: &SignedCommand,
+        verifier: &dyn Verifier,
+    ) -> bool {
+        let sealed =
+            |it: &Approval| (it.operator, signed.statement(it.expires).digest(fleet), it.seal);
+        self.are_enough(signed.approvals.iter().map(sealed), verifier)
+    }
+
     /// Whether enough distinct operators have sealed `digest`.
     pub(crate) fn have_sealed(
         &self,
@@ -65,13 +77,20 @@ impl Operators {
         seals: &[(u8, Seal)],
         verifier: &dyn Verifier,
     ) -> bool {
-        let claim = |&(number, seal): &(u8, Seal)| {
-            Some(SealClaim { key: self.get(number)?.key?, digest, seal })
-        };
-        let claims = || seals.iter().map(claim).collect::<Option<Vec<_>>>();
+        self.are_enough(seals.iter().map(|&(number, seal)| (number, digest, seal)), verifier)
+    }
+
+    /// Each of `seals` comes with its operator's number, and the digest that it is over.
+    fn are_enough(
+        &self,
+        seals: impl ExactSizeIterator<Item = (u8, Digest, Seal)> + Clone,
+        verifier: &dyn Verifier,
+    ) -> bool {
+        let claim =
+            |(number, digest, seal)| Some(SealClaim { key: self.get(number)?.key?, digest, seal });
         seals.len() >= usize::from(self.needed)
-            && seals.is_sorted_by(|a, b| a.0 < b.0)
-            && claims().is_some_and(|claims| verifier.verify(&claims))
+            && seals.clone().is_sorted_by(|a, b| a.0 < b.0)
+            && seals.map(claim).collect::<Option<Vec<_>>>().is_some_and(|it| verifier.verify(&it))
     }
 
     /// A copy in which the operator `name` has `keys`, or has been removed if `keys` is `None`.

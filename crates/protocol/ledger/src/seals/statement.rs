@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Applicant, Command, Confirmation, Digest, Entry, Epoch, Height, PublicKey, Round, Seal,
-    SecretKey, Sequence, Signature, SignedCommand,
+    Applicant, Approval, Command, Confirmation, Digest, Entry, Epoch, Height, PublicKey, Round,
+    Seal, SecretKey, Sequence, Signature, SignedCommand, Time,
 };
 
 /// The two votes of a round, under Tendermint's names.
@@ -30,8 +30,8 @@ pub enum Statement<'a> {
     ReconfigurationVote { epoch: Epoch, entry: &'a Entry },
     /// A nominee's announcement of the key that it will vote with in `epoch`.
     Accept { epoch: Epoch, key: PublicKey },
-    /// An operator's command.
-    Command { serial: u64, command: &'a Command },
+    /// An operator's approval of a command.
+    Command { serial: u64, basis: Digest, expires: Time, command: &'a Command },
     /// An operator's approval of the roster, whose hash is the fleet's identity.
     Roster,
     /// A member's statement of its log's height and its newest certificate of confirmation, made
@@ -61,7 +61,17 @@ impl SecretKey {
 }
 
 impl SignedCommand {
-    pub fn statement(&self) -> Statement<'_> {
-        Statement::Command { serial: self.serial, command: &self.command }
+    /// What an approval that lasts until `expires` seals.
+    pub fn statement(&self, expires: Time) -> Statement<'_> {
+        let Self { serial, basis, ref command, .. } = *self;
+        Statement::Command { serial, basis, expires, command }
+    }
+
+    /// Adds an operator's approval, in place of any earlier one by the same operator.
+    pub fn approve(&mut self, fleet: Digest, operator: u8, key: &SecretKey, expires: Time) {
+        let seal = key.seal(fleet, &self.statement(expires));
+        self.approvals.retain(|approval| approval.operator != operator);
+        self.approvals.push(Approval { operator, expires, seal });
+        self.approvals.sort();
     }
 }

@@ -30,9 +30,11 @@ pub struct Build {
     /// The bugs that operators have revoked, each with the index of the entry that ordered it.
     pub revoked: BugTable,
     /// The bugs that operators have revoked and then allowed to be confirmed again.
-    allowed: BugTable,
+    pub allowed: BugTable,
     /// The index of the last entry that ordered, revoked or allowed any bug of this build.
     pub changed_at: LogIndex,
+    /// Whether guards have ever used this build. One that was only staged may have old decisions.
+    pub was_active: bool,
 }
 
 impl Build {
@@ -71,6 +73,12 @@ impl Services {
     /// The build with this id, even if it has been retired or replaced.
     pub fn build(&self, id: BuildId) -> Option<&Build> {
         self.builds.get(id.0 as usize)
+    }
+
+    /// The builds of a service that guards have ever used, oldest first, even if it was retired.
+    pub fn history(&self, name: &str) -> impl Iterator<Item = (BuildId, &Build)> {
+        let all = (0..).map(BuildId).zip(&self.builds);
+        all.filter(move |(_, build)| build.was_active && build.module.name == name)
     }
 
     /// The active and staged builds.
@@ -148,12 +156,18 @@ impl Services {
 
     pub(crate) fn enrol(&mut self, module: Module) {
         let id = BuildId(self.builds.len() as u32);
+        let (was_active, changed_at) = (self.get(&module.name).is_none(), LogIndex(0));
         self.by_name
             .entry(module.name.clone())
             .and_modify(|service| service.staged = Some(id))
             .or_insert(Service { active: id, staged: None, observe_only: false });
         let [ordered, revoked, allowed] = Default::default();
-        self.builds.push(Build { module, ordered, revoked, allowed, changed_at: LogIndex(0) });
+        self.builds.push(Build { module, ordered, revoked, allowed, changed_at, was_active });
+    }
+
+    /// The signature of the entry at `index`, if it is in force on a live build.
+    pub fn in_force_at(&self, index: LogIndex) -> Option<Signature> {
+        self.find(index, |build| &build.ordered)
     }
 
     /// The signature of the entry at `index`, if it is revoked and its build is live.
@@ -177,10 +191,11 @@ impl Services {
             Command::Enrol(module) if module.bytes > MODULE_BYTES_MAX || module.name.len() > 64 => {
                 refuse("the module is over 64 MiB, or its name over 64 bytes")
             }
+            // The active build's module may be staged again, to carry revocations over from elsewhere.
             Command::Enrol(module)
-                if self.live().any(|(_, b)| b.module.digest == module.digest) =>
+                if self.live().any(|(_, b)| b.module.digest == module.digest && !b.was_active) =>
             {
-                refuse("that build is already enrolled")
+                refuse("that build is already staged")
             }
             Command::Activate { build, carried_through } => {
                 let Some(service) = self.by_name.values().find(|s| s.staged == Some(*build)) else {
@@ -216,6 +231,7 @@ impl Services {
                 if let Some(service) = self.by_name.values_mut().find(|s| s.staged == Some(*build))
                 {
                     (service.active, service.staged) = (*build, None);
+                    self.builds[build.0 as usize].was_active = true;
                 }
             }
             Command::Retire { service } => drop(self.by_name.remove(service)),

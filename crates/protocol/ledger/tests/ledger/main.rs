@@ -2,6 +2,7 @@
 
 mod candidates;
 mod certificates;
+mod commands;
 mod draws;
 mod log_loader;
 mod membership;
@@ -91,7 +92,7 @@ fn acceptances(chain: &Chain) -> Vec<Entry> {
 }
 
 fn command(chain: &Chain, by: HostId, command: Command) -> Entry {
-    let mut signed = SignedCommand { serial: chain.serial() + 1, command, seals: Vec::new() };
-    signed.seals = vec![(0, key(by).seal(chain.fleet().id(), &signed.statement()))];
+    let mut signed = chain.draft(command);
+    signed.approve(chain.fleet().id(), 0, &key(by), Time::MAX);
     Entry::Command(Box::new(signed))
 }

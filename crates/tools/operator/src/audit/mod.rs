@@ -11,7 +11,6 @@ use std::path::Path;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
-use cordon_agent::setup::module_path;
 use cordon_ledger::{
     BackedCandidate, Block, BuildId, Candidate, Chain, Entry, LogIndex, Roster, Signature,
 };
@@ -20,11 +19,13 @@ use serde::Serialize;
 
 use crate::audit::export::Export;
 use crate::client::catch_up::Reached;
+use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::{fetch_candidates, load_program, module_file};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
-use crate::file::{self, Format};
+use crate::file;
+use crate::limits;
 
 /// The result of an audit.
 #[derive(Debug, Serialize)]
@@ -103,6 +104,24 @@ impl Auditor {
         proves().is_some() && self.unproved.remove(&candidate.signature).is_some()
     }
 
+    /// Fetches the members' inputs for an export, which is incomplete without f+1 for each signature.
+    fn members_copies(
+        &mut self,
+        session: &mut Session,
+        signatures: Vec<Signature>,
+    ) -> BTreeMap<Signature, Copies> {
+        let trips = |it: Signature, input: &[u8]| {
+            self.programs[&it.build].proves(input, it.bug).unwrap_or(false)
+        };
+        let copies = fetch_copies(session, signatures, trips);
+        let needed = session.chain().committee().weak_quorum();
+        for (signature, _) in copies.iter().filter(|(_, copies)| copies.holders() < needed) {
+            let bug = signature.short_name();
+            self.problems.push(format!("bug {bug}: fewer than f+1 members sent its evidence"));
+        }
+        copies
+    }
+
     fn finish(mut self) -> Audit {
         let mut unproved: Vec<_> = self.unproved.values().flatten().map(|entry| entry.0).collect();
         unproved.sort();
@@ -128,10 +147,10 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
     let mut session = Session::open(config)?;
     let roster = session.chain().fleet().roster().clone();
     let remembered = session.forget_log();
-    let reached = session.catch_up();
-    ensure!(reached != Reached::Nobody, "no host answers; start the fleet, or audit an export");
+    session.catch_up_or_fail(limits::READ_TIMEOUT)?;
     let blocks = session.history().bare_blocks();
     let mut auditor = Auditor::new(roster.clone(), &blocks, true);
+    auditor.problems.extend(session.ensure_current().err().map(|error| error.to_string()));
     let kept = |(then, now): (&cordon_ledger::Installed, &Block)| then.block.batch == now.batch;
     if blocks.len() < remembered.blocks.len() || !remembered.blocks.iter().zip(&blocks).all(kept) {
         auditor.problems.push("the log has lost or changed entries that were seen here".into());
@@ -165,10 +184,16 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
     });
     let is_cut_off = !auditor.unproved.is_empty() && session.catch_up() == Reached::Nobody;
     ensure!(!is_cut_off, "the hosts stopped answering before the audit was done; run it again");
+    let proved = candidates.iter().map(|candidate| candidate.signature).collect();
+    let copies = auditor.members_copies(&mut session, proved);
+    let mut audit = Audit { unordered: unordered.len(), ..auditor.finish() };
     if let Some(path) = export {
-        Export { roster: roster.to_bytes().into(), blocks, modules, candidates }.save(path)?;
+        let export =
+            Export { roster: roster.to_bytes().into(), blocks, modules, candidates, copies };
+        audit.problems.extend(export.save_without_loss(path, audit.ok)?);
+        audit.ok = audit.problems.is_empty();
     }
-    Ok(Audit { unordered: unordered.len(), ..auditor.finish() })
+    Ok(audit)
 }
 
 /// Audits a saved export, with no fleet and no key. The export brings its own roster, so the user
@@ -177,13 +202,9 @@ pub(crate) fn audit_export(export: Export) -> Result<Audit> {
     let mut auditor = Auditor::new(export.roster()?, &export.blocks, false);
     let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
     for build in auditor.builds() {
-        let enrolled = auditor.history.chain.services().build(build);
-        if let (Some(enrolled), Some(bytes)) = (enrolled, export.modules.get(&build)) {
-            // The file is named by the digest in the log, and loading checks its contents against
-            // that name.
-            let path = module_path(folder.path(), enrolled.module.digest);
-            file::replace(&path, bytes)?;
-            auditor.programs.insert(build, Program::load(&path, folder.path())?);
+        if export.modules.contains_key(&build) {
+            let program = export.program(&auditor.history.chain, build, folder.path())?;
+            auditor.programs.insert(build, program);
         }
     }
     for candidate in &export.candidates {

@@ -38,9 +38,15 @@ fn only_a_certified_reported_and_replayed_signature_passes() {
     };
     let passes = |block: &Block, candidates: Vec<Candidate>| {
         let (roster, modules) = (roster.to_bytes().into(), [(BuildId(0), bytes.clone())].into());
-        audit_export(Export { roster, blocks: vec![block.clone()], modules, candidates })
-            .unwrap()
-            .ok
+        audit_export(Export {
+            roster,
+            blocks: vec![block.clone()],
+            modules,
+            candidates,
+            copies: BTreeMap::new(),
+        })
+        .unwrap()
+        .ok
     };
     let true_candidate = candidate(&attack, &[4, 5]);
     assert!(passes(&block, vec![true_candidate.clone()]));

@@ -53,7 +53,7 @@ pub enum Keygen {
     /// Make a host's keys. Run this on that host, as the agent's user
     Host {
         dir: PathBuf,
-        /// Replace the identity in DIR, for `cordon host update`
+        /// Add a new identity to DIR, for `cordon host update`. The old one lasts until then
         #[arg(long)]
         renew: bool,
     },
@@ -206,7 +206,8 @@ pub enum WriteSubcommand {
         /// Only show the command, and do not seal it
         #[arg(long)]
         show: bool,
-        /// If the command removes or moves a host, do not wait until the members can spare it
+        /// If the command removes or moves a host, do not wait until the members can spare it. If it
+        /// activates a build, do so even if it cannot be told whether a known bug is fixed
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -16,12 +16,13 @@ use crate::cli::arguments::{
 };
 use crate::client::lookup::await_entry;
 use crate::client::session::Session;
+use crate::commands::carry::check_activation;
+use crate::commands::carry::report::Report;
 use crate::commands::drill::drill;
-use crate::commands::exploits::import;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::removal::{give_safely, submit_safely};
-use crate::commands::services::enrol;
+use crate::commands::services::{enrol, import};
 use crate::commands::submit::{AwaitsApproval, PendingCommand, approve, rotate, submit_command};
 use crate::commands::tokens::{draft_token, find_token, list_tokens, token_id};
 use crate::file::{self, Format};
@@ -29,14 +30,15 @@ use crate::founding::init;
 use crate::founding::inventory::found_from_inventory;
 use crate::founding::keys::{make_host_keys, make_operator_key};
 use crate::founding::roster::seal_roster;
-use crate::join;
 use crate::monitoring::dashboard;
+use crate::monitoring::draft::describe_draft;
 use crate::monitoring::events::EventPoller;
 use crate::monitoring::explain::{explain_entry, explain_request};
-use crate::monitoring::log::{describe_command, entry_row, list_entries};
+use crate::monitoring::log::{entry_row, list_entries};
 use crate::monitoring::status::{await_settled, fleet_status};
 use crate::monitoring::webhook::Webhook;
 use crate::output::print;
+use crate::{join, limits};
 
 /// Runs one subcommand. `events` and `dashboard` return only on an error.
 pub fn run(command: CliCommand) -> Result<()> {
@@ -74,11 +76,13 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             Ok(())
         }
         ReadSubcommand::Log { from, options } => {
-            options.print(&list_entries(&mut options.connect()?, LogIndex(from)))
+            options.show(|session| Ok(list_entries(session, LogIndex(from))))
         }
         ReadSubcommand::Events { from, every, webhook, options } => {
             let webhook = webhook.map(Webhook::start).transpose()?;
-            let mut poller = EventPoller::new(options.connect()?, from.map(LogIndex));
+            let session = options.read_log()?;
+            session.ensure_current().unwrap_or_else(|error| eprintln!("warning: {error}"));
+            let mut poller = EventPoller::new(session, from.map(LogIndex));
             eprintln!("following the fleet's events");
             loop {
                 for event in poller.poll() {
@@ -94,10 +98,10 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
         }
         ReadSubcommand::Explain { subject, request: Some(request), options } => {
             let request = file::read(&request)?;
-            options.print(&explain_request(&mut options.connect()?, &subject, &request)?)
+            options.show(|session| explain_request(session, &subject, &request))
         }
         ReadSubcommand::Explain { subject, request: None, options } => {
-            options.print(&explain_entry(&mut options.connect()?, &subject)?)
+            options.show(|session| explain_entry(session, &subject))
         }
         ReadSubcommand::Audit { offline, export, options } => {
             let audit = match offline {
@@ -135,30 +139,36 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             options.command(|_| Ok(Command::Observe { service, only: switch == "on" }))
         }
         WriteSubcommand::Enrol { dir, force, options } => {
-            options.print(&enrol(&mut options.connect()?, &dir, force)?)
+            let report = enrol(&mut options.connect()?, &dir, force)?;
+            options.print(&report)?;
+            ensure!(force || report.own.doubtful.is_empty(), "the build is active, but may lack some of the signatures above");
+            Ok(())
         }
         WriteSubcommand::Retire { service, options } => {
             options.command(|_| Ok(Command::Retire { service }))
         }
         WriteSubcommand::Import { export, options } => {
-            let signatures = import(&mut options.connect()?, Export::load(&export)?)?;
-            options.print(&Imported { signatures })
+            let imported = import(&mut options.connect()?, Export::load(&export)?)?;
+            options.print(&imported)?;
+            ensure!(imported.doubtful == 0, "{} of the entries above were not imported", imported.doubtful);
+            Ok(())
         }
         WriteSubcommand::Rotate(options) => options.saved(rotate),
         WriteSubcommand::Host(command) => host(command),
         WriteSubcommand::Token(command) => token(command),
         WriteSubcommand::Operator(command) => operator(command),
         WriteSubcommand::Approve { file, show: true, options, .. } => {
-            let command = PendingCommand::load(&file)?.signed.command;
-            print(&format!(
-                "{} {}\n",
-                command.kind(),
-                describe_command(&options.connect()?, &command)
-            ))
+            let mut session = options.connect()?;
+            let pending = PendingCommand::open(&file, &session)?;
+            print(&describe_draft(&session, &pending))?;
+            review(&mut session, &pending)?.map_or(Ok(()), |report| print(&report.to_string()))
         }
         WriteSubcommand::Approve { file, show: false, force, options } => {
             options.saved(|session| {
-                let pending = PendingCommand::load(&file)?;
+                let pending = PendingCommand::open(&file, session)?;
+                if let Some(report) = review(session, &pending)? {
+                    ensure!(force || report.own.doubtful.is_empty(), "these entries are in doubt:\n{report}To approve the build anyway, add --force");
+                }
                 let approved = pending.signed.command.clone();
                 give_safely(session, &approved, force, |session| approve(session, pending, &file))
             })
@@ -166,9 +176,16 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
     }
 }
 
+/// Checks a command before its approval. For an activation, returns what becomes of each signature.
+fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Report>> {
+    pending.check(session)?;
+    let Command::Activate { build, .. } = pending.signed.command else { return Ok(None) };
+    check_activation(session, build).map(Some)
+}
+
 fn host(command: Host) -> Result<()> {
     match command {
-        Host::List(options) => options.print(&Lines(list_hosts(options.connect()?.chain()))),
+        Host::List(options) => options.show(|session| Ok(Lines(list_hosts(session.chain())))),
         Host::Join(WithFleetOptions { args, options }) => options.command(|fleet| {
             let (first, datacenters) =
                 (HostId(fleet.ids()), fleet.datacenter_names().map(Into::into));
@@ -213,7 +230,7 @@ fn token(command: Token) -> Result<()> {
             outcome.map(drop)
         }
         Token::List(options) => {
-            options.print(&Lines(list_tokens(options.connect()?.chain().fleet())))
+            options.show(|session| Ok(Lines(list_tokens(session.chain().fleet()))))
         }
         Token::Withdraw { token, options } => {
             options.command(|fleet| Ok(Command::Withdraw(find_token(fleet, &token)?)))
@@ -224,7 +241,7 @@ fn token(command: Token) -> Result<()> {
 fn operator(command: Operator) -> Result<()> {
     match command {
         Operator::List(options) => {
-            options.print(&list_operators(options.connect()?.chain().fleet().operators()))
+            options.show(|session| Ok(list_operators(session.chain().fleet().operators())))
         }
         Operator::Add { viewer, operator: WithFleetOptions { args, options } } => {
             options.command(|fleet| args.add(fleet.operators(), viewer))
@@ -244,6 +261,23 @@ fn operator(command: Operator) -> Result<()> {
 impl FleetOptions {
     fn connect(&self) -> Result<Session> {
         Session::connect(&self.config)
+    }
+
+    /// Returns a session with as much of the log as can be read, even if the committee is down.
+    fn read_log(&self) -> Result<Session> {
+        let mut session = Session::open(&self.config)?;
+        session.catch_up_or_fail(limits::READ_TIMEOUT)?;
+        Ok(session)
+    }
+
+    /// Prints a view of the log, and then fails if that log is not known to be the current one.
+    fn show<T: Serialize + Display>(
+        &self,
+        view: impl FnOnce(&mut Session) -> Result<T>,
+    ) -> Result<()> {
+        let mut session = self.read_log()?;
+        let printed = view(&mut session).and_then(|view| self.print(&view));
+        session.ensure_current().and(printed)
     }
 
     /// Submits the command that `make` builds from the fleet's current state, and prints its entry.
@@ -294,10 +328,4 @@ impl<T: Display> Display for Lines<T> {
 struct NewToken {
     id: String,
     token: String,
-}
-
-#[derive(Serialize, derive_more::Display)]
-#[display("{signatures} signatures from the export are in the log\n")]
-struct Imported {
-    signatures: usize,
 }

@@ -1,16 +1,18 @@
 //! Brings a session's log up to date, as a restarted host does with its recovery query.
 //!
 //! Each round asks hosts how long their logs are, and downloads from those that are ahead. The log
-//! is known to be current once 2f+1 members of its last committee have no more than it has.
+//! is known to be current once 2f+1 members of its last committee have no more than it has,
+//! and all that it had before.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cordon_host::{Message, Presence};
-use cordon_ledger::{Chain, Height, HostId};
+use cordon_ledger::{Height, HostId, Time};
 use rand::seq::IteratorRandom;
 
+use crate::client::history::History;
 use crate::client::session::{NOBODY_ANSWERS, Session};
 use crate::limits;
 
@@ -25,11 +27,26 @@ pub(crate) enum Reached {
 }
 
 impl Session {
-    /// Catches up, and fails if no host replies or the operator's key is not accepted.
-    pub(crate) fn catch_up_or_fail(&mut self) -> Result<()> {
-        let reached = self.catch_up();
+    /// Catches up, and tries for up to `patience` to reach a quorum. Fails if no host replies or the
+    /// operator's key is not accepted. See [`Self::ensure_current`] for a quorum.
+    pub(crate) fn catch_up_or_fail(&mut self, patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        while self.catch_up() == Reached::SomeHosts && Instant::now() < deadline {}
         self.check_key()?;
-        ensure!(reached != Reached::Nobody, NOBODY_ANSWERS);
+        ensure!(self.reached != Reached::Nobody, NOBODY_ANSWERS);
+        Ok(())
+    }
+
+    /// Fails unless the last catch-up showed that this session has the current log.
+    pub(crate) fn ensure_current(&self) -> Result<()> {
+        ensure!(
+            self.reached == Reached::Quorum,
+            "the current log could not be read: fewer than 2f+1 members say that it ends at entry {}, \
+             as the copy here does. `cordon status` says which hosts are down. If the fleet has \
+             given up entries that were seen here, delete {}",
+            self.chain().last().0,
+            self.config().cache.display()
+        );
         Ok(())
     }
 
@@ -38,6 +55,7 @@ impl Session {
     pub(crate) fn catch_up(&mut self) -> Reached {
         let (mut reached, mut rounds) = (Reached::Nobody, 0);
         let (nonce, mut answers, mut failed) = (rand::random(), BTreeMap::new(), BTreeSet::new());
+        let (known, mut clocks) = (self.chain().height(), BTreeMap::new());
         self.reported_numbers.clear();
         while rounds < limits::QUERY_ROUNDS_MAX && reached != Reached::Quorum {
             // The members that this history knows of may all be gone.
@@ -63,13 +81,14 @@ impl Session {
             let committee = self.chain().committee().clone();
             // Listen until a quorum attests to our log, or f+1 members, and so a correct one, are
             // ahead of it.
-            while !self.has_quorum(&answers)
+            while !self.has_quorum(&answers, known)
                 && self.members_whose(&answers, |a| a.height > height) < committee.weak_quorum()
-                && let Some(answer) = self.next_presence(nonce, until)
+                && let Some((host, answer)) = self.next_presence(nonce, until)
             {
-                answers.extend([answer]);
+                answers.insert(host, answer);
+                clocks.insert(host, (Time::from_secs(answer.date_seconds), Instant::now()));
             }
-            if self.has_quorum(&answers) {
+            if self.has_quorum(&answers, known) {
                 // A host that claimed more before, and did not deliver, is not waited for again.
                 answers.retain(|host, answer| answer.height <= height || !failed.contains(host));
             }
@@ -79,8 +98,11 @@ impl Session {
             // limit.
             rounds += u32::from(self.chain().committee().epoch() == committee.epoch());
             if !answers.is_empty() {
-                reached =
-                    if self.has_quorum(&answers) { Reached::Quorum } else { Reached::SomeHosts };
+                reached = if self.has_quorum(&answers, known) {
+                    Reached::Quorum
+                } else {
+                    Reached::SomeHosts
+                };
             }
             answers.retain(|_, answer| answer.height <= self.chain().height());
         }
@@ -88,13 +110,25 @@ impl Session {
         self.save_cache();
         if reached == Reached::Quorum {
             self.save_peers();
+            self.read_clocks(&clocks);
         }
+        self.reached = reached;
         reached
     }
 
+    /// Takes the time from the member with the (f+1)th latest clock. Of 2f+1 answers or more, that
+    /// lies between two correct members' clocks.
+    fn read_clocks(&mut self, clocks: &BTreeMap<HostId, (Time, Instant)>) {
+        let date = |member| clocks.get(&member).map(|(date, at)| date.saturating_add(at.elapsed()));
+        let mut dates: Vec<Time> = self.members().into_iter().filter_map(date).collect();
+        dates.sort_by(|a, b| b.cmp(a));
+        let date = dates.get(self.chain().committee().weak_quorum() - 1);
+        self.members_date = date.map(|&date| (date, Instant::now()));
+    }
+
     /// Whether 2f+1 members attest that this session's log is current.
-    fn has_quorum(&self, answers: &BTreeMap<HostId, Presence>) -> bool {
-        self.members_whose(answers, |answer| attests_to_log(self.chain(), answer))
+    fn has_quorum(&self, answers: &BTreeMap<HostId, Presence>, known: Height) -> bool {
+        self.members_whose(answers, |answer| attests_to_log(self.history(), known, answer))
             >= self.chain().committee().quorum()
     }
 
@@ -155,36 +189,70 @@ impl Session {
     }
 }
 
-/// Whether a member's answer is evidence that `chain` is current.
+/// Whether a member's answer is evidence that `history` is current.
+///
+/// The member's log must be a start of it, and have the `known` blocks that the session had before it
+/// asked. Those may come from a cache of entries that the fleet has given up.
 ///
 /// If the member has voted on a block that may be a handover, the next committee may already have
-/// added more blocks. The answer does not say what the vote was for, so any vote counts as one on a
-/// handover while there are nominees. That is stricter than the member's own rule.
-fn attests_to_log(chain: &Chain, answer: &Presence) -> bool {
-    let may_have_handed_over =
-        answer.voting && answer.height == chain.height() && !chain.nominees().is_empty();
-    answer.ready && answer.height <= chain.height() && !may_have_handed_over
+/// added more blocks. So while there are nominees, a member that has voted must also say that it has
+/// precommitted no handover.
+fn attests_to_log(history: &History, known: Height, answer: &Presence) -> bool {
+    let chain = &history.chain;
+    let agrees = answer.height >= known && history.head_at(answer.height) == Some(answer.head);
+    let may_have_handed_over = answer.voting
+        && !answer.in_office
+        && answer.height == chain.height()
+        && !chain.nominees().is_empty();
+    answer.ready && agrees && !may_have_handed_over
 }
 
 #[cfg(test)]
 mod tests {
-    use cordon_ledger::{Digest, Entry, Epoch, Module};
+    use cordon_ledger::{BuildId, Digest, Entry, Epoch, Module, Signature};
 
     use super::*;
-    use crate::client::history::History;
     use crate::testing::{certified, roster};
+
+    fn presence(history: &History) -> Presence {
+        let (height, head) = (history.chain.height(), history.chain.last().1);
+        Presence { height, head, ready: true, ..Presence::default() }
+    }
 
     #[test]
     fn a_voting_member_attests_to_the_log_unless_there_are_nominees() {
         let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
         let mut history = History::new(roster(module));
-        let verdicts = |chain: &Chain| {
-            let idle = Presence { height: chain.height(), ready: true, ..Presence::default() };
-            [idle, Presence { voting: true, ..idle }].map(|answer| attests_to_log(chain, &answer))
+        let verdicts = |history: &History| {
+            let idle = presence(history);
+            [idle, Presence { voting: true, ..idle }]
+                .map(|it| attests_to_log(history, Height(0), &it))
         };
-        assert_eq!(verdicts(&history.chain), [true, true]);
+        assert_eq!(verdicts(&history), [true, true]);
         let draw = certified(&history.chain, Entry::Draw { epoch: Epoch(0), draw: 0 });
         history.extend(&[draw]).unwrap();
-        assert_eq!(verdicts(&history.chain), [true, false]);
+        assert_eq!(verdicts(&history), [true, false]);
+        let in_office = Presence { voting: true, in_office: true, ..presence(&history) };
+        assert!(attests_to_log(&history, Height(0), &in_office), "the log is merely stalled");
+    }
+
+    #[test]
+    fn a_member_does_not_attest_to_a_cached_log_that_it_lacks() {
+        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
+        let roster = roster(module);
+        let log_of = |bugs: &[u8]| {
+            let mut history = History::new(roster.clone());
+            for &bug in bugs {
+                let entry = Entry::Signature(Signature { build: BuildId(0), bug: [bug; 16] });
+                history.extend(&[certified(&history.chain, entry)]).unwrap();
+            }
+            history
+        };
+        let attests =
+            |known, bugs| attests_to_log(&log_of(&[1, 2]), Height(known), &presence(&log_of(bugs)));
+        assert!(attests(2, &[1, 2]));
+        assert!(attests(1, &[1]), "the second block came after the member had answered");
+        assert!(!attests(2, &[1]), "the fleet gave the second block up");
+        assert!(!attests(2, &[1, 3]) && !attests(0, &[3]), "the fleet has another history");
     }
 }

@@ -1,6 +1,7 @@
 //! `operator.toml`, which tells a subcommand which fleet to talk to, and with which key.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use cordon_agent::peers::{self, PeersFile};
@@ -24,6 +25,10 @@ pub struct Config {
     /// Where else to look for the fleet, as `NAME:PORT` or `IP:PORT`. Tokens pass these on.
     #[serde(default)]
     pub seeds: Vec<String>,
+    /// How long the committee has to save a command, if the default of 30 s is too short. A member
+    /// whose clock is ahead by more than this does not vote for the command.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub command_lifetime: Option<Duration>,
 }
 
 impl Config {

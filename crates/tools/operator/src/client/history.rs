@@ -36,6 +36,7 @@ pub(crate) struct CachedLog {
 
 impl Format for CachedLog {
     const NAME: &str = "cordon log 1";
+    const IS_DURABLE: bool = false;
 }
 
 /// Verifies seals, except while `skip` is set for blocks that were verified before.
@@ -117,6 +118,12 @@ impl History {
     /// The block that holds an entry, or the last block if the log is shorter.
     pub fn height_of(&self, index: LogIndex) -> Height {
         Height(self.blocks.partition_point(|block| block.previous.0 < index) as u64)
+    }
+
+    /// The log's hash at the end of the block at `height`.
+    pub fn head_at(&self, height: Height) -> Option<Digest> {
+        let last = (height == self.chain.height()).then(|| self.chain.last().1);
+        last.or_else(|| Some(self.blocks.get(height.0 as usize)?.previous.1))
     }
 
     /// The name of any host that has ever been enrolled.

@@ -22,7 +22,7 @@ pub(crate) fn find_signature(session: &mut Session, name: &str) -> Result<FoundS
     if resolve(session, name)?.is_none() {
         // The signature may have moved from the certificate to a new block, just after the log was
         // fetched and before the certificate was.
-        session.catch_up_or_fail()?;
+        session.catch_up_or_fail(limits::READ_TIMEOUT)?;
     }
     resolve(session, name)?.with_context(|| {
         format!("`{name}` is neither an entry's index nor a bug that `cordon status` shows")

@@ -2,12 +2,13 @@
 //!
 //! [`session::Session`] owns the socket (`peer`) and a verified copy of the log (`history`).
 //! `catch_up` brings that copy up to date, and `survey` asks many hosts one question. The other
-//! modules are functions of a session: `evidence` and `retries` fetch candidates and modules,
+//! modules are functions of a session: `evidence`, `retries` and `copies` fetch evidence,
 //! `unordered` lists the signatures that the log does not have yet, and `lookup` and `names`
 //! translate between ids and what people type and read.
 
 pub mod catch_up;
 pub mod config;
+pub mod copies;
 pub mod evidence;
 pub mod history;
 pub mod lookup;

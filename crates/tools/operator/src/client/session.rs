@@ -7,18 +7,19 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cordon_agent::peers;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_host::{Message, gossip};
 use cordon_ledger::{
     Block, Certificate, Chain, ConfirmedSignatures, Digest, Height, HostId, Module, Sequence,
-    Signature, SignedCommand,
+    Signature, SignedCommand, Time,
 };
 use cordon_link::Bootstrap;
 use cordon_link::discovery::{Answer, EnrolmentState};
 use rand::seq::IteratorRandom;
 
+use crate::client::catch_up::Reached;
 use crate::client::config::Config;
 use crate::client::history::History;
 use crate::client::peer::{Peer, Received, Socket};
@@ -44,13 +45,19 @@ pub struct Session {
     pub(super) reported_numbers: BTreeMap<HostId, Option<u8>>,
     /// Whether any host has sent this session a message, which shows that the key is accepted.
     is_answered: bool,
+    /// Which hosts replied during the last catch-up.
+    pub(super) reached: Reached,
+    /// The members' time since 1970, and the instant at which it was that.
+    pub(super) members_date: Option<(Time, Instant)>,
 }
 
 impl Session {
-    /// Opens a session from an `operator.toml`, and returns once it has the whole log.
+    /// Opens a session from an `operator.toml`, and returns once 2f+1 members have attested that
+    /// it has the whole log.
     pub fn connect(config: &Path) -> Result<Self> {
         let mut session = Self::open(config)?;
-        session.catch_up_or_fail()?;
+        session.catch_up_or_fail(limits::COMMAND_TIMEOUT)?;
+        session.ensure_current()?;
         Ok(session)
     }
 
@@ -78,6 +85,8 @@ impl Session {
             peer,
             reported_numbers,
             is_answered: false,
+            reached: Reached::Nobody,
+            members_date: None,
         };
         session.operator = operator.map_or_else(|| session.ask_for_number(), Ok)?;
         session.peer.identify(HostId::of_operator(session.operator));
@@ -134,17 +143,21 @@ impl Session {
         std::mem::replace(&mut self.history, empty)
     }
 
-    /// Adds this operator's seal to a command, in place of any earlier seal by the same operator.
-    pub(crate) fn add_seal(&self, signed: &mut SignedCommand) -> Result<()> {
+    /// The time since 1970 by the members' clocks, which are the ones that judge an expiry.
+    pub(crate) fn date(&self) -> Result<Time> {
+        let (date, at) = self.members_date.context("the members have not told the time")?;
+        Ok(date.saturating_add(at.elapsed()))
+    }
+
+    /// Adds this operator's approval to a command. It lasts for `lifetime`.
+    pub(crate) fn approve(&self, signed: &mut SignedCommand, lifetime: Duration) -> Result<()> {
         let fleet = self.chain().fleet();
         ensure!(
             fleet.operators().get(self.operator) == Some(self.secret.operator()),
             "this is a viewer's key; commands need an operator's"
         );
-        let seal = self.secret.signing().seal(fleet.id(), &signed.statement());
-        signed.seals.retain(|&(operator, _)| operator != self.operator);
-        signed.seals.push((self.operator, seal));
-        signed.seals.sort();
+        let expires = self.date()?.saturating_add(lifetime);
+        signed.approve(fleet.id(), self.operator, &self.secret.signing(), expires);
         Ok(())
     }
 

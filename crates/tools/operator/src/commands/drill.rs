@@ -14,7 +14,7 @@ use crate::client::evidence::load_program;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::commands::exploits::{Exploits, ready_detectors, submit_through};
-use crate::commands::services::enrol;
+use crate::commands::services::enrol_module;
 use crate::limits;
 
 /// The result of a drill. Both times are upper bounds, because they include sending the input to a
@@ -91,7 +91,8 @@ fn drill_build(session: &mut Session) -> Result<BuildId> {
         eprintln!("enrolling `{}`, the service that drills attack", fresh::NAME);
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
         cordon_fixtures::unpack(folder.path())?;
-        enrol(session, &folder.path().join(fresh::NAME), false)?;
+        // Nothing is carried over, so that retiring the service makes its bugs new again.
+        enrol_module(session, &folder.path().join(fresh::NAME))?;
     }
     Ok(session
         .chain()

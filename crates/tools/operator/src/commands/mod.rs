@@ -1,10 +1,11 @@
 //! The subcommands that change a fleet.
 //!
 //! Most of them build one command, which `submit` seals and gets into the log: see `hosts`,
-//! `tokens` and `operators`. An upgrade (`services`) takes several. No command can add a signature,
+//! `tokens` and `operators`. An upgrade (`services`, `carry`) takes several. No command can add a signature,
 //! so upgrades, imports and drills (`drill`) hand exploits to ordinary hosts as detections
 //! (`exploits`).
 
+pub mod carry;
 pub mod drill;
 pub mod exploits;
 pub mod hosts;

@@ -1,16 +1,20 @@
 //! Gets a command sealed by enough operators, and into the log.
 //!
-//! Each command has a serial number that must exceed that of the last command in the log, so no
-//! command can be replayed. If the fleet needs several seals, the command is saved in a file, and
+//! A command is made for the log as it is after the last command, and for the present state of what
+//! it acts on. It is valid nowhere else, and only until its first approval expires.
+//!
+//! If the fleet needs several seals, the command is saved in a file, and
 //! other operators add their seals with `cordon approve`.
 
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
-use cordon_ledger::{Command, Digest, Entry, HostId, LogIndex, SignedCommand, chunk_hashes};
+use cordon_ledger::{
+    Command, Digest, Entry, HostId, LogIndex, Rejection, SignedCommand, chunk_hashes,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::client::session::Session;
@@ -27,8 +31,46 @@ pub(crate) struct PendingCommand {
 }
 
 impl Format for PendingCommand {
-    const NAME: &str = "cordon command 1";
+    const NAME: &str = "cordon command 2";
 }
+
+impl PendingCommand {
+    /// Identifies all that an approval covers, apart from its expiry.
+    pub fn id(&self) -> String {
+        let SignedCommand { serial, basis, command, .. } = &self.signed;
+        hex::encode(
+            &Digest::of("cordon draft", &(self.fleet, serial, basis, command)).0[..ID_BYTES],
+        )
+    }
+
+    /// Loads a command to show or approve it. If the file's name has an id, it must be this
+    /// command's, so that a name which an operator has once read always means the same command.
+    pub fn open(path: &Path, session: &Session) -> Result<Self> {
+        let pending = Self::load(path)?;
+        let named = path.file_stem().and_then(|stem| stem.to_str()?.rsplit('-').next());
+        let is_id = |text: &&str| hex::decode(text).is_ok_and(|id| id.len() == ID_BYTES);
+        ensure!(
+            named.filter(is_id).is_none_or(|id| id == pending.id()),
+            "{} holds another command than its name says; do not approve it",
+            path.display()
+        );
+        ensure!(
+            pending.fleet == session.chain().fleet().id(),
+            "that command is for another fleet; use that fleet's --config"
+        );
+        Ok(pending)
+    }
+
+    /// Fails unless more approvals are all that the command lacks.
+    pub fn check(&self, session: &Session) -> Result<()> {
+        match session.chain().admits(&Entry::Command(Box::new(self.signed.clone()))) {
+            Ok(()) | Err(Rejection::TooFewOperators) => Ok(()),
+            Err(why) => bail!("refused: {why}"),
+        }
+    }
+}
+
+const ID_BYTES: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -47,27 +89,30 @@ pub fn submit_command(session: &mut Session, command: Command) -> Result<LogInde
 }
 
 /// Like [`submit_command`], for an enrolment: members fetch `module` from this session. If another
-/// operator's command takes the serial number first, this starts again with a higher one.
+/// operator's command comes first, this one is made again, unless that changed what it acts on.
 pub(crate) fn submit_with_module(
     session: &mut Session,
     command: Command,
     module: Bytes,
 ) -> Result<LogIndex> {
-    loop {
-        // The serial number comes from the clock, so that two operators seldom choose the same one.
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let serial = now_ms.max(session.chain().serial().saturating_add(1));
-        let signed = SignedCommand { serial, command: command.clone(), seals: Vec::new() };
-        let path = PathBuf::from(format!("{}-{serial}.command", command.kind()));
-        let fleet = session.chain().fleet().id();
-        if let Some(index) = seal_and_submit(
-            session,
-            PendingCommand { fleet, signed, module: module.clone() },
-            &path,
-        )? {
+    let acts_on = |session: &Session| {
+        let enrolled = if let Command::Enrol(module) = &command { &module.name[..] } else { "" };
+        (session.chain().subject(&command), session.chain().services().get(enrolled).copied())
+    };
+    let (fleet, subject) = (session.chain().fleet().id(), acts_on(session));
+    for _ in 0..limits::COMMAND_ATTEMPTS_MAX {
+        ensure!(
+            acts_on(session) == subject,
+            "another operator has just changed what this command acts on; see `cordon log`"
+        );
+        let signed = session.chain().draft(command.clone());
+        let pending = PendingCommand { fleet, signed, module: module.clone() };
+        let path = PathBuf::from(format!("{}-{}.command", command.kind(), pending.id()));
+        if let Some(index) = seal_and_submit(session, pending, &path)? {
             return Ok(index);
         }
     }
+    bail!("other operators' commands kept coming first; run this again")
 }
 
 /// Adds this operator's seal to another operator's command, and submits it if that is enough.
@@ -76,12 +121,8 @@ pub(crate) fn approve(
     pending: PendingCommand,
     path: &Path,
 ) -> Result<LogIndex> {
-    ensure!(
-        pending.fleet == session.chain().fleet().id(),
-        "that command is for another fleet; use that fleet's --config"
-    );
     seal_and_submit(session, pending, path)?
-        .ok_or_else(|| anyhow!("a later command is already in the log; make this one again"))
+        .ok_or_else(|| anyhow!("another command came first; make this one again"))
 }
 
 /// Returns the command's entry, or `None` if another command took its serial number. A command that
@@ -91,37 +132,43 @@ fn seal_and_submit(
     mut pending: PendingCommand,
     path: &Path,
 ) -> Result<Option<LogIndex>> {
-    let signed = &mut pending.signed;
-    session.add_seal(signed)?;
-    let (have, need) = (signed.seals.len(), session.chain().fleet().operators().needed());
-    let entry = Entry::Command(Box::new(signed.clone()));
-    if have < need.into()
-        && session.chain().admits(&entry) == Err(cordon_ledger::Rejection::TooFewOperators)
-    {
+    session.approve(&mut pending.signed, limits::DRAFT_LIFETIME)?;
+    pending.check(session)?;
+    ensure!(session.date()? < pending.signed.expires(), "that command has expired; make it again");
+    let have = pending.signed.approvals.len();
+    let need = session.chain().fleet().operators().needed();
+    if have < need.into() {
         pending.save(path)?;
         bail!(AwaitsApproval { have, need, path: path.to_owned() });
     }
-    submit_sealed(session, &entry, signed.serial, &pending.module)
+    // No host ever sees the long-lived approval that was made above.
+    let lifetime =
+        if pending.module.is_empty() { limits::COMMAND_TIMEOUT } else { limits::ENROL_TIMEOUT };
+    let chosen = session.config().command_lifetime.unwrap_or_default();
+    let lifetime = chosen.clamp(lifetime, limits::DRAFT_LIFETIME);
+    session.approve(&mut pending.signed, lifetime)?;
+    submit_sealed(session, &pending, lifetime)
 }
 
-/// Sends a command to the members until the log has its serial number or a higher one. Returns its
-/// entry if the command took effect.
+/// Sends a command to the members until the log has its serial number, or it has expired. Returns
+/// its entry if the command took effect.
 fn submit_sealed(
     session: &mut Session,
-    entry: &Entry,
-    serial: u64,
-    module: &Bytes,
+    PendingCommand { signed, module, .. }: &PendingCommand,
+    lifetime: Duration,
 ) -> Result<Option<LogIndex>> {
-    let timeout = if module.is_empty() { limits::COMMAND_TIMEOUT } else { limits::ENROL_TIMEOUT };
-    let (deadline, mut resend) = (Instant::now() + timeout, Instant::now());
-    while session.chain().serial() < serial {
+    let entry = Entry::Command(Box::new(signed.clone()));
+    let (deadline, mut resend) = (Instant::now() + lifetime + limits::EXPIRY_SLACK, Instant::now());
+    while session.chain().serial() < signed.serial {
         ensure!(
             Instant::now() < deadline,
-            "the committee has not saved the command, though it still may; `cordon status` says \
-             whether it is paused, and `cordon override` works on a host without it"
+            "the command expired before the committee saved it. If the committee paused while it was \
+             voting on it, it may still be in the next block, and otherwise in none. `cordon status` \
+             says whether it is paused, and `cordon override` works on a host without it. If the \
+             members' clocks differ, raise `command_lifetime` in operator.toml"
         );
         if resend <= Instant::now() {
-            session.chain().admits(entry).map_err(|why| anyhow!("refused: {why}"))?;
+            session.chain().admits(&entry).map_err(|why| anyhow!("refused: {why}"))?;
             session.send(session.members(), Message::Submit(entry.clone()));
             resend = Instant::now() + session.reply_timeout();
         }
@@ -129,8 +176,12 @@ fn submit_sealed(
             .poll_log_with(|session, from, message| serve_module(session, from, &message, module));
     }
     session.save_peers();
-    let index = session.history().applied.get(&serial).copied();
-    Ok(index.filter(|&at| session.history().entry(at).is_some_and(|(_, found)| found == entry)))
+    // The log may have the same command with other approvals.
+    let is_ours = |it: &SignedCommand| (it.basis, &it.command) == (signed.basis, &signed.command);
+    let index = session.history().applied.get(&signed.serial).copied();
+    Ok(index.filter(|&at| {
+        session.history().entry(at).and_then(|it| it.1.command()).is_some_and(is_ours)
+    }))
 }
 
 /// Answers a member's request for a chunk of the module that is being enrolled, or for their hashes.

@@ -70,7 +70,7 @@ pub(crate) fn describe_token(token: &Token) -> String {
 /// Later dates are shown as this one, because RFC 3339 has only four digits for the year.
 const YEAR_9999: Time = Time::from_secs(253_370_764_800);
 
-fn date(since_1970: Time) -> String {
+pub(crate) fn date(since_1970: Time) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_1970.min(YEAR_9999))
         .to_string()
 }

@@ -20,7 +20,7 @@ pub(crate) fn make_operator_key(path: &Path) -> Result<String> {
     Ok(toml::to_string(&OperatorCard { key, link })?)
 }
 
-/// Makes a host's keys in `folder`, or with `renew` replaces its identity. Returns their card.
+/// Makes a host's keys in `folder`, or with `renew` adds an identity. Returns their card.
 pub(crate) fn make_host_keys(folder: &Path, renew: bool) -> Result<String> {
     let (keys, secret) = (KeyFolder::at(folder), Secret::random());
     let card = if renew { keys.renew(&secret)? } else { keys.create(&secret, rand::random())? };

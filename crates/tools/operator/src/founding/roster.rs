@@ -61,7 +61,7 @@ pub(crate) fn write_roster(
         key: std::path::absolute(key)?,
         cache: "cache".into(),
         modules: vec!["modules".into()],
-        seeds: Vec::new(),
+        ..Config::default()
     };
     write_toml(&out.join("operator.toml"), &config)?;
     fs::write(out.join("roster"), roster.to_bytes())?;

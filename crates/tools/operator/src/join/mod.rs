@@ -134,7 +134,7 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
         options.dir.display()
     );
     let identity = keys.identity()?.signing().public();
-    let host = config.host.map(HostId).or_else(|| roster.find(identity));
+    let host = config.host.map(HostId).or_else(|| roster.find(identity)).or_else(|| keys.host());
     let host = host.with_context(|| format!("set `host` in {}", path.display()))?;
     let listen = Some(options.listen.unwrap_or(options.address));
     if let Trust::FoundingOperator(_) = token.trust {

@@ -95,8 +95,7 @@ fn signature_state(session: &Session, signature: Signature, index: LogIndex) -> 
     }
 }
 
-/// Describes a command. Operators approve it on the strength of this text, so it must omit nothing
-/// that matters.
+/// Describes a command in one line. `draft.rs` adds the rest, for the operators who approve it.
 pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
     let host = |record: &cordon_ledger::HostRecord| {
         let seat = if record.eligible() { "eligible" } else { "not eligible" };

@@ -6,6 +6,7 @@
 pub mod activity;
 pub mod archivists;
 pub mod dashboard;
+pub mod draft;
 pub mod events;
 pub mod explain;
 pub mod health;

@@ -32,6 +32,10 @@ pub struct Status {
     pub healthy: bool,
     /// Why the fleet is not healthy.
     pub problems: Vec<String>,
+    /// The current log could not be read, so the rest of this status may be of an earlier time.
+    pub stale: bool,
+    /// Fewer than f+1 hosts outside the committee are up, so no exploit can get its reports.
+    pub too_few_witnesses: bool,
     /// Fewer than 2f+1 members are able to vote.
     pub paused: bool,
     /// At least f+1 members have had entries to order for some seconds, and the log has not grown.
@@ -86,6 +90,16 @@ pub struct Service {
 
 pub fn fleet_status(session: &mut Session) -> Status {
     session.catch_up();
+    let status = survey_fleet(session);
+    if !status.paused || status.members.iter().all(|member| member.state != "elsewhere") {
+        return status;
+    }
+    // The committee may have handed over since the log was read.
+    session.catch_up();
+    survey_fleet(session)
+}
+
+fn survey_fleet(session: &mut Session) -> Status {
     let hosts = session.hosts();
     let (height, unordered) = (session.chain().height(), list_unordered(session));
     let certificate = (!unordered.is_empty()).then(|| session.sequence());
@@ -122,6 +136,7 @@ pub fn fleet_status(session: &mut Session) -> Status {
     let nominees = chain.nominees().iter();
     let is_stalled = |host: &HostId| answers.get(host).is_some_and(|answer| answer.stalled);
     let stalled = chain.committee().hosts().filter(is_stalled).count();
+    let witnesses = answers.keys().filter(|&&host| !chain.committee().has(host));
     let mut status = Status {
         height: chain.last().0,
         head: chain.last().1.to_string(),
@@ -130,6 +145,8 @@ pub fn fleet_status(session: &mut Session) -> Status {
         behind,
         unreachable: hosts_where(&|host| !answers.contains_key(&host)),
         overridden: hosts_where(&|host| answers.get(&host).is_some_and(|answer| answer.overridden)),
+        stale: session.ensure_current().is_err(),
+        too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
         paused: voting < chain.committee().quorum(),
         stalled: stalled >= chain.committee().weak_quorum(),
         epoch: chain.committee().epoch(),
@@ -161,7 +178,10 @@ pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status
     let deadline = Instant::now() + limits::STATUS_WAIT_TIMEOUT;
     loop {
         let status = fleet_status(session);
-        let steady = !status.paused && status.behind.is_empty() && status.awaited.is_empty();
+        let steady = !status.stale
+            && !status.paused
+            && status.behind.is_empty()
+            && status.awaited.is_empty();
         let whole = !status.has_recovering_member();
         let settled = steady && whole && status.unordered.is_empty() && status.height >= entries;
         if settled || Instant::now() > deadline {
@@ -178,6 +198,8 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
             None => "unreachable",
             Some(answer) if answer.lost => "recovering",
             Some(answer) if answer.paused => "paused",
+            // A host that is in another epoch says nothing about this seat, even if it is not paused.
+            Some(answer) if answer.epoch != session.chain().committee().epoch() => "elsewhere",
             Some(_) => "voting",
         };
         MemberRow {
@@ -224,7 +246,12 @@ impl Status {
         let problems = [
             (unprotected > tolerated, hosts.as_str()),
             (self.paused, "too few members can vote, so no new exploit can be confirmed"),
-            (self.stalled, "the log is not moving, so no operator's command can take effect"),
+            (self.stale, "the current log could not be read, so this status may be out of date"),
+            (
+                self.too_few_witnesses,
+                "too few hosts outside the committee are up to report an exploit",
+            ),
+            (self.stalled, "work is pending, and the log is not moving"),
             (
                 self.has_recovering_member(),
                 "a member is recovering from a loss of data, so no other member's disk may be emptied",
@@ -277,7 +304,7 @@ impl fmt::Display for Status {
         }
         let state = if self.paused { "PAUSED: too few members can vote" } else { "confirming" };
         writeln!(f, "committee    epoch {}, {state}", self.epoch)?;
-        for state in ["voting", "paused", "recovering", "unreachable"] {
+        for state in ["voting", "paused", "recovering", "elsewhere", "unreachable"] {
             let members = self.members.iter().filter(|member| member.state == state);
             let hosts: Vec<HostId> = members.map(|member| member.host).collect();
             if !hosts.is_empty() {

@@ -11,10 +11,8 @@ fn copies(bugs: Vec<BugId>) -> usize {
     let (mut chain, mut records) = (genesis_chain(), vec![Record::Detection(old)]);
     let module = Module { name: "toy".into(), digest: Digest([1; 32]), bytes: 1 };
     let activate = Command::Activate { build: BuildId(1), carried_through: LogIndex(1) };
-    for (serial, command) in (1..).zip([Command::Enrol(module.clone()), activate]) {
-        let statement = Statement::Command { serial, command: &command };
-        let seals = vec![(0, identity(HostId(99)).seal(chain.fleet().id(), &statement))];
-        let entry = Entry::Command(Box::new(SignedCommand { serial, command, seals }));
+    for command in [Command::Enrol(module.clone()), activate] {
+        let entry = crate::command(&chain, command, Time::MAX);
         let block = certify(&mut chain.clone(), &[entry]);
         let installed = chain.install(chain.certify(&[block]).unwrap().remove(0));
         records.push(Record::Block(LoggedBlock::new(&installed, 0)));
@@ -30,8 +28,9 @@ fn copies(bugs: Vec<BugId>) -> usize {
             freshness::Message::FreshnessCertificate(freshness_certificate(&chain, nonce, [2; 3]));
         let actions = step(&mut host, now, freshness_message(member, fresh));
         assert!(host.is_ready());
-        if actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade, .. })) {
-            let replayed = Input::Replayed { job: Job::Upgrade, bugs: Some(bugs.clone()) };
+        if actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade(_), .. })) {
+            let replayed =
+                Input::Replayed { job: Job::Upgrade(BuildId(0)), bugs: Some(bugs.clone()) };
             for action in step(&mut host, now, replayed) {
                 if let Action::Save(record @ Record::Detection(_)) = action {
                     records.push(record);

@@ -17,15 +17,9 @@ fn catch_up(founders: u32) -> Time {
     let (key, fleet) = (secret.public(), chain.fleet().id());
     let token =
         Token { key, datacenter: "dc0".into(), uses: 20_000, expires: Time::MAX, eligible: false };
-    let (serial, command) = (1, Command::Token(token));
-    let seals = vec![(
-        0,
-        identity(HostId(99)).seal(fleet, &Statement::Command { serial, command: &command }),
-    )];
-    let mut blocks = vec![certify(
-        &mut chain,
-        &[Entry::Command(Box::new(SignedCommand { serial, command, seals }))],
-    )];
+    let command = Command::Token(token);
+    let issue = crate::command(&chain, command, Time::MAX);
+    let mut blocks = vec![certify(&mut chain, &[issue])];
     let join = |n: u16| {
         let own = SecretKey::from_seed(Digest::of("joiner", &n).0);
         let (identity, address) = (own.public(), ([127, 0, 0, 2], n + 1).into());
@@ -74,9 +68,7 @@ fn cost(has_nominees: bool) -> Time {
     let (datacenter, expires) = ("dc0".into(), Time::MAX);
     let command =
         Command::Token(Token { key: key(0), datacenter, uses: 1000, expires, eligible: false });
-    let statement = Statement::Command { serial: 1, command: &command };
-    let seals = vec![(0, identity(HostId(99)).seal(chain.fleet().id(), &statement))];
-    let mut entries = vec![Entry::Command(Box::new(SignedCommand { serial: 1, command, seals }))];
+    let mut entries = vec![crate::command(&chain, command, Time::MAX)];
     entries.extend(has_nominees.then_some(Entry::Draw { epoch: Epoch(0), draw: 0 }));
     step(&mut host, now, first_blocks(traitor, vec![certify(&mut chain, &entries)]));
     assert_eq!(host.chain().serial(), 1);

@@ -1,0 +1,100 @@
+//! A member prevotes for an expired command or token only if 2f+1 members already have.
+
+use std::collections::VecDeque;
+
+use cordon_host::committee;
+
+use super::*;
+
+const EXPIRES: Time = Time::from_secs(1000);
+const EARLY: Time = Time::from_secs(900);
+
+/// A member whose clock says `date` has `log`, is sent `entry`, and hears `messages`. Returns whether
+/// it votes for the entry, and whether it still has work for the log.
+fn reaction(
+    date: Time,
+    log: &[Block],
+    entry: &Entry,
+    messages: Vec<(HostId, Message)>,
+) -> (bool, bool) {
+    let (mut host, now) = seated(genesis_chain(), members::<1>()[0]);
+    let mut inputs =
+        VecDeque::from([Input::Date(date), first_blocks(members::<2>()[1], log.into())]);
+    let submit = (HostId::of_operator(0), Message::Submit(entry.clone()));
+    let messages = [submit].into_iter().chain(messages);
+    inputs.extend(messages.map(|(from, message)| Input::Message { from, message }));
+    let mut has_voted = false;
+    for now in [now, now + Time::from_secs(1)] {
+        inputs.push_back(Input::Tick);
+        while let Some(input) = inputs.pop_front() {
+            for action in step(&mut host, now, input) {
+                if let Action::Sync = action {
+                    inputs.push_front(Input::Synced);
+                } else if let Action::Send { message: Message::Committee(message), .. } = action
+                    && let committee::Message::Ballot(ballot) = message
+                {
+                    has_voted |= ballot.batches.iter().any(|it| it.entries().contains(entry));
+                }
+            }
+        }
+    }
+    (has_voted, host.status().pending > 0)
+}
+
+fn retirement() -> Entry {
+    command(&genesis_chain(), Command::Retire { service: "toy".into() }, EXPIRES)
+}
+
+fn prevote(from: HostId, round: u32, entry: Option<&Entry>) -> (HostId, Message) {
+    let (chain, batch) = (genesis_chain(), Batch::select(entry));
+    let (round, phase, head) =
+        (Round(round), Phase::Prevote, batch.as_ref().map(|it| chain.head(it)));
+    let seal = term_key(Epoch(0), from).seal(chain.fleet().id(), &chain.vote(round, phase, head));
+    let votes =
+        vec![committee::Vote { round, phase, batch: head.map(|_| 0), seal, cumulative: None }];
+    let ballot = committee::Ballot { height: Height(1), batches: Vec::from_iter(batch), votes };
+    (from, Message::Committee(committee::Message::Ballot(ballot)))
+}
+
+#[test]
+fn a_traitor_cannot_revive_an_expired_command_in_any_round() {
+    let ([_, others @ ..], entry) = (members::<4>(), retirement());
+    for (round, traitor) in (0..6).flat_map(|round| (0..3).map(move |at| (round, at))) {
+        let vote = |(at, &from), round| prevote(from, round, (at == traitor).then_some(&entry));
+        let ballots = |round| others.iter().enumerate().map(move |from| vote(from, round));
+        let messages = Vec::from_iter((0..=round).flat_map(ballots));
+        assert_eq!(reaction(EARLY, &[], &entry, messages.clone()), (true, true));
+        assert_eq!(reaction(EXPIRES, &[], &entry, messages), (false, false));
+    }
+}
+
+/// The others may be locked on the command, and then no other batch can end the height.
+#[test]
+fn a_polka_is_followed_though_its_command_has_expired() {
+    let ([_, others @ ..], entry) = (members::<4>(), retirement());
+    let polka = others.map(|from| prevote(from, 0, Some(&entry)));
+    assert!(reaction(EXPIRES, &[], &entry, polka.into()).0);
+}
+
+#[test]
+fn an_expired_token_admits_nobody_though_the_log_still_has_it() {
+    let (mut chain, token, newcomer) =
+        (genesis_chain(), identity(HostId(98)), identity(HostId(97)));
+    let (key, datacenter) = (token.public(), "dc0".into());
+    let terms = Token { key, datacenter, uses: 1, expires: EXPIRES, eligible: true };
+    let issue = command(&chain, Command::Token(terms), Time::MAX);
+    let log = [certify(&mut chain, &[issue])];
+    let applicant = Applicant {
+        token: key,
+        host: None,
+        name: "late".into(),
+        identity: newcomer.public(),
+        link: [0; 32],
+        first_term: newcomer.public(),
+        address: ([127, 0, 0, 2], 2).into(),
+        nonce: 0,
+    };
+    let join = Entry::Join(Box::new(Join::new(applicant, chain.fleet().id(), &token, &newcomer)));
+    assert!(reaction(EARLY, &log, &join, Vec::new()).0);
+    assert!(!reaction(EXPIRES, &log, &join, Vec::new()).0);
+}

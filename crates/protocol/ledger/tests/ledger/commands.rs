@@ -1,0 +1,65 @@
+//! A command is valid only in the state that it was made for.
+
+use super::*;
+
+fn observe() -> Command {
+    Command::Observe { service: "toy".into(), only: false }
+}
+
+fn obey(chain: &mut Chain, next: Command) {
+    append(chain, &[command(chain, OPERATOR, next)]);
+}
+
+#[test]
+fn no_command_can_use_up_the_serial_numbers() {
+    let chain = chain(4, 1, 12, 0);
+    let admits = |serial| {
+        let mut signed = SignedCommand { serial, ..chain.draft(observe()) };
+        signed.approve(chain.fleet().id(), 0, &key(OPERATOR), Time::MAX);
+        chain.admits(&Entry::Command(Box::new(signed))).is_ok()
+    };
+    assert_eq!([0, 1, 2, u64::MAX].map(admits), [false, true, false, false]);
+}
+
+#[test]
+fn a_revocation_lifts_only_the_signature_that_it_was_made_for() {
+    let [mut ours, mut other] = [(); 2].map(|()| chain(4, 1, 12, 0));
+    append(&mut ours, &[Entry::Signature(signature(1))]);
+    append(&mut other, &[Entry::Signature(signature(2))]);
+    let revocation = command(&ours, OPERATOR, Command::Revoke(LogIndex(1)));
+    append(&mut ours, &[Entry::Signature(signature(3))]);
+    assert!(ours.admits(&revocation).is_ok() && other.admits(&revocation).is_err());
+}
+
+#[test]
+fn a_command_is_void_in_a_log_with_other_commands() {
+    let [mut ours, mut other] = [(); 2].map(|()| chain(4, 1, 12, 0));
+    obey(&mut ours, observe());
+    obey(&mut other, Command::Threshold(1));
+    let next = command(&ours, OPERATOR, observe());
+    assert!(ours.admits(&next).is_ok() && other.admits(&next).is_err());
+}
+
+#[test]
+fn an_update_cannot_undo_one_that_came_after_it_was_made() {
+    let (mut chain, host) = (chain(4, 1, 12, 0), HostId(1));
+    let old = *chain.fleet().get(host).unwrap();
+    let mut stale = chain.draft(Command::Update { host, record: old });
+    let record =
+        HostRecord::new(old.identity(), [1; 32], old.first_term(), old.address(), 0, false);
+    obey(&mut chain, Command::Update { host, record });
+    for serial in [1, 2] {
+        stale.serial = serial;
+        stale.approve(chain.fleet().id(), 0, &key(OPERATOR), Time::MAX);
+        assert!(chain.admits(&Entry::Command(Box::new(stale.clone()))).is_err());
+    }
+}
+
+#[test]
+fn an_approval_cannot_be_prolonged() {
+    let chain = chain(4, 1, 12, 0);
+    let mut signed = chain.draft(observe());
+    signed.approve(chain.fleet().id(), 0, &key(OPERATOR), Time::from_secs(30));
+    signed.approvals[0].expires = Time::MAX;
+    assert_eq!(chain.admits(&Entry::Command(Box::new(signed))), Err(Rejection::TooFewOperators));
+}

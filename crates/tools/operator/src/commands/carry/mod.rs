@@ -1,0 +1,147 @@
+//! Carries signatures and revocations over to a build: for an upgrade, a rollback and an import alike.
+//!
+//! A signature holds only for the build that it was proved on. So every known exploit is replayed on
+//! the build (`successors`), and the latest decision about each bug wins (`plan`). This file makes the
+//! log agree with that plan, checks that it does, and only then activates the build.
+
+mod plan;
+pub mod report;
+mod successors;
+
+use anyhow::{Context, Result, ensure};
+use cordon_ledger::{BuildId, Command, Module, Service, Signature, SignatureState};
+
+use crate::audit::export::OpenExport;
+use crate::client::evidence::module_file;
+use crate::client::session::Session;
+use crate::commands::exploits::{Exploits, submit};
+use crate::commands::submit::{submit_command, submit_with_module};
+use crate::{file, limits};
+use plan::{Plan, State, plan};
+use report::Report;
+
+/// Returns once the service's active build has `module`, and all that its earlier builds and `export`
+/// have decided. The module must be active or staged. If this is interrupted, running it again
+/// carries on where it stopped.
+pub(crate) fn carry_over(
+    session: &mut Session,
+    module: &Module,
+    export: Option<&OpenExport>,
+    force: bool,
+) -> Result<Report> {
+    let Service { active, staged, .. } = service(session, module)?;
+    if has_module(session, active, module) {
+        let plan = plan(session, active, export, force)?;
+        if plan.wanted.values().all(|(state, _)| *state != State::Revoked) {
+            apply(session, active, &plan)?;
+            ensure!(service(session, module)?.active == active, OVERTAKEN);
+            return Ok(plan.report);
+        }
+        // Only a signature that is in the log can be revoked. On the active build it would block
+        // legitimate requests meanwhile, so the same module is staged again.
+        if !staged.is_some_and(|staged| has_module(session, staged, module)) {
+            let bytes = file::read(&module_file(session, active)?)?;
+            submit_with_module(session, Command::Enrol(module.clone()), bytes.into())?;
+        }
+    }
+    let staged = service(session, module)?.staged.filter(|&it| has_module(session, it, module));
+    let staged = staged.context(OVERTAKEN)?;
+    // Activation is refused if a signature was ordered, revoked or allowed meanwhile.
+    let changed_at = |it: &Session| it.chain().services().build(active).map(|old| old.changed_at);
+    let mut tries = 0;
+    loop {
+        let before = changed_at(session);
+        tries += 1;
+        match activate(session, staged, export, force) {
+            Err(_) if changed_at(session) != before && tries < limits::UPGRADE_ATTEMPTS_MAX => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+const OVERTAKEN: &str =
+    "another operator has changed this service's build meanwhile; see `cordon log`";
+
+fn service(session: &Session, module: &Module) -> Result<Service> {
+    session.chain().services().get(&module.name).copied().context(OVERTAKEN)
+}
+
+fn has_module(session: &Session, build: BuildId, module: &Module) -> bool {
+    session.chain().services().build(build).is_some_and(|build| build.module == *module)
+}
+
+fn activate(
+    session: &mut Session,
+    build: BuildId,
+    export: Option<&OpenExport>,
+    force: bool,
+) -> Result<Report> {
+    session.poll_log();
+    let carried_through = session.chain().last().0;
+    let plan = plan(session, build, export, force)?;
+    ensure!(
+        force || plan.report.own.doubtful.is_empty(),
+        "the old build stays active, because of these entries:\n{}\
+         Fix the new build, or run `cordon upgrade` with --force",
+        plan.report
+    );
+    apply(session, build, &plan)?;
+    submit_command(session, Command::Activate { build, carried_through })?;
+    Ok(plan.report)
+}
+
+/// Repeats the upgrade's work on the staged `build`, for an operator who is asked to approve its
+/// activation. Fails if a signature or a revocation has not been carried over.
+pub(crate) fn check_activation(session: &mut Session, build: BuildId) -> Result<Report> {
+    let plan = plan(session, build, None, false)?;
+    ensure!(
+        is_met(session, build, &plan),
+        "that build lacks signatures or revocations of the active one; run `cordon upgrade` again"
+    );
+    Ok(plan.report)
+}
+
+fn is_met(session: &Session, build: BuildId, plan: &Plan) -> bool {
+    plan.wanted.iter().all(|(&bug, (state, _))| {
+        matches!(
+            (state, session.chain().signature_state(Signature { build, bug })),
+            (State::InForce, SignatureState::Ordered(_))
+                | (State::Revoked, SignatureState::Revoked)
+                | (State::Allowed, SignatureState::Open)
+        )
+    })
+}
+
+/// Gives each bug of the plan its state, whichever state an earlier attempt has left it in.
+fn apply(session: &mut Session, build: BuildId, plan: &Plan) -> Result<()> {
+    let wanted = || plan.wanted.iter().map(|(&bug, it)| (Signature { build, bug }, it.0, &it.1));
+    for (signature, state, _) in wanted() {
+        if state == State::Allowed {
+            revoke(session, signature)?;
+        }
+        if state != State::Revoked
+            && session.chain().signature_state(signature) == SignatureState::Revoked
+            && let Some(index) = session.chain().services().ordered_at(signature)
+        {
+            submit_command(session, Command::Allow(index))?;
+        }
+    }
+    let needed = wanted().filter(|it| it.1 != State::Allowed && session.chain().is_open(it.0));
+    let exploits = Exploits::from_iter(needed.map(|(it, _, input)| (it, input.clone())));
+    if !exploits.is_empty() {
+        submit(session, exploits)?;
+    }
+    wanted().filter(|it| it.1 == State::Revoked).try_for_each(|it| revoke(session, it.0))?;
+    ensure!(
+        is_met(session, build, plan),
+        "the service or its signatures were changed meanwhile; see `cordon log`, and run this again"
+    );
+    Ok(())
+}
+
+fn revoke(session: &mut Session, signature: Signature) -> Result<()> {
+    if let SignatureState::Ordered(index) = session.chain().signature_state(signature) {
+        submit_command(session, Command::Revoke(index))?;
+    }
+    Ok(())
+}
