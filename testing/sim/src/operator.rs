@@ -172,7 +172,10 @@ impl World {
     fn follow_up(&mut self, command: Command) -> Verdict {
         match command {
             Command::Join { first, .. } => self.start(first),
-            Command::Update { host, record } => {
+            // Only new keys need a restart.
+            Command::Update { host, record }
+                if record.link()[0] != self.machines[self.home(host)].key_changes =>
+            {
                 self.crash(host);
                 let home = self.home(host);
                 self.machines[home].key_changes = record.link()[0];

@@ -182,3 +182,26 @@ fn a_committee_has_the_whole_log_from_the_moment_that_it_is_seated() -> Verdict 
     assert!(new.iter().all(|&host| world.has_whole_log(host)));
     Ok(())
 }
+
+/// The host's disk is slow, so it is made eligible between its choice to prune and the flush that does it.
+#[test]
+fn a_newly_eligible_host_does_not_prune_what_it_has_just_found_on_its_disk() -> Verdict {
+    let slow = Time::from_secs(100);
+    for is_made_eligible in [false, true] {
+        let world = &mut pruning_fleet(8)?;
+        let host = never_seated(world);
+        // The store drops a second copy of a block only if that is from before its snapshot.
+        age(world, 3)?;
+        world.set_disk(host, Default::default(), slow);
+        age(world, 20)?;
+        assert!(world.has_whole_log(host), "the flush must be yet to come");
+        if is_made_eligible {
+            world.command_eligibility(host, true);
+        }
+        world.run_for(ms(3000))?;
+        world.set_disk(host, Default::default(), ms(4));
+        world.run_for(slow + ms(5000))?;
+        assert_eq!(world.has_whole_log(host), is_made_eligible);
+    }
+    Ok(())
+}

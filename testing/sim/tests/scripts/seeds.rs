@@ -1,4 +1,4 @@
-//! Sweeps of random seeds in each of the four ranges, and one seed that is kept for a rare case.
+//! Sweeps of random seeds in each of the four ranges.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -45,12 +45,6 @@ fn no_seed_breaks_a_promise_where_upgrades_race_the_outbreaks() {
         let totals = sweep(seats, first..first + seeds);
         assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
     }
-}
-
-/// A host becomes an archivist between its choice to prune and the flush that does it.
-#[test]
-fn a_new_archivist_does_not_prune_what_it_has_just_found_on_its_disk() {
-    RandomRun::new(4, FIRST_CHECKPOINT_SEED + 17_231).run().unwrap();
 }
 
 #[test]
