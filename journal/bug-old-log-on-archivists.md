@@ -18,3 +18,4 @@ and checks each claim to have it, and each acceptance of a seat, against the sen
 
 **Cost.** Every eligible host's store grows by what an archivist's does, which `docs/operating.md` puts at 100 MB for a year of hourly rotations. A new or wiped eligible host fetches that much in the background.
 If it is nominated before it has finished, it may be passed over like a host that is down. In a fleet whose hosts are all eligible, none prunes.
+Liars could at first [hold up that copy for ever](bug-copy-of-log-held-up.md).

@@ -179,9 +179,11 @@ pub const PRUNE_MARGIN: Time = Time::from_secs(1);
 pub const BACKFILL_PAUSE: Time = Time::from_millis(20);
 /// The margin before another peer is asked for a page. Only a seat waits for the copy, so it is generous.
 pub const BACKFILL_MARGIN: Time = Time::from_millis(250);
-/// A peer that sends less than this in a page is not asked for the next, so that a liar cannot slow
-/// the copy with short pages.
+/// A peer must send this much in a page on average, so that a liar cannot slow the copy with short pages.
 pub const FULL_PAGE_BYTES: usize = 32_000;
+/// It may fall this far behind, because a correct peer's page is short before a large block or a long
+/// run. If it lost its place there, the next peer's false page could undo its work every time.
+pub const SHORTFALL_BYTES_MAX: usize = 3 * FULL_PAGE_BYTES;
 
 // State transfer.
 

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
 use crate::interface::{Action, LoggedBlock, Record, transfer};
-use crate::limits::{BACKFILL_MARGIN, BACKFILL_PAUSE, FULL_PAGE_BYTES};
+use crate::limits::{BACKFILL_MARGIN, BACKFILL_PAUSE, FULL_PAGE_BYTES, SHORTFALL_BYTES_MAX};
 
 pub(crate) struct Backfill {
     genesis_chain: Chain,
@@ -20,9 +20,12 @@ pub(crate) struct Backfill {
     missing_through: Height,
     /// How far the copy has come, while one is under way.
     copy: Option<LogCopy>,
+    /// The peer that has yet to answer the last request. It may do so only once.
     asked: Option<HostId>,
-    /// Who sent the last page, if that was a full one.
+    /// Who sent the last page, if that peer is to be asked for the next.
     source: Option<HostId>,
+    /// How far the source's recent pages have fallen short of full ones.
+    shortfall: usize,
     /// The disk has synced every block up to this height.
     synced_through: Height,
     /// What `synced_through` will be once the syncs under way are done.
@@ -49,6 +52,7 @@ impl Backfill {
             copy: None,
             asked: None,
             source: None,
+            shortfall: 0,
             synced_through: Height(0),
             syncing_through: Height(0),
             stale_syncs: 0,
@@ -123,19 +127,23 @@ impl Backfill {
             return;
         }
         self.due = cx.now + cx.chain.fleet().genesis().round_trip + BACKFILL_MARGIN;
+        let is_first = self.copy.is_none();
         let copy = self.copy.get_or_insert_with(|| LogCopy::new(self.genesis_chain.clone()));
         // Members are sure to have the log, but are few and have other work. So they are asked only
-        // after a request has failed, as are the hosts that may happen not to have pruned it.
+        // after a source has failed, as are the hosts that may happen not to have pruned it.
         let peers: Vec<HostId> = match rng.random_range(0..8) {
-            0..3 if self.asked.is_some() => cx.chain.committee().hosts().collect(),
-            3 if self.asked.is_some() => copy.chain.committee().hosts().collect(),
-            4 if self.asked.is_some() => neighbours.into(),
+            0..3 if !is_first => cx.chain.committee().hosts().collect(),
+            3 if !is_first => copy.chain.committee().hosts().collect(),
+            4 if !is_first => neighbours.into(),
             _ => {
                 let near = neighbours.iter().filter(|&&host| cx.chain.keeps_whole_log(host));
                 near.chain(cx.chain.archivists()).copied().collect()
             }
         };
         let others = peers.into_iter().filter(|&host| host != cx.me);
+        if self.source.is_none() {
+            self.shortfall = 0;
+        }
         self.asked = self.source.take().or_else(|| others.choose(rng));
         let first = copy.chain.height().next();
         out.push(Action::send(self.asked, transfer::Message::WantHistory(first)));
@@ -152,23 +160,23 @@ impl Backfill {
         let Some(copy) = self.copy.as_mut().filter(|it| it.chain.height().next() == first) else {
             return;
         };
-        if self.asked != Some(from) || blocks.is_empty() {
+        if blocks.is_empty() || self.asked.take_if(|asked| *asked == from).is_none() {
             return;
         }
-        let is_full = blocks.iter().map(Block::bytes).sum::<usize>() >= FULL_PAGE_BYTES;
+        self.due = cx.now + BACKFILL_PAUSE;
+        let bytes = blocks.iter().map(Block::bytes).sum();
+        self.shortfall = (self.shortfall + FULL_PAGE_BYTES).saturating_sub(bytes);
         while !blocks.is_empty() && copy.matched.height() < self.missing_through {
             let Some(taken) = copy.add(cx, blocks, self.missing_through, out) else {
                 // Either this page or an earlier one was false. The request counts as failed.
                 *copy = LogCopy::new(copy.matched.clone());
-                self.due = cx.now + BACKFILL_PAUSE;
                 return;
             };
             blocks = &blocks[taken..];
         }
-        (self.asked, self.source) = (None, is_full.then_some(from));
-        self.due = cx.now + BACKFILL_PAUSE;
+        self.source = (self.shortfall <= SHORTFALL_BYTES_MAX).then_some(from);
         if copy.matched.height() >= self.missing_through {
-            (self.copy, self.missing_through) = (None, Height(0));
+            (self.copy, self.source, self.missing_through) = (None, None, Height(0));
         }
     }
 }

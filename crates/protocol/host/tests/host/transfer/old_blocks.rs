@@ -78,3 +78,69 @@ fn a_nominee_accepts_only_once_it_has_synced_the_whole_log() {
     assert!(host.has_whole_log());
     assert!(makes_key(step(&mut host, now, Input::Synced)));
 }
+
+/// An eligible host that has started from the last checkpoint of `history`, and lacks the blocks before it.
+fn copier(history: &History) -> Host {
+    let mut disk = Recovery::new(founded(0, Arc::new(Ed25519)));
+    disk.trust(history.chain.anchor());
+    let chain = &history.chain;
+    let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
+    let mut host = Host::new(Time::ZERO, setup(me, Epoch(0)), disk).unwrap();
+    exchange(&mut host, |_, request| history.answer(request));
+    assert!(host.chain().last() == chain.last() && !host.has_whole_log());
+    host
+}
+
+/// Ticks `host`, and returns its request for old blocks if it makes one.
+fn request_at(host: &mut Host, now: Time) -> Option<(HostId, Height)> {
+    step(host, now, Input::Tick).into_iter().find_map(|action| match action {
+        Action::Send { to, message: Message::Transfer(Transfer::WantHistory(first)) } => {
+            Some((to[0], first))
+        }
+        _ => None,
+    })
+}
+
+fn send_page(host: &mut Host, now: Time, from: HostId, first: Height, blocks: Vec<Block>) {
+    let message = Message::Transfer(Transfer::History(first, blocks));
+    step(host, now, Input::Message { from, message });
+}
+
+#[test]
+fn a_liar_that_repeats_a_false_page_does_not_put_off_the_next_request() {
+    let history = History::new(0).with_terms(0..4);
+    let (mut host, began) = (copier(&history), Time::from_secs(60));
+    let (liar, first) = request_at(&mut host, began).unwrap();
+    let asks_again = (1..1000).map(|nth| began + Time::from_millis(10 * nth)).any(|now| {
+        send_page(&mut host, now, liar, first, vec![history.page().remove(5)]);
+        request_at(&mut host, now).is_some()
+    });
+    assert!(asks_again, "no other peer was asked in 10 s");
+}
+
+/// Whether the copy ends within `requests`. One member, which is no archivist, is correct and sends
+/// pages of `page` blocks. Every other peer sends what `lie` makes of the true blocks.
+fn copies_among_liars(requests: u32, page: usize, lie: fn(&[Block]) -> Vec<Block>) -> bool {
+    let mut history = History::new(0).with_terms(0..4);
+    (50..150).for_each(|bug| history.add(Entry::Signature(signature(bug))));
+    let history = history.with_terms(4..5);
+    let (mut host, chain, blocks) = (copier(&history), &history.chain, history.page());
+    let correct = chain.committee().hosts().find(|it| !chain.archivists().contains(it)).unwrap();
+    let mut now = Time::from_secs(60);
+    (0..requests).any(|_| {
+        now += Time::from_millis(250);
+        let (from, first) = request_at(&mut host, now).unwrap();
+        let rest = &blocks[first.0 as usize - 1..];
+        let sent = if from == correct { rest[..page.min(rest.len())].into() } else { lie(rest) };
+        send_page(&mut host, now, from, first, sent);
+        host.has_whole_log()
+    })
+}
+
+/// A correct peer's page is short if a large block or a long run comes next.
+#[test]
+fn liars_cannot_undo_a_correct_peers_short_pages() {
+    let out_of_place = |blocks: &[Block]| blocks[1..].iter().take(1).cloned().collect();
+    assert!(copies_among_liars(100, 1000, out_of_place), "the control");
+    assert!(copies_among_liars(100, 30, out_of_place), "the copy never ends");
+}
