@@ -12,7 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Context, Digest, Height, HostId, Sequence, Time};
+use cordon_ledger::{Anchor, Context, Digest, Height, HostId, Sequence, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -59,6 +59,8 @@ pub(crate) struct EarlierRuns {
     pub forgotten_vote: Option<Height>,
     /// Whether its disk shows evidence of a loss.
     pub lost: bool,
+    /// Its anchor. The keys of earlier committees may have leaked, so their word shows nothing.
+    pub anchor: Anchor,
 }
 
 pub(crate) struct RecoveryQuery {
@@ -211,6 +213,7 @@ impl RecoveryQuery {
         certificate: &FreshnessCertificate,
     ) -> Option<(Height, Sequence)> {
         let expected = !self.has_needed_log()
+            && self.past.anchor.trusts_committee(cx.chain)
             && certificate.epoch == cx.chain.committee().epoch()
             && certificate.nonces.iter().any(|&nonce| self.answers.has_called(nonce))
             && self.asked.remove(&from);
@@ -288,8 +291,9 @@ impl RecoveryQuery {
         let attested = self.attested.values().any(|&(enough, sequence)| {
             height >= enough.max(self.past.high_water) && cx.sequence() >= sequence
         });
-        let becomes_sure =
+        let is_current =
             !self.is_sure() && if seated { self.member_is_current(cx) } else { attested };
+        let becomes_sure = is_current && self.past.anchor.trusts_committee(cx.chain);
         if becomes_sure {
             self.knowledge = Knowledge::Sure;
             self.progress = self.progress.max(RecoveryProgress::HasBeenSure);

@@ -74,8 +74,7 @@ impl Storage {
     /// Whether the committee in which `chain` ends may confirm signatures. One that retired before the
     /// anchor's may not, because its keys may have leaked since.
     pub fn trusts_committee(&self, chain: &Chain) -> bool {
-        let anchor = self.transfer.anchor();
-        chain.height() > anchor.height || chain.committee().digest() == anchor.committee
+        self.transfer.anchor().trusts_committee(chain)
     }
 
     /// A block is about to be added to `chain`.

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Digest, Epoch, Height};
+use crate::{Chain, Committee, Digest, Epoch, Height};
 
 /// The state after the block at `height`. Its entry is in the block that follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +52,12 @@ impl Anchor {
     pub(crate) fn new(checkpoint: Checkpoint, signers: &Committee) -> Self {
         let Checkpoint { height, pruned_through, .. } = checkpoint;
         Self { height, epoch: signers.epoch(), committee: signers.digest(), pruned_through }
+    }
+
+    /// Whether the committee in which `chain` ends is this anchor's or a later one. `chain` must not
+    /// have passed the anchor's height with another committee.
+    pub fn trusts_committee(&self, chain: &Chain) -> bool {
+        chain.height() > self.height || chain.committee().digest() == self.committee
     }
 }
 
