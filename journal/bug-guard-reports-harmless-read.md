@@ -16,3 +16,5 @@ A host with `hold = false` now marks the faults that it does not report, too.
 
 **Cost.** With `--fail open` and the defaults, a variant that only reads, from an object with no signature, passes until a detector reports it. Before, that was so only up to 16 bytes.
 With `--fail closed`, a legitimate request with a harmless read that `benign/` lacks is refused on that host, where a short one used to pass. The module's format changed, and unchecked replies have a `reason`.
+
+**What is left.** A fault that follows from such a read's manufactured value is [a bug of its own](bug-signature-from-a-guess.md).

@@ -12,7 +12,7 @@ pub struct Outcome {
     pub bugs: Vec<BugId>,
     /// The bugs that the guard may report without a detector, in the order in which they were
     /// tripped. These are all of `bugs` except the reads that the service has not asked for, and
-    /// the faults that depend on the present date.
+    /// the faults that depend on the present date or on a guess.
     pub reportable: Vec<BugId>,
     /// For each fault, its bug and then the names that the bug could have in other variants. A
     /// signature for any of these blocks the request.

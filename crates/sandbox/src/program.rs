@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 
 use crate::Error;
 use crate::bug::{BugId, Classifier, Fault};
-use crate::limits::{FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
+use crate::limits::{BRIEF_CHECKS, FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
 use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation};
@@ -162,6 +162,7 @@ impl Program {
             let agreed = Outcome::classified(&self.replay(request)?, &classifier, &self.manifest);
             outcome.reportable.retain(|bug| agreed.bugs.contains(bug));
         }
+        self.withhold_guessed_faults(request, conditions, &run, &classifier, &mut outcome)?;
         // The sandbox cannot know what lies beside an object on a server. If reading a zero there
         // ends the parse, a request could hide a confirmed bug behind an out-of-bounds read. So the
         // request is run again with other values.
@@ -178,6 +179,36 @@ impl Program {
                 Outcome::classified(&second, &classifier, &self.manifest).aliases.concat();
         }
         Ok((outcome, None))
+    }
+
+    /// A read that is not reported may be harmless on a server, and its manufactured value may then
+    /// be all that causes a later fault, such as a division by zero. So a fault stays reportable
+    /// only if the request also trips it with other values.
+    fn withhold_guessed_faults(
+        &self,
+        request: &[u8],
+        conditions: Conditions,
+        first: &Run,
+        classifier: &Classifier,
+        outcome: &mut Outcome,
+    ) -> Result<(), Error> {
+        let is_unreported = |it: &&Violation| {
+            classifier.tolerates(it) || !it.is_reportable(self.manifest.short_read_bytes)
+        };
+        let mut unreported = first.violations.iter().take_while(is_unreported);
+        if !unreported.any(Violation::is_read) {
+            return Ok(());
+        }
+        let checks_left = BRIEF_CHECKS;
+        for attempt in [Attempt::Second { checks_left }, Attempt::Third { checks_left }] {
+            if outcome.reportable.is_empty() {
+                break;
+            }
+            let other = self.runner.attempt(request, conditions, attempt)?;
+            let bugs = Outcome::classified(&other, classifier, &self.manifest).bugs;
+            outcome.reportable.retain(|bug| !other.finished || bugs.contains(bug));
+        }
+        Ok(())
     }
 
     /// Returns whether a request whose faults are all tolerated does anything else when its reads

@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
-    let mut benign = b"mlwcs".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsa".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -60,4 +60,19 @@ fn a_second_attempt_that_cannot_finish_leaves_the_replay_unfinished() {
     assert!(common::blocks(&PROGRAM, &request(b'o', 0, 9), &request(b'b', 0, 9)));
     assert!(!PROGRAM.screen(&request(b'b', 0, 9)).unwrap().over_budget);
     assert!(PROGRAM.screen(&request(b'b', 9_000_000, 9)).unwrap().over_budget);
+}
+
+#[test]
+fn a_bug_behind_the_second_byte_of_a_tolerated_read_is_not_hidden() {
+    assert!(TOLERANT.screen(&request(b'a', 0, 400)).unwrap().depends_on_guess);
+}
+
+#[test]
+fn a_fault_that_only_the_manufactured_value_causes_is_not_reported() {
+    for letter in *b"di" {
+        let outcome = PROGRAM.screen(&request(letter, 0, 0)).unwrap();
+        assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty(), "{}", letter as char);
+        assert!(outcome.unreported_read(|_| false).is_some());
+    }
+    assert_eq!(PROGRAM.screen(&request(b'm', 0, 9)).unwrap().reportable.len(), 1);
 }

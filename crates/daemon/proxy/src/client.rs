@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{Method, Request, StatusCode, header};
@@ -22,6 +23,7 @@ use tokio::task::AbortHandle;
 
 use crate::limits;
 use crate::lock;
+use crate::policy::PolicyAsker;
 use crate::spool::Contents;
 
 /// A name that is safe to put in a URL, so that it cannot steer a call to another part of the API.
@@ -103,6 +105,9 @@ pub(crate) struct Client {
     api: PathBuf,
     #[arg(skip)]
     pool: Pool,
+    /// It serves the one service that this process guards.
+    #[arg(skip)]
+    policy: OnceLock<PolicyAsker>,
 }
 
 /// A connection to the agent. Dropping it closes the socket at once, which tells the agent that
@@ -125,9 +130,6 @@ struct Pool {
     slots: Semaphore,
     /// Bounds the large checks among them.
     large: Semaphore,
-    /// Bounds the calls that ask about a request that was not checked. They have places of their
-    /// own, because a client can fill the others.
-    skipped: Semaphore,
     /// Whether the last call failed, so that an outage is logged once and not for each request.
     failing: AtomicBool,
 }
@@ -138,13 +140,16 @@ impl Default for Pool {
             idle: Mutex::default(),
             slots: Semaphore::new(limits::AGENT_CONNECTIONS_MAX),
             large: Semaphore::new(limits::LARGE_CHECKS_MAX),
-            skipped: Semaphore::new(limits::SKIPPED_CALLS_MAX),
             failing: false.into(),
         }
     }
 }
 
 impl Client {
+    pub fn new(api: PathBuf) -> Self {
+        Self { api, pool: Pool::default(), policy: OnceLock::new() }
+    }
+
     pub async fn check(&self, service: &ServiceName, kind: &str, request: Contents) -> Verdict {
         self.verdict(
             service,
@@ -169,16 +174,20 @@ impl Client {
 
     /// Asks what the guard says of a request that it cannot replay. That is `Allow` if the service
     /// has no signature or only observes, and `Block` if it has `block_unchecked`.
-    pub async fn verdict_without_replay(&self, service: &ServiceName) -> Option<Verdict> {
-        let path = format!("/v1/services/{}/unchecked", service.0);
-        let places = [&self.pool.skipped];
-        let answer = self.call::<Reply>(
-            Method::GET,
-            &path,
-            Contents::default(),
-            &places,
-            limits::SKIPPED_TIMEOUT,
-        );
+    /// The call begins at once, and not when the future is first polled.
+    pub fn verdict_without_replay(
+        &self,
+        service: &ServiceName,
+    ) -> impl Future<Output = Option<Verdict>> + use<> {
+        let start = || PolicyAsker::start(self.api.clone(), service.clone());
+        let asker = self.policy.get_or_init(|| start().expect("cannot start a thread"));
+        asker.ask().map(Result::ok)
+    }
+
+    /// Makes the call behind [`Client::verdict_without_replay`].
+    pub async fn call_for_policy(&self, service: &ServiceName) -> Option<Verdict> {
+        let (path, body) = (format!("/v1/services/{}/unchecked", service.0), Contents::default());
+        let answer = self.call::<Reply>(Method::GET, &path, body, &[], limits::SKIPPED_TIMEOUT);
         Some(answer.await.ok()?.1.verdict())
     }
 
@@ -211,10 +220,10 @@ impl Client {
         };
         // A client can make a check late, so the service's policy then decides. The agent is asked
         // for it in the check's last moments, so that a hung agent costs no more than `wait_max`.
-        let (began, mut policy) = (Instant::now(), None);
+        let mut policy = None;
         let ask = async {
             tokio::time::sleep(wait_max - limits::SKIPPED_TIMEOUT).await;
-            policy = self.verdict_without_replay(service).await;
+            policy = Some(self.verdict_without_replay(service));
             std::future::pending().await
         };
         let answer = tokio::select! {
@@ -222,12 +231,13 @@ impl Client {
             never = ask => never,
             answer = self.call::<Reply>(Method::POST, path, input, places, wait_max) => answer,
         };
-        if let Some((_, reply)) = self.log_outage(answer) {
+        // The agent says `bad_request` if the proxy stalled while it sent the input.
+        if let Some((_, reply)) = self.log_outage(answer)
+            && reply.status != "bad_request"
+        {
             return reply.verdict();
         }
-        if policy.is_none() && began.elapsed() < wait_max {
-            policy = self.verdict_without_replay(service).await;
-        }
+        let policy = policy.unwrap_or_else(|| self.verdict_without_replay(service)).await;
         let decides = |policy: &Verdict| matches!(policy, Verdict::Allow | Verdict::Block);
         policy.filter(decides).unwrap_or(Verdict::Unchecked(Unchecked::NoAnswer))
     }
@@ -298,7 +308,7 @@ impl Client {
 
 /// Has the agent read its local override again, and returns what is now in force.
 pub fn reload(api: &Path) -> Result<Value> {
-    let client = Client { api: api.to_owned(), pool: Pool::default() };
+    let client = Client::new(api.to_owned());
     let call = client.call::<Value>(
         Method::POST,
         "/v1/reload",

@@ -63,15 +63,11 @@ impl Entry {
     /// if it may not be evicted.
     fn idleness(&self, now: Instant) -> Option<(u128, bool)> {
         let idle = (now - self.progressed).min(limits::IDLE_WEIGHT_MAX);
-        match if self.is_writing || self.has_client_closed {
-            Party::Client
-        } else {
-            self.waiting_for
-        } {
-            Party::Client => {
-                Some((1 + idle.as_millis() / limits::IDLE_WEIGHT_STEP.as_millis(), true))
-            }
-            Party::ServerPerhaps => Some((1, false)),
+        let weight = 1 + idle.as_millis() / limits::IDLE_WEIGHT_STEP.as_millis();
+        match self.waiting_for {
+            _ if self.is_writing || self.has_client_closed => Some((weight, true)),
+            Party::Client => Some((weight, true)),
+            Party::ServerPerhaps => Some((weight, false)),
             Party::Server => None,
         }
     }
@@ -176,9 +172,12 @@ impl Table {
         let ranks = users.filter_map(|(&id, entry)| {
             let (weight, is_idle) = entry.idleness(now)?;
             let score = u128::from(by_source[&entry.source]) * weight;
-            Some((score, is_idle, Reverse(entry.waiting_since), id))
+            Some((score, is_idle, Reverse(entry.waiting_since), id, entry.source))
         });
-        let (.., victim) = ranks.max()?;
+        // Any connection can single out its address, but one that is certainly idle goes first.
+        let (.., source) = ranks.clone().max()?;
+        let of_source = ranks.filter(|rank| rank.4 == source);
+        let (.., victim, _) = of_source.max_by_key(|&rank| (rank.1, rank))?;
         self.remove(victim)?.evicted.cancel();
         self.evictions += 1;
         Some(())
@@ -312,6 +311,26 @@ mod tests {
         let pool = admit(&connections, [9, 9, 9]);
         (0..4).for_each(|_| pool[0].claim(20, true).unwrap());
         assert_eq!((evicted(&idle), evicted(&pool)), ([true, true, false], [false; 3]));
+    }
+
+    #[test]
+    fn clients_on_many_addresses_cannot_outlast_an_active_one_by_sending_what_needs_no_reply() {
+        let connections = table(5, 0);
+        let idle = admit(&connections, [1, 2, 3]);
+        idle.iter().for_each(ConnectionSlot::expect_reply);
+        NOW.set(NOW.get() + Duration::from_secs(1));
+        let pool = admit(&connections, [9, 9, 9]);
+        assert_eq!((evicted(&idle), evicted(&pool)), ([true, false, false], [false; 3]));
+    }
+
+    #[test]
+    fn a_connection_that_may_be_waiting_for_a_reply_is_the_last_of_its_address_to_go() {
+        let connections = table(2, 0);
+        let waiting = admit(&connections, [1]);
+        waiting[0].expect_reply();
+        NOW.set(NOW.get() + Duration::from_secs(9));
+        let others = admit(&connections, [1, 1]);
+        assert_eq!((evicted(&waiting), evicted(&others)), ([false], [true, false]));
     }
 
     #[test]

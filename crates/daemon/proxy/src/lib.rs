@@ -14,7 +14,7 @@
 //! | `proxy`, `exchange`, `stream` | Run the connection's loop: `exchange` for HTTP, `stream` for the rest. |
 //! | `framing`, `http`, `spool` | Find where the request ends, and hold its bytes unchanged. |
 //! | `session` | Instead checks a connection piece by piece, if its attacks take several messages. |
-//! | `gate`, `client` | Ask the agent, and apply `--fail` if there is no verdict. |
+//! | `gate`, `client`, `policy` | Ask the agent, and apply `--fail` if there is no verdict. |
 //! | `upstream` | Send the server all of a request that was allowed, whatever its client does. |
 //! | `refusal`, `metrics` | Answer and count a request that is not forwarded. |
 //!
@@ -31,6 +31,7 @@ mod http;
 mod limits;
 mod listener;
 mod metrics;
+mod policy;
 mod proxy;
 mod refusal;
 mod session;
@@ -57,7 +58,7 @@ pub enum CliCommand {
     Watch(feed::Watch),
 }
 
-/// Runs one of the three programs, on a single thread. It returns only on an error.
+/// Runs one of the three programs, whose clients share one thread. It returns only on an error.
 pub fn run(command: CliCommand) -> Result<()> {
     block_on(async {
         match command {

@@ -49,7 +49,7 @@ pub const SERVER_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The files that one connection can have open: two sockets and two temporary files.
 pub const FILES_PER_CONNECTION: u64 = 4;
 
-/// The files that are kept for [`AGENT_CONNECTIONS_MAX`], [`SKIPPED_CALLS_MAX`], [`SCRAPERS_MAX`]
+/// The files that are kept for [`AGENT_CONNECTIONS_MAX`], [`SCRAPERS_MAX`]
 /// and the process itself.
 pub const FILES_RESERVED: u64 = 400;
 
@@ -85,10 +85,8 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a large check, including its wait in the queue.
 pub const LARGE_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How many calls may ask at once about a request that was not checked. Each is answered at once.
-pub const SKIPPED_CALLS_MAX: usize = 16;
-
-/// How long such a call may take. It needs no replay, so an agent that takes longer counts as down.
+/// How long the call for a service's policy may take. It needs no replay, so an agent that takes
+/// longer counts as down.
 pub const SKIPPED_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a reload may take.

@@ -1,5 +1,7 @@
-//! Tests of the proxy between a real client and a real server. It has no agent, and fails open.
+//! Tests of the proxy between a real client and a real server. It fails open, and most have no agent.
 
+use std::io::{BufRead, Write};
+use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 
 use clap::Parser;
@@ -25,9 +27,13 @@ struct Rig {
 
 impl Rig {
     async fn new(options: &str) -> Self {
+        Self::with_agent("/nowhere", options).await
+    }
+
+    async fn with_agent(api: &str, options: &str) -> Self {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let words = format!(
-            "proxy test --listen 127.0.0.1:0 --upstream {} --fail open --api /nowhere {options}",
+            "proxy test --listen 127.0.0.1:0 --upstream {} --fail open --api {api} {options}",
             server.local_addr().unwrap()
         );
         let proxy = Arc::new(Command::parse_from(words.split(' ')).proxy);
@@ -138,4 +144,54 @@ async fn an_idle_client_is_evicted_before_one_that_waits_for_the_server() {
             _ = bytes_received(&mut client) => panic!("the {kind} client was evicted"),
         }
     }
+}
+
+/// Plays the agent of a service that has `block_unchecked`. It gives each check `check_reply`, or none.
+fn play_agent(listener: UnixListener, check_reply: Option<&'static str>) {
+    for mut stream in listener.incoming().map(Result::unwrap) {
+        let lines = std::io::BufReader::new(stream.try_clone().unwrap()).lines();
+        std::thread::spawn(move || {
+            for line in lines.map_while(Result::ok) {
+                let policy = line.starts_with("GET").then_some(r#"{"verdict":"block"}"#);
+                if let Some(body) = policy.or(check_reply.filter(|_| line.starts_with("POST"))) {
+                    let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}", body.len());
+                    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).ok();
+                }
+            }
+        });
+    }
+}
+
+/// Whether a request gets to the server past that agent, while each turn of the proxy takes `turn`.
+async fn passes(check_reply: Option<&'static str>, turn: std::time::Duration) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let api = folder.path().join("api");
+    let listener = UnixListener::bind(&api).unwrap();
+    std::thread::spawn(move || play_agent(listener, check_reply));
+    let rig = Rig::with_agent(api.to_str().unwrap(), "--request http").await;
+    let mut client = TcpStream::connect(rig.proxy).await.unwrap();
+    client.write_all(b"HEAD / HTTP/1.1\r\n\r\n").await.unwrap();
+    let load = async {
+        while !turn.is_zero() {
+            std::thread::sleep(turn);
+            tokio::task::yield_now().await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        never = load => never,
+        _ = rig.server.accept() => true,
+        _ = client.read_u8() => false,
+    }
+}
+
+#[tokio::test]
+async fn a_busy_proxy_does_not_take_its_agent_to_be_down() {
+    assert!(passes(Some(r#"{"verdict":"allow"}"#), Default::default()).await);
+    assert!(!passes(None, crate::limits::SKIPPED_TIMEOUT).await);
+}
+
+#[tokio::test]
+async fn the_service_s_policy_decides_if_the_proxy_was_too_slow_to_send_a_check() {
+    assert!(!passes(Some(r#"{"status":"bad_request"}"#), Default::default()).await);
 }

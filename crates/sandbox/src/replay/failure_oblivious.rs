@@ -53,6 +53,7 @@ pub enum Manufactured {
     Guess,
     /// Zeros, or all ones in the third attempt.
     Filler,
+    /// This value in every byte. Zero is taken as [`Manufactured::Filler`].
     Bytes(u8),
     /// A pointer with [`MANUFACTURED_SLOT`], whose use does not count as a second bug.
     Pointer,
@@ -130,8 +131,8 @@ impl FailureOblivious {
         let bytes = &mut self.buffer;
         bytes.clear();
         let byte = match manufactured {
+            Manufactured::Guess | Manufactured::Filler | Manufactured::Bytes(0) => self.filler,
             Manufactured::Bytes(byte) => byte,
-            Manufactured::Guess | Manufactured::Filler => self.filler,
             Manufactured::Zeros | Manufactured::Pointer => 0,
         };
         bytes.resize(size, byte);

@@ -23,6 +23,9 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'w': if (((volatile struct pair *)(tag() + 7))->both >> 8) overflow(b); break;
     case 'c': memcpy(sent, (void *)tag(), 9); if (((volatile char *)sent)[8]) overflow(b); break;
     case 's': overflow(strlen((char *)tag()) > 8 ? b : 0); break;
+    case 'a': { volatile unsigned char *t = tag(); sink = t[8]; if (t[9]) overflow(b); break; }
+    case 'd': sink = 1000 / tag()[8]; break;
+    case 'i': overflow(tag()[8] < 2 ? 9 : 8); break;
     case 'b': if (tag()[8]) { while (a--) sink++; overflow(b); } break;
     }
     return 0;

@@ -71,14 +71,23 @@ pub fn blocks(program: &Program, detected: &[u8], request: &[u8]) -> bool {
 
 /// Returns whether the guard blocks a request, or else reports and holds it.
 pub fn stops(program: &Program, detected: &[u8], request: &[u8]) -> bool {
-    blocks(program, detected, request) || !outcome(program, request).reportable.is_empty()
+    let is_held = |outcome: Outcome| !outcome.reportable.is_empty();
+    blocks(program, detected, request)
+        || (is_held(outcome(program, request)) && is_held(program.screen(request).unwrap()))
 }
 
 /// Returns a request's outcome, after asserting that the guard and a full replay agree on it.
 pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
     let outcome = program.run(request).unwrap();
     let screened = program.screen(request).unwrap();
-    let screened = Outcome { guesses: Vec::new(), depends_on_guess: false, ..screened };
+    let mut screened = Outcome { guesses: Vec::new(), depends_on_guess: false, ..screened };
+    // Only the guard tries other values for a read, and withholds a fault that needs the first.
+    if screened.reportable != outcome.reportable {
+        let faults = program.explain(request).unwrap();
+        assert!(faults.iter().any(|fault| !fault.write && !fault.tolerated));
+        assert!(screened.reportable.iter().all(|bug| outcome.reportable.contains(bug)));
+        screened.reportable.clone_from(&outcome.reportable);
+    }
     assert_eq!(screened, outcome, "{}", request.escape_ascii());
     outcome
 }
