@@ -11,8 +11,13 @@ from promises.stage import HARMLESS, Stage, bug
 async def monitoring(t):
     _, (a, b, *_) = await t.up()
     async with t.running("events", "--json", "--config", t.fleet.out / "lab/operator.toml") as output:
+
+        async def printed(words, times=1):
+            return output.read_text().count(words) >= times
+
+        t.expect("complete", await t.comes(lambda: printed("following")), "`cordon events` does not start")
         entry, _ = await t.certify(a, padded(bug(1), 1000)), await t.certify(a, bug(2))
-        await asyncio.sleep(3)
+        await t.comes(lambda: printed('"confirmation"', 2))
     text = output.read_text()
     t.expect("D80", text.count('"confirmation"') == 2, text)
     t.expect("D78", MARK.decode() not in text, "an event shows an input")
