@@ -29,7 +29,6 @@ static SETUPS: LazyLock<[Setup; 2]> = LazyLock::new(|| {
         identity: secret(me.0 as u8).signing(),
         term_keys: vec![(Epoch(0), SecretKey::from_seed(first_term(me.0 as u8)))],
         high_water: Height(0),
-        restarted: false,
         limits: Default::default(),
         seed: [0; 32],
     })

@@ -2,7 +2,7 @@
 
 Trigger: it is killed just after the revocation, with its disk intact, and starts with no peer in reach.
 Control: a host that is killed 6 s later does not.
-Expected failure: it answers `block`.
+Without the fix: it answers `block`.
 """
 
 import time
@@ -10,10 +10,10 @@ import time
 from rig.fleet import LabFleet
 from rig.program import wait_for, within
 from rig.services import bug
-from rig.verdict import GLANCE, expect, open_bug
+from rig.verdict import GLANCE, expect, fixed_bug
 
 
-@open_bug("storage-18", "outside-4", alone=True)
+@fixed_bug("storage-18", "outside-4", alone=True)
 def case():
     fleet = LabFleet(hosts=10)
     early, late, *_ = fleet.split()[1]

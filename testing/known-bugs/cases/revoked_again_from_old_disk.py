@@ -2,7 +2,7 @@
 
 Trigger: `data` is restored from before the revocation, and the host starts with no peer in reach.
 Control: with its own `data`, it does not block.
-Expected failure: it answers `block`.
+Without the fix: it answers `block`.
 """
 
 import shutil
@@ -10,10 +10,10 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.program import WORK, wait_for, within
 from rig.services import bug
-from rig.verdict import GLANCE, expect, never, open_bug
+from rig.verdict import GLANCE, expect, fixed_bug, never
 
 
-@open_bug("outside-4", gates=True)
+@fixed_bug("outside-4", gates=True)
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

@@ -2,7 +2,7 @@
 
 Trigger: the key folders of every host but three members are full for a moment, while those hosts are nominated.
 Control: a rotation succeeds before the folders are full.
-Expected failure: when there is room again, two more rotations fail.
+Without the fix: when there is room again, two more rotations fail.
 """
 
 import shutil
@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.program import each, within
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def move_keys_to_small_disk(host):
@@ -30,7 +30,7 @@ def rotates(fleet):
     return within(15, lambda: fleet.hosts[0].status()["epoch"] > epoch)
 
 
-@open_bug("storage-14")
+@fixed_bug("storage-14")
 def case():
     fleet = LabFleet()
     each(move_keys_to_small_disk, fleet.hosts)

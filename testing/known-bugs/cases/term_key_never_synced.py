@@ -2,14 +2,14 @@
 
 Trigger: a nominee is killed between writing its key and syncing it, and is restarted.
 Control: if it is not killed, each new member has synced its key.
-Expected failure: a new member votes, and strace has seen no sync of its key.
+Without the fix: a new member votes, and strace has seen no sync of its key.
 """
 
 import time
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def start_traced(host, dies_at_sync):
@@ -41,7 +41,7 @@ def all_have_synced(dies_at_sync):
     return all("= 0" in (host.home / "syncs").read_text() for host in voting)
 
 
-@open_bug("ledger-7", needs=["strace"])
+@fixed_bug("ledger-7", needs=["strace"])
 def case():
     assert all_have_synced(dies_at_sync=False)
     expect(all_have_synced(dies_at_sync=True), "every member's term key has been synced")

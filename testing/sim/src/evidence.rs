@@ -16,7 +16,8 @@ pub(crate) fn must_keep_log(chain: &Chain, host: HostId) -> bool {
 impl World {
     /// No honest host may offer a candidate that the log does not bear out. An honest signer that never
     /// lost its disk must have the candidate `within` this long, and then so must each evidence replica, each
-    /// member, and each who sat when it was certified.
+    /// member, and each who sat when it was certified. They must have it even if every signer has lost a
+    /// disk, provided that some other member said that it was whole each time.
     pub fn expect_evidence(&mut self, within: Time) -> Verdict {
         let (limit, height) = (self.now + within, self.chain().height().0 as usize);
         loop {
@@ -56,7 +57,7 @@ impl World {
         let signed = |host: HostId| {
             block.signers().any(|signer| signer == host) && !self.checker.has_lost_a_disk(host)
         };
-        let survives = honest.iter().any(|&host| signed(host));
+        let survives = !self.checker.has_risked_evidence || honest.iter().any(|&host| signed(host));
         let copies = |host| {
             [&block.committee, chain.committee()].iter().any(|members| members.has(host))
                 || chain.evidence_replicas(signature).contains(&host)

@@ -45,6 +45,9 @@ pub const FREED_BYTES_KEPT: i32 = 2 << 20;
 /// again, and by then the outbreak, which has a deadline of 1 s, is over.
 pub const FLUSH_DELAY: Duration = Duration::from_secs(2);
 
+/// A write to the key folder that has failed is tried again after this long.
+pub const KEY_WRITE_RETRY: Duration = Duration::from_secs(1);
+
 /// A turn of the engine begins by checking that the store's file is still in its place, unless it
 /// did so this recently. Even an idle host then cannot tell `cordon status` that all is well.
 pub const STORE_CHECK_EVERY: Duration = Duration::from_millis(100);

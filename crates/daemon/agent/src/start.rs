@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_host::{Host, Protocol, Setup};
-use cordon_ledger::{Chain, HostId, Time};
+use cordon_ledger::{Chain, Height, HostId, Time};
 use cordon_link::Link;
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
@@ -89,12 +89,17 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
+    if let Err(error) = keys.save_coming_term_keys(recovery.chain().committee().epoch()) {
+        tracing::error!(%error, "cannot save a term key again");
+    }
+    let lacks_lift = |lift: &Height| recovery.chain().height() < *lift;
+    let missing_lift = Some(keys.last_lift.get()).filter(lacks_lift).unwrap_or_default();
+
     let setup = Setup {
         me,
         identity: secret.signing(),
         term_keys: keys.term_keys()?,
-        high_water: keys.high_water(),
-        restarted: keys.mark_started(recovery.chain().committee().has(me)),
+        high_water: keys.high_water.get(),
         limits: Default::default(),
         seed: rand::random(),
     };
@@ -137,6 +142,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         event_log: EventLog::new(),
         ready_at_us: 0.into(),
         lease: SharedLease::new(started),
+        missing_lift: missing_lift.0.into(),
         events: Mutex::default(),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });

@@ -140,6 +140,8 @@ pub(crate) struct Checker {
     pub owed: BTreeSet<(HostId, u32)>,
     pub commands: Vec<SignedCommand>,
     pub transfers: u32,
+    /// Whether a disk has been lost while no other member said that it had all the evidence.
+    pub has_risked_evidence: bool,
     /// How many blocks correct hosts have taken without certificates of their own.
     pub covered: u32,
     /// How often a host has enforced a certificate of a committee that its log had not reached.
@@ -175,6 +177,7 @@ impl Checker {
             owed: BTreeSet::new(),
             commands: Vec::new(),
             transfers: 0,
+            has_risked_evidence: false,
             covered: 0,
             looked_ahead: 0,
             membership: Default::default(),

@@ -169,15 +169,19 @@ impl World {
 
     /// A correct member that says that it is whole is believed, as an operator would believe it.
     pub(crate) fn is_faulty(&self, host: HostId) -> bool {
-        let can_know = self.is_honest(host)
-            && self.chain().committee().has(host)
-            && !self.checker.has_lost_its_notes(host);
+        self.checker.is_faulty(host, &self.machine(host).disk) && !self.is_whole_member(host)
+    }
+
+    /// Whether `host` is a correct member that can know what it has lost, and says that it has all.
+    pub(crate) fn is_whole_member(&self, host: HostId) -> bool {
         let looks_whole = |presence: Presence| {
             let is_current = presence.ready && presence.height == self.chain().height();
             is_current && !presence.lost && !presence.copying
         };
-        self.checker.is_faulty(host, &self.machine(host).disk)
-            && !(can_know && self.host(host).is_some_and(|it| looks_whole(it.status().presence)))
+        self.is_honest(host)
+            && self.chain().committee().has(host)
+            && !self.checker.has_lost_its_notes(host)
+            && self.host(host).is_some_and(|it| looks_whole(it.status().presence))
     }
 
     pub(crate) fn home(&self, host: HostId) -> usize {

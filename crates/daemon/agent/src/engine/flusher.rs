@@ -52,7 +52,7 @@ impl Flusher {
     pub fn on_append(&mut self, now: Time, bytes: usize, unflushed_bytes: usize) {
         let jitter = || FLUSH_JITTER.mul_f32(rand::random());
         self.unsynced_bytes += bytes;
-        if self.unsynced_bytes > UNSYNCED_BYTES_MAX {
+        if self.unsynced_bytes > UNSYNCED_BYTES_MAX && self.sync_due != Some(Time::ZERO) {
             self.sync_due = Some(now + SYNC_AFTER_QUIET + jitter());
         }
         let delayed = self.due.unwrap_or_else(|| now + FLUSH_DELAY + jitter());
@@ -64,6 +64,11 @@ impl Flusher {
         if self.waiting == 0 && !self.failing {
             self.due = Some(now + SYNC_AFTER_QUIET + FLUSH_JITTER);
         }
+    }
+
+    /// Has the next flush start at once and sync, although the protocol has not asked for that.
+    pub fn sync_unasked(&mut self) {
+        self.sync_due = Some(Time::ZERO);
     }
 
     /// Notes that the protocol has asked for a sync.

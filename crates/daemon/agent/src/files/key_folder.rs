@@ -1,8 +1,8 @@
 //! The key folder, which holds what a host must keep even if its data folder is lost or restored.
 //!
 //! That is its identity, the key of its store, its term keys, its high-water mark (the greatest
-//! height that it has recorded for its log), the note of its last vote, its anchors, and a mark that it
-//! has started before.
+//! height that it has recorded for its log), the note of its last vote, the height of the last block
+//! that lifted a signature, and its anchors.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -25,19 +25,52 @@ const IDENTITY: &str = "identity.key";
 /// changes.
 const DISK: &str = "disk.key";
 const HOST: &str = "host";
-const STARTED: &str = "started";
+const LAST_LIFT: &str = "last-lift";
 const HIGH_WATER: &str = "high-water";
 pub(crate) const LAST_VOTE: &str = "last-vote";
 pub(crate) const ANCHORS: &str = "anchors";
 
 pub struct KeyFolder {
     path: PathBuf,
-    high_water: Mutex<Note>,
+    pub(crate) high_water: HeightMark,
+    pub(crate) last_lift: HeightMark,
+}
+
+/// A height in a file. It never goes down, as it would while a wiped host reads the log again.
+pub(crate) struct HeightMark {
+    note: Note,
+    /// Held from the comparison to the write, and never during a sync.
+    writing: Mutex<()>,
+}
+
+impl HeightMark {
+    fn at(path: PathBuf) -> Self {
+        Self { note: Note::at(path), writing: Mutex::default() }
+    }
+
+    pub fn get(&self) -> Height {
+        let text = fs::read_to_string(&self.note.path).unwrap_or_default();
+        Height(text.trim().parse().unwrap_or(0))
+    }
+
+    /// The mark is written even if it stays the same, because its last sync may have failed.
+    pub fn raise_unsynced(&self, height: Height) -> io::Result<File> {
+        let _writing = lock_mutex(&self.writing);
+        self.note.write_unsynced(format!("{:020}\n", height.max(self.get()).0).as_bytes())
+    }
+
+    pub fn raise(&self, height: Height) -> io::Result<()> {
+        self.note.sync(&self.raise_unsynced(height)?)
+    }
 }
 
 impl KeyFolder {
     pub fn at(path: &Path) -> Self {
-        Self { path: path.to_owned(), high_water: Note::at(path.join(HIGH_WATER)).into() }
+        Self {
+            path: path.to_owned(),
+            high_water: HeightMark::at(path.join(HIGH_WATER)),
+            last_lift: HeightMark::at(path.join(LAST_LIFT)),
+        }
     }
 
     /// Makes a host's keys, and returns the public ones. Call [`Self::sync`] to make them durable.
@@ -167,7 +200,7 @@ impl KeyFolder {
     /// that has accepted a seat with a key must still have that key after a crash.
     pub(crate) fn make_term_key(&self, epoch: Epoch) -> io::Result<SecretKey> {
         let (secret, name) = (rand::random(), term_name(epoch));
-        // If the file exists, it is left from an interrupted attempt and holds no readable key.
+        // If the file exists, it is left from a failed attempt, and no seat was accepted with it.
         fs::remove_file(self.path.join(&name)).ok();
         self.write(&name, secret)?.sync_all()?;
         File::open(&self.path)?.sync_all()?;
@@ -188,28 +221,15 @@ impl KeyFolder {
         Ok(())
     }
 
-    /// Marks the host as started, and returns whether it may have started before.
-    ///
-    /// A member passes `durable`, because its mark must survive a crash. If the mark cannot be
-    /// written or synced, this start counts as a restart, which is the safe assumption.
-    pub(crate) fn mark_started(&self, durable: bool) -> bool {
-        let Ok(mark) = File::create_new(self.path.join(STARTED)) else { return true };
-        durable && mark.sync_all().and_then(|()| File::open(&self.path)?.sync_all()).is_err()
-    }
-
-    pub(crate) fn high_water(&self) -> Height {
-        let text = fs::read_to_string(self.path.join(HIGH_WATER)).unwrap_or_default();
-        Height(text.trim().parse().unwrap_or(0))
-    }
-
-    /// The mark never goes down, as it would while a wiped member reads the log again. An equal
-    /// mark is written again, because the sync of the last one may have failed.
-    pub(crate) fn raise_high_water(&self, height: Height) -> io::Result<()> {
-        let note = lock_mutex(&self.high_water);
-        if height < self.high_water() {
-            return Ok(());
+    /// Saves the keys of the terms after `epoch` again. An earlier process may have died before it
+    /// had synced one, or its sync may have failed, and this process would accept a seat with it.
+    pub(crate) fn save_coming_term_keys(&self, epoch: Epoch) -> io::Result<()> {
+        for (_, _, path) in
+            self.term_files()?.into_iter().filter(|(made_for, ..)| *made_for > epoch)
+        {
+            Note::at(path.clone()).write(&fs::read(path)?)?;
         }
-        note.write(format!("{:020}\n", height.0).as_bytes())
+        Ok(())
     }
 }
 
@@ -230,8 +250,8 @@ mod tests {
         let folder = tempfile::tempdir()?;
         for (noted, mark) in [(3, 3), (1, 3), (4, 4)] {
             let keys = KeyFolder::at(folder.path());
-            keys.raise_high_water(Height(noted))?;
-            assert_eq!(keys.high_water(), Height(mark));
+            keys.high_water.raise(Height(noted))?;
+            assert_eq!(keys.high_water.get(), Height(mark));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 pub mod config;
 pub mod disk;
 pub mod key_folder;
+pub(crate) mod key_writes;
 pub mod overrides;
 pub mod peers;
 pub mod previous_agent;

@@ -52,8 +52,15 @@ impl Note {
     /// Writes `bytes` over the start of the file, durably. They must fit one sector, so that a
     /// power cut leaves the old contents or the new.
     pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        self.sync(&self.write_unsynced(bytes)?)
+    }
+
+    pub fn write_unsynced(&self, bytes: &[u8]) -> io::Result<File> {
         let file = create(&self.path, false)?;
-        file.write_all_at(bytes, 0)?;
+        file.write_all_at(bytes, 0).map(|()| file)
+    }
+
+    pub fn sync(&self, file: &File) -> io::Result<()> {
         file.sync_data()?;
         if let Some(folder) = self.path.parent().filter(|_| !self.name_is_durable.load(Relaxed)) {
             File::open(folder)?.sync_all()?;

@@ -108,13 +108,17 @@ impl Metrics {
                 "Datagrams dropped because a send failed or a send queue was full",
                 &traffic.unsent,
             ),
-            ("disk_errors", "Failed writes and syncs of the store", &self.disk_errors),
+            (
+                "disk_errors",
+                "Failed writes and syncs of the store and the key folder",
+                &self.disk_errors,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
         registry.register(
             "disk_failing",
-            "Whether the store cannot be written",
+            "Whether the store or the key folder cannot be written",
             self.disk_failing.clone(),
         );
         registry.register(

@@ -79,6 +79,7 @@ impl Agent {
         // Readiness is read before the replay. A host that becomes ready during the replay may have
         // gained signatures that the check did not use.
         let (ready, is_connected) = (self.may_allow(), self.lease.is_connected());
+        let may_block = self.may_block();
         let build = || self.guard.active_build(service).map(|active| active.build);
         let before = build();
         let replay = self.guard.replay(&self.programs, service, run);
@@ -100,6 +101,9 @@ impl Agent {
             return self.check_with(service, run);
         }
         let verdict = match verdict {
+            Verdict::Block(_) | Verdict::Unchecked { block: true, .. } if !may_block => {
+                Verdict::CatchingUp
+            }
             Verdict::Block(_)
             | Verdict::Unchecked { block: true, .. }
             | Verdict::UnknownSession => verdict,

@@ -23,6 +23,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
+use crate::files::key_writes::KeyWrite;
 use crate::files::overrides::Overrides;
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
@@ -45,6 +46,7 @@ pub(crate) enum EngineEvent {
     PageChecked(CheckedPage, Box<Page>),
     /// A background write of the store has finished.
     Flushed(io::Result<Box<Flushed<FileDisk>>>),
+    KeyWriteFailed(KeyWrite, io::Error),
     Stop,
 }
 
@@ -69,6 +71,9 @@ pub(crate) struct Agent {
     /// removed.
     pub ready_at_us: AtomicU64,
     pub lease: SharedLease,
+    /// The height of a block that lifted a signature, if this host obeyed it before it started and
+    /// has yet to read it again. Otherwise zero.
+    pub missing_lift: AtomicU64,
     /// Events that the engine has yet to handle.
     pub events: Mutex<VecDeque<EngineEvent>>,
     /// Wakes the engine from its wait for the sockets.
@@ -85,6 +90,11 @@ impl Agent {
     /// Whether the guard may allow requests: the host has become ready, and has not been removed.
     pub fn may_allow(&self) -> bool {
         self.ready_at_us.load(SeqCst) != 0
+    }
+
+    /// Whether the guard may block. It may not while its log lacks a lift that it has obeyed before.
+    pub fn may_block(&self) -> bool {
+        self.missing_lift.load(SeqCst) == 0
     }
 
     /// The active build of `service`, if this host has it.

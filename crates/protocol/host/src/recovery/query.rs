@@ -48,7 +48,6 @@ enum RecoveryProgress {
 
 /// What the host finds of its earlier runs, on its disk and beside its keys.
 pub(crate) struct EarlierRuns {
-    pub restarted: bool,
     /// The height that its log once had, by the note beside its keys.
     pub high_water: Height,
     /// The last height for which its disk has a vote.
@@ -319,10 +318,10 @@ impl RecoveryQuery {
         if self.is_sure() && (attested || (no_handover && (!seated || none_inherited()))) {
             self.progress = RecoveryProgress::HasNeededLog;
         }
-        // The member prevotes nil in round 0 of the heights at which it may have voted before. That
-        // costs a round, which a fleet's first start does not need to pay. Unless the member is
+        // The member prevotes nil in round 0 of the heights at which it may have voted before. Even
+        // a fleet's first start counts, since a restored disk looks the same. Unless the member is
         // settled, the next block may already be certified, and it may have voted on the one after.
-        if becomes_sure && (height > Height(0) || self.past.restarted) {
+        if becomes_sure {
             self.may_have_voted_through =
                 if self.is_settled() { height.next() } else { height.next().next() };
         }

@@ -72,7 +72,7 @@ fn saved_detections_count_towards_the_limits_before_the_host_is_ready() {
         input: vec![0; bytes].into(),
     };
     let is_refused = |saved: &[Detection], detection| {
-        let mut setup = Setup { restarted: true, ..setup(ordinary::<1>()[0], Epoch(0)) };
+        let mut setup = setup(ordinary::<1>()[0], Epoch(0));
         (setup.limits.0.submissions, setup.limits.0.submission_bytes) = (2, 100);
         let mut disk = Recovery::new(genesis_chain());
         saved.iter().for_each(|it| disk.add(Record::Detection(it.clone())));

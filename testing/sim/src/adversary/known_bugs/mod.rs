@@ -4,4 +4,3 @@
 mod many_acceptances;
 mod padded_proofs;
 mod rival_start;
-mod two_polkas;

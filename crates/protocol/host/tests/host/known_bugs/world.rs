@@ -101,7 +101,6 @@ impl World {
                 identity: key("identity", me, 0),
                 term_keys: vec![(Epoch(0), key("term", me, 0))],
                 high_water: Height(0),
-                restarted: false,
                 limits: Default::default(),
                 seed: Digest::of("seed", &(1u64, me)).0,
             };
