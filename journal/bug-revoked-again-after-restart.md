@@ -6,11 +6,14 @@ Ids: storage-18, outside-4. Fixed.
 
 **Cause.** An ordinary host wrote every block lazily, and a host that is catching up blocks by whatever log it has.
 
-**Fix.** Before the guard obeys a block that revokes a signature, activates a build, retires a service or turns on observe-only mode, the agent writes that block's height to `keys/last-lift`.
-It then syncs that file and the store at once. A state transfer counts as such a block. A host that starts with a shorter log answers `catching_up` in place of `block`, until it has that block or is ready.
-A power cut in the moment before those syncs can still lose both.
+**Fix.** Before the guard obeys a revocation, the agent writes that block's height to `keys/revoked-BUG`. It then syncs that file and the store at once.
+A host that starts with a shorter log answers `catching_up` for that signature, until it has that block or is ready. It blocks by its other signatures as before.
+A switch to observe-only mode and a state transfer may lift many signatures. Their height goes to `keys/last-lift`, and a host with a shorter log blocks nothing.
+A power cut in the moment before those syncs can still lose both the note and the block.
+
+A first version stopped all blocking after any lost revocation or upgrade, so that a proxy with `--fail open` passed confirmed attacks.
 
 **Test.** `testing/known-bugs/cases/revoked_again_after_kill.py` and `revoked_again_from_old_disk.py`.
 
-**Cost.** Such a host blocks nothing until it has caught up that far, so behind a proxy with `--fail open` it passes attacks that its old log would have blocked.
-Every host makes two or three syncs for each of those commands.
+**Cost.** Every host keeps one small file for each revocation, and makes three syncs for it.
+A host whose log is below `keys/last-lift` passes attacks that its old log would have blocked, if its proxy has `--fail open`.

@@ -10,7 +10,7 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.program import WORK, wait_for, within
 from rig.services import bug
-from rig.verdict import GLANCE, expect, fixed_bug, never
+from rig.verdict import GLANCE, PATIENCE, expect, fixed_bug, never
 
 
 @fixed_bug("outside-4", gates=True)
@@ -18,6 +18,7 @@ def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]
     entry = fleet.confirm(bug(1))
+    fleet.confirm(bug(2))
     host.stop()
     shutil.copytree(host.data, WORK / "backup")
     host.start()
@@ -34,4 +35,5 @@ def case():
     shutil.copytree(WORK / "backup", host.data)
     host.start()
     wait_for(host.status)
+    expect(within(PATIENCE, lambda: host.blocks(bug(2))), "the other signatures are still enforced")
     expect(never(lambda: host.blocks(bug(1))), "a revoked signature stays lifted after a restore")

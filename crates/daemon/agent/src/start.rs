@@ -107,6 +107,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         .with_context(|| forged_log_advice(config))?;
     verifier.warm_up(host.chain());
     let guard = Guard::default();
+    guard.expect_revocations(keys.revocations()?);
     guard.follow_log(host.context());
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));

@@ -1,10 +1,11 @@
 //! The engine's writes to the key folder. Each runs on a worker, and is repeated until it succeeds.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::{Action, Host};
-use cordon_ledger::{Command, Height};
+use cordon_ledger::{Chain, Command};
 
 use crate::engine::Engine;
 use crate::files::key_writes::KeyWrite;
@@ -36,36 +37,49 @@ impl Engine {
         self.agent.metrics.disk_failing.set(is_failing.into());
     }
 
-    /// If `actions` may lift a signature, notes their height before the guard obeys them. A later
-    /// start with a shorter log then knows that it must not block by that log. The note is only written
-    /// here, which is enough to outlast a crash. A worker syncs it.
-    pub(super) fn note_lifts(&mut self, actions: &[Action]) {
-        let Some(height) = actions.iter().filter_map(lifts_at).max() else { return };
-        // If this fails, so does the worker's write, which reports the failure.
-        self.keys.last_lift.raise_unsynced(height).ok();
-        self.write_beside_keys(KeyWrite::LastLift(height));
-        self.state.flusher.sync_unasked();
+    /// Notes the lifts among `actions` before the guard obeys them. A later start with a shorter log
+    /// then knows what it must not block by that log. A note is only written here, which is enough to
+    /// outlast a crash. A worker syncs it.
+    pub(super) fn note_lifts(&mut self, chain: &Chain, actions: &[Action]) {
+        for lift in actions.iter().filter_map(|action| lift_in(chain, action)) {
+            // If this fails, so does the worker's write, which reports the failure.
+            let _ = match lift {
+                KeyWrite::Revocation(bug, at) => self.keys.revocation(bug).raise_unsynced(at),
+                KeyWrite::LastLift(at) => self.keys.last_lift.raise_unsynced(at),
+                _ => continue,
+            };
+            self.write_beside_keys(lift);
+            self.state.flusher.sync_unasked();
+        }
     }
 
-    /// Lets the guard block again, once the log has every lift that this host had obeyed.
+    /// Lets the guard block again, once the log has the lifts that this host had obeyed. A host that
+    /// is ready without them belongs to a fleet that has given up the end of its log.
     pub(super) fn follow_lifts(&self, host: &Host) {
         if host.is_ready() || host.chain().height().0 >= self.agent.missing_lift.load(SeqCst) {
             self.agent.missing_lift.store(0, SeqCst);
         }
+        if host.is_ready() && !self.agent.may_allow() {
+            self.agent.guard.expect_revocations(BTreeMap::new());
+        }
     }
 }
 
-/// The height at which `action` may make the guard allow what it used to block.
-fn lifts_at(action: &Action) -> Option<Height> {
+/// The note to write, if `action` may make the guard allow what it used to block.
+fn lift_in(chain: &Chain, action: &Action) -> Option<KeyWrite> {
     match action {
         Action::Install(installed) => match installed.block.batch.command()? {
-            Command::Revoke(_)
-            | Command::Activate { .. }
-            | Command::Retire { .. }
-            | Command::Observe { only: true, .. } => Some(installed.height),
+            Command::Revoke(index) => Some(match chain.services().revoked_at(*index) {
+                Some(signature) => KeyWrite::Revocation(signature.bug, installed.height),
+                // A later block of this step has allowed the signature again, or retired its build.
+                None => KeyWrite::LastLift(installed.height),
+            }),
+            Command::Observe { only: true, .. } => Some(KeyWrite::LastLift(installed.height)),
             _ => None,
         },
-        Action::KeepCheckpoint(keep) => keep.skipped.then(|| keep.state.height()),
+        Action::KeepCheckpoint(keep) if keep.skipped => {
+            Some(KeyWrite::LastLift(keep.state.height()))
+        }
         _ => None,
     }
 }

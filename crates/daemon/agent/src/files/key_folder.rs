@@ -1,8 +1,8 @@
 //! The key folder, which holds what a host must keep even if its data folder is lost or restored.
 //!
 //! That is its identity, the key of its store, its term keys, its high-water mark (the greatest
-//! height that it has recorded for its log), the note of its last vote, the height of the last block
-//! that lifted a signature, and its anchors.
+//! height that it has recorded for its log), the note of its last vote, the heights of the blocks
+//! that have lifted signatures, and its anchors.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{Anchor, Epoch, Height, HostId, PublicKey, SecretKey};
+use cordon_ledger::{Anchor, BugId, Epoch, Height, HostId, PublicKey, SecretKey};
 
 use crate::files::peers::{self, PeersFile};
 use crate::files::replace::{Note, replace, replace_file};
@@ -26,6 +26,8 @@ const IDENTITY: &str = "identity.key";
 const DISK: &str = "disk.key";
 const HOST: &str = "host";
 const LAST_LIFT: &str = "last-lift";
+/// How the name of a revocation's note begins. The rest is the bug, in hexadecimal.
+const REVOKED: &str = "revoked-";
 const HIGH_WATER: &str = "high-water";
 pub(crate) const LAST_VOTE: &str = "last-vote";
 pub(crate) const ANCHORS: &str = "anchors";
@@ -33,6 +35,7 @@ pub(crate) const ANCHORS: &str = "anchors";
 pub struct KeyFolder {
     path: PathBuf,
     pub(crate) high_water: HeightMark,
+    /// The last block that may have lifted many signatures at once.
     pub(crate) last_lift: HeightMark,
 }
 
@@ -181,6 +184,21 @@ impl KeyFolder {
 
     pub fn disk_key(&self) -> Result<[u8; 32]> {
         Ok(Secret::load(&self.path.join(DISK))?.0)
+    }
+
+    /// The height of the block that revoked the signature of `bug`.
+    pub(crate) fn revocation(&self, bug: BugId) -> HeightMark {
+        HeightMark::at(self.path.join(format!("{REVOKED}{}", hex::encode(bug))))
+    }
+
+    /// Every revocation that this host has obeyed.
+    pub(crate) fn revocations(&self) -> io::Result<BTreeMap<BugId, Height>> {
+        let revocation = |entry: fs::DirEntry| {
+            let bug = hex::decode(entry.file_name().to_str()?.strip_prefix(REVOKED)?).ok()?;
+            let bug = bug.try_into().ok()?;
+            Some((bug, self.revocation(bug).get()))
+        };
+        Ok(fs::read_dir(&self.path)?.flatten().filter_map(revocation).collect())
     }
 
     fn term_files(&self) -> io::Result<Vec<(Epoch, SecretKey, PathBuf)>> {

@@ -3,7 +3,7 @@
 use std::io;
 
 use cordon_host::Input;
-use cordon_ledger::{Epoch, Height, PublicKey, Time};
+use cordon_ledger::{BugId, Epoch, Height, PublicKey, Time};
 
 use crate::files::key_folder::KeyFolder;
 use crate::limits::KEY_WRITE_RETRY;
@@ -14,6 +14,7 @@ pub(crate) enum KeyWrite {
     EraseTermKey(PublicKey),
     HighWater(Height),
     LastLift(Height),
+    Revocation(BugId, Height),
 }
 
 impl KeyWrite {
@@ -25,6 +26,7 @@ impl KeyWrite {
             Self::EraseTermKey(key) => keys.erase_term_key(key)?,
             Self::HighWater(height) => keys.high_water.raise(height)?,
             Self::LastLift(height) => keys.last_lift.raise(height)?,
+            Self::Revocation(bug, height) => keys.revocation(bug).raise(height)?,
         }
         Ok(None)
     }
@@ -35,6 +37,7 @@ impl KeyWrite {
             Self::EraseTermKey(_) => "erase a term key",
             Self::HighWater(_) => "save the high-water mark",
             Self::LastLift(_) => "save the height of the last lift",
+            Self::Revocation(..) => "note a revocation",
         }
     }
 
@@ -49,7 +52,8 @@ impl KeyWrite {
     }
 }
 
-/// The writes that have failed. There is one of each kind at most, and one for each key to erase.
+/// The writes that have failed. There is one of each kind at most, and one for each key to erase
+/// and each revocation.
 #[derive(Default)]
 pub(crate) struct FailedKeyWrites {
     writes: Vec<KeyWrite>,

@@ -71,8 +71,8 @@ pub(crate) struct Agent {
     /// removed.
     pub ready_at_us: AtomicU64,
     pub lease: SharedLease,
-    /// The height of a block that lifted a signature, if this host obeyed it before it started and
-    /// has yet to read it again. Otherwise zero.
+    /// The height of a block that may have lifted many signatures, if this host obeyed it before it
+    /// started and has yet to read it again. Otherwise zero.
     pub missing_lift: AtomicU64,
     /// Events that the engine has yet to handle.
     pub events: Mutex<VecDeque<EngineEvent>>,
@@ -92,7 +92,7 @@ impl Agent {
         self.ready_at_us.load(SeqCst) != 0
     }
 
-    /// Whether the guard may block. It may not while its log lacks a lift that it has obeyed before.
+    /// Whether the guard may block. It may not while its log lacks the block at `missing_lift`.
     pub fn may_block(&self) -> bool {
         self.missing_lift.load(SeqCst) == 0
     }
