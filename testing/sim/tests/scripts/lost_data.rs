@@ -1,6 +1,7 @@
 //! Disks that fail one at a time, and damage that gathers unseen until the next start.
 
 use cordon_host::Presence;
+use cordon_ledger::{Command, LogIndex};
 use cordon_sim::{DiskFault, Loss};
 
 use super::*;
@@ -178,6 +179,35 @@ fn a_wiped_member_looks_whole_only_once_it_has_the_evidence_again() -> Verdict {
         world.start(member)?;
         assert!(world.evidence(member, 1).is_some(), "h{member} lacks the evidence");
         world.expect("it is back", PATIENCE, |world| looks_whole(world, member))?;
+    }
+    Ok(())
+}
+
+/// The log before the damage has the signature in force, but the detection is from after it was lifted.
+#[test]
+fn a_damaged_revocation_does_not_cost_a_later_detection_of_that_bug() -> Verdict {
+    for is_damaged in [false, true] {
+        let mut world = fleet(Plan::new(4, 11))?;
+        outbreak(&mut world, 1)?;
+        for command in [Command::Revoke(LogIndex(1)), Command::Allow(LogIndex(1))] {
+            world.command(command);
+            world.expect("it is in the log", PATIENCE, |world| !world.has_commands())?;
+        }
+        world.run_for(ms(5000))?;
+        let detector = detector(&world);
+        world.isolate(&[detector]);
+        world.detect(detector, 1);
+        world.run_for(ms(1000))?;
+        match is_damaged {
+            true => world.damage_block(detector, Height(2)),
+            false => world.crash(detector),
+        }
+        world.run_for(ms(5000))?;
+        world.heal();
+        world.start(detector)?;
+        let is_enforced =
+            world.run_until(PATIENCE, |world| world.enforces(world.members()[0], 1))?;
+        assert!(is_enforced, "damaged: {is_damaged}");
     }
     Ok(())
 }

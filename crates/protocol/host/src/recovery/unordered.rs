@@ -19,14 +19,19 @@ pub(crate) struct Unordered {
     /// For each signature, the newest certificate that names it.
     certificates: BTreeMap<Signature, Arc<Certificate>>,
     newest: Option<Arc<Certificate>>,
+    /// Whether damage has come since the last block that joined the log. The log may then be older
+    /// than the records, and have a signature in force that was revoked and allowed before they were saved.
+    may_lack_blocks: bool,
 }
 
 impl Unordered {
     /// Takes each record in turn. `chain` is the log as far as it has been read.
     pub fn add(&mut self, chain: &Chain, record: &Record) {
         match record {
+            Record::Lost(true) => self.may_lack_blocks = true,
             // The blocks before a snapshot are not read, so they cannot remove a detection later.
-            Record::Detection(detection) if detection.is_ordered(chain) => {}
+            Record::Detection(detection)
+                if !self.may_lack_blocks && detection.is_ordered(chain) => {}
             Record::Detection(detection) => {
                 // A detection of the same input on a later build is the result of replaying the
                 // older one after an upgrade, and replaces it.
@@ -72,6 +77,7 @@ impl Unordered {
     }
 
     pub fn on_installed(&mut self, chain: &Chain) {
+        self.may_lack_blocks = false;
         self.detections.retain(|detection| !detection.is_ordered(chain));
     }
 
