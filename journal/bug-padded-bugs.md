@@ -19,6 +19,7 @@ account as large ones, and twelve large inputs filled the pool.
 **Cost.** A large input is confirmed one trip between members later. The pool can take twice as many bytes from submitters, and a member can draw twice the rate.
 
 **What is left.** Traitors who give many large inputs to exactly f+1 correct members, and claim to hold them too, still make other signatures wait while the remaining f fetch them.
+With 7 seats in the simulator, twenty of 4 MiB delayed a confirmation to 1.8 s, and 200 of 64 KiB to 1.2 s. `testing/sim/src/adversary/known_bugs/padded_few.rs` shows the first, and is expected to fail.
 Proofs are still exempt from the pool's limits, so each true bug that traitors spend can cost a member 4 MiB until it is ordered.
 `testing/sim/src/adversary/known_bugs/padded_proofs.rs` shows that, and is expected to fail. A plain limit would not do: members whose pools were
 full of different large inputs could then never exchange them.

@@ -17,5 +17,4 @@ staged build first, and seals the signature only in lists that also have what th
 upgrades with outbreaks. The planted bugs `early-activation` and `activation-without-counterparts` undo the two halves.
 
 **Cost.** A signature that arrives during the activation's height needs a second replay and a second set of reports before it is confirmed. So does one that arrives at a member which has
-restarted, while a build is staged, until the log has grown by a block or two. If the new build renames the bug, and members hold inputs that trip different bugs there,
-confirmation can wait for the height to end.
+restarted, while a build is staged, until the log has grown by a block or two. The first version of this fix had [a bug of its own](bug-rival-counterparts.md).

@@ -5,8 +5,9 @@ use cordon_ledger::{BugId, BuildId, Chain, Digest, Module, Signature};
 
 /// No input trips a bug from here on, so a signature that names one is a fake.
 pub const FIRST_FAKE: u32 = 1_000_000;
+/// Only the first build has the bugs from here to [`FIRST_FAKE`]. See [`replay_on`].
+pub const FIRST_RENAMED: u32 = 900_000;
 
-/// Every build has the same bugs.
 pub fn module(build: BuildId) -> Module {
     Module { name: "toy".into(), digest: Digest([build.0 as u8; 32]), bytes: 3 }
 }
@@ -36,4 +37,12 @@ pub fn input(bug: u32, variant: u32) -> Bytes {
 pub fn replay(input: &[u8]) -> Vec<BugId> {
     let bug = input.first_chunk().map(|bug| u32::from_be_bytes(*bug));
     bug.filter(|&bug| bug < FIRST_FAKE).map(|bug| signature(bug).bug).into_iter().collect()
+}
+
+/// Every build has the same bugs below [`FIRST_RENAMED`]. On a later build, an input for one of the others
+/// trips the bug whose number is its variant, or nothing if that is a fake.
+pub fn replay_on(build: BuildId, input: &[u8]) -> Vec<BugId> {
+    let bugs = replay(input);
+    let is_renamed = |&bug: &BugId| number(Signature { build, bug }) >= FIRST_RENAMED;
+    if build > BuildId(0) && bugs.iter().any(is_renamed) { replay(&input[4..]) } else { bugs }
 }

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Confirmation, Context, Digest, Seal, Seat, Signature};
 
+use crate::config::TOP_UPS_MAX;
+
 pub(crate) struct List {
     pub confirmation: Confirmation,
     /// The seats that have proposed exactly this list.
@@ -57,7 +59,8 @@ impl Lists {
 
     /// Adds another member's list. Returns this member's seal on it, if there is one that the author may lack.
     ///
-    /// A correct member extends its list at most once for each other seat, so any further lists are dropped.
+    /// A correct member extends its list at most once for each other seat, and tops it up a few times.
+    /// Any further lists are dropped.
     pub fn add(
         &mut self,
         cx: Context,
@@ -72,7 +75,7 @@ impl Lists {
         let count = self.proposed.entry(author).or_default();
         *count += usize::from(!is_repeat);
         let is_first = *count == 1 && !is_repeat;
-        if *count > cx.chain.committee().size() || self.ignored.contains(&author) {
+        if *count > cx.chain.committee().size() + TOP_UPS_MAX || self.ignored.contains(&author) {
             return None;
         }
         let list = self.entry(digest, confirmation);

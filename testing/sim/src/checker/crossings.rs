@@ -44,7 +44,7 @@ impl Checker {
     }
 
     /// A running host must go on enforcing each signature until its log has that signature. If an
-    /// upgrade comes first, it must enforce the same bug on the new build, where every bug still trips.
+    /// upgrade comes first, it must enforce the same bug on the new build, unless that renames the bug.
     pub fn check_still_enforced(&mut self, host: HostId, cx: Context) -> Verdict {
         let host_state = self.host_state(host);
         let mut unordered = BTreeSet::new();
@@ -62,6 +62,10 @@ impl Checker {
 /// The confirmed signature by which the host now blocks the same bug, or `None` if its log has taken over.
 fn follow(cx: Context, signature: Signature) -> Result<Option<Signature>, ()> {
     let active = sandbox::active_signature(cx.chain, sandbox::number(signature));
+    // A script that uses such a bug checks for itself what takes its place.
+    if sandbox::number(signature) >= sandbox::FIRST_RENAMED && active.build > signature.build {
+        return Ok(None);
+    }
     let builds = signature.build.0..=active.build.0.max(signature.build.0);
     let mut same =
         builds.map(|build| Signature { build: cordon_ledger::BuildId(build), ..signature });

@@ -77,8 +77,9 @@ impl World {
                 return Ok(Some(Input::Signers { signature, signers }));
             }
             Action::Replay { job, module, input, .. } => {
-                let (takes, bugs) = (up_to(REPLAY_TAKES, &mut self.rng), sandbox::replay(&input));
-                let task = Task::Replayed { job, build: sandbox::build_of(module), bugs };
+                let (takes, build) =
+                    (up_to(REPLAY_TAKES, &mut self.rng), sandbox::build_of(module));
+                let task = Task::Replayed { job, build, bugs: sandbox::replay_on(build, &input) };
                 self.task(at, self.now + takes, task);
             }
             Action::LoadModule { module, .. } => {

@@ -285,3 +285,26 @@ fn a_member_that_has_precommitted_the_handover_does_not_count_itself_as_idle() {
     assert!(host.status().round.is_some(), "it must vote, in case nothing was certified");
     assert!(!host.is_ready());
 }
+
+/// Members that have yet to install the handover cannot know which signatures they inherit by it.
+#[test]
+fn a_new_member_is_not_ready_on_answers_from_before_the_handover() {
+    let mut chain = genesis_chain();
+    rotate(&mut chain, |host| term_key(Epoch(1), host).public());
+    let me = chain.committee().hosts().next().unwrap();
+    let (mut host, mut now) = (start(chain, me, Epoch(1)), Time::ZERO);
+    let mut is_ready_after = |height, epoch, inheriting| {
+        let presence =
+            Presence { height, epoch, inheriting, ready: true, run: 1, ..Presence::default() };
+        for _ in 0..3 {
+            now += Time::from_secs(1);
+            let actions = step(&mut host, now, Input::Tick);
+            answer(&mut host, now, actions, |_| Some(presence));
+        }
+        assert!(host.status().round.is_some(), "it votes meanwhile");
+        host.is_ready()
+    };
+    assert!(!is_ready_after(Height(1), Epoch(0), false));
+    assert!(!is_ready_after(Height(2), Epoch(1), true));
+    assert!(is_ready_after(Height(2), Epoch(1), false));
+}

@@ -2,5 +2,6 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod many_acceptances;
+mod padded_few;
 mod padded_proofs;
 mod rival_start;

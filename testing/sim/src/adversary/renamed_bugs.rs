@@ -1,0 +1,81 @@
+//! A bug is confirmed during the activation of a build that renames it, or fixes it.
+
+use cordon_ledger::{BuildId, Command, Height, Time};
+
+use super::padded_leaders::feed_input;
+use crate::sandbox::{self, FIRST_FAKE, FIRST_RENAMED};
+use crate::{Broken, NetworkConditions, Plan, Tactics, Verdict, World, ms};
+
+/// A fleet whose first f members are silent traitors. The others have voted for an activation, and are
+/// kept from finishing its height.
+fn activating(seats: u8, seed: u64, is_locked: bool) -> Result<World, Broken> {
+    let mut world = World::new(Plan::new(seats, seed));
+    world.start_all()?;
+    world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+    world.command(Command::Enrol(sandbox::module(BuildId(1))));
+    world.expect("staged", ms(5000), |world| world.all_have(Height(1)))?;
+    world.run_for(ms(500))?;
+    world.members()[..world.plan.f()].iter().for_each(|&traitor| world.corrupt(traitor));
+    world.set_tactics(Tactics { silence: 1.0, ..Tactics::default() });
+    if is_locked {
+        let conditions = NetworkConditions { loses_precommits: true, ..Default::default() };
+        world.set_network_conditions(conditions);
+    } else {
+        world.stop_ordering();
+    }
+    world.command(Command::Activate { build: BuildId(1), carried_through: world.chain().last().0 });
+    world.run_for(ms(300))?;
+    Ok(world)
+}
+
+#[test]
+fn a_bug_that_the_new_build_renames_or_fixes_is_confirmed_during_the_activation() -> Verdict {
+    for (seed, renamed) in (0..12).zip([7, 7, FIRST_FAKE].into_iter().cycle()) {
+        let mut world = activating(7, seed, seed % 2 == 0)?;
+        let (input, member) = (sandbox::input(FIRST_RENAMED, renamed), world.members()[6]);
+        feed_input(&mut world, member, Time::ZERO, FIRST_RENAMED, input.to_vec());
+        world.expect("enforced", ms(1000), |world| world.all_enforce(FIRST_RENAMED))?;
+
+        world.set_network_conditions(NetworkConditions::default());
+        world.expect("activated", ms(3000), |world| {
+            let upgraded = world.ordinary().into_iter().filter(|&host| {
+                sandbox::active_signature(world.host(host).unwrap().chain(), 7).build > BuildId(0)
+            });
+            let blocking = Vec::from_iter(upgraded.map(|host| world.enforces(host, 7)));
+            assert!(blocking.iter().all(|&it| it == (renamed == 7)), "seed {seed}");
+            blocking.len() == world.ordinary().len()
+        })?;
+    }
+    Ok(())
+}
+
+/// The correct members' inputs for one bug trip nothing, 7 and `other` on the new build. The first member
+/// requires that bug. The others begin with another, and each then refuses a list without its own counterpart.
+#[test]
+fn members_whose_inputs_trip_different_bugs_on_the_new_build_still_confirm() -> Verdict {
+    // The first value is the control.
+    for (other, seed) in [7, 8].into_iter().flat_map(|other| (0..8).map(move |seed| (other, seed)))
+    {
+        let mut world = activating(4, seed, true)?;
+        for (&member, renamed) in world.members()[1..].iter().zip([FIRST_FAKE, 7, other]) {
+            let mut feed = |bug, renamed| {
+                feed_input(
+                    &mut world,
+                    member,
+                    Time::ZERO,
+                    bug,
+                    sandbox::input(bug, renamed).to_vec(),
+                )
+            };
+            feed(FIRST_RENAMED, renamed);
+            if renamed != FIRST_FAKE {
+                feed(FIRST_RENAMED + 1, FIRST_FAKE);
+            }
+        }
+        world.run_for(ms(50 * seed))?;
+        world.detect(world.ordinary()[0], 1);
+        let what = format!("enforced, where the inputs trip 7 and {other}, with seed {seed}");
+        world.expect(&what, ms(1000), |world| world.all_enforce(1))?;
+    }
+    Ok(())
+}
