@@ -11,3 +11,6 @@ Ids: operator-8, operator-13, operator-26. Fixed.
 **Test.** `no_command_can_use_up_the_serial_numbers`, `an_update_cannot_undo_one_that_came_after_it_was_made` and `commands_need_two_of_three_keys`.
 
 **Cost.** The format of a command changes. Of several drafts only the first to be approved takes effect, and the others must be made again.
+
+**Two bugs in the first fix.** `--show` printed "approved by" without checking the seals, so a thief could put a colleague's name on a draft. `approve` now refuses such a file. The test is `testing/known-bugs/cases/forged_approval.py`.
+A thief could also get an activation approved that claimed entries from the future, and hold it until a new signature had come, which the activation would lift. `approve` refuses that too (`activation_from_the_future.py`).

@@ -161,6 +161,10 @@ pub const EXPIRY_SLACK: Duration = Duration::from_secs(2);
 /// How long an approval lasts if the command still needs others, which people must give.
 pub const DRAFT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
+/// A longer `command_lifetime` is cut to this, which keeps an expiry far from overflow. The setting
+/// must be able to exceed the error of any member's clock.
+pub const COMMAND_LIFETIME_MAX: Duration = TOKEN_LIFETIME_MAX;
+
 /// How often a command is made again because another operator's came first.
 pub const COMMAND_ATTEMPTS_MAX: usize = 64;
 

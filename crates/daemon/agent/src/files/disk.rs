@@ -265,4 +265,20 @@ mod tests {
         }));
         assert!(!saves_after(|store| fs::write(store, b"old")));
     }
+
+    #[test]
+    fn no_write_follows_a_symbolic_link_out_of_the_data_folder() {
+        for name in ["store", "store.next", "snapshot", "snapshot.next"] {
+            let home = tempfile::tempdir().unwrap();
+            let (data, key) = (home.path().join("data"), home.path().join("identity.key"));
+            fs::create_dir(&data).unwrap();
+            fs::write(&key, "secret").unwrap();
+            std::os::unix::fs::symlink(&key, data.join(name)).unwrap();
+            let disk = FileDisk::open(&data, home.path(), None).unwrap();
+            assert_eq!(disk.write_at(0, b"record").is_ok(), name != "store");
+            disk.replace(SideFile::Snapshot, &[b"state"], false).ok();
+            disk.blank().ok();
+            assert_eq!(fs::read_to_string(&key).unwrap(), "secret", "a link at {name}");
+        }
+    }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 pub(super) const NEXT: &str = "next";
 
 /// Opens `path` for reading and writing, and creates it for its owner alone if it does not exist.
-pub(super) fn create(path: &Path, truncate: bool) -> io::Result<File> {
+pub(crate) fn create(path: &Path, truncate: bool) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(true).truncate(truncate).mode(0o600);
     // Whoever can write in the data folder could otherwise have the agent overwrite its own keys.

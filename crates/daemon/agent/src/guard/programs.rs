@@ -17,6 +17,7 @@ use cordon_sandbox::Program;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::files::config::Config;
+use crate::files::replace::create;
 use crate::files::setup::module_path;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
@@ -92,8 +93,9 @@ impl Programs {
         let path = module_path(&self.folders[0], digest);
         let partial = path.with_added_extension("part");
         let write = || {
-            fs::write(&partial, bytes)?;
-            File::open(&partial)?.sync_all()?;
+            let mut file = create(&partial, true)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
             fs::rename(&partial, &path)?;
             sync_with_folders(&path)
         };
@@ -110,8 +112,8 @@ impl Programs {
     /// The bugs to submit on the `new` module for an input that was reported as `bug` on the `old` one.
     ///
     /// A guard may have reported the input for one fault, although it also makes a harmless read. So
-    /// reads that a guard would not report are left out, unless `bug` was itself such a read. If the
-    /// old module is gone, they are left out only if the input trips something else.
+    /// reads that a guard would not report are left out, unless a replay on the old module shows
+    /// that `bug` was itself such a read.
     pub fn overtaken_bugs(
         &self,
         (old, bug): (Option<Digest>, BugId),
@@ -127,8 +129,14 @@ impl Programs {
             let program = self.get(old?).or_else(|| self.paths(old?).find_map(retired))?;
             Some(program.run(input).ok()?.reportable.contains(&bug))
         };
-        let skips_reads = after.bugs.len() == after.reportable.len()
-            || was_reportable().unwrap_or(!after.reportable.is_empty());
+        let unknown = || {
+            tracing::warn!(
+                "cannot replay on a retired module, so no faulting read is carried over"
+            );
+            true
+        };
+        let skips_reads =
+            after.bugs.len() == after.reportable.len() || was_reportable().unwrap_or_else(unknown);
         Some(if skips_reads { after.reportable } else { after.bugs })
     }
 
@@ -217,6 +225,51 @@ pub fn chunk_of(file: &File, digest: Digest, offset: u32) -> Option<Message> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn programs_in(folder: &Path, code_cache: &Path) -> Programs {
+        Programs {
+            folders: vec![folder.into()],
+            code_cache: code_cache.into(),
+            loaded: RwLock::default(),
+            unsaved: Mutex::default(),
+            hashes: Mutex::default(),
+        }
+    }
+
+    #[test]
+    fn saving_a_module_follows_no_symbolic_link() {
+        let (home, digest) = (tempfile::tempdir().unwrap(), Digest::of_bytes(b"module"));
+        let (key, path) = (home.path().join("identity.key"), module_path(home.path(), digest));
+        fs::write(&key, "secret").unwrap();
+        std::os::unix::fs::symlink(&key, path.with_added_extension("part")).unwrap();
+        let programs = programs_in(home.path(), home.path());
+        // A first attempt may fail, as long as it clears the way for the next.
+        programs.save(digest, b"module").or_else(|_| programs.save(digest, b"module")).unwrap();
+        assert_eq!(fs::read_to_string(key).unwrap(), "secret");
+        assert_eq!(fs::read_to_string(path).unwrap(), "module");
+    }
+
+    #[test]
+    fn a_read_is_carried_to_a_new_build_only_if_a_read_is_known_to_have_been_reported() {
+        let home = tempfile::tempdir().unwrap();
+        let harness = "static volatile char table[16];\n\
+            int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {\n\
+            return size ? table[data[0]] & 0 : 0; }\n";
+        let settings = "name = 'toy'\nsources = ['harness.c']\nmax_request_bytes = 16\n";
+        fs::create_dir(home.path().join("benign")).unwrap();
+        for (name, text) in [("harness.c", harness), ("service.toml", settings), ("benign/0", "\0")]
+        {
+            fs::write(home.path().join(name), text).unwrap();
+        }
+        let built = cordon_sandbox::build(home.path()).unwrap();
+        let module = crate::files::setup::module_of(&built).unwrap();
+        let programs = programs_in(&home.path().join("build"), &home.path().join("code"));
+        assert!(programs.load(&module, None, false).unwrap());
+        let read = programs.get(module.digest).unwrap().run(&[16]).unwrap().bugs[0];
+        let carried = |old| programs.overtaken_bugs((Some(old), read), module.digest, &[16]);
+        assert_eq!(carried(module.digest), Some(vec![read]));
+        assert_eq!(carried(Digest::default()), Some(Vec::new()), "the old module is gone");
+    }
 
     #[test]
     fn a_module_that_cannot_be_saved_guards_but_is_not_vetted() {

@@ -217,7 +217,7 @@ impl Detections {
         intake: &mut Intake,
         out: &mut Outbox,
     ) -> Option<Detection> {
-        let detection = self.upgrades.on_replayed(cx.now, bugs)?;
+        let detection = self.upgrades.on_replayed(cx, bugs)?;
         out.actions.push(Action::Save(Record::Detection(detection.clone())));
         self.resume(cx, detection.clone(), intake, out);
         Some(detection)

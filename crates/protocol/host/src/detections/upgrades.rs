@@ -5,7 +5,7 @@
 //! what that trips as a detection of its own. A member that has voted for an activation does the same
 //! on the staged build, before it confirms a signature of the old one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use cordon_ledger::{BugId, BuildId, Context, Signature, Time};
@@ -17,37 +17,57 @@ use crate::storage::Modules;
 #[derive(Default)]
 pub(crate) struct Upgrades {
     /// The host has accepted these inputs already, within the limits of intake, so none is dropped.
-    waiting: VecDeque<(Signature, Bytes)>,
-    /// An input is replayed once for each of its signatures. These are the bugs found so far for the
-    /// inputs that have more signatures waiting.
-    found: BTreeMap<Bytes, Vec<BugId>>,
-    /// The build on which the first input is being replayed.
-    running: Option<BuildId>,
+    waiting: VecDeque<Waiting>,
+    /// The position of the entry that is being replayed, and the build on which it is.
+    running: Option<(usize, BuildId)>,
     retry_at: Option<Time>,
+}
+
+/// An input is replayed once for each of its signatures, and they all wait until the last is done.
+struct Waiting {
+    signature: Signature,
+    input: Bytes,
+    /// What its last replay found, and on which build. The names mean nothing on any other.
+    found: Option<(BuildId, Vec<BugId>)>,
+}
+
+impl Waiting {
+    /// The build on which the input is to be replayed, if there still is one.
+    fn target(&self, cx: Context) -> Option<BuildId> {
+        let services = cx.chain.services();
+        services.overtaken_by(self.signature).or(services.staged_after(self.signature.build))
+    }
+
+    fn is_done_on(&self, build: BuildId) -> bool {
+        self.found.as_ref().is_some_and(|found| found.0 == build)
+    }
 }
 
 impl Upgrades {
     pub fn add(&mut self, signature: Signature, input: Bytes) {
-        if self.waiting.iter().all(|(it, other)| *it != signature || *other != input) {
-            self.waiting.push_back((signature, input));
+        if self.waiting.iter().all(|it| it.signature != signature || it.input != input) {
+            self.waiting.push_back(Waiting { signature, input, found: None });
         }
     }
 
     pub fn advance(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
         self.retry_at.take_if(|until| *until <= cx.now);
-        let services = cx.chain.services();
-        while let Some((signature, input)) = self.waiting.front()
+        while let Some(first) = self.waiting.front()
             && (self.running, self.retry_at) == (None, None)
         {
-            let new = services.overtaken_by(*signature).or(services.staged_after(signature.build));
-            let Some((id, build)) = new.and_then(|id| Some((id, services.build(id)?))) else {
-                self.found.remove(input);
+            let target = first.target(cx);
+            let Some((id, build)) =
+                target.and_then(|id| Some((id, cx.chain.services().build(id)?)))
+            else {
                 self.waiting.pop_front();
                 continue;
             };
             let module = build.module.digest;
             if modules.has(module) {
-                self.running = Some(id);
+                // If the log has settled the signature that the others waited for, the first is repeated.
+                let position = self.next_to_replay(cx, id).unwrap_or(0);
+                let Waiting { signature, input, .. } = &self.waiting[position];
+                self.running = Some((position, id));
                 out.push(Action::Replay {
                     job: Job::Upgrade(signature.build),
                     module,
@@ -59,20 +79,31 @@ impl Upgrades {
         }
     }
 
+    /// The position of a signature of the first input that still needs a replay on `build`.
+    fn next_to_replay(&self, cx: Context, build: BuildId) -> Option<usize> {
+        let first = self.waiting.front()?;
+        self.waiting.iter().position(|it| {
+            (it.signature.build, &it.input) == (first.signature.build, &first.input)
+                && it.target(cx).is_some()
+                && !it.is_done_on(build)
+        })
+    }
+
     /// Returns the input as a detection on the new build. The caller saves it even if it trips
     /// nothing there, since that record tells a later start that the input has been dealt with.
-    pub fn on_replayed(&mut self, now: Time, bugs: Option<Vec<BugId>>) -> Option<Detection> {
-        let build = self.running.take()?;
-        self.retry_at = bugs.is_none().then(|| now + UPGRADE_RETRY_AFTER);
-        let (mut bugs, (signature, input)) = (bugs?, self.waiting.pop_front()?);
-        bugs.extend(self.found.remove(&input).unwrap_or_default());
-        bugs.sort();
-        bugs.dedup();
-        if self.waiting.iter().any(|(it, other)| it.build == signature.build && *other == input) {
-            self.found.insert(input, bugs);
+    pub fn on_replayed(&mut self, cx: Context, bugs: Option<Vec<BugId>>) -> Option<Detection> {
+        let (position, build) = self.running.take()?;
+        self.retry_at = bugs.is_none().then(|| cx.now + UPGRADE_RETRY_AFTER);
+        self.waiting[position].found = Some((build, bugs?));
+        if self.next_to_replay(cx, build).is_some() {
             return None;
         }
-        Some(Detection { build, bugs, input })
+        let (input, mut bugs) = (self.waiting[position].input.clone(), BTreeSet::new());
+        self.waiting.retain_mut(|it| {
+            let done = it.found.take_if(|found| found.0 == build && it.input == input);
+            done.map(|found| bugs.extend(found.1)).is_none()
+        });
+        Some(Detection { build, bugs: Vec::from_iter(bugs), input })
     }
 
     pub fn next_tick(&self) -> Option<Time> {

@@ -6,12 +6,12 @@ use cordon_host::committee;
 
 use super::*;
 
-const EXPIRES: Time = Time::from_secs(1000);
+pub const EXPIRES: Time = Time::from_secs(1000);
 const EARLY: Time = Time::from_secs(900);
 
 /// A member whose clock says `date` has `log`, is sent `entry`, and hears `messages`. Returns whether
 /// it votes for the entry, and whether it still has work for the log.
-fn reaction(
+pub fn reaction(
     date: Time,
     log: &[Block],
     entry: &Entry,
@@ -41,11 +41,11 @@ fn reaction(
     (has_voted, host.status().pending > 0)
 }
 
-fn retirement() -> Entry {
+pub fn retirement() -> Entry {
     command(&genesis_chain(), Command::Retire { service: "toy".into() }, EXPIRES)
 }
 
-fn prevote(from: HostId, round: u32, entry: Option<&Entry>) -> (HostId, Message) {
+pub fn prevote(from: HostId, round: u32, entry: Option<&Entry>) -> (HostId, Message) {
     let (chain, batch) = (genesis_chain(), Batch::select(entry));
     let (round, phase, head) =
         (Round(round), Phase::Prevote, batch.as_ref().map(|it| chain.head(it)));

@@ -179,7 +179,14 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
 /// Checks a command before its approval. For an activation, returns what becomes of each signature.
 fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Report>> {
     pending.check(session)?;
-    let Command::Activate { build, .. } = pending.signed.command else { return Ok(None) };
+    let Command::Activate { build, carried_through } = pending.signed.command else {
+        return Ok(None);
+    };
+    // Otherwise the approval would outlast a new signature, which the build lacks.
+    ensure!(
+        carried_through <= session.chain().last().0,
+        "that activation claims entries which the log does not have; do not approve it"
+    );
     check_activation(session, build).map(Some)
 }
 

@@ -13,7 +13,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{
-    Command, Digest, Entry, HostId, LogIndex, Rejection, SignedCommand, chunk_hashes,
+    Approval, Chain, Command, Digest, Entry, HostId, LogIndex, Rejection, SealClaim, SignedCommand,
+    chunk_hashes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +59,18 @@ impl PendingCommand {
             pending.fleet == session.chain().fleet().id(),
             "that command is for another fleet; use that fleet's --config"
         );
+        ensure!(
+            pending.signed.approvals.iter().all(|it| pending.is_genuine(it, session.chain())),
+            "{} has an approval that is forged, or whose key has been replaced; do not approve it",
+            path.display()
+        );
         Ok(pending)
+    }
+
+    fn is_genuine(&self, &Approval { operator, expires, seal }: &Approval, chain: &Chain) -> bool {
+        let key = chain.fleet().operators().get(operator).and_then(|it| it.key);
+        let digest = self.signed.statement(expires).digest(self.fleet);
+        key.is_some_and(|key| chain.verify(&[SealClaim { key, digest, seal }]))
     }
 
     /// Fails unless more approvals are all that the command lacks.
@@ -132,7 +144,9 @@ fn seal_and_submit(
     mut pending: PendingCommand,
     path: &Path,
 ) -> Result<Option<LogIndex>> {
-    session.approve(&mut pending.signed, limits::DRAFT_LIFETIME)?;
+    let chosen = session.config().command_lifetime.unwrap_or_default();
+    let at_least = |default| chosen.clamp(default, limits::COMMAND_LIFETIME_MAX);
+    session.approve(&mut pending.signed, at_least(limits::DRAFT_LIFETIME))?;
     pending.check(session)?;
     ensure!(session.date()? < pending.signed.expires(), "that command has expired; make it again");
     let have = pending.signed.approvals.len();
@@ -144,10 +158,8 @@ fn seal_and_submit(
     // No host ever sees the long-lived approval that was made above.
     let lifetime =
         if pending.module.is_empty() { limits::COMMAND_TIMEOUT } else { limits::ENROL_TIMEOUT };
-    let chosen = session.config().command_lifetime.unwrap_or_default();
-    let lifetime = chosen.clamp(lifetime, limits::DRAFT_LIFETIME);
-    session.approve(&mut pending.signed, lifetime)?;
-    submit_sealed(session, &pending, lifetime)
+    session.approve(&mut pending.signed, at_least(lifetime))?;
+    submit_sealed(session, &pending, at_least(lifetime))
 }
 
 /// Sends a command to the members until the log has its serial number, or it has expired. Returns

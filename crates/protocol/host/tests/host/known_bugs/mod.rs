@@ -6,4 +6,5 @@ mod early_pages;
 mod fixed_bug;
 mod fleet_scans;
 mod quiet_liars;
+mod withheld_polka;
 mod world;

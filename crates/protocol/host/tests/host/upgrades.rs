@@ -1,0 +1,56 @@
+//! An input with several signatures is replayed once for each, and the log may move on in between.
+
+use cordon_host::{Detection, Job, LoggedBlock, Record};
+
+use super::*;
+
+/// Stages and activates the build with this number, and returns the two blocks.
+fn upgrade(chain: &mut Chain, build: u8) -> [Block; 2] {
+    let module = Module { name: "toy".into(), digest: Digest([build; 32]), bytes: 1 };
+    let activate =
+        Command::Activate { build: BuildId(build.into()), carried_through: chain.last().0 };
+    [Command::Enrol(module), activate].map(|next| {
+        let entry = command(chain, next, Time::MAX);
+        certify(chain, &[entry])
+    })
+}
+
+#[test]
+fn a_second_upgrade_between_two_replays_of_an_input_loses_none_of_its_bugs() {
+    let bugs = vec![[1; 16], [2; 16]];
+    let (mut chain, mut disk) = (genesis_chain(), Recovery::new(genesis_chain()));
+    disk.add(Record::Detection(Detection { build: BuildId(0), bugs, input: vec![1].into() }));
+    let (first, mut saved_log) = (upgrade(&mut chain, 1), genesis_chain());
+    for block in first.chunks(1) {
+        let certified = saved_log.certify(block).unwrap().remove(0);
+        disk.add(Record::Block(LoggedBlock::new(&saved_log.install(certified), 0)));
+    }
+    let mut now = Time::ZERO;
+    let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+    let loaded = |build| Input::Module { digest: Digest([build; 32]), loaded: true };
+    step(&mut host, now, loaded(1));
+    let (member, nonce) = let_it_ask(&mut host, &mut now);
+    let fresh =
+        freshness::Message::FreshnessCertificate(freshness_certificate(&chain, nonce, [2; 3]));
+    let mut actions = step(&mut host, now, freshness_message(member, fresh));
+    assert!(actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade(_), .. })));
+
+    let log = [first, upgrade(&mut chain, 2)].concat();
+    actions.extend(step(&mut host, now, first_blocks(member, log)));
+    actions.extend(step(&mut host, now, loaded(2)));
+    let mut submitted = Vec::new();
+    while let Some(action) = actions.pop() {
+        if let Action::Replay { job: job @ Job::Upgrade(_), module, claim: Some(bug), .. } = action
+        {
+            // On build 1 the two bugs are called 11 and 12, and on build 2 they are 21 and 22.
+            let bugs = Some(vec![[10 * module.0[0] + bug[0] % 10; 16]]);
+            actions.extend(step(&mut host, now, Input::Replayed { job, bugs }));
+        } else if let Action::Save(Record::Detection(it)) = action
+            && it.build == BuildId(2)
+        {
+            submitted.extend(it.bugs.iter().map(|bug| bug[0]));
+        }
+    }
+    submitted.sort();
+    assert_eq!(submitted, [21, 22]);
+}
