@@ -13,3 +13,7 @@ A bound from the source alone would be simpler. But it can count little more tha
 **Test.** `recursion_that_fits_a_native_stack_is_never_a_fault` in `crates/sandbox/tests/fidelity.rs`. `recursion.rs` still shows, unchanged, that real overflows are faults.
 
 **Cost.** A build compiles those files once more: 98 of Redis's and 105 of nginx's. An overflow by less than 1 MB is unchecked, as is one that only an unoptimized build has. A request that recurses deeply runs in both copies of the program. One can fill 96 MB of the module's stack and earn 604 million steps, where it was 32 MB and 268 million.
+
+**Review.** A recursion through frames of four sizes still had a false fault at 9 MB, because AddressSanitizer keeps a megabyte of each size off the stack. The limit now rises by 1 MB for each further size among the frames beyond 7 MB. Sizes that occur only before that depth are not counted.
+
+Two ordinary recursions that overflow by far had become unchecked. In one, a function with a large frame inlines a helper of which a small copy also remains, so the depth is now also counted by the frames of the functions that are called. In the other, the optimizer turns a call through a pointer into a direct one. Both have tests in `overflows.rs`. An overflow is still unchecked if the recursion passes through `qsort`, uses the address of a local variable as a number, or compares the addresses of two.

@@ -11,3 +11,5 @@ Ids: sandbox-6. Fixed.
 **Test.** `pointers_arguments_and_jumps_work_as_on_x86_64_or_end_the_replay` in `crates/sandbox/tests/fidelity.rs`.
 
 **Cost.** A stack slot has 128 generations, where it had 256. Each subtraction of pointers has one more comparison. A program that uses NaN-boxing cannot be checked.
+
+**Review.** A function that took a variadic argument when none was passed, as wrappers of `fcntl` do, still faulted. A direct call now passes a spare one. The new `va_list` also kept a service that defines `__unused` from compiling. Both have tests in `fidelity.rs`. [Other differences remain](bug-unnoticed-differences.md).

@@ -58,3 +58,78 @@ fn pointers_arguments_and_jumps_work_as_on_x86_64_or_end_the_replay() {
 fn recursion_that_fits_a_native_stack_is_never_a_fault() {
     check_cases(include_str!("cases/fidelity/stack.c"), Native::with_tail_calls);
 }
+
+#[test]
+fn a_benign_request_that_the_sandbox_cannot_follow_is_a_warning_if_another_returns() {
+    let source = r#"int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        char page[8];
+        return *data == 'w' ? fclose(fmemopen(page, 8, "w")) : 0;
+    }"#;
+    let built = cordon_sandbox::build(common::folder(source, &[b"r", b"w"]).path()).unwrap();
+    let [warning] = built.warnings.try_into().expect("one warning");
+    assert!(warning.starts_with("benign/1, and any request like it, will be unchecked"));
+    assert!(cordon_sandbox::build(common::folder(source, &[b"w"]).path()).is_err());
+}
+
+#[test]
+fn a_service_may_define_the_macros_of_the_bsds() {
+    let dir = common::folder("int LLVMFuzzerTestOneInput(char *data __unused) { return 0; }", &[]);
+    common::configure(dir.path(), "defines = ['__unused=__attribute__((unused))']");
+    common::load(dir.path());
+}
+
+#[cfg(target_arch = "x86_64")]
+mod known_bugs {
+    use std::sync::LazyLock;
+
+    use cordon_sandbox::Program;
+
+    use super::*;
+
+    const SOURCE: &str = include_str!("cases/fidelity/differences.c");
+
+    static BUILDS: LazyLock<(Program, Native)> = LazyLock::new(|| {
+        let dir = common::folder(&format!("{HARNESS}#line 1\n{SOURCE}"), &[]);
+        (common::load(dir.path()), Native::with_sanitizer(dir.path()))
+    });
+
+    /// Requires the one case with this mark to get the native verdict, or to be unchecked.
+    fn agrees(mark: &str, faults: bool) {
+        let request = vec![lines_with(SOURCE, mark).next().unwrap(), 0];
+        assert_eq!(BUILDS.1.faults(std::slice::from_ref(&request)), [faults]);
+        let outcome = BUILDS.0.run(&request).unwrap();
+        assert!(faults || outcome.bugs.is_empty(), "sandbox-2: a correct program has a fault");
+        let is_noticed = outcome.over_budget || !outcome.bugs.is_empty();
+        assert!(!faults || is_noticed, "sandbox-2: a crash is called clean");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_program_may_rely_on_a_long_double() {
+        agrees("/* long double */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_program_may_rely_on_the_systems_files() {
+        agrees("/* file */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_program_may_recover_from_a_signal() {
+        agrees("/* signal */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_program_may_tag_a_function_pointer() {
+        agrees("/* function */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a crash is called clean")]
+    fn a_use_after_munmap_is_not_clean() {
+        agrees("/* munmap */", true);
+    }
+}

@@ -43,6 +43,16 @@ fn two_recursions_that_overflow_the_stack_together_are_a_fault() {
 }
 
 #[test]
+fn recursion_through_an_inlined_function_that_others_may_call_is_a_fault() {
+    assert_eq!(fault(b'v', 4000, 12000).kind, "stack-overflow");
+}
+
+#[test]
+fn recursion_through_a_pointer_that_the_optimizer_follows_is_a_fault() {
+    assert_eq!(fault(b'c', 4000, 12000).kind, "stack-overflow");
+}
+
+#[test]
 fn a_stack_overflow_is_placed_in_a_function_that_ran() {
     let [fault] = PROGRAM.explain(&request(b'w', 0)).unwrap().try_into().expect("one fault");
     assert_eq!((fault.kind, &*fault.function, fault.object), ("stack-overflow", "walk", None));

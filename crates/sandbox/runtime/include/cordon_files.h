@@ -27,7 +27,7 @@ long __cordon_seek(struct description *file, long offset, int whence);
 size_t __cordon_copy(struct description *file, void *to, size_t size, size_t offset);
 /* These return the unread part of a stream, and consume some of it. */
 const char *__cordon_peek(void *stream, size_t *size);
-void __cordon_take(void *stream, size_t size);
+void __cordon_take(void *stream, size_t size, int has_ended);
 /* Records that so many bytes were written to a descriptor. Returns that number, or -1. */
 long __cordon_count_written(int descriptor, size_t size);
 /* These write a text that has already been read with checks, and a run of one byte, to a stream. */

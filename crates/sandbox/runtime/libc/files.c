@@ -264,7 +264,11 @@ static char *give(const char *absolute, char *to, size_t room) {
     return !to ? strdup(absolute) : strlen(absolute) < room ? strcpy(to, absolute) : (fail(ERANGE), NULL);
 }
 
-char *getcwd(char *to, size_t room) { return give(folder, to, room); }
+char *getcwd(char *to, size_t room) {
+    char *block = !to && room ? cordon_allocate(room, 0) : 0, *given = give(folder, block ? block : to, room);
+    if (block && !given) cordon_release(block);
+    return given;
+}
 
 char *realpath(const char *path, char *to) {
     char name[PATH_BYTES];

@@ -6,11 +6,13 @@
 #include <stdlib.h>
 #include <string.h>
 
-struct input { const char *at, *end; int is_file; };
+/* `has_ended` says whether the scan has asked for a byte after the last. */
+struct input { const char *at, *end; int is_file, has_ended; };
 
 /* A NUL ends a string. In a file it is an ordinary byte. */
 static int more(struct input *in) {
     if (in->is_file && in->at < in->end && !*in->at) cordon_diverge("scanf of a file with a NUL in it");
+    in->has_ended |= in->at >= in->end;
     return in->at < in->end && *in->at;
 }
 static void skip_space(struct input *in) {
@@ -77,7 +79,7 @@ static int scan_number(struct input *in, int letter, size_t width, size_t size, 
     else if (size == 8) value.wide = strtod(digits, &end);
     else value.narrow = strtod(digits, &end);
     end = end == digits ? 0 : skip_unfinished(digits, end, real, base);
-    if (end) in->at += end - digits;
+    if (end) in->at += end - digits, in->has_ended |= in->at >= in->end && end - digits < width;
     if (to && end) memcpy(to, &value, letter == 'p' ? 8 : size);
     if (copy != few) cordon_release(copy);
     return end != 0;
@@ -137,7 +139,7 @@ int vfscanf(FILE *stream, const char *format, va_list arguments) {
     cordon_suppress_reports(1);
     int assigned = scan(&in, format, arguments);
     cordon_suppress_reports(-1);
-    return __cordon_take(stream, in.at - text), assigned;
+    return __cordon_take(stream, in.at - text, in.has_ended), assigned;
 }
 
 int vscanf(const char *format, va_list arguments) { return vfscanf(stdin, format, arguments); }

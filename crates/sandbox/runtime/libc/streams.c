@@ -13,7 +13,7 @@ enum { EOF = -1 };
 typedef struct {
     char glibc[216];
     struct description *file;
-    int descriptor, ended, has_pushed, pushed;
+    int descriptor, ended, failed, has_pushed, pushed;
     char *text, **owners_text;
     size_t size, room, *owners_size;
 } FILE;
@@ -81,6 +81,7 @@ void __cordon_pad(void *opaque, int byte, size_t size) {
 }
 
 int fclose(FILE *stream) {
+    if (stream->text) stream->text = cordon_resize(stream->text, stream->size + 1);
     flush(stream);
     if (stream->descriptor >= 0) __cordon_close(stream->descriptor);
     if (stream != standard && stream != standard + 1 && stream != standard + 2) cordon_release(stream);
@@ -94,16 +95,24 @@ const char *__cordon_peek(void *stream, size_t *size) {
     return *size ? file->bytes + file->position : "";
 }
 
-void __cordon_take(void *opaque, size_t size) {
+void __cordon_take(void *opaque, size_t size, int has_ended) {
     FILE *stream = opaque;
     if (size) stream->file->position += size;
-    stream->ended = !stream->file || stream->file->position >= stream->file->size;
+    stream->ended |= has_ended;
+}
+
+/* Reading fails on a folder, and on a stream that is only for writing. */
+static int cannot_read(FILE *stream) {
+    struct description *file = stream->file;
+    if (!file || (file->type != S_IFDIR && (file->flags & O_ACCMODE) != O_WRONLY)) return 0;
+    return errno = file->type == S_IFDIR ? EISDIR : EBADF, stream->failed = 1;
 }
 
 static int next(FILE *stream) {
     struct description *file = stream->file;
     if (stream->has_pushed) return stream->has_pushed = 0, stream->pushed;
     if (file && file->bytes && file->position < file->size) return (unsigned char)file->bytes[file->position++];
+    if (cannot_read(stream)) return EOF;
     unsigned char byte;
     return file && __cordon_copy(file, &byte, 1, file->position) ? byte : (stream->ended = 1, EOF);
 }
@@ -119,7 +128,7 @@ int ungetc(int c, FILE *stream) {
 
 static size_t read_items(char *to, size_t size, size_t count, FILE *stream) {
     size_t wanted = size * count, got = 0;
-    if (!wanted) return 0;
+    if (!wanted || cannot_read(stream)) return 0;
     if (stream->has_pushed) to[got++] = next(stream);
     size_t copied = stream->file ? __cordon_copy(stream->file, to + got, wanted - got, stream->file->position) : 0;
     if (copied) stream->file->position += copied;
@@ -145,6 +154,9 @@ static int seek(FILE *stream, long offset, int whence) {
     if (stream->text) cordon_diverge("fseek in a stream from open_memstream");
     if (!stream->file) return errno = ESPIPE, -1;
     if (__cordon_seek(stream->file, offset - (whence == SEEK_CUR && stream->has_pushed), whence) < 0) return -1;
+    /* A stream from fmemopen cannot pass its end. */
+    if (stream->descriptor < 0 && stream->file->position > stream->file->size)
+        return stream->file->position = stream->file->size, errno = EINVAL, -1;
     return stream->ended = stream->has_pushed = 0;
 }
 
@@ -167,9 +179,9 @@ CALL(int, next(stdin), getchar, void)
 CALL(size_t, read_items(to, size, count, stream), fread, void *to, size_t size, size_t count, FILE *stream)
 CALL(char *, read_line(to, room, stream), fgets, char *to, int room, FILE *stream)
 CALL(int, stream->ended, feof, FILE *stream)
-CALL(int, 0, ferror, FILE *stream)
+CALL(int, stream->failed, ferror, FILE *stream)
 CALL(int, stream->descriptor, fileno, FILE *stream)
-CALL(void, (void)(stream->ended = 0), clearerr, FILE *stream)
+CALL(void, (void)(stream->ended = stream->failed = 0), clearerr, FILE *stream)
 CALL(int, put_byte(c, stream), fputc, int c, FILE *stream)
 CALL(int, put_byte(c, stream), putc, int c, FILE *stream)
 CALL(int, put_byte(c, stdout), putchar, int c)
@@ -187,7 +199,7 @@ long getline(char **line, size_t *room, FILE *stream) { return read_until(line, 
 int fseek(FILE *stream, long offset, int whence) { return seek(stream, offset, whence); }
 int fseeko(FILE *stream, long offset, int whence) { return seek(stream, offset, whence); }
 int fsetpos(FILE *stream, const long *position) { return seek(stream, *position, SEEK_SET); }
-void rewind(FILE *stream) { seek(stream, 0, SEEK_SET); }
+void rewind(FILE *stream) { seek(stream, 0, SEEK_SET), stream->failed = 0; }
 long ftell(FILE *stream) { return tell(stream); }
 long ftello(FILE *stream) { return tell(stream); }
 int fgetpos(FILE *stream, long *position) { return (*position = tell(stream)) < 0 ? -1 : 0; }

@@ -13,9 +13,12 @@ long timezone;
 double difftime(time_t later, time_t earlier) { return (double)later - earlier; }
 void tzset(void) {}
 
-static void require_utc(void) {
+/* Returns the name by which the program knows UTC. */
+static const char *require_utc(void) {
     const char *zone = getenv("TZ");
+    if (zone && (!strcmp(zone, "GMT") || !strcmp(zone, "GMT0"))) return "GMT";
     if (zone && *zone && strcmp(zone, "UTC") && strcmp(zone, "UTC0")) cordon_diverge("a time zone other than UTC");
+    return "UTC";
 }
 
 static long floor_divide(long a, long b) { return a / b - (a % b < 0); }
@@ -42,7 +45,7 @@ struct tm *gmtime_r(const time_t *time, struct tm *to) {
     };
     return to;
 }
-struct tm *localtime_r(const time_t *time, struct tm *to) { return require_utc(), gmtime_r(time, to) ? to->tm_zone = "UTC", to : 0; }
+struct tm *localtime_r(const time_t *time, struct tm *to) { return require_utc(), gmtime_r(time, to) ? to->tm_zone = require_utc(), to : 0; }
 static struct tm shared_time;
 struct tm *gmtime(const time_t *time) { return gmtime_r(time, &shared_time); }
 struct tm *localtime(const time_t *time) { return localtime_r(time, &shared_time); }

@@ -29,7 +29,7 @@ pub fn call_costs(assembly: &str, remarks: &str) -> CallCosts {
             costs.add_loop(CallPlace { line, column });
         }
     }
-    let (mut frame, mut place) = (0, CallPlace::default());
+    let (mut function, mut frame, mut place) = ("", 0, CallPlace::default());
     for text in assembly.lines() {
         let words: Vec<_> = text.split_whitespace().collect();
         match words[..] {
@@ -39,8 +39,15 @@ pub fn call_costs(assembly: &str, remarks: &str) -> CallCosts {
             }
             [_, "#", name] if let Some(name) = name.strip_prefix('@') => {
                 frame = frames.get(name).copied().unwrap_or(0);
+                function = callee(name).unwrap_or_default();
+                if frames.contains_key(name) {
+                    costs.add_frame(function, frame + RETURN_ADDRESS_BYTES);
+                }
             }
-            [_, target, .., "TAILCALL"] => costs.add(place, callee(target), 0),
+            [_, target, .., "TAILCALL"] => {
+                costs.add(place, callee(target), 0);
+                costs.add_frame(function, 0);
+            }
             ["callq", target, ..] => costs.add(place, callee(target), frame + RETURN_ADDRESS_BYTES),
             _ => {}
         }

@@ -177,7 +177,7 @@ fn replay_benign(
         let steps =
             config.budget.map_or(BENIGN_STEPS_MAX, |budget| budget.for_request(bytes.len()));
         let run = runner.run(bytes, Conditions { steps, time: FIXED_TIME_SECONDS })?;
-        if !run.finished {
+        if !run.finished && !run.has_diverged() {
             let why = run.why_it_ended(sites);
             let problem = format!("cannot be replayed to its end, so fix or remove it: {why}");
             return Err(Error::Benign { path: path.clone(), problem });
@@ -223,9 +223,16 @@ fn warnings(classifier: &Classifier, benign: &[Benign], runs: &[Run]) -> Vec<Str
         }
     }
     let none = "benign/ has no requests, so a harmless fault in legitimate traffic could become a signature. Add some";
+    let diverged = benign.iter().zip(runs).filter(|(_, run)| run.has_diverged());
+    let unchecked = diverged.map(|(request, run)| {
+        let name = request.path.file_name().unwrap_or_default().display();
+        let why = run.why_it_ended(&classifier.sites);
+        format!("benign/{name}, and any request like it, will be unchecked: {why}")
+    });
     worst
         .into_values()
         .map(|(_, warning)| warning)
+        .chain(unchecked)
         .chain(benign.is_empty().then(|| none.to_string()))
         .collect()
 }

@@ -122,6 +122,16 @@ impl<'a> Callees<'a> {
         Some((format!("@cordon.call.{}", self.shapes[&shape]), shape.returns().to_string()))
     }
 
+    /// Returns an argument to add to a call that has no variadic ones. A wrapper of `open` or `fcntl`
+    /// takes one whether it was passed or not, and on x86-64 finds whatever was in a register.
+    pub fn spare_argument(&self, call: &Call) -> Option<Operand> {
+        let fixed = call.ty.strip_suffix("...)")?.matches(',').count();
+        let mut body = self.linked.functions.get(&call.callee)?.body.iter();
+        let takes_one = body.any(|it| it.text.contains("%argp.next"));
+        let junk = || Operand { ty: "i64".to_string(), value: "8".to_string() };
+        (call.arguments.len() == fixed && takes_one).then(junk)
+    }
+
     /// Returns the IR of the table, the adapters and the dispatchers.
     pub fn definitions(&self) -> Vec<String> {
         let parameters = self.by_type.values().map(|functions| functions[0].parameters.len());

@@ -23,6 +23,8 @@ pub struct CallPlace {
 pub struct CallCosts {
     bytes: HashMap<(CallPlace, Option<String>), u64>,
     loops: HashSet<CallPlace>,
+    /// The bytes that each function keeps during every call that it makes.
+    frames: HashMap<String, u64>,
 }
 
 impl CallCosts {
@@ -33,15 +35,27 @@ impl CallCosts {
         *least = bytes.min(*least);
     }
 
+    /// Records what a function keeps during some of its calls.
+    pub fn add_frame(&mut self, function: &str, bytes: u64) {
+        let least = self.frames.entry(function.to_string()).or_insert(bytes);
+        *least = bytes.min(*least);
+    }
+
     /// Records that a recursive call has become a loop.
     pub fn add_loop(&mut self, place: CallPlace) {
         self.loops.insert(place);
     }
 
-    fn of(&self, place: CallPlace, callee: Option<&str>) -> u64 {
-        let at = |place| self.bytes.get(&(place, callee.map(String::from))).copied();
-        let merged = || at(CallPlace::default()).filter(|_| callee.is_some());
-        if self.loops.contains(&place) { 0 } else { at(place).or_else(merged).unwrap_or(0) }
+    /// The optimizer may find out where a pointer leads, and call or inline that function by name.
+    fn through_pointer(&self, place: CallPlace, is_recursive: impl Fn(&str) -> bool) -> u64 {
+        let copies = self.bytes.iter().filter(|((at, _), _)| *at == place);
+        let copies = copies.filter(|((_, callee), _)| callee.as_deref().is_none_or(&is_recursive));
+        copies.map(|(_, bytes)| *bytes).min().unwrap_or(0)
+    }
+
+    fn by_name(&self, place: CallPlace, callee: &str) -> u64 {
+        let at = |place| self.bytes.get(&(place, Some(callee.to_string()))).copied();
+        at(place).or_else(|| at(CallPlace::default())).unwrap_or(0)
     }
 }
 
@@ -55,11 +69,34 @@ impl NativeCalls {
     }
 
     /// Returns the bytes that a call keeps on the stack. Both names are as `link.rs` made them.
-    pub fn bytes(&self, caller: &str, place: CallPlace, callee: &str) -> u64 {
-        let name = callee.starts_with('@').then(|| bare(callee).split(':').next()).flatten();
-        let costs = unit_of(caller).and_then(|unit| self.0.get(&unit));
-        costs.map_or(0, |costs| costs.of(place, name))
+    pub fn bytes(
+        &self,
+        kinds: &FunctionKinds,
+        caller: &str,
+        place: CallPlace,
+        callee: &str,
+    ) -> u64 {
+        let is_recursive = |name: &str| kinds.cycles.keys().any(|it| source_name(it) == name);
+        match self.costs_of(caller).filter(|costs| !costs.loops.contains(&place)) {
+            Some(costs) if callee.starts_with('@') => costs.by_name(place, source_name(callee)),
+            Some(costs) => costs.through_pointer(place, is_recursive),
+            None => 0,
+        }
     }
+
+    /// Returns the bytes that a function keeps during every call that it makes, unless it is inlined.
+    pub fn frame(&self, function: &str) -> u64 {
+        let frames = self.costs_of(function).map(|costs| &costs.frames);
+        frames.and_then(|frames| frames.get(source_name(function))).copied().unwrap_or(0)
+    }
+
+    fn costs_of(&self, function: &str) -> Option<&CallCosts> {
+        self.0.get(&unit_of(function)?)
+    }
+}
+
+fn source_name(function: &str) -> &str {
+    bare(function).split(':').next().unwrap_or_default()
 }
 
 fn unit_of(function: &str) -> Option<usize> {

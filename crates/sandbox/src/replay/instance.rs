@@ -38,6 +38,12 @@ pub struct Run {
 }
 
 impl Run {
+    /// Returns whether the program did something that the sandbox cannot follow as a server would.
+    pub fn has_diverged(&self) -> bool {
+        let cause = self.termination.as_ref().map(|termination| termination.cause);
+        matches!(cause, Some(Cause::Diverged(_)))
+    }
+
     pub fn why_it_ended(&self, sites: &Sites) -> String {
         let too_far = || "the program went too far outside an object to be followed".to_string();
         self.termination.as_ref().map_or_else(too_far, |termination| termination.describe(sites))

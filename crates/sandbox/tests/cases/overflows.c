@@ -32,6 +32,15 @@ static int spin(long again) {
     return again ? 3 * spin(again) + 1 : 0;
 }
 
+/* `value` inlines `list`, of which a copy with a small frame also remains. */
+int value(long depth);
+int list(long depth) { return value(depth - 1) ^ sink; }
+__attribute__((noinline)) int value(long depth) { char pad[1000]; sprintf(pad, "%ld", depth); return depth ? list(depth) + *pad : 0; }
+
+/* The optimizer finds out where the pointer leads. */
+static int visit(long depth, int (*visitor)(long)) { return depth ? visitor(depth - 1) ^ sink : 0; }
+static int print(long depth) { char pad[1000]; sprintf(pad, "%ld", depth); return visit(depth, print) + *pad; }
+
 /* The frame fills the module's stack, and begins in the scratch memory below it. */
 __attribute__((noinline)) static int search(void) {
     volatile long words[((96 << 20) - (1 << 16)) / 8];
@@ -46,6 +55,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     memcpy(&n, data + 1, 8);
     if (*data == 'e') name[2] += n, sink = expand(name, 0);
     if (*data == 'n') sink = outer(n, n);
+    if (*data == 'v') sink = value(n);
+    if (*data == 'c') sink = print(n);
     if (*data == 'p') sink = spin(n);
     if (*data == 'w') sink = walk(n);
     if (*data == 'd') sink = ((unsigned __int128)(sink + 1000) << 64) / n;

@@ -76,11 +76,12 @@ impl<'a> Rewriter<'a> {
         let (caller, context) = (self.function.name.as_str(), self.context);
         let first = context.kinds.cycles.get(caller)?;
         let place = CallPlace { line: self.line, column: self.column };
-        let bytes = context.native_calls.bytes(caller, place, &call.callee);
+        let bytes = context.native_calls.bytes(&context.kinds, caller, place, &call.callee);
         if bytes == 0 || !context.kinds.may_recurse(caller, call) {
             return None;
         }
-        let charge = format!("ptr {}, i64 {bytes}", derived(first, "depth"));
+        let entered = context.native_calls.frame(&call.callee);
+        let charge = format!("ptr {}, i64 {bytes}, i64 {entered}", derived(first, "depth"));
         let (cycle, site) = (self.sites.entrance(first), self.site());
         self.lines.push(format!("call void @cordon_descend({charge}, i32 {cycle}, i32 {site})"));
         Some(format!("call void @cordon_ascend({charge})"))
@@ -103,6 +104,7 @@ impl<'a> Rewriter<'a> {
             arguments.push(Operand { ty, value });
         }
         let Some((callee, ty)) = self.context.callees.dispatcher(call) else {
+            arguments.extend(self.context.callees.spare_argument(call));
             return Call { ty: call.ty.clone(), callee: call.callee.clone(), arguments };
         };
         let pointer = Operand { ty: "ptr".to_string(), value: self.context.tagged(&call.callee) };

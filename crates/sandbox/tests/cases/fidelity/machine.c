@@ -29,6 +29,14 @@ KEEP void take(const char *kinds, ...) {
     CHECK(*va_arg(arguments, char *) == 'q');
 }
 
+/* Takes an argument whether it was passed or not, as wrappers of fcntl do. */
+KEEP long control(int command, ...) {
+    va_list arguments;
+    va_start(arguments, command);
+    volatile long value = va_arg(arguments, long);
+    return command ? value : 0;
+}
+
 /* Tests for deep recursion, as interpreters have. AddressSanitizer would move the variables off the stack. */
 #define ON_THE_STACK __attribute__((noinline, no_sanitize("address"))) static
 ON_THE_STACK int is_deep(char *base) { char here; return labs(base - &here) > 1 << 20; }
@@ -62,6 +70,7 @@ static void run(int line, char *text) {
     FOLLOWS(take("ww", (struct weight){2}, (struct weight){2}, text))
     FOLLOWS(take("hi", 1, wide, text), take("i", wide, text))
     FOLLOWS(measure())
+    FOLLOWS(sink = control(0))
     STOPS(OFTEN(box()))
     STOPS(OFTEN(box_in_a_union()))
     STOPS(OFTEN(shift()))
