@@ -1,6 +1,7 @@
 //! A host calls itself ready only while it has word from the committee, which costs the committee little.
 
 use cordon_host::NotReady;
+use cordon_sim::NetworkConditions;
 
 use super::*;
 
@@ -81,4 +82,49 @@ fn a_rolling_restart_of_the_committee_leaves_every_ordinary_host_ready() -> Verd
         catch_up(&mut world, PATIENCE)?;
     }
     Ok(())
+}
+
+/// A fleet whose members have precommitted a handover, and cannot hear each other's precommits.
+fn locked_on_a_handover() -> Result<World, Broken> {
+    let mut world = fleet(Plan { eligible: 60, replace_after: PATIENCE * 100, ..Plan::new(7, 1) })?;
+    world.command_rotation();
+    world.expect("a draw", ms(2000), |world| world.all_have(Height(1)))?;
+    world.set_network_conditions(NetworkConditions {
+        loses_precommits: true,
+        ..NetworkConditions::default()
+    });
+    world.run_for(ms(300))?;
+    Ok(world)
+}
+
+/// No host lies. The members on the island help to certify a handover, and never hear of it.
+#[test]
+fn members_that_may_have_handed_over_keep_no_host_ready() -> Verdict {
+    let mut world = locked_on_a_handover()?;
+    let is_nominee = |host: &HostId| world.chain().is_nominee(*host);
+    let members = world.members().into_iter().filter(|it| !is_nominee(it)).take(3);
+    let ordinary = world.ordinary().into_iter().filter(|it| !is_nominee(it)).take(5);
+    let island = Vec::from_iter(members.chain(ordinary));
+    assert_eq!(island.len(), 8);
+    let rest = Vec::from_iter(world.hosts().into_iter().filter(|it| !island.contains(it)));
+    world.cut(&rest, &island);
+    world.set_network_conditions(NetworkConditions::default());
+    world.expect("a handover", ms(3000), |world| world.chain().committee().epoch().0 == 1)?;
+    world.isolate(&island);
+    world.run_for(ms(1000))?;
+
+    let detector = world.ordinary().into_iter().find(|it| rest.contains(it)).unwrap();
+    world.detect(detector, 1);
+    world.expect("enforced", ms(5000), |world| world.enforces(detector, 1))?;
+    assert!(!island.iter().any(|&host| world.enforces(host, 1)));
+    world.expect("isolated", ms(5000), |it| all_say(it, &island, Some(NotReady::Isolated)))
+}
+
+#[test]
+fn a_committee_that_is_stuck_on_a_handover_isolates_no_host() -> Verdict {
+    let mut world = locked_on_a_handover()?;
+    let hosts = world.hosts();
+    none_says(&mut world, &hosts, &[NotReady::Isolated])?;
+    world.set_network_conditions(NetworkConditions::default());
+    world.expect("ready again", PATIENCE, |world| all_say(world, &hosts, None))
 }

@@ -108,7 +108,10 @@ impl Agent {
             | Verdict::Unchecked { block: true, .. }
             | Verdict::UnknownSession => verdict,
             Verdict::Observed(_) if self.guard.is_switched_off(service) => verdict,
-            Verdict::Allow if ready && !is_connected && !self.guard.only_observes(service) => {
+            // A request that matches an overridden signature may also match one that the host has missed.
+            Verdict::Allow | Verdict::Observed(_)
+                if ready && !is_connected && !self.guard.only_observes(service) =>
+            {
                 Verdict::Unchecked { block: false, reason: Reason::Isolated }
             }
             _ if ready => verdict,

@@ -128,9 +128,11 @@ impl Host {
                 }
             }
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
-            // A host that has not caught up cannot say that another has.
+            // A host that has not caught up cannot say that another has. Nor can a member that may not attest
+            // its height, because another committee may have confirmed more.
             Message::Probe { nonce } => {
-                if self.startup.is_ready() {
+                let may_attest = || self.membership.attestation_key(cx).is_some();
+                if self.startup.is_ready() && (!cx.chain.committee().has(cx.me) || may_attest()) {
                     let (height, sequence) = (cx.chain.height(), cx.sequence());
                     out.send(vec![from], Message::Progress { nonce, height, sequence });
                 }
