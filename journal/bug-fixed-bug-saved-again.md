@@ -1,11 +1,14 @@
 # A detection of a bug that an upgrade has fixed is saved again at every start
 
-Ids: ledger-9. Open.
+Ids: ledger-9. Fixed.
 
-**How it shows.** Five starts appended five copies of the input, against one if the new build still has the bug.
+**How it showed.** Five starts appended five copies of the input, against one if the new build still has the bug.
 
 **Cause.** A detection with no bugs counts as ordered, so it is skipped before it can replace the old one.
 
-**The fix to try.** Let every detection replace the older ones first, and only then skip it. When pruning, drop both records together.
+**Fix.** Every detection replaces the older ones first, and only then is skipped. Pruning still drops the newer record and keeps the older, so the input is
+replayed and saved once more after a pruning. That does not accumulate.
 
-**Test.** `crates/protocol/host/tests/host/known_bugs/fixed_bug.rs`.
+**Test.** `crates/protocol/host/tests/host/fixed_bug.rs`.
+
+**Cost.** None.

@@ -1,11 +1,14 @@
 # `cordon join` says that a host has joined a fleet which has never heard of it
 
-Ids: operator-23. Open.
+Ids: operator-23. Fixed.
 
-**How it shows.** All six hosts exited with 0, and stayed in the old fleet. `cordon init` went on waiting for them.
+**How it showed.** All six hosts exited with 0, and stayed in the old fleet. `cordon init` went on waiting for them.
 
 **Cause.** A founding token names only the operator's key, so the host takes it for its own fleet's, and returns without asking.
 
-**The fix to try.** Put the new fleet's seed, or another random number of its genesis, into the token.
+**Fix.** A founding token holds a hash of the new fleet's seed, and a roster must match it. A host of the old fleet is told that it belongs to another
+fleet. The token does not hold the seed itself, with which a founder could choose an id that has a seat.
 
 **Test.** [`join_refounded_fleet.py`](../testing/known-bugs/cases/join_refounded_fleet.py). Run `testing/known-bugs/run operator-23`.
+
+**Cost.** A founding token is 32 bytes longer.

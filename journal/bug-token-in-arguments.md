@@ -1,12 +1,14 @@
 # The command that `cordon init` prints shows the token to every local user
 
-Ids: operator-25. Open.
+Ids: operator-25. Fixed.
 
-**How it shows.** The user `nobody` read a founding token from `/proc`, while a founder waited for the others. The hosts of that token are eligible for the
+**How it showed.** The user `nobody` read a founding token from `/proc`, while a founder waited for the others. The hosts of that token are eligible for the
 first committee.
 
 **Cause.** The printed command has the token as an argument.
 
-**The fix to try.** Print and document `cordon join - <FILE`, and do not print the tokens.
+**Fix.** `cordon init` prints `cordon join - ... <FILE`, and no longer prints the token. The guides give the token on standard input too.
 
 **Test.** [`token_in_arguments.py`](../testing/known-bugs/cases/token_in_arguments.py). Run `testing/known-bugs/run operator-25`.
+
+**Cost.** The token's file must be copied to each founder. `cordon join` still accepts a token as an argument, and its help says that standard input is private.

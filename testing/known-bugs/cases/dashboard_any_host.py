@@ -2,7 +2,7 @@
 
 Trigger: a request whose `Host` is the attacker's.
 Control: the same request with `Host: 127.0.0.1` is answered.
-Expected failure: the attacker's gets 200, and the fleet's state.
+Without the fix: the attacker's gets 200, and the fleet's state.
 """
 
 import re
@@ -10,10 +10,10 @@ import re
 from rig.fleet import FoundedFleet
 from rig.program import spawn, wait_for
 from rig.proxy import ask
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("operator-27", gates=True)
+@fixed_bug("operator-27", gates=True)
 def case():
     dashboard = spawn("dashboard", "--config", FoundedFleet().config, "--listen", "127.0.0.1:0")
     port = int(wait_for(lambda: re.search(r"127.0.0.1:(\d+)/", dashboard.said()))[1])

@@ -2,7 +2,7 @@
 
 Trigger: it answers the search with a real peer's id, and a key that begins with the same four bytes as that peer's.
 Control: if the key begins differently, the datagram is accepted once.
-Expected failure: the host answers the same datagram a second time.
+Without the fix: the host answers the same datagram a second time.
 """
 
 import os
@@ -16,7 +16,7 @@ from codec import Reader, listed, number
 from rig.fleet import LabFleet
 from rig.network import filter_input
 from rig.program import wait_for
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, link_between
 
 QUERY, ANSWER, RECOVERY_QUERY, PRESENT = b"\x80", b"\x81", b"\3", b"\4"
@@ -70,7 +70,7 @@ def is_accepted_twice(victim, stranger, peer, first_bytes):
     return is_answered(datagram)
 
 
-@open_bug("network-11", needs=["nftables"])
+@fixed_bug("network-11", needs=["nftables"])
 def case():
     victim, one, other, *_ = LabFleet(hosts=12).split()[1]
     filter_input(f"udp dport {victim.address[1]} udp sport != {OPEN_PORT} drop;")

@@ -2,7 +2,7 @@
 
 Trigger: a signature is revoked, allowed and confirmed again before `cordon events --from 1` starts.
 Control: while it is only revoked, the command prints its confirmation and then its revocation.
-Expected failure: it prints the same after the second confirmation.
+Without the fix: it prints the same after the second confirmation.
 """
 
 import re
@@ -10,7 +10,7 @@ import re
 from rig.fleet import FoundedFleet
 from rig.program import spawn, wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
 def history(fleet):
@@ -24,7 +24,7 @@ def history(fleet):
     return kinds
 
 
-@open_bug("operator-28", gates=True)
+@fixed_bug("operator-28", gates=True)
 def case():
     fleet = FoundedFleet()
     entry = fleet.confirm(bug(1))

@@ -2,14 +2,14 @@
 
 Trigger: the operator founds a new fleet with the key of the old one, and the hosts keep their folders.
 Control: if the new fleet's operator has a new key, the command fails.
-Expected failure: it exits with 0 for every host, and the new fleet is never founded.
+Without the fix: it exits with 0 for every host, and the new fleet is never founded.
 """
 
 import shutil
 
 from rig.fleet import FoundedFleet, founding_token
 from rig.program import WORK, each, spawn, summary
-from rig.verdict import eventually, expect, open_bug, say
+from rig.verdict import eventually, expect, fixed_bug, say
 
 
 def claims_falsely(old, name, port, keeps_key):
@@ -24,7 +24,7 @@ def claims_falsely(old, name, port, keeps_key):
     return any(join.returncode == 0 for join in joins) and not eventually((folder / "roster").exists)
 
 
-@open_bug("operator-23", gates=True)
+@fixed_bug("operator-23", gates=True)
 def case():
     old = FoundedFleet(hosts=6)
     old.stop()

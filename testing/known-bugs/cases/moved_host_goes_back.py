@@ -2,7 +2,7 @@
 
 Trigger: the host joined with `cordon join`, and its record is updated four more times after the move.
 Control: after three more updates it is at the new address, and gets a new signature.
-Expected failure: after the fourth it no longer listens at the new address.
+Without the fix: after the fourth it no longer listens at the new address.
 """
 
 from pathlib import Path
@@ -10,7 +10,7 @@ from pathlib import Path
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 NEW_PORT = 7600
 
@@ -19,7 +19,7 @@ def is_at_new_address():
     return f":{NEW_PORT:04X} " in Path("/proc/net/udp").read_text()
 
 
-@open_bug("operator-18", gates=True)
+@fixed_bug("operator-18", gates=True)
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

@@ -2,7 +2,7 @@
 
 Trigger: a founder runs the command as it is printed, and waits for the others.
 Control: if the token comes from standard input, the user `nobody` cannot see it.
-Expected failure: `nobody` reads the token from the command's arguments.
+Without the fix: `nobody` reads the token from the command's arguments.
 """
 
 import re
@@ -10,7 +10,7 @@ import subprocess
 
 from rig.fleet import founding_token
 from rig.program import CORDON, WORK, spawn, wait_for
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def shows_token(command, folder, token):
@@ -29,7 +29,7 @@ def shows_token(command, folder, token):
     return token in seen
 
 
-@open_bug("operator-25", gates=True)
+@fixed_bug("operator-25", gates=True)
 def case():
     folder = WORK / "fleet"
     init = spawn("init", "--dir", folder, "--listen", "127.0.0.1:7399", "--committee", 4, "--datacenter", "home=6")

@@ -119,8 +119,13 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
 
     let poll = Poll::new()?;
     let metrics = Metrics::default();
-    let sockets =
-        Sockets::bind(config.listen, protocol.host().chain().fleet(), me, poll.registry())?;
+    let sockets = Sockets::bind(
+        config.listen,
+        config.joined_at,
+        protocol.host().chain().fleet(),
+        me,
+        poll.registry(),
+    )?;
     let address = sockets.bound;
     let peers = keys.peers();
     let discovery =

@@ -81,9 +81,18 @@ impl Prefetcher {
         // An empty block is false, and would take memory without counting as bytes.
         let bytes: usize = blocks.iter().map(Block::bytes).sum();
         let is_page = bytes <= PAGE_BYTES_MAX && blocks.iter().all(|it| it.batch.is_well_formed());
-        let has_room = (self.early.len() as u64) < WINDOW_MAX && is_page;
-        if has_room {
-            self.early.push(EarlyPage { from, first, blocks });
+        if !is_page {
+            return;
+        }
+        let page = EarlyPage { from, first, blocks };
+        if (self.early.len() as u64) < WINDOW_MAX {
+            return self.early.push(page);
+        }
+        // The shortest page gives way. The log can step over a short false page without checking
+        // it, but one as long as the true pages comes next in the end, and exposes its sender.
+        let shortest = self.early.iter_mut().min_by_key(|it| it.blocks.len());
+        if let Some(shortest) = shortest.filter(|it| it.blocks.len() < page.blocks.len()) {
+            *shortest = page;
         }
     }
 

@@ -40,6 +40,8 @@ struct Peer {
     shared: SharedKey,
     last_sent: Timestamp,
     received: ReplayWindow,
+    /// Whether a datagram has come under this key while the log gave it to the peer.
+    is_enrolled: bool,
 }
 
 /// One host's or operator's end of its links with all its peers.
@@ -56,15 +58,19 @@ pub struct Link {
     /// key that was ever enrolled. Items are kept by key as well as by id, so that a thief who
     /// sends a far-future timestamp under a stolen key cannot lock out the host's next key.
     evicted_floors: BTreeMap<(HostId, KeyPrefix), Timestamp>,
+    /// The same for peers that only discovery has found. Anyone can invent those, so only the
+    /// latest are kept.
+    provisional_floors: LruCache<(HostId, KeyPrefix), Timestamp>,
     clock_notice: Option<(HostId, Vec<u8>)>,
     reassembler: Reassembler,
 }
 
-/// Enough of a key to tell it from the same host's other keys.
-type KeyPrefix = [u8; 4];
+/// Enough of a key that nobody can find the secret of another key with the same prefix. A stranger
+/// can still claim such a key, which is harmless because a floor is never lowered.
+type KeyPrefix = [u8; 16];
 
-fn prefix([a, b, c, d, ..]: LinkKey) -> KeyPrefix {
-    [a, b, c, d]
+fn prefix(key: LinkKey) -> KeyPrefix {
+    std::array::from_fn(|at| key[at])
 }
 
 fn timestamp_of(clock: Time) -> Timestamp {
@@ -81,6 +87,7 @@ impl Link {
             peers: LruCache::unbounded(),
             peers_max,
             evicted_floors: BTreeMap::new(),
+            provisional_floors: LruCache::unbounded(),
             clock_notice: None,
             reassembler: Reassembler::default(),
         }
@@ -131,6 +138,9 @@ impl Link {
         key_of: impl FnOnce(HostId) -> Option<LinkKey>,
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
         let (from, frame) = self.decrypt(datagram, key_of)?;
+        if let Some(peer) = self.peers.peek_mut(&from) {
+            peer.is_enrolled = true;
+        }
         Ok((from, self.reassembler.accept(from, frame)?))
     }
 
@@ -195,8 +205,11 @@ impl Link {
 
     fn derive(&self, id: HostId, key: LinkKey) -> Peer {
         let shared = self.secret.shared_with(key);
-        let floor = self.evicted_floors.get(&(id, prefix(key))).copied().unwrap_or(self.started);
-        Peer { key, shared, last_sent: 0, received: ReplayWindow::above(floor) }
+        let name = (id, prefix(key));
+        let enrolled = self.evicted_floors.get(&name);
+        let floor = enrolled.max(self.provisional_floors.peek(&name)).unwrap_or(&self.started);
+        let received = ReplayWindow::above(*floor);
+        Peer { key, shared, last_sent: 0, received, is_enrolled: enrolled.is_some() }
     }
 
     /// Marks the peer as recently used, and returns whether it is cached with this key.
@@ -213,8 +226,18 @@ impl Link {
 
     /// Keeps an evicted peer's highest timestamp, so that its old datagrams are still refused.
     fn save_floor(&mut self, id: HostId, peer: &Peer) {
-        if peer.received.highest() != self.started {
-            self.evicted_floors.insert((id, prefix(peer.key)), peer.received.highest());
+        let (name, highest) = ((id, prefix(peer.key)), peer.received.highest());
+        if highest == self.started {
+            return;
+        }
+        let floor = if peer.is_enrolled {
+            self.evicted_floors.entry(name).or_default()
+        } else {
+            self.provisional_floors.get_or_insert_mut(name, || highest)
+        };
+        *floor = highest.max(*floor);
+        if self.provisional_floors.len() > limits::PROVISIONAL_FLOORS_MAX {
+            self.provisional_floors.pop_lru();
         }
     }
 }

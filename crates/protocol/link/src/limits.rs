@@ -70,3 +70,7 @@ pub(crate) const LEARNED_ADDRESSES_MAX: usize = 8 * ADDRESSES_MAX;
 /// How many unverified peers are kept. A peer's provisional id is its place in the list as one
 /// byte, so this must stay below 256.
 pub(crate) const BOOTSTRAP_PEERS_MAX: usize = 32;
+
+/// For how many peers that only discovery has found a link remembers the highest timestamp, once
+/// they have left its cache. That takes under 100 KB.
+pub(crate) const PROVISIONAL_FLOORS_MAX: usize = 1024;

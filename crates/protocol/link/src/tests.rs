@@ -103,6 +103,36 @@ fn a_peer_that_has_left_the_cache_cannot_be_replayed() {
 }
 
 #[test]
+fn a_stranger_who_claims_a_similar_key_cannot_lower_a_floor() {
+    let (mut sender, mut receiver) = (link(0), link(1));
+    let mut similar = key(HostId(0)).unwrap();
+    similar[20] ^= 1;
+    assert!(accepts(&mut receiver, &heartbeat(&mut sender, NOW)));
+    receiver.warm(HostId(0), [9; 32]);
+    let recorded = heartbeat(&mut sender, NOW);
+    assert!(accepts(&mut receiver, &recorded));
+    receiver.warm(HostId(0), similar);
+    receiver.warm(HostId(0), [9; 32]);
+    assert!(!accepts(&mut receiver, &recorded));
+}
+
+#[test]
+fn invented_peers_take_bounded_memory_and_displace_no_enrolled_peers_floor() {
+    let (mut receiver, secret) = (link(1), LinkSecret::from_seed([9; 32]));
+    let recorded = heartbeat(&mut link(0), NOW);
+    assert!(accepts(&mut receiver, &recorded));
+    let (link, address) = (secret.public(), ([127, 0, 0, 1], 1).into());
+    for id in (10..).map(HostId).take(limits::PROVISIONAL_FLOORS_MAX + 20) {
+        let peer = BootstrapPeer { provisional_id: HostId::provisional(0), id, link, address };
+        let mut datagram = heartbeat(&mut Link::new(id, secret.clone(), 8, Time::ZERO), NOW);
+        assert!(receiver.open_from(peer, &mut datagram).is_ok());
+    }
+    assert_eq!(receiver.evicted_floors.len(), 1);
+    assert_eq!(receiver.provisional_floors.len(), limits::PROVISIONAL_FLOORS_MAX);
+    assert!(!accepts(&mut receiver, &recorded));
+}
+
+#[test]
 fn a_restarted_receiver_refuses_what_was_sent_before_and_needs_no_handshake() {
     let mut sender = link(0);
     let recorded = heartbeat(&mut sender, NOW);

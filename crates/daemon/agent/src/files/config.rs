@@ -27,6 +27,9 @@ pub struct Config {
     pub host: Option<u32>,
     /// The UDP address to listen on, if not the roster's.
     pub listen: Option<SocketAddr>,
+    /// The address that the host last joined with. Unlike `listen`, it gives way to the log's: it
+    /// is used only while the log has no address for this host, or one that cannot be bound.
+    pub joined_at: Option<SocketAddr>,
     /// A TCP address at which to serve `/metrics` too, for Prometheus.
     pub metrics: Option<SocketAddr>,
     /// Where else to look for the fleet, as `NAME:PORT` or `IP:PORT`, when no known host answers.

@@ -40,14 +40,21 @@ pub(crate) struct Sockets {
 impl Sockets {
     pub fn bind(
         configured: Option<SocketAddr>,
+        joined_at: Option<SocketAddr>,
         fleet: &Fleet,
         me: HostId,
         registry: &Registry,
     ) -> Result<Self> {
         let wanted = listen_address(configured, fleet, me)
-            .context("this host is not in the roster; set `listen` to its UDP address")?;
+            .or(joined_at)
+            .context("this host is not in the roster; set `joined_at` to its UDP address")?;
         let held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
         let socket = retry_while_held(|| open(wanted, None), held).or_else(|error| {
+            // `cordon join` may have moved this host while the agent was down.
+            let moved = joined_at.filter(|&it| configured.is_none() && it != wanted);
+            moved.and_then(|address| open(address, None).ok()).ok_or(error)
+        });
+        let socket = socket.or_else(|error| {
             if error.kind() != io::ErrorKind::AddrNotAvailable {
                 return Err(error);
             }

@@ -29,12 +29,9 @@ impl Unordered {
     pub fn add(&mut self, chain: &Chain, record: &Record) {
         match record {
             Record::Lost(true) => self.may_lack_blocks = true,
-            // The blocks before a snapshot are not read, so they cannot remove a detection later.
-            Record::Detection(detection)
-                if !self.may_lack_blocks && detection.is_ordered(chain) => {}
             Record::Detection(detection) => {
                 // A detection of the same input on a later build is the result of replaying the
-                // older one after an upgrade, and replaces it.
+                // older one after an upgrade, and replaces it, even if it has no bugs left.
                 let is_replaced = |signature: Signature, input: &[u8]| {
                     chain.services().overtaken_by(signature).is_some()
                         && signature.build < detection.build
@@ -43,7 +40,11 @@ impl Unordered {
                 self.detections
                     .retain(|old| !old.signatures().any(|it| is_replaced(it, &old.input)));
                 self.candidates.retain(|&signature, (_, old)| !is_replaced(signature, &old.input));
-                self.detections.push(detection.clone());
+                // The blocks before a snapshot are not read, so they cannot remove it later.
+                let may_be_open = self.may_lack_blocks && !detection.bugs.is_empty();
+                if may_be_open || !detection.is_ordered(chain) {
+                    self.detections.push(detection.clone());
+                }
             }
             Record::WalRecord(height, WalRecord::Proof(_, Proof::Candidate(candidate)))
                 if chain.ordered_in(candidate.signature) < Some(*height) =>

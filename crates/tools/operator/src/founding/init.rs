@@ -24,7 +24,7 @@ use crate::client::peer::Socket;
 use crate::founding::keys::make_operator_key;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
 use crate::founding::settings::Settings;
-use crate::join::token::{JoinToken, Trust};
+use crate::join::token::{JoinToken, Trust, founding_id};
 use crate::output::print;
 use crate::{file, limits};
 
@@ -140,7 +140,7 @@ pub(crate) fn run(options: Options) -> Result<String> {
     genesis.services = build_services(services, &dir)?;
     let socket = Socket::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
 
-    let trust = Trust::FoundingOperator(operator.signing().public());
+    let trust = Trust::FoundingOperator(operator.signing().public(), founding_id(&genesis));
     let mut founders =
         Founders { scope: trust.scope(), listen, tokens: BTreeMap::new(), hosts: Vec::new() };
     let token_file = |datacenter: &str| dir.join(format!("{datacenter}.token"));
@@ -151,8 +151,8 @@ pub(crate) fn run(options: Options) -> Result<String> {
         let (text, path) = (token.to_text(), token_file(datacenter));
         file::replace(&path, format!("{text}\n").as_bytes())?;
         print(&format!(
-            "On {hosts} hosts in {datacenter} (the token is also in {}):\n  \
-             cordon join {text} --dir HOME --name NAME --address IP:PORT\n",
+            "On {hosts} hosts in {datacenter} (first copy the secret token {} to each):\n  \
+             cordon join - --dir HOME --name NAME --address IP:PORT <{datacenter}.token\n",
             path.display()
         ))?;
     }

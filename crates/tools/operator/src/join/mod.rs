@@ -23,12 +23,13 @@ use cordon_link::Bootstrap;
 
 use crate::client::peer::{Peer, Socket};
 use crate::join::application::{Application, JoinGrant};
-use crate::join::token::{JoinToken, Trust};
+use crate::join::token::{JoinToken, Trust, founding_id};
 use crate::{file, limits};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// From `cordon token create` or `cordon init`. With `-`, it is read from standard input
+    /// From `cordon token create` or `cordon init`. With `-`, it is read from standard input,
+    /// where other users of this machine cannot see it
     token: String,
     /// The host's folder, for its keys, configuration and data
     #[arg(long, value_name = "HOME")]
@@ -86,7 +87,8 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
         keys: home.join("keys"),
         data: home.join("data"),
         api: std::path::absolute(options.api.clone().unwrap_or(home.join("api.sock")))?,
-        listen: Some(options.listen.unwrap_or(options.address)),
+        listen: options.listen,
+        joined_at: Some(options.address),
         seeds: token.seeds.clone(),
         modules: vec![home.join("modules")],
         ..Config::default()
@@ -95,9 +97,10 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
     let mut application = Application::new(options.request(token, &keys, None)?, deadline);
     loop {
         // This binds the agent's own port, since hosts will send there once this host is enrolled.
-        let mut peer = options.peer(token, &keys, config.listen.map_or(0, |at| at.port()))?;
+        let mut peer =
+            options.peer(token, &keys, options.listen.unwrap_or(options.address).port())?;
         let grant =
-            application.submit(&mut peer, matches!(token.trust, Trust::FoundingOperator(_)))?;
+            application.submit(&mut peer, matches!(token.trust, Trust::FoundingOperator(..)))?;
         (config.fleet, config.host) = (grant.fleet.to_string(), Some(grant.host.0));
         peer.identify(grant.host);
         let is_done = download(&mut peer, token.trust, &grant, &config, &keys)? && {
@@ -105,7 +108,7 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
             let timeout = deadline
                 .saturating_duration_since(Instant::now())
                 .min(limits::JOIN_CATCH_UP_TIMEOUT);
-            matches!(token.trust, Trust::FoundingOperator(_))
+            matches!(token.trust, Trust::FoundingOperator(..))
                 || cordon_agent::catch_up(&config, timeout)?
         };
         if is_done {
@@ -136,10 +139,11 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
     let identity = keys.identity()?.signing().public();
     let host = config.host.map(HostId).or_else(|| roster.find(identity)).or_else(|| keys.host());
     let host = host.with_context(|| format!("set `host` in {}", path.display()))?;
-    let listen = Some(options.listen.unwrap_or(options.address));
-    if let Trust::FoundingOperator(_) = token.trust {
+    let addresses = (options.listen, Some(options.address));
+    let is_unchanged = (config.listen, config.joined_at) == addresses;
+    if let Trust::FoundingOperator(..) = token.trust {
         ensure!(
-            config.listen == listen && roster.name(host).is_some_and(|name| name == options.name),
+            is_unchanged && roster.name(host).is_some_and(|name| name == options.name),
             "this host was founded with another name or address; to move it, use a token from `cordon token create`"
         );
         return Ok(host);
@@ -147,7 +151,8 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
     let request = options.request(token, &keys, Some(host))?;
     Application::new(request, options.deadline(token))
         .submit(&mut options.peer(token, &keys, 0)?, false)?;
-    if std::mem::replace(&mut config.listen, listen) != listen {
+    if !is_unchanged {
+        (config.listen, config.joined_at) = addresses;
         save(&config, path)?;
     }
     Ok(host)
@@ -156,7 +161,7 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
 impl Options {
     fn deadline(&self, token: &JoinToken) -> Instant {
         let default = match token.trust {
-            Trust::FoundingOperator(_) => limits::FOUNDING_JOIN_TIMEOUT,
+            Trust::FoundingOperator(..) => limits::FOUNDING_JOIN_TIMEOUT,
             Trust::Fleet(..) => limits::JOIN_TIMEOUT,
         };
         Instant::now() + self.timeout.unwrap_or(default).min(limits::JOIN_TIMEOUT_MAX)
@@ -210,8 +215,9 @@ fn is_trusted(trust: Trust, roster: &Roster) -> bool {
     roster.check_seals().is_ok()
         && match trust {
             Trust::Fleet(fleet, _) => roster.id() == fleet,
-            Trust::FoundingOperator(key) => {
+            Trust::FoundingOperator(key, id) => {
                 matches!(roster.genesis().operators[..], [only] if only.key == Some(key))
+                    && founding_id(roster.genesis()) == id
             }
         }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use cordon_ledger::{Anchor, Digest, PublicKey, SecretKey, decode, encode};
+use cordon_ledger::{Anchor, Digest, Genesis, PublicKey, SecretKey, decode, encode};
 use serde::{Deserialize, Serialize};
 
 /// The start of every token's text.
@@ -29,8 +29,15 @@ pub(crate) struct JoinToken {
 pub(crate) enum Trust {
     /// The roster's hash, and the latest checkpoint in the log that the operator has checked.
     Fleet(Digest, Anchor),
-    /// The fleet is yet to be founded, by the operator with this key.
-    FoundingOperator(PublicKey),
+    /// The fleet is yet to be founded, by the operator with this key. The digest is its
+    /// [`founding_id`].
+    FoundingOperator(PublicKey, Digest),
+}
+
+/// Tells apart the fleets that one operator founds, before they have rosters. It hides the seed,
+/// since a founder who knew that could time its request so as to get an id that has a seat.
+pub(crate) fn founding_id(genesis: &Genesis) -> Digest {
+    Digest::of("cordon founding", &genesis.seed)
 }
 
 impl Trust {
@@ -39,7 +46,7 @@ impl Trust {
     pub fn scope(self) -> Digest {
         match self {
             Self::Fleet(fleet, _) => fleet,
-            Self::FoundingOperator(key) => Digest::of("cordon founder", &key),
+            Self::FoundingOperator(key, _) => Digest::of("cordon founder", &key),
         }
     }
 }

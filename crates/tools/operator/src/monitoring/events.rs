@@ -79,23 +79,25 @@ impl EventPoller {
         // detection. It is read again afterwards, so that any signature that has blocked a request
         // is known.
         self.session.catch_up();
-        let mut happened: BTreeMap<_, (Vec<HostId>, u64)> =
-            self.read_log().into_iter().map(|event| (event, (Vec::new(), 1))).collect();
+        let logged = self.read_log();
+        let mut reported: BTreeMap<_, Hosts> = BTreeMap::new();
         let hosts = self.session.hosts();
         for (signature, host, Tally { detections, blocks, .. }) in
             self.activity.poll(&mut self.session, &hosts)
         {
             for (kind, count) in [(Kind::Detection, detections), (Kind::Block, blocks)] {
                 if count > 0 {
-                    let (hosts, total) = happened.entry((kind, signature)).or_default();
+                    let (hosts, total) = reported.entry((kind, signature)).or_default();
                     hosts.push(host);
                     *total = total.saturating_add(count);
                 }
             }
         }
         self.session.catch_up();
+        let happened = in_order(logged, reported);
+        let signatures = happened.iter().map(|((_, signature), _)| *signature);
         let confirmed: BTreeSet<_> =
-            happened.keys().map(|key| key.1).filter(|&it| self.session.is_confirmed(it)).collect();
+            signatures.filter(|&it| self.session.is_confirmed(it)).collect();
         self.faults.find(&mut self.session, confirmed.iter().copied());
 
         // A liar can invent signatures, so unconfirmed ones get only a few lines.
@@ -103,8 +105,9 @@ impl EventPoller {
         let mut events = Vec::new();
         for ((kind, signature), (mut hosts, count)) in happened {
             match kind {
-                _ if !confirmed.contains(&signature)
-                    && (kind == Kind::Block || unconfirmed_left == 0) =>
+                Kind::Detection | Kind::Block
+                    if !confirmed.contains(&signature)
+                        && (kind == Kind::Block || unconfirmed_left == 0) =>
                 {
                     continue;
                 }
@@ -173,6 +176,24 @@ impl EventPoller {
             count,
         })
     }
+}
+
+/// The hosts that an event names, and how often it happened.
+type Hosts = (Vec<HostId>, u64);
+
+/// Orders one poll's events. Those of the log keep its order. Detections come before them all, and
+/// blocked requests after the last confirmation.
+fn in_order(
+    logged: Vec<(Kind, Signature)>,
+    reported: BTreeMap<(Kind, Signature), Hosts>,
+) -> Vec<((Kind, Signature), Hosts)> {
+    let (mut all, blocks): (Vec<_>, Vec<_>) =
+        reported.into_iter().partition(|((kind, _), _)| *kind == Kind::Detection);
+    all.extend(logged.into_iter().map(|event| (event, (Vec::new(), 1))));
+    let at =
+        all.iter().rposition(|((kind, _), _)| *kind != Kind::Revocation).map_or(0, |at| at + 1);
+    all.splice(at..at, blocks);
+    all
 }
 
 impl fmt::Display for Event {

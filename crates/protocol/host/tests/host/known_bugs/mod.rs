@@ -2,8 +2,6 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod confirmation;
-mod early_pages;
-mod fixed_bug;
 mod fleet_scans;
 mod quiet_liars;
 mod withheld_polka;

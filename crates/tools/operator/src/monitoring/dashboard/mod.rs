@@ -7,7 +7,7 @@ mod snapshot;
 mod timings;
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use http_body_util::Full;
+use hyper::http::uri::Authority;
 use hyper::{Method, Response, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::sync::watch;
@@ -100,11 +101,24 @@ pub(crate) fn serve(session: Session, listen: SocketAddr) -> Result<()> {
     })
 }
 
+/// Whether a `Host` header is an IP address or `localhost`. Any other name may be a hostile web
+/// page's own, which its DNS has pointed at this machine so that the page can read the answer.
+fn is_direct(host: &[u8]) -> bool {
+    Authority::try_from(host).is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
+    })
+}
+
 async fn answer(
     feed: Feed,
     request: hyper::Request<hyper::body::Incoming>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
+    let host = request.headers().get(header::HOST);
     let (status, kind, body) = match (request.method(), request.uri().path()) {
+        _ if !host.is_some_and(|host| is_direct(host.as_bytes())) => {
+            (403, "text/plain", "Open the dashboard by its IP address, or as localhost.\n".into())
+        }
         (&Method::GET, "/") => (200, "text/html; charset=utf-8", PAGE.into()),
         (&Method::GET, "/state") => {
             let mut query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());
@@ -121,6 +135,16 @@ async fn answer(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_addresses_and_localhost_are_served() {
+        for host in ["127.0.0.1:7480", "192.0.2.7", "[::1]:7480", "LocalHost:80"] {
+            assert!(is_direct(host.as_bytes()), "{host}");
+        }
+        for host in ["", "a.example:7480", "localhost.a.example", "127.0.0.1.a.example"] {
+            assert!(!is_direct(host.as_bytes()), "{host}");
+        }
+    }
 
     #[test]
     fn a_survey_is_withdrawn_once_nobody_is_looking() {

@@ -1,4 +1,4 @@
-//! One near neighbour fills the places for early pages with empty ones. The host's correct
+//! One near neighbour fills the places for early pages with empty or short ones. The host's correct
 //! peers are 80 ms away.
 
 use std::collections::BTreeMap;
@@ -19,8 +19,9 @@ impl Verifier for Credulous {
 }
 
 /// As in `paging.rs`, each block is as large as one with 21 seals of its own. The other hosts of
-/// the datacenter are silent, and a page takes 5 ms to check.
-fn catch_up(attack: bool) -> Time {
+/// the datacenter are silent, and a page takes 5 ms to check. The liar, if there is one, puts
+/// `false_blocks` in each page.
+fn catch_up(false_blocks: Option<usize>) -> Time {
     let block = |height: u64| {
         let bug = |k: u64| u128::from(height << 8 | k).to_be_bytes();
         let entry = |k| Entry::Signature(Signature { build: BuildId(0), bug: bug(k) });
@@ -37,11 +38,13 @@ fn catch_up(attack: bool) -> Time {
     let mut lies_at = Time::ZERO;
     while host.chain().height().0 < BLOCKS && now < Time::from_secs(60) {
         let mut post = |at: Time, input| drop(arrivals.insert((at, serial.next()), input));
-        // Every 10 ms, the liar sends 16 empty pages, for a height a little beyond the host's.
-        if attack && lies_at <= now {
+        // Every 10 ms, the liar sends 16 pages, for a height a little beyond the host's.
+        if let Some(count) = false_blocks
+            && lies_at <= now
+        {
             let first = Height(host.chain().height().0 + 2 * PAGE as u64);
             (0..16).for_each(|_| {
-                post(now, gossip(liar, Blocks { first, blocks: vec![], more: true }))
+                post(now, gossip(liar, Blocks { first, blocks: log[..count].to_vec(), more: true }))
             });
             lies_at = now + Time::from_millis(10);
         }
@@ -83,8 +86,12 @@ fn catch_up(attack: bool) -> Time {
 }
 
 #[test]
-#[should_panic(expected = "network-8: the catch-up is late")]
 fn one_neighbours_empty_pages_do_not_slow_a_catch_up() {
-    assert!(catch_up(false) < Time::from_secs(5), "the control");
-    assert!(catch_up(true) < Time::from_secs(5), "network-8: the catch-up is late");
+    assert!(catch_up(None) < Time::from_secs(5), "the control");
+    assert!(catch_up(Some(0)) < Time::from_secs(5), "network-8: the catch-up is late");
+}
+
+#[test]
+fn one_neighbours_short_pages_do_not_slow_a_catch_up() {
+    assert!(catch_up(Some(1)) < Time::from_secs(5));
 }
