@@ -22,7 +22,7 @@ pub(crate) enum Reached {
     Nobody,
     /// Some hosts, but no quorum, so the log may be out of date.
     SomeHosts,
-    /// 2f+1 members, and none has a longer log.
+    /// 2f+1 members, none of which has a longer log, and the certificate that they claim has arrived.
     Quorum,
 }
 
@@ -42,7 +42,7 @@ impl Session {
         ensure!(
             self.reached == Reached::Quorum,
             "the current log could not be read: fewer than 2f+1 members say that it ends at entry {}, \
-             as the copy here does. `cordon status` says which hosts are down. If the fleet has \
+             as the copy here does, or their newest certificate did not arrive. `cordon status` says which hosts are down. If the fleet has \
              given up entries that were seen here, delete {}",
             self.chain().last().0,
             self.config().cache.display()
@@ -105,8 +105,14 @@ impl Session {
                 };
             }
             answers.retain(|_, answer| answer.height <= self.chain().height());
+            if reached == Reached::Quorum && !self.fetch_certificate(&answers) {
+                reached = Reached::SomeHosts;
+                answers.clear();
+            }
         }
-        self.fetch_certificate(&answers);
+        if reached != Reached::Quorum {
+            self.fetch_certificate(&answers);
+        }
         self.save_cache();
         if reached == Reached::Quorum {
             self.save_peers();
@@ -177,7 +183,10 @@ impl Session {
 
     /// Asks the members that claim a newer certificate of confirmation for it. This waits only for
     /// a certificate that f+1 of them claim, so that no liar can cause a wait.
-    fn fetch_certificate(&mut self, answers: &BTreeMap<HostId, Presence>) {
+    ///
+    /// Returns whether the session has that certificate or a later one, and also the blocks before it,
+    /// whose signatures a certificate leaves out.
+    fn fetch_certificate(&mut self, answers: &BTreeMap<HostId, Presence>) -> bool {
         let claim = |host| Some((answers.get(&host)?.sequence(), host));
         let mut claims: Vec<_> = self.members().into_iter().filter_map(claim).collect();
         claims.retain(|claim| claim.0 > self.sequence());
@@ -186,6 +195,9 @@ impl Session {
         let sure = claims.get(self.chain().committee().weak_quorum() - 1).map(|claim| claim.0);
         let until = Instant::now() + self.reply_timeout();
         while Some(self.sequence()) < sure && self.receive(until).is_some() {}
+        let newest = self.confirmed.newest(self.chain());
+        Some(self.sequence()) >= sure
+            && newest.is_none_or(|it| it.confirmation.height <= self.chain().height())
     }
 }
 
