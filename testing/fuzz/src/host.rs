@@ -131,7 +131,8 @@ impl Shell {
             let from = match *sender {
                 DETECTOR => {
                     let input = bytes.to_vec().into();
-                    let detection = Detection { build: BuildId(0), bugs: bugs(bytes), input };
+                    let detection =
+                        Detection { build: BuildId(0), bugs: bugs(bytes), input, has_reads: false };
                     self.step(Input::Detected {
                         request_id: RequestId((*pause).into()),
                         detection,

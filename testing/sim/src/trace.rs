@@ -127,7 +127,7 @@ pub(crate) fn record(record: &Record) -> String {
         }
         Record::Certificate(it) => format!("certificate {}", confirmation(&it.confirmation)),
         Record::Block(logged) => format!("block #{}", logged.height),
-        Record::Detection(_) => "its detection".to_owned(),
+        Record::Detection(..) => "its detection".to_owned(),
         other => format!("{other:?}"),
     }
 }

@@ -28,7 +28,10 @@ fn block(height: u64) -> Record {
 }
 
 fn detection(input: Vec<u8>) -> Record {
-    Record::Detection(Detection { build: BuildId(0), bugs: vec![[7; 16]], input: input.into() })
+    Record::Detection(
+        Height(0),
+        Detection { build: BuildId(0), bugs: vec![[7; 16]], input: input.into(), has_reads: false },
+    )
 }
 
 fn records() -> Vec<Record> {

@@ -59,7 +59,10 @@ impl Disk for WatchedDisk {
 }
 
 fn detection(input: Vec<u8>) -> Record {
-    Record::Detection(Detection { build: BuildId(0), bugs: vec![[7; 16]], input: input.into() })
+    Record::Detection(
+        Height(0),
+        Detection { build: BuildId(0), bugs: vec![[7; 16]], input: input.into(), has_reads: false },
+    )
 }
 
 fn file_of(records: &[Record]) -> Vec<u8> {

@@ -27,8 +27,8 @@ impl Agent {
         if let Some(bug) = self.guard.bug_to_report(service, replay) {
             // The host's reply is ignored. If this host is busy, another host may still report the
             // bug.
-            let detection =
-                Detection { build: replay.build, bugs: vec![bug], input: replay.request.clone() };
+            let (build, input) = (replay.build, replay.request.clone());
+            let detection = Detection { build, bugs: vec![bug], input, has_reads: false };
             self.post(EngineEvent::Detected(detection, replay.took, oneshot::channel().0));
         }
         let decided = async {

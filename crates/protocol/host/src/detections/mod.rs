@@ -25,7 +25,7 @@ use cordon_ledger::{BugId, Candidate, Context, Signature, SignatureState, Time};
 
 use crate::health::is_removed;
 use crate::interface::{Action, Detection, Record, Reply, RequestId, Stage};
-use crate::limits::{DETECTION_SYNC_AFTER, WAITING_DETECTORS_MAX};
+use crate::limits::{DETECTION_SYNC_AFTER, LEAVE_NOTICE_LASTS, WAITING_DETECTORS_MAX};
 use crate::outbox::{AfterSync, Outbox};
 use crate::storage::Modules;
 use upgrades::Upgrades;
@@ -34,6 +34,12 @@ use upgrades::Upgrades;
 pub(crate) struct Detections {
     /// The open signatures for which the store has an input.
     saved: BTreeSet<Signature>,
+    /// The open signatures that this host has accepted, in this run or an earlier one.
+    accepted: BTreeSet<Signature>,
+    /// The inputs for those of them whose detections have [`Detection::has_reads`].
+    with_reads: BTreeMap<Signature, Bytes>,
+    /// Until when an operator's notice holds that this host is about to be removed.
+    leave_notice_until: Time,
     /// The detections that a restart found on the disk. They are not submitted until the host is
     /// ready, but they count towards intake's limits, or else each restart would double the backlog.
     unsubmitted: Vec<Detection>,
@@ -72,9 +78,14 @@ impl Detections {
         {
             return out.actions.push(Action::Reply(request_id, Reply::Busy));
         }
-        if needed.iter().any(|signature| !self.saved.contains(signature)) {
+        let is_saved = |signature| {
+            self.saved.contains(signature)
+                && (!detection.has_reads || self.with_reads.contains_key(signature))
+        };
+        if !needed.iter().all(is_saved) {
             self.saved.extend(&needed);
-            out.actions.push(Action::Save(Record::Detection(detection.clone())));
+            self.accept(&detection);
+            out.actions.push(Action::Save(Record::Detection(cx.chain.height(), detection.clone())));
         }
         // New submissions will say whether a sync is needed, once their aggregators answer. One that
         // is already under way may be past that point, so the input is synced at once.
@@ -88,6 +99,21 @@ impl Detections {
         for signature in needed {
             intake.on_detected(cx, signature, detection.input.clone(), took, &mut out.intake);
         }
+    }
+
+    fn accept(&mut self, detection: &Detection) {
+        self.accepted.extend(detection.signatures());
+        if detection.has_reads {
+            self.with_reads.extend(detection.signatures().map(|it| (it, detection.input.clone())));
+        }
+    }
+
+    /// An operator is about to remove this host, so for a while its disk makes no detection safe.
+    /// Returns how many of the bugs that it has accepted are not confirmed yet.
+    pub fn on_leave_notice(&mut self, cx: Context) -> usize {
+        self.leave_notice_until = cx.now + LEAVE_NOTICE_LASTS;
+        let needed = self.accepted.iter().filter(|&&it| is_needed(cx, it)).count();
+        needed + self.unsubmitted.len() + self.upgrades.len()
     }
 
     /// The size of the input for each open signature that is held back.
@@ -116,6 +142,8 @@ impl Detections {
     /// input of a confirmed signature is safe, because f+1 correct members have synced it.
     pub fn reply_to_confirmed(&mut self, cx: Context, out: &mut Vec<Action>) {
         self.saved.retain(|&signature| cx.chain.is_open(signature));
+        self.accepted.retain(|&signature| cx.chain.is_open(signature));
+        self.with_reads.retain(|&signature, _| cx.chain.is_open(signature));
         let safe = self.waiting.extract_if(.., |_, awaited| {
             awaited.retain(|&signature| is_needed(cx, signature));
             awaited.is_empty()
@@ -125,12 +153,20 @@ impl Detections {
     }
 
     /// Answers the detectors whose inputs a sync has just made durable.
-    pub fn reply_to_synced(cx: Context, request_ids: Vec<RequestId>, out: &mut Vec<Action>) {
+    pub fn reply_to_synced(&self, cx: Context, request_ids: Vec<RequestId>, out: &mut Vec<Action>) {
         // A copy on this disk is not safe if the host is about to be shut out of the fleet.
         let fleet = cx.chain.fleet();
-        let stays = fleet.get(cx.me).is_some() && !fleet.is_leaving(cx.me);
+        let stays = fleet.get(cx.me).is_some()
+            && !fleet.is_leaving(cx.me)
+            && cx.now >= self.leave_notice_until;
         let reply = if stays { Reply::Reported } else { Reply::Busy };
         out.extend(request_ids.into_iter().map(|request_id| Action::Reply(request_id, reply)));
+    }
+
+    /// The record of a revoked signature's input will count as ordered, even if the signature is
+    /// allowed again in the same step. So the next input must be saved afresh.
+    pub fn on_revoked(&mut self, cx: Context) {
+        self.saved.retain(|&signature| cx.chain.is_open(signature));
     }
 
     pub fn on_tick(&mut self, now: Time, out: &mut Outbox) {
@@ -155,6 +191,7 @@ impl Detections {
 
     /// Submits a detection that comes from the disk, or from a replay on a new build.
     fn resume(&mut self, cx: Context, detection: Detection, intake: &mut Intake, out: &mut Outbox) {
+        self.accept(&detection);
         for signature in detection.signatures() {
             let input = detection.input.clone();
             if cx.chain.is_open(signature) {
@@ -192,7 +229,11 @@ impl Detections {
         out: &mut Outbox,
     ) {
         if cx.chain.services().overtaken_by(signature).is_some() {
-            self.upgrades.add(signature, input);
+            // The submission may have had another host's input.
+            if let Some(own) = self.with_reads.remove(&signature) {
+                self.upgrades.add(signature, own, true);
+            }
+            self.upgrades.add(signature, input, false);
             let request_ids = self.take_waiting_for(signature);
             if !request_ids.is_empty() {
                 out.sync(AfterSync::Reply(request_ids));
@@ -202,7 +243,8 @@ impl Detections {
 
     /// Queues the input for a replay on the build that is about to replace the signature's.
     pub fn replay_on_staged(&mut self, signature: Signature, input: Bytes) {
-        self.upgrades.add(signature, input);
+        let has_reads = self.with_reads.get(&signature) == Some(&input);
+        self.upgrades.add(signature, input, has_reads);
     }
 
     pub fn replay_on_new_builds(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
@@ -218,7 +260,7 @@ impl Detections {
         out: &mut Outbox,
     ) -> Option<Detection> {
         let detection = self.upgrades.on_replayed(cx, bugs)?;
-        out.actions.push(Action::Save(Record::Detection(detection.clone())));
+        out.actions.push(Action::Save(Record::Detection(cx.chain.height(), detection.clone())));
         self.resume(cx, detection.clone(), intake, out);
         Some(detection)
     }

@@ -27,6 +27,8 @@ pub(crate) struct Upgrades {
 struct Waiting {
     signature: Signature,
     input: Bytes,
+    /// Whether this host knows that a detector has reported a faulting read in this input.
+    has_reads: bool,
     /// What its last replay found, and on which build. The names mean nothing on any other.
     found: Option<(BuildId, Vec<BugId>)>,
 }
@@ -44,10 +46,17 @@ impl Waiting {
 }
 
 impl Upgrades {
-    pub fn add(&mut self, signature: Signature, input: Bytes) {
-        if self.waiting.iter().all(|it| it.signature != signature || it.input != input) {
-            self.waiting.push_back(Waiting { signature, input, found: None });
+    pub fn add(&mut self, signature: Signature, input: Bytes, has_reads: bool) {
+        let covers = |it: &Waiting| {
+            it.signature == signature && it.input == input && (it.has_reads || !has_reads)
+        };
+        if !self.waiting.iter().any(covers) {
+            self.waiting.push_back(Waiting { signature, input, has_reads, found: None });
         }
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len()
     }
 
     pub fn advance(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
@@ -66,13 +75,13 @@ impl Upgrades {
             if modules.has(module) {
                 // If the log has settled the signature that the others waited for, the first is repeated.
                 let position = self.next_to_replay(cx, id).unwrap_or(0);
-                let Waiting { signature, input, .. } = &self.waiting[position];
+                let Waiting { signature, input, has_reads, .. } = &self.waiting[position];
                 self.running = Some((position, id));
                 out.push(Action::Replay {
                     job: Job::Upgrade(signature.build),
                     module,
                     input: input.clone(),
-                    claim: Some(signature.bug),
+                    claim: (!has_reads).then_some(signature.bug),
                 });
             }
             break;
@@ -99,11 +108,13 @@ impl Upgrades {
             return None;
         }
         let (input, mut bugs) = (self.waiting[position].input.clone(), BTreeSet::new());
+        let mut has_reads = false;
         self.waiting.retain_mut(|it| {
             let done = it.found.take_if(|found| found.0 == build && it.input == input);
+            has_reads |= done.is_some() && it.has_reads;
             done.map(|found| bugs.extend(found.1)).is_none()
         });
-        Some(Detection { build, bugs: Vec::from_iter(bugs), input })
+        Some(Detection { build, bugs: Vec::from_iter(bugs), input, has_reads })
     }
 
     pub fn next_tick(&self) -> Option<Time> {

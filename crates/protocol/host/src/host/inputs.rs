@@ -4,7 +4,6 @@ use cordon_intake as intake;
 use cordon_ledger::{Entry, HostId, Signature};
 
 use super::Host;
-use crate::detections::Detections;
 use crate::interface::{Action, Input, Job, Message, Query, Stage, freshness};
 use crate::outbox::AfterSync;
 use crate::storage::is_evidence_replica;
@@ -84,7 +83,7 @@ impl Host {
                 self.membership.on_copies_synced(cx, synced, &mut out.committee)
             }
             AfterSync::Reply(request_ids) => {
-                Detections::reply_to_synced(cx, request_ids, &mut out.actions)
+                self.detections.reply_to_synced(cx, request_ids, &mut out.actions)
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
             AfterSync::Recovered => self.startup.on_recovery_synced(),
@@ -170,13 +169,17 @@ impl Host {
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::WantActivity if operator => self.serve(from, Query::Activity),
             Message::WantTimes(first) if operator => self.serve(from, Query::Times(first)),
+            Message::LeaveNotice { nonce } if operator => {
+                let count = self.detections.on_leave_notice(cx) as u64;
+                out.send(vec![from], Message::Unconfirmed { nonce, count });
+            }
 
             // The sender has no right to send these.
-            Message::Present { .. } | Message::Freshness(_) => {}
+            Message::Present { .. } | Message::Freshness(_) | Message::LeaveNotice { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             // These are meant for an operator, or for the shell.
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
-            Message::Challenge(_) | Message::Echo(_) => {}
+            Message::Challenge(_) | Message::Echo(_) | Message::Unconfirmed { .. } => {}
         }
     }
 

@@ -108,7 +108,8 @@ pub enum Action {
         input: Bytes,
         /// If this is given, the answer need not name any other bug. For [`Job::Upgrade`] it is the
         /// bug that was reported on the old build. If a guard may have reported that, the answer must
-        /// name only bugs that a guard may report, because a faulting read may be harmless.
+        /// name only bugs that a guard may report, because a faulting read may be harmless. It is
+        /// absent if a detector is known to have reported such a read.
         claim: Option<BugId>,
     },
     /// Call [`Page::check`], at a low priority if that is possible. A host has one page checked at

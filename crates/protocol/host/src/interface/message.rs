@@ -77,6 +77,16 @@ pub enum Message {
         height: Height,
         sequence: Sequence,
     },
+    /// An operator is about to remove the receiver. For a while that host still submits new
+    /// detections, but does not tell a detector that the copy on its disk is safe.
+    LeaveNotice {
+        nonce: u64,
+    },
+    /// Answers `LeaveNotice` with how many of the sender's detections have yet to be confirmed.
+    Unconfirmed {
+        nonce: u64,
+        count: u64,
+    },
 }
 
 /// A member's count of how far the committee is through its term.

@@ -16,7 +16,9 @@ pub enum Record {
     Block(LoggedBlock),
     /// A member's proofs, votes and locks for the block at this height.
     WalRecord(Height, WalRecord),
-    Detection(Detection),
+    /// A detection, with the height of the host's log when it was saved. A shorter log cannot say
+    /// that it is ordered, since its signature may have been revoked and allowed in between.
+    Detection(Height, Detection),
     /// Whether this disk is known to have lost something that the host has not yet recovered. The
     /// last such record holds.
     Lost(bool),
@@ -58,7 +60,7 @@ impl Record {
                     && confirmation.signatures.iter().all(|&signature| !state.is_open(signature))
             }
             Self::TermAge(age) => age.draw < state.draws(),
-            Self::Detection(detection) => detection.is_ordered(state),
+            Self::Detection(height, detection) => detection.is_ordered(*height, state),
             _ => false,
         }
     }
@@ -122,12 +124,17 @@ pub struct Detection {
     pub build: BuildId,
     pub bugs: Vec<BugId>,
     pub input: Bytes,
+    /// Whether a detector has reported a bug that a guard would not, such as a faulting read. Such
+    /// bugs are then submitted after an upgrade too.
+    pub has_reads: bool,
 }
 
 impl Detection {
-    pub(crate) fn is_ordered(&self, chain: &Chain) -> bool {
-        self.signatures()
-            .all(|signature| matches!(chain.signature_state(signature), SignatureState::Ordered(_)))
+    pub(crate) fn is_ordered(&self, saved_at: Height, chain: &Chain) -> bool {
+        chain.height() >= saved_at
+            && self.signatures().all(|signature| {
+                matches!(chain.signature_state(signature), SignatureState::Ordered(_))
+            })
     }
 
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {

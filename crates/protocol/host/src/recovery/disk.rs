@@ -129,7 +129,7 @@ impl Recovery {
             }
             Record::Lost(lost) => self.lost = lost,
             Record::TermAge(age) => self.term_age = age,
-            Record::Candidate(..) | Record::Detection(_) | Record::Certificate(_) => {}
+            Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
         }
     }
 

@@ -13,23 +13,20 @@ use crate::interface::{Detection, Record};
 
 #[derive(Default)]
 pub(crate) struct Unordered {
-    pub detections: Vec<Detection>,
+    /// Each detection comes with the height of the log when it was saved.
+    pub detections: Vec<(Height, Detection)>,
     /// Each candidate comes with the height of the block for which it was last saved.
     pub candidates: BTreeMap<Signature, (Height, Candidate)>,
     /// For each signature, the newest certificate that names it.
     certificates: BTreeMap<Signature, Arc<Certificate>>,
     newest: Option<Arc<Certificate>>,
-    /// Whether damage has come since the last block that joined the log. The log may then be older
-    /// than the records, and have a signature in force that was revoked and allowed before they were saved.
-    may_lack_blocks: bool,
 }
 
 impl Unordered {
     /// Takes each record in turn. `chain` is the log as far as it has been read.
     pub fn add(&mut self, chain: &Chain, record: &Record) {
         match record {
-            Record::Lost(true) => self.may_lack_blocks = true,
-            Record::Detection(detection) => {
+            Record::Detection(height, detection) => {
                 // A detection of the same input on a later build is the result of replaying the
                 // older one after an upgrade, and replaces it, even if it has no bugs left.
                 let is_replaced = |signature: Signature, input: &[u8]| {
@@ -38,12 +35,11 @@ impl Unordered {
                         && input == detection.input
                 };
                 self.detections
-                    .retain(|old| !old.signatures().any(|it| is_replaced(it, &old.input)));
+                    .retain(|(_, old)| !old.signatures().any(|it| is_replaced(it, &old.input)));
                 self.candidates.retain(|&signature, (_, old)| !is_replaced(signature, &old.input));
                 // The blocks before a snapshot are not read, so they cannot remove it later.
-                let may_be_open = self.may_lack_blocks && !detection.bugs.is_empty();
-                if may_be_open || !detection.is_ordered(chain) {
-                    self.detections.push(detection.clone());
+                if !detection.is_ordered(*height, chain) {
+                    self.detections.push((*height, detection.clone()));
                 }
             }
             Record::WalRecord(height, WalRecord::Proof(_, Proof::Candidate(candidate)))
@@ -78,8 +74,7 @@ impl Unordered {
     }
 
     pub fn on_installed(&mut self, chain: &Chain) {
-        self.may_lack_blocks = false;
-        self.detections.retain(|detection| !detection.is_ordered(chain));
+        self.detections.retain(|(height, detection)| !detection.is_ordered(*height, chain));
     }
 
     /// Checks the seals of the certificates that still matter, because the disk is not trusted to

@@ -15,8 +15,12 @@ fn a_report_counts_again_once_its_witness_has_left_its_seat() {
     let witness = second.hosts().find(|&host| outside(host)).unwrap();
 
     let (mut host, input) = (start(genesis_chain(), me, Epoch(0)), vec![0; 8]);
-    let detection =
-        Detection { build: BuildId(0), bugs: vec![signature(1).bug], input: input.clone().into() };
+    let detection = Detection {
+        build: BuildId(0),
+        bugs: vec![signature(1).bug],
+        input: input.clone().into(),
+        has_reads: false,
+    };
     step(
         &mut host,
         Time::ZERO,

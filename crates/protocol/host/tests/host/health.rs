@@ -104,7 +104,12 @@ fn a_removed_host_says_so_and_takes_no_detection() {
     let (mut host, now) = ready();
     obey(&mut host, now, Command::Leave(ordinary::<1>()[0]));
     assert_eq!(host.not_ready_because(), Some(NotReady::Removed));
-    let detection = Detection { build: BuildId(0), bugs: vec![[1; 16]], input: vec![1].into() };
+    let detection = Detection {
+        build: BuildId(0),
+        bugs: vec![[1; 16]],
+        input: vec![1].into(),
+        has_reads: false,
+    };
     let actions = step(
         &mut host,
         now,

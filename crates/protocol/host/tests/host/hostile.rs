@@ -174,6 +174,7 @@ fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
             build: BuildId(0),
             bugs: vec![signature(bug).bug],
             input: input.clone(),
+            has_reads: false,
         },
     };
     let (mut inputs, mut now, mut sent) =

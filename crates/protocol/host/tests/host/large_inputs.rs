@@ -44,7 +44,8 @@ fn submitted_size(adopted: (usize, u64), own: (usize, u64)) -> usize {
     }
     assert!(host.is_submitting());
 
-    let detection = Detection { build: BuildId(0), bugs, input: vec![1; own.0].into() };
+    let detection =
+        Detection { build: BuildId(0), bugs, input: vec![1; own.0].into(), has_reads: false };
     let took = Time::from_millis(own.1);
     let mut inputs = vec![Input::Detected { request_id: RequestId(1), detection, took }];
     while now < Time::from_secs(2) {

@@ -70,12 +70,13 @@ fn saved_detections_count_towards_the_limits_before_the_host_is_ready() {
         build: BuildId(0),
         bugs: vec![signature(bug).bug],
         input: vec![0; bytes].into(),
+        has_reads: false,
     };
     let is_refused = |saved: &[Detection], detection| {
         let mut setup = setup(ordinary::<1>()[0], Epoch(0));
         (setup.limits.0.submissions, setup.limits.0.submission_bytes) = (2, 100);
         let mut disk = Recovery::new(genesis_chain());
-        saved.iter().for_each(|it| disk.add(Record::Detection(it.clone())));
+        saved.iter().for_each(|it| disk.add(Record::Detection(Height(0), it.clone())));
         let mut host = Host::new(Time::ZERO, setup, disk).unwrap();
         let input = Input::Detected { request_id: RequestId(1), detection, took: Time::ZERO };
         let actions = step(&mut host, Time::ZERO, input);

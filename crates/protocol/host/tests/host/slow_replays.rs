@@ -10,8 +10,12 @@ fn submitter(took: Time) -> (Host, Vec<HostId>, Vec<Action>) {
     let me = (0..).map(HostId).find(|&host| !chain.committee().has(host)).unwrap();
     let aggregators = intake::aggregators(&chain, me, signature(1));
     let mut host = start(chain, me, Epoch(0));
-    let detection =
-        Detection { build: BuildId(0), bugs: vec![signature(1).bug], input: vec![0].into() };
+    let detection = Detection {
+        build: BuildId(0),
+        bugs: vec![signature(1).bug],
+        input: vec![0].into(),
+        has_reads: false,
+    };
     let actions =
         step(&mut host, Time::ZERO, Input::Detected { request_id: RequestId(1), detection, took });
     (host, aggregators, actions)
@@ -60,7 +64,7 @@ fn a_detection_is_synced_in_time_though_its_submission_gets_no_retry() {
     for bug in 2..=200 {
         let (bugs, input) = (vec![signature(bug).bug], vec![0; 60_000].into());
         let (request_id, took) = (RequestId(bug.into()), Time::ZERO);
-        let detection = Detection { build: BuildId(0), bugs, input };
+        let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
         step(&mut host, Time::ZERO, Input::Detected { request_id, detection, took });
     }
     let mut reported = 0;

@@ -19,7 +19,10 @@ fn upgrade(chain: &mut Chain, build: u8) -> [Block; 2] {
 fn a_second_upgrade_between_two_replays_of_an_input_loses_none_of_its_bugs() {
     let bugs = vec![[1; 16], [2; 16]];
     let (mut chain, mut disk) = (genesis_chain(), Recovery::new(genesis_chain()));
-    disk.add(Record::Detection(Detection { build: BuildId(0), bugs, input: vec![1].into() }));
+    disk.add(Record::Detection(
+        Height(0),
+        Detection { build: BuildId(0), bugs, input: vec![1].into(), has_reads: false },
+    ));
     let (first, mut saved_log) = (upgrade(&mut chain, 1), genesis_chain());
     for block in first.chunks(1) {
         let certified = saved_log.certify(block).unwrap().remove(0);
@@ -45,7 +48,7 @@ fn a_second_upgrade_between_two_replays_of_an_input_loses_none_of_its_bugs() {
             // On build 1 the two bugs are called 11 and 12, and on build 2 they are 21 and 22.
             let bugs = Some(vec![[10 * module.0[0] + bug[0] % 10; 16]]);
             actions.extend(step(&mut host, now, Input::Replayed { job, bugs }));
-        } else if let Action::Save(Record::Detection(it)) = action
+        } else if let Action::Save(Record::Detection(_, it)) = action
             && it.build == BuildId(2)
         {
             submitted.extend(it.bugs.iter().map(|bug| bug[0]));

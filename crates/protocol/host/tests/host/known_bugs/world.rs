@@ -132,7 +132,7 @@ impl World {
 
     pub fn detect(&mut self, host: HostId, input: Bytes) {
         let ((bugs, took), request_id) = (replay(&input), RequestId(self.serial));
-        let detection = Detection { build: BuildId(0), bugs, input };
+        let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
         self.post(host, Time::ZERO, Input::Detected { request_id, detection, took });
     }
 

@@ -1,0 +1,98 @@
+//! A detection that a host has accepted is not lost by a removal, or by a log that is read out of order.
+
+use cordon_host::{Detection, LoggedBlock, Record, Reply, RequestId};
+
+use crate::*;
+
+fn detection(bug: u8) -> Detection {
+    let (bugs, input) = (vec![signature(bug).bug], vec![bug].into());
+    Detection { build: BuildId(0), bugs, input, has_reads: false }
+}
+
+/// Hands in a detection, and lets the disk sync it. Returns all that the host does.
+fn detect(host: &mut Host, now: &mut Time, bug: u8) -> Vec<Action> {
+    let (request_id, detection) = (RequestId(bug.into()), detection(bug));
+    let mut actions = step(host, *now, Input::Detected { request_id, detection, took: Time::ZERO });
+    *now += Time::from_secs(1);
+    actions.extend(step(host, *now, Input::Tick));
+    for _ in 0..actions.iter().filter(|it| matches!(it, Action::Sync)).count() {
+        actions.extend(step(host, *now, Input::Synced));
+    }
+    actions
+}
+
+fn reply(actions: &[Action]) -> Option<Reply> {
+    actions.iter().find_map(|it| if let Action::Reply(_, it) = it { Some(*it) } else { None })
+}
+
+/// A log in which signature 1 is ordered, another follows, and the first is revoked and allowed.
+fn revoked_and_allowed() -> (Chain, Vec<Block>) {
+    let mut chain = genesis_chain();
+    let mut blocks =
+        Vec::from([1, 2].map(|bug| certify(&mut chain, &[Entry::Signature(signature(bug))])));
+    for next in [Command::Revoke(LogIndex(1)), Command::Allow(LogIndex(1))] {
+        let entry = command(&chain, next, Time::MAX);
+        blocks.push(certify(&mut chain, &[entry]));
+    }
+    (chain, blocks)
+}
+
+fn block_records(blocks: &[Block]) -> Vec<Record> {
+    let mut chain = genesis_chain();
+    let record = |block| {
+        let certified = chain.certify(block).unwrap().remove(0);
+        Record::Block(LoggedBlock::new(&chain.install(certified), 0))
+    };
+    blocks.chunks(1).map(record).collect()
+}
+
+/// What the host answers to a notice of its removal.
+fn unconfirmed(host: &mut Host, now: Time, from: HostId) -> Option<u64> {
+    let notice = Input::Message { from, message: Message::LeaveNotice { nonce: 1 } };
+    step(host, now, notice).into_iter().find_map(|action| match action {
+        Action::Send { message: Message::Unconfirmed { count, .. }, .. } => Some(count),
+        _ => None,
+    })
+}
+
+#[test]
+fn after_an_operator_s_notice_a_host_s_own_disk_makes_no_detection_safe() {
+    let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    assert_eq!(unconfirmed(&mut host, now, members::<1>()[0]), None, "only operators give notice");
+    assert_eq!(reply(&detect(&mut host, &mut now, 1)), Some(Reply::Reported));
+    assert_eq!(unconfirmed(&mut host, now, HostId::of_operator(0)), Some(1));
+    assert_eq!(reply(&detect(&mut host, &mut now, 2)), Some(Reply::Busy));
+
+    let entries = [1, 2].map(|bug| Entry::Signature(signature(bug)));
+    let block = certify(&mut genesis_chain(), &entries);
+    step(&mut host, now, first_blocks(members::<1>()[0], vec![block]));
+    assert_eq!(unconfirmed(&mut host, now, HostId::of_operator(0)), Some(0));
+    now += Time::from_secs(120);
+    assert_eq!(reply(&detect(&mut host, &mut now, 3)), Some(Reply::Reported), "the notice is over");
+}
+
+/// Block 2 was damaged, and its new copy comes after the detection, as do those of the later blocks.
+#[test]
+fn a_detection_outlasts_every_restart_after_damage_to_a_block_before_its_revocation() {
+    let (chain, blocks) = revoked_and_allowed();
+    let (log, mut disk) = (block_records(&blocks), Recovery::new(genesis_chain()));
+    let saved = [Record::Detection(chain.height(), detection(1))];
+    let records = [&log[..1], &[Record::Lost(true)], &log[2..], &saved, &log[1..]].concat();
+    records.into_iter().for_each(|record| disk.add(record));
+    let mut host = Host::new(Time::ZERO, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+    assert_eq!(host.chain().height(), chain.height());
+    assert_eq!(unconfirmed(&mut host, Time::ZERO, HostId::of_operator(0)), Some(1));
+}
+
+#[test]
+fn a_bug_is_saved_again_after_one_page_has_ordered_revoked_and_allowed_it() {
+    let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    let saves = |actions: Vec<Action>| {
+        actions.iter().any(|it| matches!(it, Action::Save(Record::Detection(..))))
+    };
+    assert!(saves(detect(&mut host, &mut now, 1)));
+    assert!(!saves(detect(&mut host, &mut now, 1)), "one input is enough");
+    step(&mut host, now, first_blocks(members::<1>()[0], revoked_and_allowed().1));
+    assert_eq!(host.chain().height(), Height(4));
+    assert!(saves(detect(&mut host, &mut now, 1)), "a start would drop the first record");
+}
