@@ -1,14 +1,17 @@
-# An upgrade silently ends `cordon override --entry`
+# An upgrade silently ended `cordon override --entry`
 
-Ids: agent-11, operator-24. Open.
+Ids: agent-11, operator-24. Fixed.
 
-**How it shows.** After an upgrade the host blocked the request under a new entry, while its status still showed the override of the old one.
+**How it showed.** After an upgrade the host blocked the request under a new entry, while its status still showed the override of the old one.
 
-**Cause.** The override is a log index, and the new build's signature has another. Nothing in the log links the two.
+**Cause.** The override is a log index, and the new build's signature has another. Nothing in the log linked the two.
 
-**The fix to try.** Record in the log which entry a carried signature comes from, and follow that. Or let an override whose build was replaced cover the whole
-service until it is cleared.
+**Fix.** An activation names the entry that each carried signature comes from, as the upgrade's replays found it. The state keeps these links, and the guard follows them back.
+An operator who approves the activation finds them again, and refuses any others.
 
-**Test.** [`override_ends_at_upgrade.py`](../testing/known-bugs/cases/override_ends_at_upgrade.py). Run `testing/known-bugs/run agent-11 operator-24`.
+Matching the override to the same bug name on earlier builds was tried first, and undone. Names come from the numbers of sites, which shift when the source changes, so it could switch off another signature.
 
-**Tried.** Matching the override to the same bug name on earlier builds passed the test, and was undone. Names come from the numbers of sites, which shift when the source changes, so it could switch off another signature.
+**Test.** [`override_ends_at_upgrade.py`](../testing/known-bugs/cases/override_ends_at_upgrade.py), and the last check of `activation_from_the_future.py`.
+
+**Cost.** The format of `Activate` and of the state changes. Each upgrade adds a few bytes to both for each signature that it carries.
+A command must fit a page, so an upgrade links at most 7,900 signatures. Overrides of any others still end, and the command warns of that.

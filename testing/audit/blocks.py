@@ -73,7 +73,7 @@ def udp_address(address):
 # Each command's name and the reader of its argument, in the order of their numbers.
 COMMANDS = [
     ("enrol", read_module),
-    ("activate", lambda r: (r.number(), r.number())),
+    ("activate", lambda r: (r.number(), r.number(), tuple(r.listed(lambda: (r.number(), r.number()))))),
     ("retire", Reader.text),
     ("observe", lambda r: (r.text(), r.byte())),
     ("revoke", Reader.number),

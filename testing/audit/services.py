@@ -54,7 +54,9 @@ class Services(Copyable):
             self.active[name], self.activated[build] = build, index
         return True
 
-    def activate(self, index, build, carried_through):
+    def activate(self, index, build, carried_through, successors):
+        if len(successors) > 7900 or list(successors) != sorted(successors):
+            return False
         name = self.names[build]
         if self.staged.get(name) != build or self.changed.get(self.active[name], 0) > carried_through:
             return False

@@ -59,7 +59,11 @@ fn entries() -> Vec<Entry> {
     let token = Token { key, datacenter, uses: 2, expires: Time::ZERO, eligible: true };
     let commands = [
         Command::Enrol(Module { name: "toy".into(), digest: Digest([2; 32]), bytes: 4 }),
-        Command::Activate { build: BuildId(1), carried_through: LogIndex(9) },
+        Command::Activate {
+            build: BuildId(1),
+            carried_through: LogIndex(9),
+            successors: Vec::new(),
+        },
         Command::Observe { service: "toy".into(), only: true },
         Command::Revoke(LogIndex(1)),
         Command::Allow(LogIndex(1)),

@@ -14,14 +14,14 @@ from rig.services import toy
 from rig.verdict import expect, fixed_bug, say
 
 
-def is_approved(fleet, draft, raised_by):
+def is_approved(fleet, draft, raised_by, successors=()):
     name, _, rest = draft.read_bytes().partition(b"\n")
     reader = Reader(rest[32:])
     # The fleet, the serial number, the basis, the kind of command, and the build.
     _, start = reader.spanned(
         lambda: (reader.take(32), reader.number(), reader.take(32), reader.number(), reader.number())
     )
-    body = start + number(reader.number() + raised_by) + listed([]) + sized(b"")
+    body = start + number(reader.number() + raised_by) + listed(successors) + listed([]) + sized(b"")
     (WORK / "changed").write_bytes(name + b"\n" + digest(body) + body)
     done = fleet.attempt("approve", WORK / "changed", by="bob")
     say(summary(done))
@@ -36,3 +36,4 @@ def case():
     draft = fleet.draft("upgrade", new)
     assert is_approved(fleet, draft, raised_by=0)
     expect(not is_approved(fleet, draft, raised_by=1), "an activation covers only entries that its approver has checked")
+    expect(not is_approved(fleet, draft, 0, [number(2) + number(1)]), "it names only the successors that he has found")

@@ -1,24 +1,34 @@
 """An upgrade silently ends `cordon override --entry`.
 
-Trigger: any upgrade that carries the overridden signature over.
-Control: before the upgrade, the host allows the request.
-Expected failure: afterwards it blocks the request again.
+Trigger: upgrades that carry the overridden signature over. The first swaps its name with that of another bug,
+the second fixes it, and the third brings it back.
+Control: before the upgrades the host allows the request, and after each it still blocks the other bug.
+Before the fix: afterwards it blocks the request again.
 """
 
 from rig.fleet import FoundedFleet
-from rig.program import cordon, wait_for
-from rig.services import bug, toy
-from rig.verdict import expect, never, open_bug
+from rig.program import cordon, each, wait_for
+from rig.services import bug, changed_toy
+from rig.verdict import expect, fixed_bug
+
+SWAPPED = "route1, route2", "route2, route1"
+FIXED = "routes[number](data[3])", "routes[number](number == 1 ? 0 : data[3])"
 
 
-@open_bug("agent-11", "operator-24", gates=True)
+@fixed_bug("agent-11", "operator-24", gates=True)
 def case():
-    fleet = FoundedFleet()
+    first, swapped, fixed = each(lambda it: changed_toy(*it), [(0,), (1, SWAPPED), (2, FIXED)])
+    fleet = FoundedFleet(service=first, flags=["--checkpoint-every", 4])
     host, other, *_ = fleet.split()[1]
-    entry = fleet.confirm(bug(1))
+    entry, _ = fleet.confirm(bug(1)), fleet.confirm(bug(2))
     cordon("override", "--config", host.config, "--entry", entry)
     wait_for(lambda: host.check(bug(1)).get("verdict") == "allow")
-    fleet.command("upgrade", toy(version=1))
-    wait_for(lambda: other.check(bug(1)).get("entry", entry) != entry)
-    fleet.settle()
-    expect(never(lambda: host.blocks(bug(1))), "an override lasts until it is cleared")
+    for builds in ([swapped], [fixed, first]):
+        for build in builds:
+            fleet.command("upgrade", build)
+        fleet.settle()
+        host.restart()
+        assert other.verdict(bug(1))["verdict"] == host.verdict(bug(2))["verdict"] == "block"
+        expect(host.verdict(bug(1))["verdict"] == "allow", "an override lasts until it is cleared")
+    cordon("override", "--config", host.config, "--clear")
+    assert host.blocks(bug(1))

@@ -48,6 +48,10 @@ pub const OPERATORS_MAX: usize = 255;
 /// takes 116 bytes and a name.
 pub const COMMAND_JOINS_MAX: usize = 256;
 
+/// The most successors that one activation can name. Each takes at most eight bytes in a log of under
+/// 2^28 entries, so the command is no larger than a page.
+pub const SUCCESSORS_MAX: usize = 7900;
+
 /// The most join tokens that can be live at once, since every host holds them all. At the limit, no
 /// token can be issued until another has ended.
 pub(crate) const LIVE_TOKENS_MAX: usize = 1024;

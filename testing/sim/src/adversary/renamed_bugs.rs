@@ -23,7 +23,11 @@ fn activating(seats: u8, seed: u64, is_locked: bool) -> Result<World, Broken> {
     } else {
         world.stop_ordering();
     }
-    world.command(Command::Activate { build: BuildId(1), carried_through: world.chain().last().0 });
+    world.command(Command::Activate {
+        build: BuildId(1),
+        carried_through: world.chain().last().0,
+        successors: Vec::new(),
+    });
     world.run_for(ms(300))?;
     Ok(world)
 }

@@ -234,7 +234,11 @@ impl RandomRun {
             world.run_until(ms(1000), |world| !world.has_commands())?;
         }
         if let Some(build) = service(world).staged {
-            world.command(Command::Activate { build, carried_through: world.chain().last().0 });
+            world.command(Command::Activate {
+                build,
+                carried_through: world.chain().last().0,
+                successors: Vec::new(),
+            });
             // The votes are lost for a while, so that signatures are confirmed during the height.
             if rng.random() {
                 world.stop_ordering();

@@ -169,7 +169,11 @@ fn stage_a_build(world: &mut World) -> Verdict {
 }
 
 fn activation(world: &World) -> Command {
-    Command::Activate { build: BuildId(1), carried_through: world.chain().last().0 }
+    Command::Activate {
+        build: BuildId(1),
+        carried_through: world.chain().last().0,
+        successors: Vec::new(),
+    }
 }
 
 fn is_upgraded(world: &World) -> bool {

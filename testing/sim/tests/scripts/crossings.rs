@@ -156,7 +156,7 @@ fn staged(seed: u64) -> Result<(World, Command), Broken> {
     world.command(Command::Enrol(sandbox::module(BuildId(1))));
     world.expect("it is staged", ms(5000), |world| !world.has_commands())?;
     let carried_through = world.chain().last().0;
-    Ok((world, Command::Activate { build: BuildId(1), carried_through }))
+    Ok((world, Command::Activate { build: BuildId(1), carried_through, successors: Vec::new() }))
 }
 
 /// The checker sees to it that no host stops enforcing the bug, even for one step.
@@ -193,7 +193,7 @@ fn an_activation_waits_for_the_signatures_that_were_confirmed_before_it() -> Ver
     world.expect("enforced", ms(5000), |world| (1..=300).all(|bug| world.all_enforce(bug)))?;
     // The ledger does not refuse this command, whatever is ordered first.
     let carried_through = cordon_ledger::LogIndex(u64::MAX);
-    world.command(Command::Activate { build: BuildId(1), carried_through });
+    world.command(Command::Activate { build: BuildId(1), carried_through, successors: Vec::new() });
     (301..=600).for_each(|bug| world.detect(detector(&world), bug));
     world.run_for(ms(2000))?;
     world.set_network_conditions(NetworkConditions::default());

@@ -22,7 +22,8 @@ const FILE: &str = "override.toml";
 pub struct Overrides {
     pub everything: bool,
     pub services: BTreeSet<String>,
-    /// Single signatures, by the index of their entries in the log.
+    /// Single signatures, by the index of their entries in the log. Each also covers the signatures
+    /// that upgrades have carried over from it.
     pub entries: BTreeSet<LogIndex>,
 }
 

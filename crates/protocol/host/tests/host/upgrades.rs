@@ -7,8 +7,11 @@ use super::*;
 /// Stages and activates the build with this number, and returns the two blocks.
 fn upgrade(chain: &mut Chain, build: u8) -> [Block; 2] {
     let module = Module { name: "toy".into(), digest: Digest([build; 32]), bytes: 1 };
-    let activate =
-        Command::Activate { build: BuildId(build.into()), carried_through: chain.last().0 };
+    let activate = Command::Activate {
+        build: BuildId(build.into()),
+        carried_through: chain.last().0,
+        successors: Vec::new(),
+    };
     [Command::Enrol(module), activate].map(|next| {
         let entry = command(chain, next, Time::MAX);
         certify(chain, &[entry])

@@ -16,8 +16,8 @@ pub enum Command {
     Enrol(Module),
     /// Makes a staged build the active one. The command is refused if any signature of the active
     /// build was ordered, revoked or allowed after `carried_through`, so that an upgrade cannot
-    /// miss a signature.
-    Activate { build: BuildId, carried_through: LogIndex },
+    /// miss a signature. `successors` is sorted, and lets a host's local override follow its signature.
+    Activate { build: BuildId, carried_through: LogIndex, successors: Vec<Successor> },
     /// Removes a service, with its active and staged builds.
     Retire { service: String },
     /// Turns observe-only mode on or off. In that mode guards count the requests that they would
@@ -47,6 +47,13 @@ pub enum Command {
     Threshold(u8),
     /// Removes a host at once, even a member. Until its seat is filled, it counts among the f.
     Expel(HostId),
+}
+
+/// Says that the signature at `entry` was carried over from the one at `from`, of an earlier build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Successor {
+    pub entry: LogIndex,
+    pub from: LogIndex,
 }
 
 impl Command {

@@ -1,11 +1,12 @@
 //! The enrolled programs, and the signatures proved on each build.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MODULE_BYTES_MAX;
-use crate::{BugTable, BuildId, Command, LogIndex, Module, Rejection, Signature};
+use crate::limits::{MODULE_BYTES_MAX, SUCCESSORS_MAX};
+use crate::{BugTable, BuildId, Command, LogIndex, Module, Rejection, Signature, Successor};
 
 /// What the log says about a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,8 @@ pub struct Build {
     pub changed_at: LogIndex,
     /// Whether guards have ever used this build. One that was only staged may have old decisions.
     pub was_active: bool,
+    /// Where its signatures were carried over from, as its activation said.
+    successors: Arc<Vec<Successor>>,
 }
 
 impl Build {
@@ -162,7 +165,29 @@ impl Services {
             .and_modify(|service| service.staged = Some(id))
             .or_insert(Service { active: id, staged: None, observe_only: false });
         let [ordered, revoked, allowed] = Default::default();
-        self.builds.push(Build { module, ordered, revoked, allowed, changed_at, was_active });
+        let successors = Arc::default();
+        self.builds.push(Build {
+            module,
+            ordered,
+            revoked,
+            allowed,
+            changed_at,
+            was_active,
+            successors,
+        });
+    }
+
+    /// The entry at `index`, and all from which upgrades have carried its signature over.
+    pub fn lineage(&self, index: LogIndex) -> BTreeSet<LogIndex> {
+        let mut lineage = BTreeSet::from([index]);
+        for Build { successors, .. } in self.builds.iter().rev() {
+            for entry in lineage.clone() {
+                let start = successors.partition_point(|it| it.entry < entry);
+                let own = successors[start..].iter().take_while(|it| it.entry == entry);
+                lineage.extend(own.map(|it| it.from));
+            }
+        }
+        lineage
     }
 
     /// The signature of the entry at `index`, if it is in force on a live build.
@@ -197,7 +222,12 @@ impl Services {
             {
                 refuse("that build is already staged")
             }
-            Command::Activate { build, carried_through } => {
+            Command::Activate { successors, .. }
+                if successors.len() > SUCCESSORS_MAX || !successors.is_sorted() =>
+            {
+                refuse("its successors are too many, or out of order")
+            }
+            Command::Activate { build, carried_through, .. } => {
                 let Some(service) = self.by_name.values().find(|s| s.staged == Some(*build)) else {
                     return refuse("that build is not staged");
                 };
@@ -227,11 +257,12 @@ impl Services {
     pub(crate) fn apply_command(&mut self, command: &Command, at: LogIndex) {
         match command {
             Command::Enrol(module) => self.enrol(module.clone()),
-            Command::Activate { build, .. } => {
+            Command::Activate { build, successors, .. } => {
                 if let Some(service) = self.by_name.values_mut().find(|s| s.staged == Some(*build))
                 {
                     (service.active, service.staged) = (*build, None);
-                    self.builds[build.0 as usize].was_active = true;
+                    let build = &mut self.builds[build.0 as usize];
+                    (build.was_active, build.successors) = (true, successors.clone().into());
                 }
             }
             Command::Retire { service } => drop(self.by_name.remove(service)),

@@ -179,7 +179,8 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
 /// Checks a command before its approval. For an activation, returns what becomes of each signature.
 fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Report>> {
     pending.check(session)?;
-    let Command::Activate { build, carried_through } = pending.signed.command else {
+    let Command::Activate { build, carried_through, ref successors } = pending.signed.command
+    else {
         return Ok(None);
     };
     // Otherwise the approval would outlast a new signature, which the build lacks.
@@ -187,7 +188,7 @@ fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Repo
         carried_through <= session.chain().last().0,
         "that activation claims entries which the log does not have; do not approve it"
     );
-    check_activation(session, build).map(Some)
+    check_activation(session, build, successors).map(Some)
 }
 
 fn host(command: Host) -> Result<()> {

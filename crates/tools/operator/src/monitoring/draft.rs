@@ -32,10 +32,16 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
     let chain = session.chain();
     match (command, chain.subject(command)) {
         (Command::Enrol(module), _) => vec![("bytes", module.bytes.to_string())],
-        (Command::Activate { build, carried_through }, _) => {
+        (Command::Activate { build, carried_through, successors }, _) => {
             let digest = chain.services().build(*build).map(|it| it.module.digest.to_string());
             let carried = format!("the signatures up to entry {carried_through}");
-            vec![("build", digest.unwrap_or_default()), ("carries", carried)]
+            let successors = successors
+                .iter()
+                .map(|it| ("successor", format!("entry {} of entry {}", it.entry, it.from)));
+            [("build", digest.unwrap_or_default()), ("carries", carried)]
+                .into_iter()
+                .chain(successors)
+                .collect()
         }
         (_, Subject::Signature(signature)) => {
             let service = session.history().service_name(signature.build).unwrap_or_default();

@@ -9,7 +9,9 @@ pub mod report;
 mod successors;
 
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{BuildId, Command, Module, Service, Signature, SignatureState};
+use cordon_ledger::{
+    BuildId, Command, Module, SUCCESSORS_MAX, Service, Signature, SignatureState, Successor,
+};
 
 use crate::audit::export::OpenExport;
 use crate::client::evidence::module_file;
@@ -86,17 +88,44 @@ fn activate(
         plan.report
     );
     apply(session, build, &plan)?;
-    submit_command(session, Command::Activate { build, carried_through })?;
+    let successors = successors(session, build, &plan);
+    submit_command(session, Command::Activate { build, carried_through, successors })?;
     Ok(plan.report)
+}
+
+/// Where each signature of `build` comes from, once the log has them all.
+fn successors(session: &Session, build: BuildId, plan: &Plan) -> Vec<Successor> {
+    let successor = |&(bug, from)| {
+        let entry = session.chain().services().ordered_at(Signature { build, bug })?;
+        Some(Successor { entry, from })
+    };
+    let mut successors = Vec::from_iter(plan.origins.iter().filter_map(successor));
+    successors.sort();
+    if let Some(first) = successors.get(SUCCESSORS_MAX) {
+        eprintln!(
+            "warning: no `cordon override --entry` will follow its signature to entry {} or later",
+            first.entry
+        );
+        successors.truncate(SUCCESSORS_MAX);
+    }
+    successors
 }
 
 /// Repeats the upgrade's work on the staged `build`, for an operator who is asked to approve its
 /// activation. Fails if a signature or a revocation has not been carried over.
-pub(crate) fn check_activation(session: &mut Session, build: BuildId) -> Result<Report> {
+pub(crate) fn check_activation(
+    session: &mut Session,
+    build: BuildId,
+    claimed: &[Successor],
+) -> Result<Report> {
     let plan = plan(session, build, None, false)?;
     ensure!(
         is_met(session, build, &plan),
         "that build lacks signatures or revocations of the active one; run `cordon upgrade` again"
+    );
+    ensure!(
+        claimed == successors(session, build, &plan),
+        "that activation misstates where its signatures come from; run `cordon upgrade` again"
     );
     Ok(plan.report)
 }

@@ -43,6 +43,8 @@ impl Decision {
 pub(super) struct Plan {
     /// The state that each bug should have on the build, with an input that trips it there.
     pub wanted: BTreeMap<BugId, (State, Bytes)>,
+    /// For each bug that should be in force, the entries that it is carried over from.
+    pub origins: Vec<(BugId, LogIndex)>,
     pub report: Report,
 }
 
@@ -144,7 +146,7 @@ fn resolve(decisions: &[Decision], own: &Build, force: bool) -> Plan {
     let (mut outcomes, mut wanted) = (BTreeMap::from_iter(kept), BTreeMap::new());
     claims.retain(|bug, _| !outcomes.contains_key(bug));
     // An earlier build's entry is reported only if it decides something.
-    let mut deciding = BTreeSet::new();
+    let (mut deciding, mut origins) = (BTreeSet::new(), Vec::new());
     for (bug, claims) in claims {
         let winner = claims.iter().max_by_key(|it| (it.age(), it.state)).expect("never empty");
         let is_rival = |it: &&Decision| {
@@ -153,6 +155,10 @@ fn resolve(decisions: &[Decision], own: &Build, force: bool) -> Plan {
         if force || !winner.is_current || !claims.iter().any(is_rival) {
             deciding.insert((winner.imported, winner.entry));
             outcomes.insert(bug, winner.state);
+            let carried = claims.iter().filter(|it| {
+                !it.imported && it.age() == winner.age() && it.state == State::InForce
+            });
+            origins.extend(carried.map(|it| (bug, it.entry)));
             wanted.insert(bug, (winner.state, winner.successors.bugs[&bug].clone()));
         }
     }
@@ -179,5 +185,5 @@ fn resolve(decisions: &[Decision], own: &Build, force: bool) -> Plan {
         let names = renamed.map(|&bug| Signature { bug, ..it.signature }.short_name());
         report.add(it.imported, it.entry, fate, names.collect());
     }
-    Plan { wanted, report }
+    Plan { wanted, origins, report }
 }
