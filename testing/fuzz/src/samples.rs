@@ -185,7 +185,7 @@ fn reporting() -> Conversation {
 
 pub fn freshness_certificate(nonce: u64) -> Message {
     let (attestations, nonces) = (quorum(), vec![nonce]);
-    let progress = vec![(Height(0), 0); attestations.seals.len()];
+    let progress = vec![Default::default(); attestations.seals.len()];
     Message::Freshness(freshness::Message::FreshnessCertificate(freshness::FreshnessCertificate {
         epoch: Epoch(0),
         nonces,
@@ -196,7 +196,7 @@ pub fn freshness_certificate(nonce: u64) -> Message {
 
 fn freshness_message(members: &[HostId]) -> Conversation {
     use freshness::Message::{Ask, Call, HeightAttestation};
-    let (callers, progress, seal) = (freshness::callers(&[7]), (Height(0), 0), Seal::default());
+    let (callers, progress, seal) = (freshness::callers(&[7]), Default::default(), Seal::default());
     let mut said = vec![(HostId(9), Ask { nonce: 7 }), (members[0], Call(callers))];
     said.extend(
         members.iter().map(|&member| (member, HeightAttestation { callers, progress, seal })),

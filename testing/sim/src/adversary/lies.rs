@@ -43,13 +43,14 @@ impl World {
                 progress,
                 seal,
             }) => {
-                *progress = (other_height, other_height.0);
+                (progress.height, progress.number) = (other_height, other_height.0);
                 let attestation = freshness::attestation(self.chain(), *progress, *callers);
                 let key = self.term_key(liar, Height(top).next());
                 *seal = key.seal(self.chain().fleet().id(), &attestation);
             }
             Message::Freshness(freshness::Message::FreshnessCertificate(freshness_certificate)) => {
-                freshness_certificate.progress.fill((other_height, 0))
+                let progress = freshness::Progress { height: other_height, ..Default::default() };
+                freshness_certificate.progress.fill(progress)
             }
             Message::Intake(said @ intake::Message::Want(_)) => {
                 *said = intake::Message::Adopted(said.signature());

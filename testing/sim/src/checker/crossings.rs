@@ -28,13 +28,13 @@ impl Checker {
                     "certificate {sequence} has bug {bug}, which committee {epoch} was not given"
                 )
             })?;
-            self.confirmations.handed_over.insert(signature);
+            self.confirmations.saved.insert(signature);
         }
         Ok(())
     }
 
-    /// A host that is ready must enforce all that earlier committees had confirmed when it started.
-    pub(super) fn check_inherited(&mut self, host: HostId, cx: Context) -> Verdict {
+    /// A host that is ready must enforce every confirmed signature that was saved when it started.
+    pub(super) fn check_saved(&mut self, host: HostId, cx: Context) -> Verdict {
         let host_state = self.host_state(host);
         let mut owed = std::mem::take(&mut host_state.must_enforce).into_iter();
         let lacking = owed.find(|&it| !host_state.lies && follow(cx, it).is_err());

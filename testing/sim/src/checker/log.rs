@@ -14,8 +14,8 @@ impl Checker {
         let after = self.log.get(height.0 as usize);
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
         self.host_state(host).must_have = self.saved_certificate;
-        self.confirmations.handed_over.retain(|&signature| self.chain.is_open(signature));
-        self.host_state(host).must_enforce = self.confirmations.handed_over.clone();
+        self.confirmations.saved.retain(|&signature| self.chain.is_open(signature));
+        self.host_state(host).must_enforce = self.confirmations.saved.clone();
         let host_state = self.host_state(host);
         host_state.enforcing.clear();
         (host_state.height, host_state.must_reach, host_state.may_finish) = (height, saved, open);

@@ -15,8 +15,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use cordon_ledger::{
-    BugId, BuildId, Chain, Committee, Context, Height, HostId, Installed, PublicKey, Sequence,
-    Signature, SignedCommand, Time,
+    BugId, BuildId, Chain, Committee, Confirmation, Context, Height, HostId, Installed, PublicKey,
+    Sequence, Signature, SignedCommand, Time,
 };
 
 use crate::FakeDisk;
@@ -98,12 +98,13 @@ struct HostState {
     /// The height that had been saved when the host last started, and the certificate that had been.
     must_reach: Height,
     must_have: Sequence,
-    /// The unordered signatures of earlier committees, when it last started.
+    /// The unordered signatures that a quorum or an earlier committee had, when it last started.
     must_enforce: BTreeSet<Signature>,
     /// The signatures that it has enforced since it started, and that its log does not have.
     enforcing: BTreeSet<Signature>,
     /// The newest certificate on its disk.
     certificate: Sequence,
+    list: Option<Confirmation>,
     evidence: Evidence,
     /// The signatures of the log whose candidates the checker has found on its disk since it last started.
     found_on_disk: BTreeSet<(Height, Signature)>,
@@ -262,7 +263,7 @@ impl Checker {
         }
         let host_state = self.host_state(host);
         host_state.has_lost_a_disk = true;
-        (host_state.evidence, host_state.certificate) = Default::default();
+        (host_state.evidence, host_state.certificate, host_state.list) = Default::default();
         let held = std::mem::take(&mut host_state.synced);
         host_state.has_lost_its_notes |= notes_too;
         host_state.forgot_through =
@@ -281,7 +282,9 @@ impl Checker {
         self.hosts[host.0 as usize].has_lost_its_notes
     }
 
-    pub fn on_synced(&mut self, host: HostId, height: Height, certificate: Sequence) {
+    pub fn on_synced(&mut self, host: HostId, height: Height, newest: Option<Confirmation>) {
+        let certificate = newest.as_ref().map(|it| it.sequence).unwrap_or_default();
+        self.on_synced_list(host, newest);
         let host_state = self.host_state(host);
         (host_state.synced, host_state.certificate) = (height, certificate);
         let has_it = |member: HostId| {
@@ -322,7 +325,7 @@ impl Checker {
     }
 
     pub fn on_ready(&mut self, host: HostId, cx: Context) -> Verdict {
-        self.check_inherited(host, cx)?;
+        self.check_saved(host, cx)?;
         let (height, certificate) = (cx.chain.height(), cx.sequence());
         let HostState { lies, must_reach, must_have, .. } = *self.host_state(host);
         let mut saved =

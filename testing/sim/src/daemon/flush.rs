@@ -33,8 +33,8 @@ impl World {
         if process.flushing.is_none() && process.flush_at.take_if(|due| *due <= now).is_some() {
             let (syncs, cx) =
                 (std::mem::take(&mut process.syncs), process.protocol.host().context());
-            process.flushing =
-                Some((process.store.flush(), syncs, (cx.chain.height(), cx.sequence())));
+            let newest = cx.confirmed.newest(cx.chain).map(|it| it.confirmation.clone());
+            process.flushing = Some((process.store.flush(), syncs, cx.chain.height(), newest));
             let takes = up_to(self.machines[at].sync_takes, &mut self.rng);
             self.task(at, now + takes, Task::EndFlush);
         }
@@ -42,7 +42,7 @@ impl World {
 
     pub(super) fn end_flush(&mut self, at: usize) -> Verdict {
         let (host, process) = (self.machines[at].host, self.machines[at].process());
-        let (flush, syncs, (height, sequence)) =
+        let (flush, syncs, height, newest) =
             process.flushing.take().expect("each start has one end");
         // Sooner or later the kernel writes back what nobody asked it to sync.
         let sync = syncs > 0 || self.rng.random_ratio(1, 3);
@@ -55,7 +55,7 @@ impl World {
         process.store.on_flushed(flushed);
         if sync {
             note!(self, "h{host} has synced");
-            self.checker.on_synced(host, height, sequence);
+            self.checker.on_synced(host, height, newest);
         } else {
             self.flush_by(at, self.now + ms(LAZY_WRITE_MS.end));
         }

@@ -66,7 +66,7 @@ pub(crate) struct Agreement {
     pub began: Option<Time>,
     /// Double votes that have been found, and not yet passed to the `Member`.
     equivocations: Vec<Equivocation>,
-    /// The seats that have sent a forged polka. Their later polkas are ignored, since each takes 400 µs to check.
+    /// The seats that have sent a forged vote or polka. Their later ones are ignored, since each takes time to check.
     forgers: Vec<Seat>,
 }
 
@@ -162,29 +162,34 @@ impl Agreement {
         pool: &mut Pool,
         peers: &Peers,
     ) {
-        let heads: Vec<Digest> =
-            ballot.batches.iter().map(|batch| self.batches.head(cx, batch)).collect();
+        if self.forgers.contains(&seat) {
+            return;
+        }
         for vote in &ballot.votes {
             self.pacemaker.on_vote(cx.now, seat, (vote.round, vote.phase));
         }
         for &Vote { round, phase, batch, seal, cumulative } in &ballot.votes {
-            let cast = CastVote { round, phase, head: batch.map(|at| heads[usize::from(at)]) };
             let earlier = self.rules.vote_of(seat, round, phase);
             // Votes beyond the next round are not stored, which bounds memory. The `Member` keeps the ballot
             // and offers it again in each new round.
             if round > self.round().next()
-                || earlier.is_some_and(|(head, _)| head == cast.head || peers.lies(seat))
+                || earlier.is_some_and(|(_, known)| known == seal || peers.lies(seat))
             {
                 continue;
             }
+            // A head is costly during a handover, so each one must yield a new vote or expose its sender.
+            // A correct member's seal is the same whenever it repeats a vote.
+            let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
+            let cast = CastVote { round, phase, head: batch.map(|it| self.batches.head(cx, it)) };
             let key = cx.chain.committee().key_of(seat);
-            if !cx.chain.verify_seal(key, &cx.chain.vote(round, phase, cast.head), seal) {
-                return;
+            if earlier.is_some_and(|(head, _)| head == cast.head)
+                || !cx.chain.verify_seal(key, &cx.chain.vote(round, phase, cast.head), seal)
+            {
+                return self.forgers.push(seat);
             }
             if earlier.is_some() {
                 return self.check_equivocation(cx, seat, cast, seal);
             }
-            let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
                 // A vote of round 0 that arrives after that round adds nothing to the union. Other members have

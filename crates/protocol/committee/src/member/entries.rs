@@ -8,7 +8,6 @@ use super::Member;
 use crate::config::AWAITING_MODULE_MAX;
 use crate::message::Proof;
 use crate::output::Output;
-use crate::pool::has_acceptance;
 
 impl Member {
     /// Takes a candidate that this host has just checked and replayed.
@@ -23,9 +22,7 @@ impl Member {
 
     /// Takes an operator's command, a nominee's acceptance, a request to join, or a checkpoint that is due.
     pub fn submit(&mut self, cx: Context, from: HostId, entry: Entry, out: &mut Vec<Output>) {
-        // A nominee could fill the pool with acceptances for different keys, so only its first is kept.
-        let again = matches!(&entry, Entry::Accept(accept) if has_acceptance(self.pool.entries(), accept.host));
-        if !again && self.pool.has_room_for(&entry) {
+        if self.pool.has_room_for(&entry) {
             self.check(cx, from, entry, Proof::SelfContained, out);
         }
     }

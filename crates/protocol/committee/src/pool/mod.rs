@@ -7,6 +7,7 @@ mod fetcher;
 mod holders;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use cordon_ledger::{
     BATCH_ENTRIES_MAX, Batch, Candidate, Command, Context, Entry, Height, HostId, Installed,
@@ -93,12 +94,15 @@ impl Pool {
         candidates < self.limits.entries && self.bytes[size_class(input_bytes)] < self.limits.bytes
     }
 
-    /// Whether there is room for an entry that is not a signature. Such entries are counted apart from
-    /// candidates, so that neither kind can crowd out the other.
+    /// Whether there is room for a submitted entry that is not a signature. Each kind has room of its
+    /// own, because traitors can add any number of acceptances and joins as proofs.
     pub fn has_room_for(&self, entry: &Entry) -> bool {
-        let joins = || self.entries().filter(|entry| entry.is_join()).count();
-        self.others().count() < self.limits.entries
-            && (!entry.is_join() || joins() < self.limits.entries.div_ceil(JOIN_SHARE))
+        let of_its_kind = || self.entries().filter(|it| discriminant(*it) == discriminant(entry));
+        match entry {
+            Entry::Accept(accept) => !has_acceptance(of_its_kind(), accept.host),
+            Entry::Join(_) => of_its_kind().count() < self.limits.entries.div_ceil(JOIN_SHARE),
+            _ => of_its_kind().count() < self.limits.entries,
+        }
     }
 
     pub fn proof(&self, entry: &Entry) -> Option<&Proof> {
@@ -334,10 +338,7 @@ pub(crate) fn unaccepted_nominees<'a>(
     waiting.map(|nominee| nominee.host).filter(move |&host| !has_acceptance(entries.clone(), host))
 }
 
-pub(crate) fn has_acceptance<'a>(
-    mut entries: impl Iterator<Item = &'a Entry>,
-    host: HostId,
-) -> bool {
+fn has_acceptance<'a>(mut entries: impl Iterator<Item = &'a Entry>, host: HostId) -> bool {
     entries.any(|entry| matches!(entry, Entry::Accept(accept) if accept.host == host))
 }
 

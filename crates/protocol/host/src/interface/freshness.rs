@@ -1,11 +1,55 @@
 //! The messages with which a host that has started gets a freshness certificate, and the check of
 //! one. The `recovery` module says how they are used.
 
-use cordon_ledger::{Chain, Digest, Epoch, Height, Quorum, Seal, Sequence, Statement};
+use cordon_ledger::{
+    Chain, Context, Digest, Epoch, Height, Quorum, Seal, Sequence, Signature, Statement,
+};
 use serde::{Deserialize, Serialize};
 
-/// The height of a member's log, and the number of its newest certificate of confirmation.
-pub type Progress = (Height, u64);
+/// How far a member has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The height of its log.
+    pub height: Height,
+    /// The number of its newest certificate of confirmation.
+    pub number: u64,
+    /// The hash of the signatures in that certificate which its log lacks, if there are any. The number
+    /// alone is not enough, because rival certificates with one number can have different signatures.
+    pub unordered: Option<Digest>,
+}
+
+impl Progress {
+    /// This host's own progress.
+    pub(crate) fn of(cx: Context) -> Self {
+        let height = cx.chain.height();
+        let listed = cx.confirmed.newest(cx.chain).map(|newest| &newest.confirmation.signatures);
+        let has_unordered = listed.is_some_and(|all| all.iter().any(|&it| cx.is_confirmed(it)));
+        let unordered = has_unordered.then(|| hash_unordered(cx, height));
+        Self { height, number: cx.sequence().number, unordered }
+    }
+
+    /// Whether this host has all that a member of the sitting committee had at this point. A later
+    /// certificate includes every rival of an earlier one, and one always follows rivals that differ.
+    pub(crate) fn is_reached(&self, cx: Context) -> bool {
+        let has_the_same = || self.unordered.is_none_or(|it| it == hash_unordered(cx, self.height));
+        self.is_counted_up_to(cx) && (self.number < cx.sequence().number || has_the_same())
+    }
+
+    /// Whether this host has as many blocks and certificates, whatever its newest certificate holds.
+    pub(crate) fn is_counted_up_to(&self, cx: Context) -> bool {
+        self.height <= cx.chain.height() && self.number <= cx.sequence().number
+    }
+}
+
+/// Hashes the signatures of the newest certificate, less those that the log had ordered by `height`.
+fn hash_unordered(cx: Context, height: Height) -> Digest {
+    let list = cx.confirmed.newest(cx.chain).map(|newest| &newest.confirmation);
+    let unordered = list.into_iter().flat_map(|list| {
+        let is_ordered = move |at| list.height < at && at <= height;
+        list.signatures.iter().filter(move |&&it| !cx.chain.ordered_in(it).is_some_and(is_ordered))
+    });
+    Digest::of("cordon unordered", &Vec::<&Signature>::from_iter(unordered))
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -35,18 +79,36 @@ pub struct FreshnessCertificate {
 }
 
 impl FreshnessCertificate {
-    /// Returns a height and a certificate of confirmation that together hold all that was saved
-    /// before the nonces were drawn. Returns `None` if the freshness certificate is false.
-    pub(crate) fn verify(&self, chain: &Chain) -> Option<(Height, Sequence)> {
-        let mut claims = chain.committee().claims(&self.attestations, Digest::default()).ok()?;
+    /// Whether 2f+1 members did attest this progress. A host that has reached all of it has all that was
+    /// saved before the nonces were drawn.
+    pub(crate) fn verify(&self, chain: &Chain) -> bool {
+        let Ok(mut claims) = chain.committee().claims(&self.attestations, Digest::default()) else {
+            return false;
+        };
         let callers = callers(&self.nonces);
         for (claim, &progress) in claims.iter_mut().zip(&self.progress) {
             claim.digest = attestation(chain, progress, callers).digest(chain.fleet().id());
         }
-        let sound = self.progress.len() == claims.len() && chain.verify(&claims);
-        let height = self.progress.iter().map(|progress| progress.0).max()?;
-        let number = self.progress.iter().map(|progress| progress.1).max()?;
-        sound.then_some((height, Sequence { epoch: chain.committee().epoch(), number }))
+        self.progress.len() == claims.len() && chain.verify(&claims)
+    }
+
+    /// The greatest height and the greatest number of a certificate of confirmation that are attested.
+    pub(crate) fn highest(&self) -> (Height, Sequence) {
+        let height = self.progress.iter().map(|it| it.height).max().unwrap_or_default();
+        let number = self.progress.iter().map(|it| it.number).max().unwrap_or_default();
+        (height, Sequence { epoch: self.epoch, number })
+    }
+
+    /// Whether this host has all that the attesting members had. Once they have handed over, only
+    /// its log can show that.
+    pub(crate) fn is_reached(&self, cx: Context) -> bool {
+        match cx.chain.committee().epoch() == self.epoch {
+            true => self.progress.iter().all(|it| it.is_reached(cx)),
+            false => self
+                .progress
+                .iter()
+                .all(|it| it.height <= cx.chain.height() && it.unordered.is_none()),
+        }
     }
 }
 
@@ -58,9 +120,9 @@ pub fn callers(nonces: &[u64]) -> Digest {
 /// The statement that a member seals to attest its progress.
 pub fn attestation(
     chain: &Chain,
-    (height, number): Progress,
+    Progress { height, number, unordered }: Progress,
     callers: Digest,
 ) -> Statement<'static> {
     let sequence = Sequence { epoch: chain.committee().epoch(), number };
-    Statement::HeightAttestation { sequence, height, callers }
+    Statement::HeightAttestation { sequence, height, unordered, callers }
 }

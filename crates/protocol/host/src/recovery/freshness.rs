@@ -17,7 +17,7 @@ use crate::limits::{ATTESTATION_MARGIN, ATTESTATION_ROUND_EVERY, CALLERS_PER_ROU
 
 /// Sends this member's height attestation to the member `to`. The host must be sure of its log.
 pub(crate) fn attest_height(cx: Context, key: &SecretKey, to: HostId, callers: Digest) -> Action {
-    let progress = (cx.chain.height(), cx.sequence().number);
+    let progress = Progress::of(cx);
     let seal = key.seal(cx.chain.fleet().id(), &attestation(cx.chain, progress, callers));
     Action::send([to], Message::HeightAttestation { callers, progress, seal })
 }
@@ -68,7 +68,7 @@ impl AttestationCollector {
         let committee = cx.chain.committee();
         if let Some(round) = self.round.as_mut().filter(|round| round.callers == callers)
             && let Some(seat) = committee.seat_of(from)
-            && !round.attestations.contains_key(&seat)
+            && !round.can_use(cx, seat)
             && let key = committee.key_of(seat)
             && cx.chain.verify_seal(key, &attestation(cx.chain, progress, callers), seal)
         {
@@ -96,7 +96,7 @@ impl AttestationCollector {
         }
         if let Some(round) = self.round.as_ref().filter(|_| self.ask_again <= cx.now) {
             let seats = committee.seats().zip(committee.hosts());
-            let silent = seats.filter(|(seat, _)| !round.attestations.contains_key(seat));
+            let silent = seats.filter(|&(seat, _)| !round.can_use(cx, seat));
             out.push(Action::send(silent.map(|(_, host)| host), Message::Call(round.callers)));
             self.ask_again = cx.now + cx.chain.fleet().genesis().round_trip + ATTESTATION_MARGIN;
         }
@@ -123,11 +123,15 @@ impl AttestationCollector {
 }
 
 impl Round {
-    /// Uses only attestations of progress that this member has made itself, so that a traitor's
-    /// false height cannot keep the callers waiting.
+    /// Whether the seat has attested progress that this member has made itself. No other attestation is
+    /// used, so a traitor's false one cannot keep the callers waiting. Such a seat is asked again,
+    /// because a correct member may have had a rival of this member's certificate.
+    fn can_use(&self, cx: Context, seat: Seat) -> bool {
+        self.attestations.get(&seat).is_some_and(|(progress, _)| progress.is_reached(cx))
+    }
+
     fn freshness_certificate(&self, cx: Context) -> Option<FreshnessCertificate> {
-        let has = |(height, number)| height <= cx.chain.height() && number <= cx.sequence().number;
-        let reached = self.attestations.iter().filter(|(_, (progress, _))| has(*progress));
+        let reached = self.attestations.iter().filter(|&(&seat, _)| self.can_use(cx, seat));
         let seals = reached.map(|(&seat, &(_, seal))| (seat, seal));
         let attestations = cx.chain.committee().gather(seals)?;
         let progress = attestations.iter().map(|(seat, _)| self.attestations[&seat].0).collect();

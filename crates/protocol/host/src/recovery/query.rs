@@ -75,11 +75,10 @@ pub(crate) struct RecoveryQuery {
     /// The members that have been asked for a freshness certificate. Each request allows one check
     /// of a certificate, which bounds the work that a traitor can cause.
     asked: BTreeSet<HostId>,
-    /// For each member, the lowest height and certificate of confirmation that its freshness
-    /// certificates have shown to be enough. Reaching any one member's pair will do. They are kept
-    /// apart because a traitor may name the lowest height together with a certificate of
+    /// For each member, a freshness certificate that it has sent. Reaching any one will do. They are
+    /// kept apart because a traitor may name the lowest height together with a certificate of
     /// confirmation that it never gives out.
-    attested: BTreeMap<HostId, (Height, Sequence)>,
+    attested: BTreeMap<HostId, FreshnessCertificate>,
 
     knowledge: Knowledge,
     progress: RecoveryProgress,
@@ -216,8 +215,18 @@ impl RecoveryQuery {
             && certificate.epoch == cx.chain.committee().epoch()
             && certificate.nonces.iter().any(|&nonce| self.answers.has_called(nonce))
             && self.asked.remove(&from);
-        let needed = expected.then(|| certificate.verify(cx.chain))??;
-        self.attested.entry(from).and_modify(|known| *known = needed.min(*known)).or_insert(needed);
+        if !expected || !certificate.verify(cx.chain) {
+            return None;
+        }
+        // The lower one is kept, unless the host has come that far and holds a rival certificate.
+        let needed = certificate.highest();
+        let is_better = |known: &FreshnessCertificate| {
+            let is_ahead = !known.progress.iter().all(|it| it.is_counted_up_to(cx));
+            known.epoch == certificate.epoch && known.highest() < needed && is_ahead
+        };
+        if !self.attested.get(&from).is_some_and(is_better) {
+            self.attested.insert(from, certificate.clone());
+        }
         Some(needed)
     }
 
@@ -287,9 +296,8 @@ impl RecoveryQuery {
     /// conditions are for a member, which may have voted before it started.
     fn conclude(&mut self, cx: Context) {
         let (height, seated) = (cx.chain.height(), is_seated(cx));
-        let attested = self.attested.values().any(|&(enough, sequence)| {
-            height >= enough.max(self.past.high_water) && cx.sequence() >= sequence
-        });
+        let attested =
+            height >= self.past.high_water && self.attested.values().any(|it| it.is_reached(cx));
         let is_current =
             !self.is_sure() && if seated { self.member_is_current(cx) } else { attested };
         let becomes_sure = is_current && self.past.anchor.trusts_committee(cx.chain);
@@ -312,7 +320,7 @@ impl RecoveryQuery {
         let is_complete = |it: &Presence| {
             it.epoch == cx.chain.committee().epoch()
                 && !it.inheriting
-                && it.sequence() <= cx.sequence()
+                && it.progress().is_reached(cx)
         };
         let none_inherited = || !self.awaits_confirmation && self.quorum_says(cx, is_complete);
         if self.is_sure() && (attested || (no_handover && (!seated || none_inherited()))) {

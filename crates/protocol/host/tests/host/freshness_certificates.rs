@@ -29,11 +29,11 @@ fn the_member_in_between_can_neither_reuse_a_freshness_certificate_nor_change_it
             ..freshness_certificate(&genesis_chain(), !nonce, [0; 3])
         },
         |nonce| FreshnessCertificate {
-            progress: vec![(Height(0), 0); 3],
+            progress: vec![progress_at(0); 3],
             ..freshness_certificate(&genesis_chain(), nonce, [0, 0, 1])
         },
         |nonce| FreshnessCertificate {
-            progress: vec![(Height(0), 0); 2],
+            progress: vec![progress_at(0); 2],
             ..freshness_certificate(&genesis_chain(), nonce, [0, 0, 1])
         },
         |nonce| {
@@ -84,13 +84,14 @@ fn callers_share_a_round_and_a_traitors_height_is_left_out_of_it() {
     for served in [&callers[..1], &callers[1..]] {
         let [(_, Call(callers))] = calls[..] else { panic!("{calls:?}") };
         let mut answers = Vec::new();
-        for (from, height) in [(traitor, Height(99)), (third, Height(0)), (fourth, Height(0))] {
-            let attestation = freshness::attestation(&chain, (height, 0), callers);
+        for (from, height) in [(traitor, 99), (third, 0), (fourth, 0)] {
+            let progress = progress_at(height);
+            let attestation = freshness::attestation(&chain, progress, callers);
             let seal = term_key(Epoch(0), from).seal(chain.fleet().id(), &attestation);
             answers.extend(said(step(
                 &mut host,
                 now,
-                freshness_message(from, HeightAttestation { callers, progress: (height, 0), seal }),
+                freshness_message(from, HeightAttestation { callers, progress, seal }),
             )));
         }
         let [(to, freshness::Message::FreshnessCertificate(freshness_certificate))] = &answers[..]
@@ -99,7 +100,7 @@ fn callers_share_a_round_and_a_traitors_height_is_left_out_of_it() {
         };
         assert_eq!(
             (&to[..], &freshness_certificate.progress[..]),
-            (served, &[(Height(0), 0); 3][..])
+            (served, &[progress_at(0); 3][..])
         );
         calls = said(step(&mut host, now + Time::from_millis(100), Input::Tick));
     }
@@ -113,7 +114,7 @@ fn a_freshness_certificate_for_a_certificate_that_is_never_given_out_does_not_di
     let withheld = freshness_certificate_for(
         &genesis_chain(),
         nonce,
-        [(Height(0), 0), (Height(0), 0), (Height(0), 1)],
+        [progress_at(0), progress_at(0), freshness::Progress { number: 1, ..progress_at(0) }],
     );
     step(
         &mut host,
@@ -131,4 +132,23 @@ fn a_freshness_certificate_for_a_certificate_that_is_never_given_out_does_not_di
     let block = certify(&mut genesis_chain(), &[Entry::Signature(signature(1))]);
     step(&mut host, now, first_blocks(member, vec![block]));
     assert!(host.is_ready());
+}
+
+/// The next committee's certificates are numbered afresh, so no later number shows that the host has this one.
+#[test]
+fn a_handover_does_not_stand_in_for_a_certificate_that_was_attested() {
+    // The first case is the control.
+    for unordered in [None, Some(Digest::default())] {
+        let mut chain = genesis_chain();
+        let blocks = rotate(&mut chain, |host| term_key(Epoch(1), host).public());
+        let me = ordinary::<8>().into_iter().find(|&host| !chain.committee().has(host)).unwrap();
+        let (mut host, mut now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
+        let (from, nonce) = let_it_ask(&mut host, &mut now);
+        let progress = freshness::Progress { number: 1, unordered, ..progress_at(1) };
+        let certificate = freshness_certificate_for(&genesis_chain(), nonce, [progress; 3]);
+        let message = freshness::Message::FreshnessCertificate(certificate);
+        step(&mut host, now, freshness_message(from, message));
+        step(&mut host, now, first_blocks(from, blocks));
+        assert_eq!(host.is_ready(), unordered.is_none());
+    }
 }

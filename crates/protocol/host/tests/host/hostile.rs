@@ -203,3 +203,37 @@ fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
     // The limit is 24 MB a second, plus a burst.
     assert!((200 << 20..1600 << 20).contains(&sent), "{} MB", sent >> 20);
 }
+
+/// While there are nominees, a member applies a batch to a copy of its state to find the batch's head. Each
+/// batch here has a command, so the meter counts one seal each time.
+#[test]
+fn a_traitors_ballots_cost_one_head_for_each_new_vote_and_one_more() {
+    let (meter, [me, traitor]) = (Arc::new(Meter::default()), members());
+    let mut chain = genesis_chain();
+    let draw = certify(&mut chain, &[Entry::Draw { epoch: Epoch(0), draw: 0 }]);
+    let (mut host, now) = seated(genesis_chain_with(meter.clone()), me);
+    step(&mut host, now, first_blocks(traitor, vec![draw]));
+    let rotate = command(&chain, Command::Threshold(1), Time::MAX);
+    let batch = |draw| {
+        Batch::select([&Entry::Replace { epoch: Epoch(9), draw, host: me }, &rotate]).unwrap()
+    };
+    let mut cost = |first: u64, votes: &[committee::Vote]| {
+        let (batches, votes) = ((first..first + 4).map(batch).collect(), votes.to_vec());
+        let ballot = committee::Ballot { height: Height(2), batches, votes };
+        let message = Message::Committee(committee::Message::Ballot(ballot));
+        meter.0.store(0, SeqCst);
+        step(&mut host, now, Input::Message { from: traitor, message });
+        meter.0.load(SeqCst)
+    };
+    let (round, phase) = (Round(0), Phase::Prevote);
+    let statement = chain.vote(round, phase, Some(chain.head(&batch(0))));
+    let seal = term_key(Epoch(0), traitor).seal(chain.fleet().id(), &statement);
+    let vote = committee::Vote { round, phase, batch: Some(0), seal, cumulative: None };
+    let forged = committee::Vote { phase: Phase::Precommit, ..vote };
+
+    assert_eq!(cost(4, &[]), 0, "a ballot with no vote");
+    assert!(cost(0, &[vote]) > 0, "the control, a new vote");
+    assert_eq!(cost(8, &[vote]), 0, "the same seal beside other batches");
+    assert_eq!(cost(12, &[forged; 4]), 2, "one head, and the false seal");
+    assert_eq!(cost(16, &[forged; 4]), 0, "a forger is not heard again");
+}

@@ -306,5 +306,6 @@ fn a_new_member_is_not_ready_on_answers_from_before_the_handover() {
     };
     assert!(!is_ready_after(Height(1), Epoch(0), false));
     assert!(!is_ready_after(Height(2), Epoch(1), true));
+    assert!(!is_ready_after(Height(3), Epoch(1), false), "that block may hold what they inherited");
     assert!(is_ready_after(Height(2), Epoch(1), false));
 }

@@ -21,7 +21,7 @@ impl Batch {
     pub fn select<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Self> {
         let mut sorted: Vec<&Entry> = entries.into_iter().collect();
         sorted.sort();
-        sorted.dedup();
+        sorted.dedup_by(|a, b| a == b || are_from_one_nominee(a, b));
         let mut joins = 0;
         sorted.retain(|entry| {
             joins += usize::from(entry.is_join());
@@ -42,7 +42,7 @@ impl Batch {
         let Some((_, before_last)) = self.0.split_last() else { return false };
         self.0.len() <= BATCH_ENTRIES_MAX
             && self.0.iter().filter(|entry| entry.is_join()).count() <= BATCH_JOINS_MAX
-            && self.0.is_sorted_by(|a, b| a < b)
+            && self.0.is_sorted_by(|a, b| a < b && !are_from_one_nominee(a, b))
             && !before_last.iter().any(|entry| matches!(entry, Entry::Command(_)))
     }
 
@@ -105,6 +105,11 @@ impl Batch {
             Some((last.0, last.1, entry))
         })
     }
+}
+
+/// A nominee can seal any number of acceptances, with different keys. A batch has room for only one.
+fn are_from_one_nominee(a: &Entry, b: &Entry) -> bool {
+    matches!((a, b), (Entry::Accept(a), Entry::Accept(b)) if a.host == b.host)
 }
 
 /// Which statement the seals of a [`Block`] are over.

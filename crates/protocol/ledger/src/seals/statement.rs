@@ -35,8 +35,14 @@ pub enum Statement<'a> {
     /// An operator's approval of the roster, whose hash is the fleet's identity.
     Roster,
     /// A member's statement of its log's height and its newest certificate of confirmation, made
-    /// after the restarted hosts whose nonces hash to `callers` had started.
-    HeightAttestation { sequence: Sequence, height: Height, callers: Digest },
+    /// after the restarted hosts whose nonces hash to `callers` had started. `unordered` is the hash
+    /// of that certificate's signatures which the log lacks.
+    HeightAttestation {
+        sequence: Sequence,
+        height: Height,
+        unordered: Option<Digest>,
+        callers: Digest,
+    },
     /// A member's statement that it has replayed the evidence for these signatures, and synced it.
     Confirmation(&'a Confirmation),
     /// A request to join, which is sealed both by a token and by the applicant.

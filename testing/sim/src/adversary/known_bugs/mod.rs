@@ -1,7 +1,5 @@
 //! Open bugs. Each test is expected to panic at its last assertion, and so fails if its control does
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
-mod many_acceptances;
 mod padded_few;
 mod padded_proofs;
-mod rival_start;
