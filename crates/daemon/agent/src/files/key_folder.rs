@@ -91,7 +91,7 @@ impl KeyFolder {
     }
 
     /// Adds an identity, and changes nothing else, so the host keeps its data and any seat. The
-    /// earlier identities stay until the log names this one: see [`Self::erase_identities_before`].
+    /// earlier identities stay until the log names this one: see `erase_identities_before`.
     pub fn renew(&self, identity: &Secret) -> Result<HostPublicKeys> {
         self.identity()?;
         let renewals = self.renewals()?;
