@@ -6,7 +6,7 @@ Ids: storage-18, outside-4. Fixed.
 
 **Cause.** An ordinary host wrote every block lazily, and a host that is catching up blocks by whatever log it has.
 
-**Fix.** Before the guard obeys a revocation, the agent writes that block's height to `keys/revoked-BUG`. It then syncs that file and the store at once.
+**Fix.** Before the guard obeys a revocation, the agent writes that block's height to `keys/revoked-BUILD-BUG`. It then syncs that file and the store at once.
 A host that starts with a shorter log answers `catching_up` for that signature, until it has that block or is ready. It blocks by its other signatures as before.
 A switch to observe-only mode and a state transfer may lift many signatures. Their height goes to `keys/last-lift`, and a host with a shorter log blocks nothing.
 A power cut in the moment before those syncs can still lose both the note and the block.

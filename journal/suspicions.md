@@ -5,7 +5,20 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 ## The agent
 
+- A host says `ready` and answers 503 for good, after a build is retired while it loads: fixed as [storage-1](bug-stale-module-load.md).
+- A start waits for every live module, even a staged one: fixed with [storage-8](bug-module-only-in-memory.md).
+- A member votes to enrol a module that it could not save: fixed as [storage-8](bug-module-only-in-memory.md).
+- Two reloads at once put an old override back: reproduced as [agent-20](bug-reload-restores-override.md).
+- A revoked over-read hides a confirmed bug: such a request is now unchecked if the second attempt trips that bug, since [servers-5](bug-exploit-behind-a-read.md). One that needs a particular value is [sandbox-7](bug-exploit-behind-one-value.md). This was read, and not run again.
+- An empty message in a long session replays 16 MiB on an API thread with no permit: it cannot now, because `read_body` takes the turn before it reads anything, and API threads run no replay. This was read, and not run.
+
 ## The proxy
+
+- A server that closes only its sending side loses the rest of an upload: reproduced as [proxy-13](bug-half-closed-server.md).
+- Connecting to the server has no timeout: the kernel's ends it, and the client got 502 after 133 s. Its slot is held meanwhile, but only while the server accepts nobody. This was left as it is.
+- Crashes are lost when AFL++ resumes: reproduced as [proxy-14](bug-renamed-crash-folder.md).
+- One-byte chunks keep a new client waiting: reproduced as [proxy-16](bug-tiny-chunks.md).
+- `auth-request.conf` blocks a request with 64 fields: reproduced as [proxy-15](bug-auth-request-adds-field.md).
 
 ## The sandbox
 
@@ -21,8 +34,17 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 ## Storage
 
+- A power cut leaves `keys/anchors` empty: fixed as [ledger-6](bug-torn-anchors.md).
+- A backup of `data` cannot be read without `disk.key`, which the guide said never to restore: this was so, and the guide now says to keep that file. `silent_leaver_keeps_detection.py` starts a host on another's `data` and `disk.key`.
+- An agent whose `data` is deleted goes on voting: fixed as [ledger-2](bug-data-deleted-under-agent.md).
+- A detection that trips nothing on a new build is saved again at each start: fixed as [ledger-9](bug-fixed-bug-saved-again.md).
+- A term key that was never synced is used: fixed as [ledger-7](bug-term-key-not-synced.md).
+
 ## Seen from outside
 
 ## Operators' commands
 
 ## Limits that the documents admitted
+
+- A detection is lost if the only host that has it leaves: reproduced as [agent-17 and agent-18](bug-leave-takes-detection.md).
+- A detector's read is dropped if an upgrade overtakes it and the old module is gone: reproduced as [agent-19](bug-overtaken-read-dropped.md).

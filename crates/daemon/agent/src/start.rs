@@ -149,6 +149,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         ready_at_us: 0.into(),
         lease: SharedLease::new(started),
         missing_lift: missing_lift.0.into(),
+        reloading: Mutex::default(),
         events: Mutex::default(),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });

@@ -67,6 +67,8 @@ impl Proxy {
 pub(crate) async fn request_begins(from: &mut (impl AsyncBufRead + Unpin)) -> bool {
     let skip_blank_lines = async {
         loop {
+            // Otherwise a flood of blank lines would keep other clients waiting.
+            tokio::task::coop::consume_budget().await;
             match from.fill_buf().await {
                 Ok([b'\r' | b'\n', ..]) => from.consume(1),
                 read => return read.is_ok_and(|bytes| !bytes.is_empty()),

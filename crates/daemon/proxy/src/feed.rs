@@ -107,13 +107,20 @@ struct CrashFolder {
 
 impl CrashFolder {
     /// Lists new and changed crashes. libFuzzer writes `crash-HASH`, and AFL++
-    /// `INSTANCE/crashes/id:NUMBER,...`.
+    /// `INSTANCE/crashes/id:NUMBER,...`. When AFL++ resumes, it renames that folder to `crashes.DATE`.
     fn scan(&mut self) -> io::Result<()> {
         let list =
             |folder: &Path| Ok::<_, io::Error>(fs::read_dir(folder)?.flatten().map(|e| e.path()));
         let mut files: Vec<PathBuf> = list(&self.folder)?.collect();
         let parents = files.iter().filter(|path| path.is_dir()).chain([&self.folder]);
-        for folder in parents.map(|parent| parent.join("crashes")).collect::<Vec<_>>() {
+        let is_renamed = |path: &PathBuf| {
+            path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"crashes."))
+        };
+        let crash_folders = parents.flat_map(|parent| {
+            let renamed = list(parent).into_iter().flatten().filter(is_renamed);
+            renamed.filter(|path| path.is_dir()).chain([parent.join("crashes")])
+        });
+        for folder in crash_folders.collect::<Vec<_>>() {
             match list(&folder) {
                 Ok(crashes) => files.extend(crashes),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -304,6 +311,19 @@ mod tests {
         assert_eq!(drain(&mut feed), ["afl", "libfuzzer"]);
         write("crash-da39a3ee", "libfuzzer, whole");
         assert_eq!(drain(&mut feed), ["libfuzzer, whole"]);
+    }
+
+    #[test]
+    fn crashes_are_still_taken_after_afl_has_resumed_and_renamed_their_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let crashes = folder.path().join("default/crashes");
+        fs::create_dir_all(&crashes).unwrap();
+        fs::write(crashes.join("id:000000"), "one").unwrap();
+        fs::write(crashes.join("id:000001"), "two").unwrap();
+        let mut feed = CrashFolder { folder: folder.path().into(), ..CrashFolder::default() };
+        feed.next().unwrap().unwrap();
+        fs::rename(&crashes, crashes.with_extension("2027-01-02-08:00:00")).unwrap();
+        assert_eq!([drain(&mut feed), drain(&mut feed)].concat(), ["one", "two"]);
     }
 
     #[test]

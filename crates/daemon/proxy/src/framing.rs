@@ -136,6 +136,9 @@ impl Request<'_> {
 
 /// Waits for more bytes from the client. They are empty at the end of the stream.
 async fn next_bytes(from: &mut (impl AsyncBufRead + Unpin)) -> Result<&[u8], Refusal> {
+    // Tokio ends a task's turn after 128 reads of the socket, which could bring a million tiny chunks.
+    // So each piece counts as a read.
+    tokio::task::coop::consume_budget().await;
     let read = tokio::time::timeout(limits::CLIENT_TIMEOUT, from.fill_buf()).await;
     read.map_err(|_| Refusal::TooSlow)?.map_err(|_| Refusal::Malformed)
 }

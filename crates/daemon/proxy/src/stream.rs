@@ -1,9 +1,10 @@
 //! Relays a connection that is not HTTP. Replies flow freely, and only requests are held.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 
-use tokio::io::{AsyncBufReadExt, sink};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, sink};
 use tokio::time::timeout;
 
 use crate::connections::ConnectionSlot;
@@ -43,16 +44,22 @@ impl Proxy {
             server.to.shutdown().await;
             outcome
         };
-        let mut replies = std::pin::pin!(pass_all_replies(&mut server.from, &mut client.to, slot));
+        // This gives whether the server's replies have come to their end, and the client has been told.
+        let replies = async {
+            pass_all_replies(&mut server.from, &mut client.to, slot).await;
+            matches!(server.from.fill_buf().await, Ok([])) && client.to.shutdown().await.is_ok()
+        };
+        let (mut requests, mut replies) = (pin!(requests), pin!(replies));
         let outcome = tokio::select! {
-            outcome = requests => outcome,
-            () = &mut replies => return Ok(()),
+            outcome = &mut requests => outcome,
+            // A server that has closed only its sending side still gets what the client sends.
+            has_ended = &mut replies => return if has_ended { requests.await } else { Ok(()) },
         };
         // The replies to the requests that were allowed still go out.
         match outcome {
             Ok(()) => replies.await,
             Err(_) => timeout(limits::DRAIN_TIMEOUT, replies).await.unwrap_or_default(),
-        }
+        };
         outcome
     }
 

@@ -195,3 +195,38 @@ async fn a_busy_proxy_does_not_take_its_agent_to_be_down() {
 async fn the_service_s_policy_decides_if_the_proxy_was_too_slow_to_send_a_check() {
     assert!(!passes(Some(r#"{"status":"bad_request"}"#), Default::default()).await);
 }
+
+#[tokio::test]
+async fn a_server_that_closes_only_its_sending_side_still_gets_the_rest_of_an_upload() {
+    for kind in ["line", "session"] {
+        let rig = Rig::new(&format!("--request {kind}")).await;
+        let (mut client, mut server) = rig.begin(b"one\n", false).await;
+        server.shutdown().await.unwrap();
+        assert_eq!(bytes_received(&mut client).await, 0);
+        client.write_all(b"two\n").await.unwrap();
+        client.shutdown().await.unwrap();
+        assert_eq!(bytes_received(&mut server).await, 8, "{kind}");
+    }
+}
+
+/// How often `work` lets other tasks run, though it never has to wait.
+async fn turns(work: impl Future) -> usize {
+    let (mut work, mut turns) = (std::pin::pin!(work), 0);
+    std::future::poll_fn(|cx| {
+        turns += 1;
+        work.as_mut().poll(cx).map(|_| turns)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_client_that_sends_tiny_chunks_or_blank_lines_gets_short_turns() {
+    let slot = crate::Connections::new(1, 0).admit([10, 0, 0, 1].into()).unwrap();
+    let chunks = "1\r\nx\r\n".repeat(5000);
+    let sent = format!("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}0\r\n\r\n");
+    let (mut from, mut to) = (sent.as_bytes(), tokio::io::sink());
+    assert!(
+        turns(crate::framing::Framing::Http.read(&mut from, &mut to, &slot, 1 << 20)).await > 20
+    );
+    assert!(turns(crate::exchange::request_begins(&mut &[b'\n'; 5000][..])).await > 20);
+}

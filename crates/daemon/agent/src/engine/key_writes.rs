@@ -41,10 +41,10 @@ impl Engine {
     /// then knows what it must not block by that log. A note is only written here, which is enough to
     /// outlast a crash. A worker syncs it.
     pub(super) fn note_lifts(&mut self, chain: &Chain, actions: &[Action]) {
-        for lift in actions.iter().filter_map(|action| lift_in(chain, action)) {
+        for lift in actions.iter().flat_map(|action| lifts_in(chain, action)) {
             // If this fails, so does the worker's write, which reports the failure.
             let _ = match lift {
-                KeyWrite::Revocation(bug, at) => self.keys.revocation(bug).raise_unsynced(at),
+                KeyWrite::Revocation(it, at) => self.keys.revocation(it).raise_unsynced(at),
                 KeyWrite::LastLift(at) => self.keys.last_lift.raise_unsynced(at),
                 _ => continue,
             };
@@ -65,21 +65,25 @@ impl Engine {
     }
 }
 
-/// The note to write, if `action` may make the guard allow what it used to block.
-fn lift_in(chain: &Chain, action: &Action) -> Option<KeyWrite> {
+/// The notes to write, if `action` may make the guard allow what it used to block.
+fn lifts_in(chain: &Chain, action: &Action) -> Vec<KeyWrite> {
     match action {
-        Action::Install(installed) => match installed.block.batch.command()? {
-            Command::Revoke(index) => Some(match chain.services().revoked_at(*index) {
-                Some(signature) => KeyWrite::Revocation(signature.bug, installed.height),
-                // A later block of this step has allowed the signature again, or retired its build.
-                None => KeyWrite::LastLift(installed.height),
-            }),
-            Command::Observe { only: true, .. } => Some(KeyWrite::LastLift(installed.height)),
-            _ => None,
+        Action::Install(installed) => match installed.block.batch.command() {
+            Some(&Command::Revoke(index)) => {
+                // An older log may have the signature under its name on an earlier build.
+                let note = |entry| match chain.services().signature_at(entry) {
+                    Some(signature) => KeyWrite::Revocation(signature, installed.height),
+                    // A later block of this step has ordered the signature again.
+                    None => KeyWrite::LastLift(installed.height),
+                };
+                chain.services().lineage(index).into_iter().map(note).collect()
+            }
+            Some(Command::Observe { only: true, .. }) => vec![KeyWrite::LastLift(installed.height)],
+            _ => Vec::new(),
         },
         Action::KeepCheckpoint(keep) if keep.skipped => {
-            Some(KeyWrite::LastLift(keep.state.height()))
+            vec![KeyWrite::LastLift(keep.state.height())]
         }
-        _ => None,
+        _ => Vec::new(),
     }
 }

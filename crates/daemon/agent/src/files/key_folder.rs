@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{Anchor, BugId, Epoch, Height, HostId, PublicKey, SecretKey};
+use cordon_ledger::{Anchor, BuildId, Epoch, Height, HostId, PublicKey, SecretKey, Signature};
 
 use crate::files::peers::{self, PeersFile};
 use crate::files::replace::{Note, replace, replace_file};
@@ -26,7 +26,7 @@ const IDENTITY: &str = "identity.key";
 const DISK: &str = "disk.key";
 const HOST: &str = "host";
 const LAST_LIFT: &str = "last-lift";
-/// How the name of a revocation's note begins. The rest is the bug, in hexadecimal.
+/// How the name of a revocation's note begins. The rest is the build, and the bug in hexadecimal.
 const REVOKED: &str = "revoked-";
 const HIGH_WATER: &str = "high-water";
 pub(crate) const LAST_VOTE: &str = "last-vote";
@@ -186,17 +186,19 @@ impl KeyFolder {
         Ok(Secret::load(&self.path.join(DISK))?.0)
     }
 
-    /// The height of the block that revoked the signature of `bug`.
-    pub(crate) fn revocation(&self, bug: BugId) -> HeightMark {
-        HeightMark::at(self.path.join(format!("{REVOKED}{}", hex::encode(bug))))
+    /// The height of the block that revoked this signature, or one that was carried over from it.
+    pub(crate) fn revocation(&self, Signature { build, bug }: Signature) -> HeightMark {
+        HeightMark::at(self.path.join(format!("{REVOKED}{}-{}", build.0, hex::encode(bug))))
     }
 
     /// Every revocation that this host has obeyed.
-    pub(crate) fn revocations(&self) -> io::Result<BTreeMap<BugId, Height>> {
+    pub(crate) fn revocations(&self) -> io::Result<BTreeMap<Signature, Height>> {
         let revocation = |entry: fs::DirEntry| {
-            let bug = hex::decode(entry.file_name().to_str()?.strip_prefix(REVOKED)?).ok()?;
-            let bug = bug.try_into().ok()?;
-            Some((bug, self.revocation(bug).get()))
+            let name = entry.file_name();
+            let (build, bug) = name.to_str()?.strip_prefix(REVOKED)?.split_once('-')?;
+            let (build, bug) = (BuildId(build.parse().ok()?), hex::decode(bug).ok()?);
+            let signature = Signature { build, bug: bug.try_into().ok()? };
+            Some((signature, self.revocation(signature).get()))
         };
         Ok(fs::read_dir(&self.path)?.flatten().filter_map(revocation).collect())
     }

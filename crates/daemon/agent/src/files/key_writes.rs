@@ -3,7 +3,7 @@
 use std::io;
 
 use cordon_host::Input;
-use cordon_ledger::{BugId, Epoch, Height, PublicKey, Time};
+use cordon_ledger::{Epoch, Height, PublicKey, Signature, Time};
 
 use crate::files::key_folder::KeyFolder;
 use crate::limits::KEY_WRITE_RETRY;
@@ -14,7 +14,7 @@ pub(crate) enum KeyWrite {
     EraseTermKey(PublicKey),
     HighWater(Height),
     LastLift(Height),
-    Revocation(BugId, Height),
+    Revocation(Signature, Height),
 }
 
 impl KeyWrite {
@@ -26,7 +26,7 @@ impl KeyWrite {
             Self::EraseTermKey(key) => keys.erase_term_key(key)?,
             Self::HighWater(height) => keys.high_water.raise(height)?,
             Self::LastLift(height) => keys.last_lift.raise(height)?,
-            Self::Revocation(bug, height) => keys.revocation(bug).raise(height)?,
+            Self::Revocation(signature, height) => keys.revocation(signature).raise(height)?,
         }
         Ok(None)
     }

@@ -190,6 +190,15 @@ impl Services {
         lineage
     }
 
+    /// The signature of the entry at `index`, in whatever state and on whatever build it is. There is
+    /// none if a later entry has ordered it again.
+    pub fn signature_at(&self, index: LogIndex) -> Option<Signature> {
+        self.builds.iter().zip((0..).map(BuildId)).find_map(|(state, build)| {
+            let mut bugs = state.lists().into_iter().flat_map(BugTable::iter);
+            bugs.find(|&(_, &at)| at == index).map(|(&bug, _)| Signature { build, bug })
+        })
+    }
+
     /// The signature of the entry at `index`, if it is in force on a live build.
     pub fn in_force_at(&self, index: LogIndex) -> Option<Signature> {
         self.find(index, |build| &build.ordered)

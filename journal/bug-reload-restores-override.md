@@ -1,0 +1,13 @@
+# A slow reload put a cleared override back
+
+Ids: agent-20. Fixed.
+
+**How it showed.** `cordon override --clear` returned, and the host then allowed an attack again.
+
+**Cause.** Two calls of `/v1/reload` on different threads read the file and applied it with no lock. The guarded service can make that call too.
+
+**Fix.** A lock is held from the read until the override is applied.
+
+**Test.** `testing/known-bugs/cases/reload_restores_override.py`.
+
+**Cost.** Reloads wait for each other.
