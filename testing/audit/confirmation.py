@@ -127,7 +127,7 @@ def candidates_synced(h):
 def lapses(h):
     """Each attack that was allowed after some host had enforced its signature: (the call, why it was owed or None)."""
     e, found, blocked = h.enforcement, [], {}
-    revoking, upgrades = {}, [command["at"] for command in h.of["commanding"] if command["words"][0] == "upgrade"]
+    revoking = {}
     for command in h.of["commanding"]:
         if command["words"][0] == "revoke":
             revoking.setdefault(command["bug"], command["at"])
@@ -140,9 +140,9 @@ def lapses(h):
             blocked.setdefault(run, call["at"])
         elif verdict == "allow":
             signatures = [s for s in e.signatures.get(bug, []) if e.listed.get(s, inf) <= call["sent"]]
-            overtaken = any(map(e.overtaken, e.signatures.get(bug, []))) and min(upgrades, default=inf) <= call["at"]
-            reasons = [owed(h, call, s) for s in signatures if not e.overtaken(s)]
-            if blocked.get(run, inf) <= call["sent"] and not overtaken:
+            signatures = [s for s in signatures if e.was_activated(s, e.height(host, call["sent"]))]
+            reasons = [owed(h, call, s) for s in signatures]
+            if blocked.get(run, inf) <= call["sent"]:
                 reasons.append("it had blocked that")
             if any(reasons) or any(e.shown(host, s) <= call["sent"] for s in signatures):
                 found.append((call, next(filter(None, reasons), None)))
@@ -153,16 +153,11 @@ def owed(h, call, signature):
     """Why this host had to enforce this confirmed signature when it was called, if it had to."""
     e, host = h.enforcement, call["host"]
     started = e.started(host, call["sent"])
-    if not e.guards(signature, e.height(host, call["sent"])):
-        return None
     if e.shown(host, signature, started) <= call["sent"]:
         return "it had shown that signature"
     if on_disk(h, host, signature, started):
         return "the certificate was on its disk"
-    # A new committee starts its own sequence.
-    height = h.longest(call["at"] + 1)
-    epoch = h.entries[height + 1].epoch if height + 1 in h.entries else h.chain.epoch
-    if any(c.epoch == epoch for c in e.seen.get(signature, [])):
+    for epoch in {c.epoch for c in e.seen.get(signature, [])}:
         if sum(kept(h, member, signature, started, call["at"]) for member in h.chain.committees[epoch]) > 2 * h.f:
             return "a quorum had the certificate before it started"
 
@@ -245,7 +240,7 @@ def commands_agree(h):
                 }[verb]
             if command["code"] and verb != "status" or any(words not in said for words in expected):
                 yield f"cordon {verb} for {command['bug']} exited with {command['code']} {h.when(command['at'])}: {said[:300]}"
-        elif verb == "revoke" and UNKNOWN in said and not any(map(e.overtaken, e.signatures[command["bug"]])):
+        elif verb == "revoke" and UNKNOWN in said:
             yield f"cordon revoke did not find {command['bug']}, which was in force, {h.when(command['at'])}"
 
 

@@ -63,10 +63,11 @@ def returns(h):
     e, found = h.enforcement, []
     for harm in h.of["harm"]:
         end = harm["end"]
-        owed = [s for s, at in e.listed.items() if at < end and e.ordered(s) > harm["height"] and not e.overtaken(s)]
+        owed = [s for s, at in e.listed.items() if at < end and e.ordered(s) > harm["height"]]
+        owed = [e.on_every_build(s) if e.overtaken(s) else [s] for s in owed]
         for host in harm["hosts"] if owed else []:
             started = e.started(host, end) if harm["harm"] in RESTARTS else 0
-            enforced = max(end, *(e.shown(host, signature, started) for signature in owed))
+            enforced = max(end, *(min(e.shown(host, s, started) for s in alike) for alike in owed))
             if not any(end < other["at"] < min(enforced, end + CATCH_UP) for other in h.of["harm"]):
                 found.append((enforced - end, host, harm))
     return found
@@ -102,16 +103,10 @@ def enforced_in_5s(h):
             yield f"host {host} took {took:.2f} s to enforce what was confirmed when {harm['harm']} ended {h.when(harm['end'])}"
 
 
-def gaps_close(h):
-    """A restart or an upgrade may lift a confirmed signature for "a certificate or two". This gives it 5 s."""
-    activations = [
-        min(h.reached(host, index, ready=False) for host in h.hosts) for index in h.chain.services.retired.values()
-    ]
+def no_lapse(h):
+    """No host allows what it has once enforced, even if only its own memory had the certificate when it was killed."""
     for call, _ in lapses(h):
-        host, start, end = call["host"], call["sent"] - CATCH_UP, call["at"]
-        if not any(start <= at <= end + INSTALL for at in [h.enforcement.started(host, end), *activations]):
-            if not h.harmed(host, start, end) and not h.no_quorum(start, end):
-                yield f"host {host} still allowed {call['bug']} {h.when(end)}"
+        yield f"host {call['host']} allowed {call['bug']}, which it had enforced, {h.when(call['at'])}"
 
 
 def caught_up_in_5s(h):
@@ -132,7 +127,7 @@ CHECKS = [
     ordered_in_1s,
     logged_in_2s,
     enforced_in_5s,
-    gaps_close,
+    no_lapse,
     caught_up_in_5s,
     answered_in_10s,
 ]

@@ -138,6 +138,13 @@ def a_restart_that_ignores_its_disk(p):
 
 
 @breaks("never_lifted")
+def lifted_by_an_upgrade_that_overtook_it(p):
+    allowed_after_being_listed(p)
+    p.add("commanding", -2, words=["upgrade"], bug=None)
+    p.then = lambda h: h.chain.services.retired.update({0: 0})
+
+
+@breaks("never_lifted")
 def dropped_from_the_list_before_its_entry(p):
     p.add("confirmed", height=p.index - 1, added=[], gone=[signature(p).hex()])
 
@@ -227,10 +234,8 @@ def a_slow_return_to_a_confirmed_signature(p):
     lists(p, signature(p), after=5.01)
 
 
-@breaks("gaps_close")
-def a_gap_that_stays_open(p):
+@breaks("no_lapse")
+def a_gap_just_after_a_restart(p):
     before_its_entry(p)
     lists(p, signature(p), after=-7)
-    p.add("start", -5.01)
-    p.status(0, -5, height=p.h.enforcement.seen[signature(p)][-1].entries)
-    p.call("check", p.bug, 200, verdict="allow")
+    restarts_and_allows(p)

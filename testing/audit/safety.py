@@ -147,7 +147,7 @@ def durable(h):
 
 
 def pruned_safely(h):
-    """A host drops only the blocks that a checkpoint names, and an archivist ends with them all."""
+    """A host drops only the blocks that a checkpoint names, and only if it cannot be seated."""
     checkpoints = [entry for entry in h.entries.values() if entry.kind == "checkpoint" and entry.fields[2]]
     for read in h.of["log"]:
         # A host that was away may have made a state transfer, and then has only the blocks after that checkpoint.
@@ -155,6 +155,8 @@ def pruned_safely(h):
         through = max((entry.height if was_away else entry.fields[2] for entry in checkpoints), default=0)
         if (dropped := read.get("first", 1) - 1) and read["host"] in h.chain.committees[0]:
             yield f"archivist {read['host']} ended without the first {dropped} entries"
+        elif dropped and not was_away and h.roster.hosts[read["host"]].eligible:
+            yield f"host {read['host']}, which can be seated, dropped the first {dropped} entries"
         elif dropped in h.entries and h.entries[dropped].height > through:
             yield f"host {read['host']} dropped entry {dropped}, which no checkpoint allows"
 
@@ -227,13 +229,6 @@ def no_false_block(h):
             yield f"host {call['host']} answered {bug} with entry {entry} {h.when(call['at'])}"
 
 
-def rolled_back(h, host, index, call):
-    """Whether it lost its disk, and has shown neither that entry nor `ready` since. It then blocks what it knows."""
-    lost = max((at for at, _, _, harm in h.spans[host] if harm["disk"] in LOST_DISKS and at < call["at"]), default=None)
-    started = lost and min(start["at"] for start in h.starts[host] if start["at"] > lost)
-    return lost and call["sent"] < min(h.reached(host, 0, started), h.reached(host, index, started, ready=False))
-
-
 def revocation(h):
     """What `cordon revoke` confirmed is in the log, lifts the signature, and keeps it out."""
     for command in h.of["command"]:
@@ -242,8 +237,7 @@ def revocation(h):
                 yield f"the revocation of entry {command['words'][1]} is not in the log"
     for call in h.of["check"]:
         if (index := h.revoked.get(call["reply"].get("entry"))) and index <= h.floor(call["host"], call["sent"]):
-            if not rolled_back(h, call["host"], index, call):
-                yield f"host {call['host']} blocked by revoked entry {call['reply']['entry']} {h.when(call['at'])}"
+            yield f"host {call['host']} blocked by revoked entry {call['reply']['entry']} {h.when(call['at'])}"
     for index, entry in h.signatures.items():
         if not entry.effective:
             yield f"entry {index} is a signature that was in force already, revoked, or for a retired build"
