@@ -18,11 +18,17 @@ from checker import check_record
 from drive import Run
 from history import read_record
 from plan import PRUNING, SERVICES, Plan
+from promises import page
 from promises import suite as promises
 
 
 def folder(text):
     return Path(text).resolve()
+
+
+def cores(text):
+    first, last = map(int, text.split("-"))
+    return set(range(first, last + 1))
 
 
 def parse():
@@ -37,7 +43,13 @@ def parse():
     rows = modes.add_parser("promises", help="a result for each row of docs/promises.md; needs root")
     rows.add_argument("--only", nargs="+", metavar="PART", choices=[part.name for part in promises.PARTS])
     rows.add_argument("--slow", action="store_true", help="also run the guides and the examples' trials")
-    rows.set_defaults(seconds=0, deadlines=False, cores=len(os.sched_getaffinity(0)))
+    rows.add_argument("--write", action="store_true", help="put the results in docs/promises.md")
+    rows.add_argument(
+        "--spare-cores", type=cores, default=set(), metavar="A-B", help="run the parts with no deadlines on these, meanwhile"
+    )
+    rows.set_defaults(seconds=0, deadlines=False)
+    tables = modes.add_parser("page", help="renew the open bugs in docs/promises.md, and put in these runs' results")
+    tables.add_argument("runs", type=folder, nargs="*")
     row = modes.add_parser("promise", help="one of the parts that only `promises` has")
     row.add_argument("part", choices=[part.name for part in promises.PARTS if part.words[0] == "promise"])
     row.add_argument("--only", nargs="+", metavar="STEP", help="run just these of its steps")
@@ -114,6 +126,8 @@ def one_fleet(options):
 
 
 def main(options):
+    if options.mode == "page":
+        return page.write(options.runs)
     if options.mode == "check":
         events = [event for record in options.records for event in read_record(record)]
         if any(event["what"] == "output" for event in events):

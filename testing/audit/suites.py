@@ -4,6 +4,7 @@ import subprocess
 import sys
 import time
 from collections import namedtuple
+from math import inf
 from pathlib import Path
 
 import verdict
@@ -61,10 +62,16 @@ def run(options):
     return verdict.table(perform(options, FULL if options.mode == "full" else SHORT))
 
 
-def perform(options, parts):
-    """Returns the parts' folders. The first line of each part's `output` is the command that repeats it."""
-    waiting, running = list(enumerate(parts)), {}
+def perform(options, parts, seconds_max=inf):
+    """Returns the parts' folders. The first line of each part's `output` is the command that repeats it.
+
+    A part that takes too long is killed. It then has no verdict, which fails the run.
+    """
+    waiting, running, ends = list(enumerate(parts)), {}, {}
     while waiting or running:
+        for process in running:
+            if time.time() > ends.setdefault(process, time.time() + seconds_max):
+                process.kill()
         running = {process: cores for process, cores in running.items() if process.poll() is None}
         for place, part in list(waiting):
             if not running or sum(running.values()) + part.cores <= options.cores:

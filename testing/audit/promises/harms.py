@@ -14,6 +14,7 @@ from promises.lab import firewall
 CRASHES = "kill term pause old empty power handover".split()
 CUTS = "cut deaf mute lone datacenter no_quorum flood storm".split()
 LIES = "bad_leaders straddlers junk_storm most_lie".split()
+CROSSED = "traitors_at_a_change failing_disks cut_through_a_change".split()
 # The routes of `fresh` that liars are given, and those of floods.
 MISLABELLED, STRADDLED, FLOODED = 0, range(1, 8000), range(8192, 16384)
 PENDING, JUNK_A_SECOND, LYING_SECONDS = 100_000, 20_000, 7
@@ -66,6 +67,8 @@ class Harms:
             await (self.terminate if harm == "term" else fleet.kill)(hosts)
         elif harm == "pause":
             fleet.pause(hosts)
+        elif harm == "full":
+            fleet.fill_disks(hosts)
         else:
             await fleet.cut(hosts, harm)
             fleet.spawn(clients.detect(hosts[0], clients.new_bug(), why="while cut"))
@@ -82,6 +85,8 @@ class Harms:
                 fleet.start(host)
         elif harm == "pause":
             fleet.pause(hosts, False)
+        elif harm == "full":
+            fleet.fill_disks(hosts, False)
         else:
             await firewall()
         fleet.note("fault", harm=harm, disk=disk, hosts=hosts, began=began, in_force=in_force, ending=ending, **fields)
@@ -141,6 +146,34 @@ class Harms:
             await self.harm([member], "kill", 0.2, "empty")
             if not (await self.operators.give("wait", "status", "--wait"))[0]:
                 return
+
+    async def failing_disks(self):
+        """The writes of f members at a time fail for a while, and then every host is killed."""
+        members = self.clients.unharmed(True)
+        for first in range(0, len(members), self.f):
+            await self.harm(members[first : first + self.f], "full", 1.5)
+            await asyncio.sleep(1)
+        await self.power()
+
+    def change(self):
+        return self.fleet.spawn(getattr(self.operators, self.rng.choice(["upgrade", "rotate", "revoke"]))())
+
+    async def cut_through_a_change(self):
+        """f members and a tenth of the fleet are cut off together, miss a command, and are then killed."""
+        hosts, changing = self.some(), self.change()
+        await self.harm(hosts, "cut", 8)
+        await self.harm(hosts, "kill", 0.2, self.rng.choice(["kept", "old"]))
+        await changing
+
+    async def traitors_at_a_change(self):
+        """f leaders lie through a command, while ordinary hosts lose their disks."""
+        kinds = itertools.cycle(["equivocate", self.rng.choice(roles.TRAITORS)])
+        traitors = {host: roles.traitor(kind) for host, kind in zip(self.leaders(), kinds)}
+        async with self.lying("bad_leaders", traitors):
+            changing = self.change()
+            await self.harm(self.clients.unharmed(False)[:2], "kill", 1, "empty")
+            await asyncio.sleep(LYING_SECONDS - 1)
+        await changing
 
     @asynccontextmanager
     async def lying(self, name, given):

@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import json
+import resource
 import shutil
 import signal
 import subprocess
@@ -100,6 +101,11 @@ class LabFleet(Fleet):
     def pause(self, hosts, paused=True):
         for host in hosts:
             self.processes[host].send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
+
+    def fill_disks(self, hosts, full=True):
+        """Every write to a file fails, as on a disk that is full."""
+        for host in hosts:
+            resource.prlimit(self.processes[host].pid, resource.RLIMIT_FSIZE, (0 if full else -1, -1))
 
     def port_set(self, hosts):
         return "{" + ",".join(str(self.ports[host]) for host in hosts) + "}"

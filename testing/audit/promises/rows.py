@@ -83,7 +83,7 @@ def promised():
     return re.findall(r"^\| ([BD]\d+) \|", (SERVICES.parent / "docs/promises.md").read_text(), re.MULTILINE)
 
 
-def table(folders):
+def table(folders, commit):
     """Prints a line for each row, and returns whether every part finished and no row was broken or doubtful."""
     rows, found, other = list(dict.fromkeys(promised())), defaultdict(dict), []
     for folder in folders:
@@ -100,7 +100,7 @@ def table(folders):
         for part, words in [*found[row].items(), *found[row + DOUBTFUL].items()]:
             print(*(f"\n{row}, in {part}: {breach[:600]}" for breach in words[:2]), sep="", end="")
     print("\n", *other, "", *(f"{row:4} {words}" for row, words in results.items()), sep="\n")
-    (folders[0].parent / "rows.json").write_text(json.dumps(results, indent=1))
+    (folders[0].parent / "rows.json").write_text(json.dumps({"commit": commit, "rows": results}, indent=1))
     counts = {
         word: sum(words.startswith(word) for words in results.values())
         for word in ("held", "BROKEN", "doubtful", "not checked")

@@ -3,8 +3,11 @@
 import asyncio
 import os
 import traceback
+from argparse import Namespace
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
+from math import inf
 
 import suites
 import verdict
@@ -12,7 +15,7 @@ from history import read_record
 from steps import Stuck
 from suites import Part
 
-from promises import judge, lab, planted, rows, stalls, under_load
+from promises import judge, lab, page, planted, rows, stalls, under_load
 from promises.stage import Stage
 
 
@@ -22,19 +25,32 @@ def part(name, cores):
 
 # Parts that check deadlines claim enough cores not to be starved.
 TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats", 6), part("padded", 6)]
-TIMED += [part("deadlines", 4), part("disks", 2)]
+TIMED += [part("deadlines", 4), part("disks", 2), part("crossed", 3)]
 UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("front_ends", 0.5), part("sandbox", 1)]
-UNTIMED += [suites.aimed("stalls")]
+UNTIMED += [part("sequences", 1), suites.aimed("stalls")]
 UNTIMED += [each._replace(name=each.name.replace("faults", "relayed"), cores=0.5) for each in suites.SHORT]
 SLOW = [part("documents", 6), part("examples", 6)]
 PARTS = TIMED + UNTIMED + SLOW
+SECONDS_MAX = 420  # For one part, so that a part that hangs does not cost the results of the others.
 
 
 def run(options):
-    """One group ends before the next starts, so that no other part takes the cores of one that checks deadlines."""
-    names = options.only or [each.name for each in TIMED + UNTIMED + SLOW * options.slow]
-    groups = ([each for each in group if each.name in names] for group in (TIMED, UNTIMED, SLOW))
-    return rows.table([folder for group in groups for folder in suites.perform(options, group)])
+    """No other part takes the cores of one that checks deadlines: the others wait, or have the spare cores."""
+    names, commit = options.only or [each.name for each in TIMED + UNTIMED + SLOW * options.slow], page.commit()
+    timed, *others = ([each for each in group if each.name in names] for group in (TIMED, UNTIMED, SLOW))
+    own, spare = os.sched_getaffinity(0) - options.spare_cores, options.spare_cores
+    with ThreadPoolExecutor(2 if spare else 1) as pool:
+        runs = [pool.submit(perform_on, own, options, [timed]), pool.submit(perform_on, spare or own, options, others)]
+    held = rows.table([folder for each in runs for folder in each.result()], commit)
+    return (page.write([options.out]) if options.write else True) and held
+
+
+def perform_on(cores, options, groups):
+    """On Linux the cores are a property of the thread, and the processes that it starts inherit them."""
+    os.sched_setaffinity(0, cores)
+    options = Namespace(**vars(options) | {"cores": len(cores)})
+    limit = inf if options.slow or options.only else SECONDS_MAX
+    return [folder for group in groups for folder in suites.perform(options, group, limit)]
 
 
 def run_part(options):

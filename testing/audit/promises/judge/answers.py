@@ -24,9 +24,9 @@ def documented(h):
             known = code in codes and (code not in (429, 503) or call["retry"])
             # A host with an empty disk has not heard of a service that was enrolled after the fleet was founded.
             known = known or code == 404 and h.harmed(host, sent, at, "well")
-            in_time = (
-                at - sent < 10 or at - sent - sum(h.stalled("recorder", sent, at)) < 10 or h.harmed(host, sent, at)
-            )
+            # Only a stall of the recorder that ended with the reply can have kept the reply waiting.
+            in_time = at - sent < 10 or h.harmed(host, sent, at)
+            in_time = in_time or at - call.get("written", sent) - sum(h.stalled("recorder", at - 0.1, at)) < 10
             for row in ["D23"] + ["B10"] * (what == "detections"):
                 yield Seen(row, known and in_time, at, call)
             yield Seen("D24", not call.get("leak"), at, call)

@@ -17,9 +17,11 @@ async def monitoring(t):
 
         t.expect("complete", await t.comes(lambda: printed("following")), "`cordon events` does not start")
         entry, _ = await t.certify(a, padded(bug(1), 1000)), await t.certify(a, bug(2))
-        await t.comes(lambda: printed('"confirmation"', 2))
+        await t.must("revoke", await t.certify(a, bug(3)))
+        await t.comes(lambda: printed('"revocation"'))
+        await asyncio.sleep(3)  # An event that is printed twice would come now.
     text = output.read_text()
-    t.expect("D80", text.count('"confirmation"') == 2, text)
+    t.expect("D80", (text.count('"confirmation"'), text.count('"revocation"')) == (3, 1), text)
     t.expect("D78", MARK.decode() not in text, "an event shows an input")
     before = await t.fleet.metrics(b)
     for _ in range(50):
@@ -33,6 +35,27 @@ async def monitoring(t):
     t.expect("D61", shown == [entry["hash"] for entry in await t.log(a)], "`cordon log` shows another log")
     drill = await t.command("drill")
     t.expect("D63", drill.returncode == 0 and "8 hosts" in drill.stdout, drill.stdout + drill.stderr)
+
+
+async def failing_webhook(t):
+    _, (a, *_) = await t.up()
+    posts, port = [], t.new_port()
+
+    async def answer(reader, writer):
+        head = await reader.readuntil(b"\r\n\r\n")
+        posts.append(await reader.readexactly(int(head.lower().split(b"content-length:")[1].split()[0])))
+        writer.write(b"HTTP/1.1 %d X\r\nContent-Length: 0\r\n\r\n" % (503 if len(posts) == 1 else 200))
+        writer.close()
+
+    async def retried():
+        return len(posts) > 1 and posts[0] in posts[1:]
+
+    words = "events", "--webhook", f"http://127.0.0.1:{port}/", "--config", t.fleet.out / "lab/operator.toml"
+    async with await asyncio.start_server(answer, "127.0.0.1", port), t.running(*words):
+        await asyncio.sleep(2)
+        await t.certify(a, padded(bug(1), 1000))
+        t.expect("D80", await t.comes(retried), f"a post that failed is not sent again: {posts}")
+    t.expect("D78", MARK not in b"".join(posts), "a post shows an input")
 
 
 async def enrol_and_retire(t):
@@ -115,4 +138,4 @@ async def lost_disks(t):
         )
 
 
-STEPS = [monitoring, enrol_and_retire, export_and_import, moved_host, too_few_witnesses, lost_disks]
+STEPS = [monitoring, failing_webhook, enrol_and_retire, export_and_import, moved_host, too_few_witnesses, lost_disks]

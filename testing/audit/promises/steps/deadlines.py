@@ -7,10 +7,12 @@ import time
 from math import inf
 
 import inputs
+from patched import Patched
 
 from promises.clients import padded
 from promises.lab import WAN, firewall
 from promises.stage import HARMLESS, bug
+from promises.steps.changes import two_builds
 
 
 async def enforced_at(t, host, name):
@@ -88,4 +90,20 @@ async def busy_server(t):
         await asyncio.to_thread(spinner.wait)
 
 
-STEPS = [large_requests, costly_requests, most_hosts_down, busy_server]
+async def during_an_upgrade(t):
+    """A new bug of another service is detected while an upgrade carries 900 signatures over."""
+    _, (a, *others) = await t.up(16, 7, ["fresh"], *WAN)
+    _, new = await two_builds(t)
+    for route in range(900):
+        while await t.detect(t.rng.choice(others), bug(route), Patched.NAME) == 429:
+            await asyncio.sleep(0.1)
+    await t.must("status", "--wait", 901)
+    height, upgrade = (await t.status(a))["height"], t.fleet.spawn(t.command("upgrade", new))
+    while not upgrade.done() and (await t.status(a))["height"] < height + 20:
+        await asyncio.sleep(0.01)
+    t.expect("complete", not upgrade.done(), "the upgrade ended before the outbreak")
+    await on_time(t, "", others[:3], 1)
+    t.expect("D57", (await upgrade).returncode == 0, upgrade.result().stderr[-300:])
+
+
+STEPS = [large_requests, costly_requests, most_hosts_down, busy_server, during_an_upgrade]

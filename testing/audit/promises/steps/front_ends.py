@@ -77,11 +77,13 @@ async def no_verdict(t):
             counted = metric(
                 await get(asyncio.open_connection("127.0.0.1", port), "/metrics"), "cordon_proxy_unchecked_total"
             )
-            t.expect(
-                "D73",
-                counted == 1 and "no_answer" in (t.fleet.out / "hosts.log").read_text(),
-                "it is not counted or logged",
-            )
+
+            async def logged():
+                line = f'"reason":"no_answer","passed":{json.dumps(fail == "open")}'
+                return line in (t.fleet.out / "hosts.log").read_text()
+
+            t.expect("D73", counted == 1, f"with `--fail {fail}`, it is counted {counted} times")
+            t.expect("D73", await t.comes(logged, 2), f"with `--fail {fail}`, it is not logged")
             await t.fleet.ready(host)
             t.expect("D74", (await proxy.exchange([sized(HARMLESS)]))[0] == OK, "the proxy does not recover")
 

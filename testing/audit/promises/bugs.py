@@ -1,0 +1,59 @@
+"""Which rows of docs/promises.md the open bugs break. The journal says which bugs are open."""
+
+import re
+
+from plan import SERVICES
+
+# A bug with no id goes by the name of its file in the journal. A line for a bug that is fixed has no effect.
+ROWS_OF = {
+    "agent-11": "D55",
+    "agent-16": "B4",
+    "committee-3": "B7 B8 B14 D17 D25 D45",
+    "committee-5": "B7 B8 D1 D17",
+    "committee-9": "B15 D45",
+    "committee-11": "D3 D26",
+    "crowded-1": "B8 B9 D28",
+    "ledger-3": "B15 D40",
+    "ledger-4": "B9",
+    "network-5": "B8 B9 D3 D45",
+    "network-6": "B7 B8 B12 D45",
+    "network-7": "B7 B8 D1 D14 D45",
+    "network-9": "B15 D1",
+    "network-10": "B7 D1 D45",
+    "operator-4": "D37 D60 D61",
+    "operator-9": "D49",
+    "operator-10": "D41 D49",
+    "operator-15": "D64 D66",
+    "operator-19": "D46 D66",
+    "operator-20": "D65",
+    "operator-21": "D69",
+    "operator-24": "D55",
+    "operator-29": "D61",
+    "outside-5": "B9",
+    "outside-6": "B8 D1 D17 D45",
+    "outside-7": "B7 B8 D17",
+    "outside-8": "B7 B8 D1 D17",
+    "outside-9": "B9",
+    "outside-11": "D57",
+    "outside-12": "D3 D30 D70",
+    "sandbox-4": "D2 D10 D70",
+    "sandbox-7": "D2 D70",
+    "sandbox-11": "D2",
+    "servers-2": "D2 D10 D70",
+    "servers-4": "D2 D9 D70",
+    "unnoticed-differences": "B2 B4 D10",
+}
+
+
+def still_open():
+    """Gives the journal's file for each bug whose `Ids:` line says anything but `Fixed`."""
+    found = {}
+    for file in sorted((SERVICES.parent / "journal").glob("bug-*.md")):
+        line = re.search(r"^Ids: (.*)", file.read_text(), re.MULTILINE)
+        if not (line and (groups := re.findall(r"([a-z][^.]*)\. ([A-Z][^.]*)\.", line[1]))):
+            raise SystemExit(f"{file} needs a line such as `Ids: agent-1. Open.`")
+        for ids, state in groups:
+            if not state.startswith("Fixed"):
+                names = re.findall(r"[a-z]+-\d+", ids) or [file.stem.removeprefix("bug-")]
+                found |= dict.fromkeys(names, file.name)
+    return found

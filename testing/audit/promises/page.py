@@ -1,0 +1,62 @@
+"""Writes the results of a run, and the open bugs, into the tables of docs/promises.md. It changes no promise."""
+
+import json
+import re
+import subprocess
+from collections import Counter
+
+from plan import SERVICES
+
+from promises import bugs
+
+PAGE = SERVICES.parent / "docs/promises.md"
+SUMMARY = re.compile(r"^Of the \d+ rows, .*", re.MULTILINE)
+# The first words of a row's latest check, for each result.
+WORDS = {"BROKEN": "Breached at {}", "doubtful": "Late at {} while the machine stalled", "held": "No breach at {}"}
+
+
+def commit():
+    line = ["git", "rev-parse", "--short=8", "HEAD"]
+    return subprocess.run(line, cwd=SERVICES.parent, capture_output=True, text=True).stdout.strip() or "an unknown commit"
+
+
+def latest_check(result, at):
+    word, _, parts = result.partition(" in ")
+    names = ", ".join(f"`{part.split()[0]}`" for part in parts.split(", ") if part)
+    return WORDS[word].format(at) + (f", in {names}" if word != "held" else "")
+
+
+def status(check, open_bugs):
+    if open_bugs or check.startswith("Breached"):
+        return "**Broken**"
+    return "Holds" if check.startswith("No breach") else "Unknown"
+
+
+def write(folders):
+    """A row that these runs did not check keeps its last result. With no runs, only the open bugs are renewed."""
+    checks = {}
+    for folder in folders:
+        run = json.loads((folder / "rows.json").read_text())
+        checks |= {row: latest_check(text, run["commit"]) for row, text in run["rows"].items() if text != "not checked"}
+    files, lines, seen = bugs.still_open(), PAGE.read_text().split("\n"), {}
+    for n, line in enumerate(lines):
+        if re.match(r"\| [BD]\d+ \|", line):
+            row, *promise, _, before, _ = line[2:-2].split(" | ")
+            named = [bug for bug, rows in bugs.ROWS_OF.items() if bug in files and row in rows.split()]
+            check, links = checks.get(row, before), ", ".join(f"[{bug}](../journal/{files[bug]})" for bug in named)
+            lines[n] = "| " + " | ".join([row, *promise, status(check, named), check, links or "none"]) + " |"
+            seen[row] = check, named
+    PAGE.write_text(SUMMARY.sub(summary(seen), "\n".join(lines)))
+    print(f"{PAGE}: {summary(seen)}")
+    if unplaced := sorted(files.keys() - bugs.ROWS_OF.keys()):
+        print(f"These open bugs have no rows: {', '.join(unplaced)}. Add them to promises/bugs.py, and run `page`.")
+    return not unplaced
+
+
+def summary(seen):
+    count = Counter(status(*each) for each in seen.values())
+    breached = [row for row, (check, _) in seen.items() if check.startswith("Breached")]
+    unexplained = [row for row in breached if not seen[row][1]]
+    words = f"Of the {len(seen)} rows, {count['Holds']} hold, {count['**Broken**']} are broken and {count['Unknown']} are unknown."
+    words += f" The latest check saw a breach of {len(breached)} of the broken rows, and the others are broken by an open bug."
+    return words + f" No open bug is known to explain the breach of {', '.join(unexplained)}." * bool(unexplained)
