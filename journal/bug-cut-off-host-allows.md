@@ -7,7 +7,7 @@ were cut off together said `ready: true` for as long as the cut lasted.
 
 **Cause.** Any packet from any host counted as contact with the fleet, and the guard ignored isolation.
 
-**Fix.** Each host probes one member a second, and is ready only while f+1 members answer with a log and a certificate that it has too. That number includes a
+**Fix.** Each host probes the committee, and is ready only while f+1 members answer with a log and a certificate that it has too. That number includes a
 correct member and meets every quorum, and a committee that has only lost its quorum still has it. A host without that word probes 48 random ordinary hosts. If it
 cannot reach two thirds of them either, it is isolated, and what it would allow is `unchecked`. So a committee that is wholly down does not stop the fleet's traffic.
 The API's threads hold this as a lease of 5 s that the engine renews, so a stuck engine has the same effect. An override of the service, or observe-only mode, still allows.
@@ -18,8 +18,8 @@ A member now answers a probe only if it would attest its height. And an isolated
 **Tests.** `contact` in `testing/sim/tests/scripts`, `health` in `crates/protocol/host/tests/host`, and the end of the transcript `health.md`.
 Three tests in each of the first two fail if any packet counts as contact, and the transcript fails if the guard ignores the lease.
 
-**Cost.** Two new messages. By calculation, each of 31 members answers 1,300 probes a second at 40,000 hosts, and never more than 7,800 for long. An idle host sends one more datagram
-a second. With `--fail closed`, a host that is cut off for over 5 s now refuses its traffic. So does every host, if fewer than f+1 members answer and about a third of the ordinary hosts are down too.
+**Cost.** Two new messages. [A later fix](bug-cut-off-with-members.md) set their present rate.
+With `--fail closed`, a host that is cut off for over 5 s now refuses its traffic. So does every host, if fewer than f+1 members answer and about a third of the ordinary hosts are down too.
 A committee that is stuck in the middle of a handover leaves every host at `no_committee`.
 
 **What remains.** A host cannot tell a committee that has lost its quorum from a partition in which traitors answer on both sides, nor a dead committee from being cut off together with two

@@ -2,7 +2,7 @@
 
 Trigger: it misses 600 blocks of operators' commands from 31 seats, and shares its core with four busy processes.
 Control: a host with that core to itself catches up within 5 s.
-Expected failure: the busy one does not.
+Without the fix: the busy one does not.
 """
 
 import os
@@ -12,10 +12,10 @@ import time
 from rig.fleet import LabFleet
 from rig.network import cut, heal
 from rig.program import timed, wait_for
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("outside-5", alone=True, needs=["nftables"])
+@fixed_bug("outside-5", alone=True, needs=["nftables"])
 def case():
     core, *other_cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, other_cores)

@@ -2,7 +2,7 @@
 
 Trigger: six ordinary hosts and f members of seven are cut off together, and the others confirm a bug.
 Control: a host that is cut off alone is not ready, and gives no plain `allow`, 5.2 s later.
-Expected failure: a host of the group still does.
+Without the fix: a host of the group still does.
 """
 
 import time
@@ -11,10 +11,10 @@ from rig.fleet import LabFleet
 from rig.network import cut, heal
 from rig.program import each, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("outside-12", alone=True, needs=["nftables"])
+@fixed_bug("outside-12", alone=True, needs=["nftables"])
 def case():
     members, (detector, *others) = LabFleet(hosts=32, committee=7, flags=["--wan-rtt", "80ms"]).split()
 

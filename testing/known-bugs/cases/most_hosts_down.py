@@ -2,7 +2,7 @@
 
 Trigger: 95% of 593 ordinary hosts are down.
 Control: with 10% down, five outbreaks keep both deadlines.
-Expected failure: one of five outbreaks misses a deadline.
+Without the fix: one of five outbreaks misses a deadline.
 """
 
 import itertools
@@ -14,10 +14,10 @@ from rig.host import Host
 from rig.network import are_in_time, delays, start_outbreak
 from rig.program import each
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("outside-6", alone=True)
+@fixed_bug("outside-6", alone=True)
 def case():
     rng, numbers = random.Random(1), itertools.count()
     members, others = LabFleet(hosts=600, committee=7, flags=["--wan-rtt", "80ms"]).split()

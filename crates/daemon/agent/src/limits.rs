@@ -30,6 +30,9 @@ pub const URGENT_NICENESS_DECREASE: i32 = 15;
 /// (`journal/cumulative-certificates.md`).
 pub const PAGE_NICENESS_INCREASE: i32 = 14;
 
+/// A catch-up waits this long in all for checks at that niceness. The rest of its 5 s is at the usual one.
+pub const LOW_PRIORITY_CHECKS_MAX: Duration = Duration::from_secs(1);
+
 /// The thread that checks pages ends when it has been given none for this long, which is the time that a
 /// whole catch-up may take.
 pub const PAGE_CHECKER_IDLE_MAX: Duration = Duration::from_secs(5);

@@ -47,6 +47,20 @@ pub const ANNOUNCE_DELAY_MS: Range<u64> = 400..600;
 /// within [`SHORT_GAP_MAX`] when a signature follows.
 pub const UNANNOUNCED_BLOCKS_MAX: usize = 2;
 
+// Sweeps.
+
+/// A member begins to tell its hosts of a certificate after this long. The flood is usually over by then,
+/// so hardly any host pulls the certificate from a member.
+pub const SWEEP_DELAY: Time = Time::from_millis(300);
+
+/// It takes this long over them. With the delay and a pull, that fits in the second which is left after the
+/// slowest confirmation. A member of 40,000 hosts sends at most 18,000 small datagrams a second for this.
+pub const SWEEP_TIME: Time = Time::from_millis(500);
+
+/// It takes this many positions of the fleet at a time, and tells about a third of them. That delays its
+/// next vote by under a millisecond.
+pub const SWEEP_SLICE_HOSTS: u32 = 192;
+
 // Polls.
 
 /// A host polls this many peers in turn. A small set is reused because each new peer costs a key

@@ -15,6 +15,7 @@ use crate::output::Output;
 use crate::overlay::Overlay;
 use crate::poll::Poller;
 use crate::pull::{HeightClaim, PeerKind, Puller, is_long};
+use crate::sweep::Sweep;
 
 /// One host's part in gossip. It routes each event to the flood, the announcer, the poller and the
 /// puller.
@@ -25,6 +26,7 @@ pub struct Gossip {
     flood: Flood,
     certificates: Certificates,
     announcer: Announcer,
+    sweep: Sweep,
     poller: Poller,
     puller: Puller,
     rng: StdRng,
@@ -34,12 +36,15 @@ impl Gossip {
     pub fn new(cx: Context, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
         let overlay = Overlay::derive(cx.chain, cx.me);
         out.push(Output::Warm(overlay.peers().collect()));
+        let mut sweep = Sweep::default();
+        sweep.follow_committee(cx);
         Self {
             overlay,
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().changes()),
             flood: Flood::default(),
             certificates: Certificates::default(),
             announcer: Announcer::default(),
+            sweep,
             poller: Poller::new(cx, &mut rng),
             puller: Puller::default(),
             rng,
@@ -274,6 +279,12 @@ impl Gossip {
         // telling them.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
         self.announcer.on_installed(cx.now, &blocks, &mut self.rng);
+        // The retiring members tell of a handover, because a host that lacks it knows no others.
+        let is_handover = cx.chain.committee().epoch() != self.derived_at.0;
+        if is_handover || blocks.iter().any(|block| block.batch.signatures().next().is_some()) {
+            self.sweep.schedule(cx);
+        }
+        self.sweep.follow_committee(cx);
         self.flood.on_installed(cx.now + if busy { PAGE_TIME } else { Time::ZERO }, blocks);
         let overlay_inputs = (cx.chain.committee().epoch(), cx.chain.fleet().changes());
         if overlay_inputs != self.derived_at {
@@ -305,6 +316,7 @@ impl Gossip {
         out.push(Output::Send(to, Message::Certificate(newest.clone())));
         self.certificates.schedule_flood(cx, &self.overlay);
         self.announcer.schedule(cx.now, &mut self.rng);
+        self.sweep.schedule(cx);
         // A certificate omits the signatures that the log held at its height, so a host with a
         // shorter log must fetch those blocks.
         if let Some(from) = from.filter(|_| newest.confirmation.height > cx.chain.height()) {
@@ -368,6 +380,7 @@ impl Gossip {
             to.extend(self.flood.progress.tell(self.overlay.far(), cx.chain.height()));
             out.push(Output::Send(to.into_iter().collect(), Message::have(cx)));
         }
+        self.sweep.on_tick(cx, out);
         self.poller.on_tick(cx, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
@@ -377,6 +390,7 @@ impl Gossip {
             self.certificates.next_tick(),
             self.flood.next_tick(),
             self.announcer.next_tick(),
+            self.sweep.next_tick(),
             self.puller.next_tick(),
         ];
         others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)

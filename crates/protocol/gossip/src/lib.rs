@@ -1,16 +1,17 @@
 //! Spreads each certificate of confirmation, and each block of the log, from the committee to every
 //! host, although some hosts are dead and some lie.
 //!
-//! Four mechanisms run at once, and each repairs what the faster ones before it have missed:
+//! Five mechanisms run at once, and each repairs what the faster ones before it have missed:
 //!
 //! 1. **Push.** Members send to a few hosts in every datacenter, and a tree carries the message on
 //!    to one host in 16.
 //! 2. **Flood.** Each host passes the message to its 16 near neighbours, so a bad relay delays
 //!    nobody.
 //! 3. **Announce.** Half a second later, each host tells its 4 far neighbours what it has.
-//! 4. **Poll.** Once a second, each host compares what it has with a peer that it chose in private.
+//! 4. **Sweep.** At about the same time, f+1 members tell each host of a new signature.
+//! 5. **Poll.** Once a second, each host compares what it has with a peer that it chose in private.
 //!
-//! A host that learns from an announcement or a poll that it is behind *pulls* what it lacks. A
+//! A host that learns from any of the last three that it is behind *pulls* what it lacks. A
 //! host checks the seals of a block or a certificate before it passes that on, so a forgery travels
 //! one hop at most.
 //!
@@ -36,6 +37,7 @@ mod poll;
 mod prefetch;
 mod progress;
 mod pull;
+mod sweep;
 
 pub use gossip::Gossip;
 pub use message::Message;

@@ -25,24 +25,25 @@ pub const WAL_HEIGHTS_MAX: usize = 16;
 
 // Contact with the committee.
 
-/// A host relies on an answer for this long after it asked. That is enough to find out that the whole
-/// committee is silent, which takes about 3 s, and then to ask a sample of the fleet.
+/// A host relies on an answer for this long after it asked.
 pub const CONTACT_LASTS: Time = Time::from_secs(5);
-/// A host probes one member in this time. Each of 31 members then answers 1,300 probes a second from
-/// 40,000 hosts, and 1,900 if f members are down. An answer is one small datagram, with no seal.
-pub const PROBE_PERIOD_MS: Range<u64> = 900..1100;
-/// The most probes in one period while nothing changes, as when a host is cut off.
-pub const PROBES_PER_PERIOD: usize = 3;
-/// A peer that starts or stops answering leads to this many more probes. With two, f traitors that answer
-/// every other probe cannot keep that going, since they are under a third of the committee.
-pub const PROBES_PER_CHANGE: usize = 2;
-/// Whatever happens, a host sends one probe in this time, after a burst of two for each peer. That bounds
-/// the load on each of 31 members at 7,800 probes a second from 40,000 hosts.
-pub const PROBE_COST: Time = Time::from_millis(166);
-/// The margin before a probe counts as unanswered. A later answer still counts when it comes.
+/// An answer is renewed when it is this old. Any f members may be on the host's side of a cut, so it needs
+/// f+1 in that time. Each of 31 members then answers 6,000 probes a second from 40,000 hosts, and 8,900 if
+/// f members are down. An answer is one small datagram, with no seal.
+pub const CONTACT_RENEWED_AFTER_MS: Range<u64> = 2200..2500;
+/// If too few answers are younger than this, every peer is probed. Two rounds of probes have failed by then.
+pub const CONTACT_OVERDUE_AFTER: Time = Time::from_secs(3);
+/// If too few members' answers are younger than this, the host asks a sample of the fleet too. That leaves
+/// time to ask it three times before the lease ends.
+pub const SAMPLE_AFTER: Time = Time::from_millis(3800);
+/// The margin before a probe counts as missed. A later answer still counts when it comes.
 pub const PROBE_MARGIN: Time = Time::from_millis(200);
-/// A host has this long to fetch what a peer's answer shows, so that an outbreak does not count as a change.
-pub const CATCH_UP_PATIENCE: Time = Time::from_secs(1);
+/// A peer that misses this many probes in a row is taken to be dead. One miss may be a lost packet.
+pub const MISSES_MAX: u32 = 2;
+/// One peer that has missed a probe is tried again in this time, so that those who come back share the load.
+pub const RETRY_EVERY: Time = Time::from_secs(3);
+/// A host that lacks answers tries this many dead peers a second, and so soon finds that a cut has healed.
+pub const OVERDUE_RETRIES_PER_SECOND: usize = 3;
 /// The size of the sample of ordinary hosts, of which two thirds must answer. With 10% of the fleet down, or
 /// with 30% of it cut off together, fewer than one host in 100,000 draws a sample that misleads it.
 pub const SAMPLED_HOSTS: usize = 48;

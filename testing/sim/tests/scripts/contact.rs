@@ -34,9 +34,7 @@ fn hosts_that_are_cut_off_together_are_isolated_even_with_f_members_among_them()
         let rest = Vec::from_iter(world.hosts().into_iter().filter(|it| !island.contains(it)));
         world.isolate(&island);
         world.detect(*world.ordinary().last().unwrap(), 1);
-        // Members on the island renew a host's lease until it has found that the others are silent.
-        let within = ms(if members == 0 { 5100 } else { 7000 + 1100 * members as u64 });
-        world.expect("isolated", within, |it| all_say(it, &island, Some(NotReady::Isolated)))?;
+        world.expect("isolated", ms(5100), |it| all_say(it, &island, Some(NotReady::Isolated)))?;
         none_says(&mut world, &rest, &[NotReady::Isolated, NotReady::NoCommittee])?;
 
         world.heal();

@@ -16,11 +16,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cordon_host::{CheckedPage, Detection, Input, Page, Protocol, Reply};
+use cordon_host::{CheckedPage, Detection, Input, Protocol, Reply};
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::engine::page_checker::PageCheck;
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_writes::KeyWrite;
@@ -43,7 +44,7 @@ pub(crate) enum EngineEvent {
     /// A detection, the time that its replay took, and the channel for the host's reply.
     Detected(Detection, Duration, oneshot::Sender<Reply>),
     /// The result of a page's check, and the page for the engine to free.
-    PageChecked(CheckedPage, Box<Page>),
+    PageChecked(CheckedPage, Arc<PageCheck>),
     /// A background write of the store has finished.
     Flushed(io::Result<Box<Flushed<FileDisk>>>),
     KeyWriteFailed(KeyWrite, io::Error),

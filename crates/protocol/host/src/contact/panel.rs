@@ -1,8 +1,9 @@
 //! A set of peers that a host probes in turn, and of which enough must show that it lacks nothing.
 //!
-//! A peer's last answer stands until it is probed again, so one probe a second is enough while nothing
-//! changes. Each change leads at once to two more probes. A cut or a repair therefore reaches the whole
-//! panel in a few round trips, while a peer that stays dead, or a lost packet, costs almost nothing.
+//! Each answer counts from when its probe was sent, and for itself alone. Otherwise a few peers on this
+//! host's side of a cut would keep the others' old answers alive. The host probes as many peers as it
+//! needs when their answers are half spent, and another for each that misses its deadline. If that is not
+//! enough, the panel is *overdue*, and all are probed. A peer that stays dead costs almost nothing.
 
 use cordon_ledger::{Context, Height, HostId, RateLimiter, Sequence, Time};
 use rand::RngExt;
@@ -10,19 +11,9 @@ use rand::rngs::StdRng;
 
 use crate::interface::{Action, Message};
 use crate::limits::{
-    CATCH_UP_PATIENCE, CONTACT_LASTS, PROBE_COST, PROBE_MARGIN, PROBE_PERIOD_MS, PROBES_PER_CHANGE,
-    PROBES_PER_PERIOD,
+    CONTACT_OVERDUE_AFTER, CONTACT_RENEWED_AFTER_MS, MISSES_MAX, OVERDUE_RETRIES_PER_SECOND,
+    PROBE_MARGIN, RETRY_EVERY,
 };
-
-/// What came of the last probe of a peer.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
-    Silent,
-    /// It claims a log or a certificate that this host lacks. A false claim spoils only this answer.
-    Ahead,
-    /// This host has all that the peer had.
-    Level,
-}
 
 struct Probe {
     nonce: u64,
@@ -34,25 +25,33 @@ struct Probe {
 
 struct Peer {
     id: HostId,
-    standing: Standing,
+    /// When the latest probe was sent whose answer this host has caught up with.
+    level_at: Option<Time>,
+    /// When that answer is to be renewed.
+    renew_at: Time,
+    /// Whether it claims a log or a certificate that this host lacks. A false claim spoils only this answer.
+    is_ahead: bool,
+    /// How many probes in a row have been of no use.
+    misses: u32,
     probe: Option<Probe>,
-    /// Whether it is to be probed as soon as the budget allows.
-    is_wanted: bool,
 }
 
 pub(super) struct Panel {
     /// The peer that was probed longest ago comes first.
     peers: Vec<Peer>,
     needed: usize,
-    /// When the latest probe was sent whose answer this host has caught up with.
-    last_level: Time,
-    due: Time,
+    renew_after: Time,
+    vouched_at: Option<Time>,
+    /// Whether every peer has had another chance since the panel became overdue, or a dead peer came back.
+    has_retried_all: bool,
+    /// When a peer that has missed a probe was last tried again.
+    retried_at: Time,
     budget: RateLimiter,
+    next_tick: Time,
 }
 
 impl Panel {
-    /// If the host has had word at `vouched_at`, every peer is taken to be level until it is probed.
-    /// Otherwise they are all probed at once.
+    /// If the host has had word at `vouched_at`, every peer is taken to have been level then.
     pub fn new(
         cx: Context,
         rng: &mut StdRng,
@@ -60,118 +59,143 @@ impl Panel {
         needed: usize,
         vouched_at: Option<Time>,
     ) -> Self {
-        let standing = vouched_at.map_or(Standing::Silent, |_| Standing::Level);
-        let peer = |id| Peer { id, standing, probe: None, is_wanted: vouched_at.is_none() };
+        let renew_after = Time::from_millis(rng.random_range(CONTACT_RENEWED_AFTER_MS));
+        // Hosts that start together must not probe together.
+        let staggered = cx.now + renew_after.mul_f32(rng.random());
+        let renew_at = vouched_at.map_or(Time::ZERO, |at| staggered.min(at + renew_after));
+        let level_at = vouched_at;
+        let peer = |id| Peer { id, level_at, renew_at, is_ahead: false, misses: 0, probe: None };
         Self {
-            budget: RateLimiter::new(PROBE_COST * 2 * peers.len() as u32),
+            budget: RateLimiter::new(probe_cost(needed) * MISSES_MAX * peers.len() as u32),
             peers: peers.into_iter().map(peer).collect(),
             needed,
-            last_level: vouched_at.unwrap_or(cx.now),
-            due: cx.now + Time::from_millis(rng.random_range(0..PROBE_PERIOD_MS.start)),
+            renew_after,
+            vouched_at,
+            has_retried_all: false,
+            retried_at: cx.now,
+            next_tick: cx.now,
         }
     }
 
-    /// The time at which enough peers had nothing that this host lacks, unless too few are level now.
+    /// The latest time since which enough peers have each shown that they had nothing that this host lacks.
     pub fn vouched_at(&self) -> Option<Time> {
-        self.has_enough(Standing::Level).then_some(self.last_level)
+        self.vouched_at
     }
 
     /// Whether enough peers claim something that this host lacks.
     pub fn is_ahead(&self) -> bool {
-        self.has_enough(Standing::Ahead)
-    }
-
-    fn has_enough(&self, standing: Standing) -> bool {
-        self.peers.iter().filter(|peer| peer.standing == standing).count() >= self.needed
+        self.peers.iter().filter(|peer| peer.is_ahead).count() >= self.needed
     }
 
     /// Returns false unless this is the first answer to the last probe of `from`.
     pub fn on_answer(&mut self, from: HostId, nonce: u64, progress: (Height, Sequence)) -> bool {
-        let probe =
-            self.peers.iter_mut().find(|peer| peer.id == from).and_then(|it| it.probe.as_mut());
-        let Some(probe) = probe.filter(|it| it.nonce == nonce && it.answer.is_none()) else {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return false };
+        let Some(probe) = peer.probe.as_mut().filter(|it| it.nonce == nonce && it.answer.is_none())
+        else {
             return false;
         };
-        (probe.answer, probe.deadline) = (Some(progress), Some(probe.sent + CATCH_UP_PATIENCE));
+        // A cut may have healed, so the other silent peers are worth asking too.
+        self.has_retried_all &= peer.misses < MISSES_MAX;
+        (probe.answer, peer.is_ahead, peer.misses) = (Some(progress), true, 1);
         true
     }
 
     pub fn advance(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
-        // After a long silence, as when the process was stopped, the earlier answers show nothing.
-        if cx.now > self.last_level + CONTACT_LASTS {
-            let level = self.peers.iter_mut().filter(|peer| peer.standing == Standing::Level);
-            level.for_each(|peer| peer.standing = Standing::Silent);
+        let judge = |peer: &mut Peer| usize::from(peer.judge(cx, self.renew_after));
+        if self.peers.iter_mut().map(judge).sum::<usize>() > 0 {
+            let mut times = Vec::from_iter(self.peers.iter().filter_map(|peer| peer.level_at));
+            times.sort_unstable();
+            self.vouched_at = times.into_iter().nth_back(self.needed - 1);
         }
-        (0..self.peers.len()).for_each(|at| self.judge(cx, at));
-        if self.due <= cx.now {
-            self.due = cx.now + Time::from_millis(rng.random_range(PROBE_PERIOD_MS));
-            self.want_next();
+        let overdue_at = self.vouched_at.map_or(Time::ZERO, |at| at + CONTACT_OVERDUE_AFTER);
+        let is_overdue = overdue_at <= cx.now;
+        if !std::mem::replace(&mut self.has_retried_all, is_overdue) && is_overdue {
+            self.peers.iter_mut().for_each(|peer| peer.misses = peer.misses.min(MISSES_MAX - 1));
         }
-        while let Some(at) = self.peers.iter().position(|peer| peer.is_wanted)
-            && self.budget.admit(cx.now, PROBE_COST)
+        let cost = probe_cost(self.needed);
+        while let Some(at) = self.next_needed(cx.now, is_overdue)
+            && self.budget.admit(cx.now, cost)
         {
-            let (peer, nonce) = (self.peers.remove(at), rng.random());
-            out.push(Action::send([peer.id], Message::Probe { nonce }));
-            let deadline = Some(cx.now + cx.chain.fleet().genesis().round_trip + PROBE_MARGIN);
-            let probe = Some(Probe { nonce, sent: cx.now, answer: None, deadline });
-            self.peers.push(Peer { probe, is_wanted: false, ..peer });
+            self.probe(cx, at, rng, out);
         }
-    }
-
-    /// Updates the standing of the peer at `at`, and asks for more probes if it has changed.
-    fn judge(&mut self, cx: Context, at: usize) {
-        let peer = &mut self.peers[at];
-        let Some(probe) = &mut peer.probe else { return };
-        let has = |(height, sequence)| height <= cx.chain.height() && sequence <= cx.sequence();
-        let standing = if probe.answer.is_some_and(has) {
-            self.last_level = self.last_level.max(probe.sent);
-            peer.probe = None;
-            Standing::Level
-        } else if probe.deadline.take_if(|deadline| *deadline <= cx.now).is_some() {
-            probe.answer.map_or(Standing::Silent, |_| Standing::Ahead)
+        let (every, count) = if is_overdue {
+            (Time::from_secs(1), OVERDUE_RETRIES_PER_SECOND)
         } else {
-            return;
+            (RETRY_EVERY, 1)
         };
-        match (std::mem::replace(&mut peer.standing, standing), standing) {
-            (before, now) if before == now => {}
-            (Standing::Level, now) => {
-                // A packet may have been lost, so a peer that falls silent gets a second chance.
-                peer.is_wanted |= now == Standing::Silent;
-                self.want(PROBES_PER_CHANGE, |it| it == Standing::Level);
+        if self.retried_at + every <= cx.now {
+            self.retried_at = cx.now;
+            for _ in 0..count {
+                let has_missed = |peer: &Peer| peer.misses > 0 && self.may_probe(cx.now, peer);
+                if let Some(at) = self.peers.iter().position(has_missed) {
+                    self.probe(cx, at, rng, out);
+                }
             }
-            (_, Standing::Silent) => {}
-            _ if self.vouched_at().is_some() => {}
-            _ => self.want(PROBES_PER_CHANGE, |it| it == Standing::Silent),
         }
+        let waits = self.peers.iter().flat_map(|it| [it.deadline(), Some(it.renew_at)]).flatten();
+        let waits = waits.chain([overdue_at, self.budget.allowed_from()]);
+        self.next_tick = waits.filter(|&at| at > cx.now).fold(self.retried_at + every, Time::min);
     }
 
-    /// Chooses the probes of one period. While enough peers are level those are the next one that is, and
-    /// a few that come before it, so that no peer is probed more often than the others.
-    fn want_next(&mut self) {
-        if self.vouched_at().is_none() {
-            return self.want(PROBES_PER_PERIOD, |_| true);
+    /// The place of the peer to probe now, if the answers that are recent or awaited are too few.
+    fn next_needed(&self, now: Time, is_overdue: bool) -> Option<usize> {
+        let counts = |peer: &&Peer| now < peer.renew_at || peer.deadline().is_some();
+        if !is_overdue && self.peers.iter().filter(counts).count() >= self.needed {
+            return None;
         }
-        let passed = self.peers.iter_mut().take_while(|peer| peer.standing != Standing::Level);
-        let passed = passed.filter(|peer| peer.is_idle()).take(PROBES_PER_PERIOD - 1);
-        passed.for_each(|peer| peer.is_wanted = true);
-        self.want(1, |it| it == Standing::Level);
+        let peers = self.peers.iter().enumerate();
+        let usable = peers.filter(|(_, it)| it.misses < MISSES_MAX && self.may_probe(now, it));
+        usable.min_by_key(|(_, peer)| peer.misses).map(|(at, _)| at)
     }
 
-    /// Chooses the `count` idle peers with such a standing that were probed longest ago.
-    fn want(&mut self, count: usize, has: impl Fn(Standing) -> bool) {
-        let peers = self.peers.iter_mut().filter(|peer| peer.is_idle() && has(peer.standing));
-        peers.take(count).for_each(|peer| peer.is_wanted = true);
+    /// A peer that is ahead is left alone for a while, or a host that lags a little could never catch up
+    /// with its answer.
+    fn may_probe(&self, now: Time, peer: &Peer) -> bool {
+        let is_over = |probe: &Probe| {
+            probe.deadline.is_none()
+                && (probe.answer.is_none() || probe.sent + self.renew_after <= now)
+        };
+        peer.renew_at <= now && peer.probe.as_ref().is_none_or(is_over)
+    }
+
+    fn probe(&mut self, cx: Context, at: usize, rng: &mut StdRng, out: &mut Vec<Action>) {
+        let (peer, nonce) = (self.peers.remove(at), rng.random());
+        out.push(Action::send([peer.id], Message::Probe { nonce }));
+        let deadline = Some(cx.now + cx.chain.fleet().genesis().round_trip + PROBE_MARGIN);
+        let probe = Some(Probe { nonce, sent: cx.now, answer: None, deadline });
+        self.peers.push(Peer { probe, ..peer });
     }
 
     pub fn next_tick(&self) -> Time {
-        let deadlines = self.peers.iter().filter_map(|peer| peer.probe.as_ref()?.deadline);
-        let is_waiting = self.peers.iter().any(|peer| peer.is_wanted);
-        deadlines.chain(is_waiting.then(|| self.budget.allowed_from())).fold(self.due, Time::min)
+        self.next_tick
     }
 }
 
+/// Whatever the peers do, a host sends in the long run at most twice the probes that it needs, besides
+/// the retries.
+fn probe_cost(needed: usize) -> Time {
+    Time::from_millis(CONTACT_RENEWED_AFTER_MS.end) / (2 * needed as u32)
+}
+
 impl Peer {
-    fn is_idle(&self) -> bool {
-        !self.is_wanted && self.probe.as_ref().is_none_or(|probe| probe.deadline.is_none())
+    fn deadline(&self) -> Option<Time> {
+        self.probe.as_ref()?.deadline
+    }
+
+    /// Notes what has come of the last probe. Returns whether the host has just caught up with its answer.
+    fn judge(&mut self, cx: Context, renew_after: Time) -> bool {
+        let has = |(height, sequence)| height <= cx.chain.height() && sequence <= cx.sequence();
+        if let Some(probe) = self.probe.take_if(|probe| probe.answer.is_some_and(has)) {
+            (self.level_at, self.renew_at) = (Some(probe.sent), probe.sent + renew_after);
+            (self.is_ahead, self.misses) = (false, 0);
+            return true;
+        }
+        if let Some(probe) = &mut self.probe
+            && probe.deadline.take_if(|deadline| *deadline <= cx.now).is_some()
+            && probe.answer.is_none()
+        {
+            (self.is_ahead, self.misses) = (false, self.misses.saturating_add(1));
+        }
+        false
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use crate::limits::COMMAND_JOINS_MAX;
 use crate::membership::fleet::Datacenter;
+use crate::membership::index::Key;
 use crate::{Fleet, HostId, HostRecord, Join, LogIndex, Rejection, check_address, check_host_name};
 
 type Verdict = Result<(), Rejection>;
@@ -48,17 +49,14 @@ impl Fleet {
                 "a fleet has 255 datacenters at most",
             )?;
         }
-        self.enrolled().try_for_each(|other| {
-            let is_itself = applicant.host == Some(other.host);
-            require(
-                other.record.address() != applicant.address,
-                "an enrolled host has that address; if it is gone, run `cordon host leave` for it",
-            )?;
-            require(
-                is_itself || other.record.identity() != applicant.identity,
-                "an enrolled host has these keys, under another name or address",
-            )
-        })
+        require(
+            self.holders(Key::Address(applicant.address)).next().is_none(),
+            "an enrolled host has that address; if it is gone, run `cordon host leave` for it",
+        )?;
+        require(
+            self.holders(Key::Identity(applicant.identity)).all(|it| Some(it) == applicant.host),
+            "an enrolled host has these keys, under another name or address",
+        )
     }
 
     pub(crate) fn join(&mut self, at: LogIndex, join: &Join) {

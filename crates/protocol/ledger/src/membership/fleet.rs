@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::FORMER_RECORDS_MAX;
+use crate::membership::index::{ChangeIndex, Indexed, Key};
 use crate::membership::retired::Retired;
 use crate::{
     Digest, Genesis, HostId, HostRecord, Installed, LinkKey, LogIndex, Operators, PublicKey,
@@ -20,6 +21,7 @@ use crate::{
 pub struct Fleet {
     pub(super) roster: Arc<Roster>,
     pub(crate) state: FleetState,
+    index: ChangeIndex,
 }
 
 /// All that the log has added to the roster.
@@ -63,6 +65,12 @@ struct Joined {
     record: HostRecord,
 }
 
+impl Joined {
+    fn indexed(&self) -> Indexed<'_> {
+        (self.host, &self.record, Some(&self.name))
+    }
+}
+
 /// One enrolled host.
 #[derive(Clone, Copy)]
 pub(crate) struct EnrolledHost<'a> {
@@ -90,12 +98,12 @@ impl Fleet {
             leaving: BTreeSet::new(),
             retired: Default::default(),
         };
-        Self { roster, state }
+        Self { roster, state, index: ChangeIndex::default() }
     }
 
     /// The same roster, with the state that a checkpoint holds.
     pub(crate) fn with_state(&self, state: FleetState) -> Self {
-        Self { roster: self.roster.clone(), state }
+        Self { roster: self.roster.clone(), state, index: ChangeIndex::default() }
     }
 
     pub fn id(&self) -> Digest {
@@ -182,8 +190,20 @@ impl Fleet {
 
     /// The enrolled host that has this name.
     pub fn named(&self, name: &str) -> Option<HostId> {
-        let founder = self.roster.named(name).filter(|&host| self.get(host).is_some());
-        founder.or_else(|| Some(self.state.joined.iter().find(|it| *it.name == *name)?.host))
+        self.holders(Key::Name(name)).next()
+    }
+
+    /// The enrolled hosts that have `key` now. A host may come twice.
+    pub(super) fn holders(&self, key: Key) -> impl Iterator<Item = HostId> {
+        let founders = self.state.updated_founders.iter().map(|(&host, it)| (host, it, None));
+        let changed = founders.chain(self.state.joined.iter().map(Joined::indexed));
+        self.roster.matches(key).chain(self.index.matches(key, changed)).filter(move |&host| {
+            self.get(host).is_some_and(|record| match key {
+                Key::Address(address) => record.address() == address,
+                Key::Identity(identity) => record.identity() == identity,
+                Key::Name(name) => self.name(host).is_some_and(|own| own == name),
+            })
+        })
     }
 
     /// The identity that `host` had when the entry at `index` was certified.
@@ -241,14 +261,23 @@ impl Fleet {
         let (host, draw_number) = (HostId(state.ids), draw_number.unwrap_or(state.ids.into()));
         (state.ids, state.changes) = (state.ids + 1, state.changes + 1);
         state.datacenters[usize::from(record.datacenter())].joined.push(host);
+        self.index.replace(None, Some((host, &record, Some(name))));
         state.joined.push(Joined { host, name: name.into(), draw_number, record });
     }
 
     pub(crate) fn update(&mut self, at: LogIndex, host: HostId, record: HostRecord) {
         self.retire_record(at, host, Some(record.identity()));
         match self.joined_at(host) {
-            Some(place) => self.state.joined[place].record = record,
-            None => drop(self.state.updated_founders.insert(host, record)),
+            Some(place) => {
+                let joined = &mut self.state.joined[place];
+                let old = std::mem::replace(&mut joined.record, record);
+                self.index.replace(Some((host, &old, None)), Some(joined.indexed()));
+            }
+            None => {
+                let old = self.state.updated_founders.insert(host, record);
+                let old = old.as_ref().map(|old| (host, old, None));
+                self.index.replace(old, Some((host, &record, None)));
+            }
         }
     }
 
@@ -263,11 +292,14 @@ impl Fleet {
         state.last_to_leave.1.push(host);
         state.leaving.remove(&host);
         if let Some(place) = place {
-            let datacenter = state.joined.remove(place).record.datacenter();
+            let left = state.joined.remove(place);
+            self.index.replace(Some(left.indexed()), None);
+            let datacenter = left.record.datacenter();
             state.datacenters[usize::from(datacenter)].joined.retain(|&other| other != host);
         } else if let Err(place) = state.departed_founders.binary_search(&host) {
             state.departed_founders.insert(place, host);
-            state.updated_founders.remove(&host);
+            let old = state.updated_founders.remove(&host);
+            self.index.replace(old.as_ref().map(|old| (host, old, None)), None);
         }
     }
 

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod fleet;
 pub(crate) mod genesis;
+mod index;
 pub(crate) mod join;
 pub(crate) mod naming;
 pub(crate) mod operators;

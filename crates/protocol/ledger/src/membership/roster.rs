@@ -13,6 +13,7 @@ use bytes::Bytes;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::limits::{OPERATORS_MAX, SEATS_MAX};
+use crate::membership::index::{FounderIndex, Key};
 use crate::{
     Digest, Ed25519, Genesis, HostId, HostRecord, Operators, PublicKey, Seal, Statement,
     check_address, check_host_name, check_name, encode,
@@ -40,6 +41,7 @@ pub struct Roster {
     /// The ids of each datacenter's hosts.
     ranges: Vec<Range<u32>>,
     seals: Vec<(u8, Seal)>,
+    index: FounderIndex,
 }
 
 impl Roster {
@@ -88,7 +90,7 @@ impl Roster {
         let start = |dc| hosts.partition_point(|host| usize::from(host.datacenter()) < dc) as u32;
         let ranges = (0..genesis.datacenters.len()).map(|dc| start(dc)..start(dc + 1)).collect();
         let id = Digest::of("cordon roster", &(&genesis, Digest::of_bytes(&records)));
-        Ok(Self { id, genesis, records, ranges, seals })
+        Ok(Self { id, genesis, records, ranges, seals, index: FounderIndex::default() })
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -138,10 +140,16 @@ impl Roster {
         Some(given.unwrap_or_else(|| host.default_name().into()))
     }
 
-    pub(crate) fn named(&self, name: &str) -> Option<HostId> {
-        let given = self.genesis.names.hosts.iter().position(|given| given == name);
-        let id = given.map(|id| id as u32).or_else(|| name.strip_prefix("host-")?.parse().ok())?;
-        self.name(HostId(id)).is_some_and(|own| own == name).then_some(HostId(id))
+    /// The founders that may have been given `key`. The caller checks each.
+    pub(super) fn matches(&self, key: Key) -> impl Iterator<Item = HostId> {
+        let name = |id: usize| self.genesis.names.hosts.get(id).map(String::as_str);
+        let all = self.hosts().iter().enumerate();
+        let all = all.map(move |(id, record)| (HostId(id as u32), record, name(id)));
+        let by_default_name = match key {
+            Key::Name(name) => name.strip_prefix("host-").and_then(|id| id.parse().ok()),
+            _ => None,
+        };
+        self.index.matches(key, all).chain(by_default_name.map(HostId))
     }
 
     pub fn find(&self, identity: PublicKey) -> Option<HostId> {

@@ -127,3 +127,26 @@ fn a_replaced_key_commands_nothing_and_no_command_can_lock_the_operators_out() {
         |by| chain.admits(&command(&chain, by, Command::Rotate { entropy: Digest::default() }));
     assert_eq!([OPERATOR, successor].map(rotate), [Err(Rejection::TooFewOperators), Ok(())]);
 }
+
+#[test]
+fn a_name_an_address_or_a_key_is_taken_only_while_an_enrolled_host_has_it() {
+    let mut chain = chain(4, 1, 20, 0);
+    issue(&mut chain, "0", 9);
+    let is_free = |chain: &Chain, wish: Applicant| chain.admits(&join(wish)).is_ok();
+    let has_address = |number| Applicant { address: applicant(number).address, ..applicant(9) };
+    let founder =
+        Applicant { name: "host-1".into(), identity: key(HostId(1)).public(), ..applicant(1) };
+    append(&mut chain, &[join(applicant(0))]);
+    for (host, own) in [(HostId(20), applicant(0)), (HostId(1), founder)] {
+        let has_name = Applicant { name: own.name.clone(), ..applicant(9) };
+        for to in [2, 3] {
+            let address = applicant(to).address;
+            append(&mut chain, &[join(Applicant { host: Some(host), address, ..own.clone() })]);
+            assert!(!is_free(&chain, has_address(to)) && is_free(&chain, has_address(5 - to)));
+            assert!(!is_free(&chain, Applicant { identity: own.identity, ..applicant(9) }));
+            assert!(!is_free(&chain, has_name.clone()));
+        }
+        give(&mut chain, Command::Leave(host));
+        assert!(is_free(&chain, has_address(3)) && is_free(&chain, has_name));
+    }
+}

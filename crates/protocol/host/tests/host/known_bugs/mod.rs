@@ -2,7 +2,5 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod confirmation;
-mod fleet_scans;
-mod quiet_liars;
 mod withheld_polka;
-mod world;
+pub mod world;

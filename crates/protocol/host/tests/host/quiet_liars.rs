@@ -4,7 +4,7 @@ use cordon_host::Message::{Gossip, Probe, Progress};
 use cordon_host::gossip::Message::{Have, Poll};
 use cordon_ledger::*;
 
-use super::world::*;
+use crate::known_bugs::world::*;
 
 fn with_liars(percent: u64, traitors: usize) -> World {
     let chain = genesis(4000, HOUR);
@@ -47,7 +47,6 @@ fn every_correct_host_enforces_in_two_seconds_however_many_ordinary_hosts_lie() 
 }
 
 #[test]
-#[should_panic(expected = "network-5: a host lacks the signature")]
 fn every_correct_host_enforces_in_two_seconds_when_f_members_lie_too() {
     assert!(all_enforce_in_two_seconds(50, 10), "the control");
     assert!(all_enforce_in_two_seconds(90, 10), "network-5: a host lacks the signature");
@@ -68,4 +67,38 @@ fn a_reconnected_host_catches_up_in_five_seconds_however_many_hosts_lie() {
     for (percent, traitors) in [(50, 0), (90, 0), (90, 10)] {
         assert!(all_catch_up_in_five_seconds(percent, traitors), "{percent}% and {traitors}");
     }
+}
+
+/// Confirmation has a second of its own, which is not judged here.
+#[test]
+fn every_running_host_enforces_a_second_after_the_first_when_nearly_all_are_down() {
+    let chain = genesis(4000, HOUR);
+    let dead = Vec::from_iter(chain.committee().hosts().take(10));
+    let mut world = World::start(&chain, |host| !lies(&chain, host, 95) && !dead.contains(&host));
+    assert!(world.outbreak(&input(1, 1, 100)) < ms(3000), "nothing was confirmed");
+    world.run(ms(1000));
+    assert!(world.hosts.keys().all(|&host| world.enforces(host, 1)), "outside-6: a host is late");
+}
+
+#[test]
+fn f_members_that_answer_fitfully_make_no_host_unready_and_keep_none_ready() {
+    let chain = genesis(150, HOUR);
+    let traitors = Vec::from_iter(chain.committee().hosts().take(10));
+    let mut world = World::start(&chain, |host| !traitors.contains(&host));
+    world.liars = Some(Box::new(|world, liar, from, message| {
+        if let Probe { nonce } = message
+            && nonce % 3 > 0
+        {
+            let (height, sequence) = (Height(nonce % 3 - 1), Sequence::default());
+            world.send(liar, from, Time::ZERO, Progress { nonce, height, sequence });
+        }
+    }));
+    let is_unready = |world: &World, host| world.hosts[host].not_ready_because().is_some();
+    let ordinary = world.ordinary();
+    let any_is_unready = |world: &World| ordinary.iter().any(|host| is_unready(world, host));
+    assert_eq!(world.wait(ms(20_000), any_is_unready), ms(20_000));
+
+    world.cut_off.extend(ordinary[..20].iter().chain(&traitors));
+    world.run(ms(5000));
+    assert!(ordinary[..20].iter().all(|host| is_unready(&world, host)), "outside-12: it is ready");
 }

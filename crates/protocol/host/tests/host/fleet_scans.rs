@@ -1,7 +1,7 @@
-//! Each join costs a pass over the whole fleet.
+//! No join costs a pass over the whole fleet.
 //!
 //! These two measure real time, so they are compiled here but run only with the feature
-//! `timed-tests`. `testing/known-bugs/run ledger-4 committee-9` runs them, and expects them to fail.
+//! `timed-tests`. `testing/known-bugs/run ledger-4 committee-9` runs them.
 #![cfg_attr(not(feature = "timed-tests"), expect(dead_code))]
 
 use std::time::Instant;
