@@ -132,8 +132,19 @@ pub(crate) fn load_programs(
 }
 
 /// Returns the path of a build's module. If no local folder has it, it is first fetched into the
-/// cache.
+/// cache. Hosts may be silent for a moment, so they are asked again for some seconds.
 pub(crate) fn module_file(session: &mut Session, build: BuildId) -> Result<PathBuf> {
+    let deadline = Instant::now() + limits::RETRY_TIMEOUT;
+    loop {
+        match try_module_file(session, build) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(session.reply_timeout()),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Like [`module_file`], for a caller that will try again later.
+pub(crate) fn try_module_file(session: &mut Session, build: BuildId) -> Result<PathBuf> {
     let module = session.chain().services().build(build).context("no such build")?.module.clone();
     let is_whole = |path: &PathBuf| {
         std::fs::read(path).is_ok_and(|bytes| Digest::of_bytes(&bytes) == module.digest)

@@ -8,7 +8,7 @@ use cordon_host::{Activity, Message, Tally};
 use cordon_ledger::{HostId, Signature};
 use cordon_sandbox::Fault;
 
-use crate::client::evidence::{load_program, sweep_for_candidates};
+use crate::client::evidence::{load_program, sweep_for_candidates, try_module_file};
 use crate::client::session::Session;
 use crate::limits;
 
@@ -91,7 +91,9 @@ impl FaultCache {
         let wanted: BTreeSet<_> = signatures.into_iter().filter(|&it| self.is_wanted(it)).collect();
         self.tried.extend(wanted.iter().map(|&signature| (signature, Instant::now())));
         for build in wanted.iter().map(|signature| signature.build).collect::<BTreeSet<_>>() {
-            let Ok(program) = load_program(session, build) else { continue };
+            let program =
+                try_module_file(session, build).and_then(|_| load_program(session, build));
+            let Ok(program) = program else { continue };
             let (services, next) = (session.chain().services(), session.chain().last().0.next());
             let entry = |&it: &Signature| (it, services.ordered_at(it).unwrap_or(next));
             let entries: Vec<_> = wanted.iter().filter(|it| it.build == build).map(entry).collect();
