@@ -28,6 +28,8 @@ const HOST: &str = "host";
 const LAST_LIFT: &str = "last-lift";
 /// How the name of a revocation's note begins. The rest is the build, and the bug in hexadecimal.
 const REVOKED: &str = "revoked-";
+/// What is written over a term key's file.
+const ERASED: [u8; 65] = [0; 65];
 const HIGH_WATER: &str = "high-water";
 pub(crate) const LAST_VOTE: &str = "last-vote";
 pub(crate) const ANCHORS: &str = "anchors";
@@ -228,13 +230,17 @@ impl KeyFolder {
     }
 
     /// Overwrites and deletes a term key, so that whoever breaks in later cannot seal for that
-    /// term.
+    /// term. This also finishes any erasure that failed after its write, which left the file unreadable.
     pub(crate) fn erase_term_key(&self, public: PublicKey) -> io::Result<()> {
-        for (_, _, path) in
-            self.term_files()?.into_iter().filter(|(_, key, _)| key.public() == public)
-        {
+        let is_half_erased = |entry: &fs::DirEntry| {
+            entry.file_name().as_encoded_bytes().starts_with(b"term-")
+                && fs::read(entry.path()).is_ok_and(|bytes| bytes == ERASED)
+        };
+        let unfinished = fs::read_dir(&self.path)?.flatten().filter(is_half_erased);
+        let named = self.term_files()?.into_iter().filter(|(_, key, _)| key.public() == public);
+        for path in unfinished.map(|entry| entry.path()).chain(named.map(|it| it.2)) {
             let file = OpenOptions::new().write(true).open(&path)?;
-            file.write_all_at(&[0; 65], 0)?;
+            file.write_all_at(&ERASED, 0)?;
             file.sync_data()?;
             fs::remove_file(path)?;
         }
@@ -264,6 +270,18 @@ fn term_name(epoch: Epoch) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The first attempt overwrote the key in the page cache, and then its sync failed.
+    #[test]
+    fn an_erasure_that_was_cut_short_is_finished_by_the_next_attempt() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (keys, path) = (KeyFolder::at(folder.path()), folder.path().join(term_name(Epoch(1))));
+        let [old, _current] = [keys.make_term_key(Epoch(1))?, keys.make_term_key(Epoch(2))?];
+        fs::write(&path, [0; 65])?;
+        keys.erase_term_key(old.public())?;
+        assert!(!path.exists() && keys.term_keys()?.len() == 1);
+        Ok(())
+    }
 
     #[test]
     fn the_high_water_mark_does_not_go_down_after_a_restart() -> io::Result<()> {
