@@ -1,6 +1,6 @@
 # Liars' candidates go ahead of a real outbreak
 
-Ids: network-6. Open.
+Ids: network-6. Fixed in part.
 
 **How it shows.** Two harmless candidates of 4 MiB delayed an outbreak of another service by 2 s. In virtual time, one liar with 66 real bugs delayed one to
 1.32 s, and one false candidate from each of 700 liars delayed it to 10.4 s.
@@ -8,8 +8,18 @@ Ids: network-6. Open.
 **Cause.** A member's queue of replays is ordered by rank and then by arrival, with no turns between senders. Nothing interrupts a replay, and a ban comes only
 after it.
 
-**The fix to try.** Take the senders of a rank in turn, with one running job each. Run replays in slices, so that a quick one overtakes a slow one. Keep a place
-for signatures that f+1 senders have submitted, and answer `busy` for what remains.
+**Fix.**
 
-**Test.** `one_liars_real_bugs_do_not_make_another_outbreak_late` and `one_false_candidate_from_each_liar_does_not_make_an_outbreak_late`, in
-`crates/protocol/host/tests/host/known_bugs/confirmation.rs`.
+- Senders take turns within each band of ranks, so one liar's 66 real bugs cost 75 ms.
+- Inputs over 64 KiB have a queue and places of their own, so they delay no small one.
+- A candidate whose signature f+1 hosts have offered may also run in a further place, whatever its rank.
+- While trusted candidates turn out to be false, each member draws every second one at random. The members then try different ones, and one that finds the true candidate passes it on.
+
+With the 700 liars the outbreak now takes 100 ms.
+
+**What remains.** No order can tell a true input from junk without running it. 1,900 liars who all know the signature, and send inputs of 100 ms, still made an outbreak take 1.4 s, and
+more liars would cost more. They are then banned for some seconds. Members answer `Busy` to what does not fit, but the detector has had its 202 by then, and its host keeps retrying.
+
+**Cost.** A host runs up to six replays for peers at once, and not two, and its queues hold 32 MiB and not 16. Neither depends on the size of the fleet. Liars can have one corroborated replay each run without a pause, before they are banned.
+
+**Test.** The tests in `crates/protocol/host/tests/host/admission/junk.rs`. What remains is in `known_bugs/crowds_of_liars.rs` beside that folder, and is expected to fail.

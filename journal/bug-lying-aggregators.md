@@ -1,6 +1,6 @@
 # Two lying aggregators make an outbreak late if its replay is slow
 
-Ids: network-10. Open.
+Ids: network-10. Fixed.
 
 **How it shows.** In virtual time, two of five aggregators said that they had adopted the bug, and used up the others' answers. The outbreak took 1.095 s,
 against 235 ms if the two were silent.
@@ -8,6 +8,9 @@ against 235 ms if the two were silent.
 **Cause.** The detector stands by for up to 500 ms plus twice its allowance for a replay, which is the whole second. It then spends a round trip on an offer
 before it asks any witness.
 
-**The fix to try.** Count back from the deadline, so that a slower input waits less and not more. Offer to the members during the wait.
+**Fix.** Every wait for the aggregators now ends at a time that is counted back from the deadline (`aggregator_patience`). The same outbreak takes 615 ms.
+The wait is never less than two replays and two round trips, or a storm of slow inputs would not be damped. So liars can still make a replay of over about 120 ms late.
 
-**Test.** `two_lying_aggregators_do_not_make_an_outbreak_late`, in `crates/protocol/host/tests/host/known_bugs/confirmation.rs`.
+**Cost.** In a storm of slow inputs, the hosts that stand by ask the members up to 640 ms sooner.
+
+**Test.** `two_lying_aggregators_do_not_make_an_outbreak_late`, in `crates/protocol/host/tests/host/admission/silence.rs`.

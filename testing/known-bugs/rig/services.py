@@ -104,15 +104,15 @@ def toy(version=0, name="toy", bugs=64, **options):
     return build_service(name, source, benign=[bug(0, slot=3)], version=version, **options)
 
 
-def changed_toy(version, *changes):
-    """Builds `toy` with eight bugs, after each pair of `changes` has been replaced in its source."""
-    routes = "".join(ROUTE % number for number in range(8))
-    routes += "static void (*const routes[])(unsigned) = {%s};" % ", ".join(f"route{n}" for n in range(8))
+def changed_toy(version, *changes, bugs=8, **options):
+    """Builds `toy` with a few bugs, after each pair of `changes` has been replaced in its source."""
+    routes = "".join(ROUTE % number for number in range(bugs))
+    routes += "static void (*const routes[])(unsigned) = {%s};" % ", ".join(f"route{n}" for n in range(bugs))
     source = TOY % {"routes": routes, "version": version}
     for old, new in changes:
         assert old in source
         source = source.replace(old, new)
-    return build_service("toy", source, benign=[bug(0, slot=3)], version=version)
+    return build_service("toy", source, benign=[bug(0, slot=3)], version=version, **options)
 
 
 def fixing(number):

@@ -4,7 +4,7 @@
 //! arrives, checks their seals when it leaves the queue, and replays its input last. Junk that a
 //! full queue refuses therefore costs no check of a seal.
 
-use cordon_ledger::{BackedCandidate, BugId, Candidate, Context, HostId, Signature};
+use cordon_ledger::{BackedCandidate, BugId, Candidate, Context, HostId, Signature, Time};
 use rand::RngExt;
 
 use crate::intake::Intake;
@@ -22,6 +22,45 @@ pub trait Seated {
 }
 
 impl Intake {
+    /// `from` says that it has an input for `signature`, which this member has not admitted.
+    pub(crate) fn note_detector(&mut self, cx: Context, from: HostId, signature: Signature) {
+        let committee = cx.chain.committee();
+        let needed = committee.weak_quorum();
+        if !committee.has(from)
+            && from.as_operator().is_none()
+            && self.detectors.note(cx.now, signature, from)
+            && self.detectors.count(signature, needed + 1) == needed
+        {
+            self.replays.queues.iter_mut().for_each(|queue| queue.corroborate(signature));
+        }
+    }
+
+    /// Whether a candidate of `from` for `signature` is about to be replayed, so that a second is of no use.
+    pub(crate) fn has_candidate_from(&self, from: HostId, signature: Signature) -> bool {
+        self.replays.has_in_hand(from, |task| {
+            matches!(task, Task::Candidate(_) | Task::Backed(_)) && task.signature() == signature
+        })
+    }
+
+    /// Whether `from` must wait until the committee has confirmed its earlier candidates. A signature that
+    /// f+1 hosts vouch for never waits.
+    pub(crate) fn is_held_back(&self, cx: Context, from: HostId, signature: Signature) -> bool {
+        let needed = cx.chain.committee().weak_quorum();
+        self.unconfirmed.holds_back(from) && self.detectors.count(signature, needed) < needed
+    }
+
+    pub(crate) fn forget_confirmed(&mut self, cx: Context) {
+        let is_member = cx.chain.committee().has(cx.me);
+        self.unconfirmed.retain(|it| is_member && cx.chain.is_open(it) && !cx.is_confirmed(it));
+    }
+
+    pub(crate) fn introduce(&self, seeker: HostId, signature: Signature, out: &mut Vec<Output>) {
+        let hosts = self.detectors.introductions(signature, seeker);
+        if !hosts.is_empty() {
+            out.push(Output::reply(seeker, Message::Detectors { signature, hosts }));
+        }
+    }
+
     pub(crate) fn on_candidate(
         &mut self,
         cx: Context,
@@ -31,7 +70,9 @@ impl Intake {
         out: &mut Vec<Output>,
     ) {
         let reports = candidate.reports.len() as u64;
-        if !seated.takes_candidate(candidate.signature, candidate.input.len()) {
+        if !seated.takes_candidate(candidate.signature, candidate.input.len())
+            || self.is_held_back(cx, from, candidate.signature)
+        {
             self.counts.reports_refused += reports;
             out.push(Output::reply(from, Message::Busy(candidate.signature)));
         } else if candidate.check_reporters(cx.chain).is_err() {
@@ -54,7 +95,11 @@ impl Intake {
         if candidate.check_reporters(cx.chain).is_err() {
             return;
         }
-        self.enqueue(ReplayJob { from, rank: Rank::PROOF, task: Task::Candidate(candidate) }, out);
+        self.enqueue(
+            cx,
+            ReplayJob { from, rank: Rank::PROOF, task: Task::Candidate(candidate) },
+            out,
+        );
     }
 
     /// Checks the seals of a candidate that has left the queue, and bans the sender of a forgery.
@@ -69,6 +114,7 @@ impl Intake {
         candidate.check_reporters(cx.chain).ok()?;
         // A forger can name the best-ranked reporters. One seal, chosen in private, usually exposes
         // the forgery for about a fifth of the cost of checking all the seals.
+        let input_bytes = candidate.input.len();
         let sample = self.rng.random_range(0..candidate.reports.len());
         if candidate.are_sealed(cx.chain, &candidate.reports[sample..=sample])
             && let Ok(backed) = BackedCandidate::verify(candidate, cx.chain)
@@ -77,7 +123,7 @@ impl Intake {
         }
         self.counts.reports_rejected += cx.chain.committee().weak_quorum() as u64;
         self.replays.bans.ban(cx.now, from, rank);
-        self.replays.queue.on_forged(cx.now);
+        self.replays.queue_for(input_bytes).on_forged(cx.now);
         None
     }
 
@@ -87,13 +133,17 @@ impl Intake {
         from: HostId,
         rank: Rank,
         backed: BackedCandidate,
-        bugs: &[BugId],
+        (bugs, took): (&[BugId], Time),
         out: &mut Vec<Output>,
     ) {
         match backed.replayed(bugs) {
             Ok(replayed) => {
+                let Candidate { signature, input, .. } = replayed.candidate();
+                if !cx.is_confirmed(*signature) {
+                    self.unconfirmed.add(*signature, from, input.len(), took);
+                }
                 if rank != Rank::PROOF {
-                    out.push(Output::reply(from, Message::Adopted(replayed.candidate().signature)));
+                    out.push(Output::reply(from, Message::Adopted(*signature)));
                 }
                 out.push(Output::Admitted(replayed));
             }

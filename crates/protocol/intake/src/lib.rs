@@ -11,6 +11,8 @@
 //! submitter --Handoff----> aggregators   After `Want`. Each replays the input, and can take over.
 //! submitter --Check------> witnesses     Each replays the input and seals a report.
 //!           <-Report------               The submitter's own report is one of the f+1.
+//! submitter --Ask--------> more hosts    If too few report. Each that is `Willing` gets a `Check`.
+//! submitter --Seek-------> members       Likewise. Each of the other `Detectors` gets a `Check`.
 //! submitter --Candidate--> members       Each checks the f+1 reports and replays the input.
 //!           <-Adopted-----
 //! ```
@@ -34,6 +36,8 @@
 //! | `aggregator`, `want_limiter` | The aggregator's role |
 //! | `witness` | The witness's role |
 //! | `admission` | The member's role |
+//! | `unconfirmed` | A member's limit on the work that it admits ahead of confirmation |
+//! | `detectors` | A member's memory of who has an input for each signature |
 //! | `replays` | The ranked queue of replays that peers have asked for |
 //! | `assign` | Which hosts are a submitter's witnesses and aggregators |
 //! | `message`, `output` | What hosts send to each other, and what intake asks of its host |
@@ -43,6 +47,7 @@ mod admission;
 mod aggregator;
 mod assign;
 mod config;
+mod detectors;
 mod intake;
 mod message;
 mod output;
@@ -51,6 +56,7 @@ mod retries;
 mod router;
 mod submission;
 mod submitter;
+mod unconfirmed;
 mod want_limiter;
 mod witness;
 

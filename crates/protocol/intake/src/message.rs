@@ -3,7 +3,7 @@
 //! The order of the variants is part of the wire format (`docs/protocol.md`).
 
 use bytes::Bytes;
-use cordon_ledger::{Candidate, Seal, Signature};
+use cordon_ledger::{Candidate, HostId, Seal, Signature};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -25,6 +25,14 @@ pub enum Message {
     Candidate(Candidate),
     /// The sender cannot take the request now, and the submitter should try again later.
     Busy(Signature),
+    /// A submitter whose first witnesses are silent asks whether this host would replay an input.
+    Ask(Signature),
+    /// Answers an `Ask`.
+    Willing(Signature),
+    /// A submitter that lacks witnesses asks a member who else has an input for this signature.
+    Seek(Signature),
+    /// Answers a `Seek`.
+    Detectors { signature: Signature, hosts: Vec<HostId> },
 }
 
 impl Message {
@@ -33,6 +41,8 @@ impl Message {
             Self::Offer(signature) | Self::Want(signature) | Self::Adopted(signature) => signature,
             Self::Handoff { signature, .. } | Self::Check { signature, .. } => signature,
             Self::Report { signature, .. } | Self::Busy(signature) => signature,
+            Self::Ask(signature) | Self::Willing(signature) | Self::Seek(signature) => signature,
+            Self::Detectors { signature, .. } => signature,
             Self::Candidate(ref candidate) => candidate.signature,
         }
     }

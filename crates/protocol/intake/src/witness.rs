@@ -3,13 +3,33 @@
 //! A `Check` goes straight into the queue of replays, and this file answers it once the replay has run.
 //! A witness does not keep the input or contact the committee. Both are the submitter's job.
 
+use bytes::Bytes;
 use cordon_ledger::{Context, Digest, HostId, Signature, Statement};
 
 use crate::intake::Intake;
 use crate::message::Message;
 use crate::output::Output;
+use crate::replays::Task;
 
 impl Intake {
+    /// A submitter asks again while a slow replay is still to come, and that needs no second one.
+    pub(crate) fn on_check(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        signature: Signature,
+        input: Bytes,
+        out: &mut Vec<Output>,
+    ) {
+        let is_same = |task: &Task| {
+            matches!(task, Task::Check { .. })
+                && (task.signature(), task.input()) == (signature, &input)
+        };
+        if !self.replays.has_in_hand(from, is_same) {
+            self.queue_replay(cx, from, Task::Check { signature, input }, out)
+        }
+    }
+
     /// The input that `submitter` sent has tripped its bug in this host's replay.
     pub(crate) fn report(
         &mut self,

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use cordon_ledger::{BuildId, Digest, LogIndex};
 use cordon_sandbox::{Outcome, Program};
 
+use crate::guard::trim::trim;
+
 /// Why a signature is enforced. Older signatures sort first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Basis {
@@ -102,6 +104,13 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
+    /// The work of trimming the request, for a worker thread. See [`trim`].
+    pub fn trimming(&self) -> impl FnOnce() -> Option<(Bytes, Duration)> + use<> {
+        let (program, request) = (self.program.clone(), self.request.clone());
+        let bugs = self.outcome.bugs.clone();
+        move || trim(&program, &request, &bugs)
+    }
+
     /// The verdict if this request cannot be decided, by its service's policy.
     pub fn unchecked(&self, reason: Reason) -> Verdict {
         Verdict::Unchecked { block: self.program.blocks_unchecked(), reason }

@@ -4,18 +4,20 @@
 //! matches nothing counts as a new bug. The guard submits it as a detector would, and waits for its
 //! certificate of confirmation. It does not wait for consensus.
 
+use std::sync::Arc;
+
 use cordon_host::Detection;
 use tokio::sync::oneshot;
 
 use crate::guard::verdict::{Reason, Replay, Verdict};
-use crate::limits::HOLD_TIMEOUT;
+use crate::limits::{HOLD_TIMEOUT, TRIM_FOR, TRIMMED_BYTES};
 use crate::shared::{Agent, EngineEvent};
 
 impl Agent {
     /// Reports the request's first undecided bug, and returns the verdict once the committee has
     /// decided. If that takes too long, the request is unchecked. If too many requests are held
     /// already, or holding is switched off, this reports nothing and returns `None`.
-    pub async fn hold(&self, service: &str, replay: &Replay) -> Option<Verdict> {
+    pub async fn hold(self: &Arc<Self>, service: &str, replay: &Replay) -> Option<Verdict> {
         if self.config.hold == Some(false) {
             return None;
         }
@@ -25,11 +27,9 @@ impl Agent {
         };
         let mut changes = self.guard.changes();
         if let Some(bug) = self.guard.bug_to_report(service, replay) {
-            // The host's reply is ignored. If this host is busy, another host may still report the
-            // bug.
             let (build, input) = (replay.build, replay.request.clone());
             let detection = Detection { build, bugs: vec![bug], input, has_reads: false };
-            self.post(EngineEvent::Detected(detection, replay.took, oneshot::channel().0));
+            self.report(detection, replay);
         }
         let decided = async {
             while self.guard.bug_to_report(service, replay).is_some() {
@@ -48,5 +48,26 @@ impl Agent {
                 Some(replay.unchecked(Reason::Undecided))
             }
         }
+    }
+
+    /// The host's reply is ignored. If this host is busy, another host may still report the bug.
+    ///
+    /// A large request is trimmed first, in a task that goes on even if the client leaves. If other
+    /// requests keep it from its turn, it is reported whole.
+    fn report(self: &Arc<Self>, mut detection: Detection, replay: &Replay) {
+        let mut took = replay.took;
+        if detection.input.len() <= TRIMMED_BYTES {
+            return self.post(EngineEvent::Detected(detection, took, oneshot::channel().0));
+        }
+        let (agent, trimming) = (self.clone(), replay.trimming());
+        tokio::spawn(async move {
+            let turn = tokio::time::timeout(TRIM_FOR, agent.detections.turn_for_trimming()).await;
+            if let Ok(turn) = turn
+                && let Some(Some(trimmed)) = turn.run(trimming).await
+            {
+                (detection.input, took) = trimmed;
+            }
+            agent.post(EngineEvent::Detected(detection, took, oneshot::channel().0));
+        });
     }
 }

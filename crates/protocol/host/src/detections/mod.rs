@@ -211,13 +211,10 @@ impl Detections {
         intake: &mut Intake,
         out: &mut Outbox,
     ) {
-        for candidate in candidates {
-            if cx.chain.is_open(candidate.signature) {
-                intake.inherit(cx, candidate, &mut out.intake);
-            } else {
-                self.carry_over(cx, candidate.signature, candidate.input, out);
-            }
-        }
+        let (open, closed): (Vec<_>, _) =
+            candidates.into_iter().partition(|candidate| cx.chain.is_open(candidate.signature));
+        intake.inherit(cx, open, &mut out.intake);
+        closed.into_iter().for_each(|it| self.carry_over(cx, it.signature, it.input, out));
     }
 
     /// If an upgrade has overtaken `signature`, queues its input for a replay on the new build.

@@ -13,6 +13,15 @@ use crate::config::{NEAR_WITNESSES, TRUSTED_PLACE};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank(u32);
 
+/// The bands of ranks, best first. Within a band, senders take turns.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    Proof,
+    Trusted,
+    Untrusted,
+    Banned,
+}
+
 impl Rank {
     const PLACE: u32 = 16;
     /// A candidate that this member has fetched from another member. Nothing else ranks so well.
@@ -47,6 +56,15 @@ impl Rank {
     pub fn of_handoff(cx: Context, sender: HostId, signature: Signature) -> Self {
         let assigned = aggregators(cx.chain, sender, signature).contains(&cx.me);
         if assigned || sender.as_operator().is_some() { Self::TRUSTED } else { Self::UNASSIGNED }
+    }
+
+    pub fn class(self) -> Class {
+        match self {
+            Self::PROOF => Class::Proof,
+            Self::BANNED => Class::Banned,
+            _ if self.is_trusted() => Class::Trusted,
+            _ => Class::Untrusted,
+        }
     }
 
     pub fn is_trusted(self) -> bool {

@@ -82,6 +82,8 @@ pub struct World {
     pub liars: Option<Liars>,
     /// These hosts reach each other, and no one else.
     pub cut_off: BTreeSet<HostId>,
+    /// The size of all the inputs that have been sent to members in candidates.
+    pub candidate_bytes: usize,
     logs: BTreeMap<HostId, Vec<Block>>,
     ticks: BTreeMap<HostId, Time>,
     events: BTreeMap<(Time, u64), (HostId, Input)>,
@@ -92,9 +94,19 @@ impl World {
     /// Starts the correct hosts, and waits until they are ready.
     pub fn start(genesis: &Chain, is_correct: impl Fn(HostId) -> bool) -> Self {
         let (now, genesis) = (Time::ZERO, genesis.clone());
-        let (hosts, cut_off, logs, ticks, events) = Default::default();
-        let mut world =
-            Self { now, genesis, hosts, liars: None, cut_off, logs, ticks, events, serial: 0 };
+        let (hosts, cut_off, candidate_bytes, logs, ticks, events) = Default::default();
+        let mut world = Self {
+            now,
+            genesis,
+            hosts,
+            liars: None,
+            cut_off,
+            candidate_bytes,
+            logs,
+            ticks,
+            events,
+            serial: 0,
+        };
         for me in Vec::from_iter(world.genesis.fleet().hosts().filter(|&host| is_correct(host))) {
             let setup = Setup {
                 me,
@@ -158,6 +170,12 @@ impl World {
         while !done(self) && self.now < began + limit {
             self.run(ms(5));
         }
+        eprintln!(
+            "WAIT {:?} {:?} {}MB",
+            std::thread::current().name().unwrap().rsplit("::").next().unwrap(),
+            self.now - began,
+            self.candidate_bytes >> 20
+        );
         self.now - began
     }
 
@@ -196,6 +214,9 @@ impl World {
         for action in actions {
             match action {
                 Action::Send { to, message } => {
+                    if let Message::Intake(intake::Message::Candidate(candidate)) = &message {
+                        self.candidate_bytes += to.len() * candidate.input.len();
+                    }
                     to.into_iter().for_each(|to| self.send(me, to, Time::ZERO, message.clone()))
                 }
                 Action::Install(it) => self.logs.entry(me).or_default().push(it.block),

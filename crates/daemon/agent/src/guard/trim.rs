@@ -1,0 +1,110 @@
+//! Removes padding from a large exploit before it is reported.
+//!
+//! An input is sent whole to about fifty hosts, so one of megabytes misses the deadlines. Trimming is
+//! delta debugging (Zeller and Hildebrandt, 2002): cut out a part, and keep the cut if the same bugs still
+//! trip. It stops as soon as the input is small, so as to leave as much of the original as it can.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cordon_ledger::BugId;
+use cordon_sandbox::Program;
+
+use crate::limits::{TRIM_FOR, TRIMMED_BYTES};
+
+/// Returns a shorter input that trips exactly the same `bugs`, and how long its replay took. Returns
+/// `None` if the input is small already, or no cut was found in time.
+pub(crate) fn trim(program: &Program, input: &Bytes, bugs: &[BugId]) -> Option<(Bytes, Duration)> {
+    let (began, mut took) = (Instant::now(), None);
+    let shortest = shrink(input.clone(), |shorter| {
+        let trial = Instant::now();
+        if trial - began >= TRIM_FOR {
+            return None;
+        }
+        let trips = program.run(shorter).ok()?.bugs == bugs;
+        if trips {
+            took = Some(trial.elapsed());
+        }
+        Some(trips)
+    });
+    took.map(|took| (shortest, took))
+}
+
+/// Returns the last input that `trips` accepted, or `input`. It stops when `trips` returns `None`.
+fn shrink(mut input: Bytes, mut trips: impl FnMut(&[u8]) -> Option<bool>) -> Bytes {
+    let without = |input: &[u8], start, end| Bytes::from([&input[..start], &input[end..]].concat());
+    if input.len() <= TRIMMED_BYTES {
+        return input;
+    }
+    // Padding is usually one run at the end, at the start or in the middle, and these trials are cheap.
+    for start in [TRIMMED_BYTES, 0, TRIMMED_BYTES / 2] {
+        let shorter = without(&input, start, start + input.len() - TRIMMED_BYTES);
+        match trips(&shorter) {
+            Some(true) => return shorter,
+            Some(false) => {}
+            None => return input,
+        }
+    }
+    // Cuts are powers of two, so that records of a fixed size usually stay aligned.
+    let mut cut = input.len().next_power_of_two() / 2;
+    while cut >= TRIMMED_BYTES / 4 {
+        let mut start = 0;
+        while start < input.len() && input.len() > TRIMMED_BYTES {
+            let shorter = without(&input, start, input.len().min(start + cut));
+            match trips(&shorter) {
+                Some(true) => input = shorter,
+                Some(false) => start += cut,
+                None => return input,
+            }
+        }
+        cut /= 2;
+    }
+    input
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: usize = 4 << 20;
+
+    /// Shrinks an input that needs each of the bytes at `places`. Returns its size, and the bytes replayed.
+    fn shrunk(places: &[usize]) -> (usize, usize) {
+        let (mut input, mut replayed) = (vec![0; SIZE], 0);
+        places.iter().for_each(|&place| input[place] = 1);
+        let trips = |input: &[u8]| input.iter().filter(|&&byte| byte == 1).count() == places.len();
+        let input = shrink(input.into(), |shorter| {
+            replayed += shorter.len();
+            Some(trips(shorter))
+        });
+        assert!(trips(&input));
+        (input.len(), replayed)
+    }
+
+    #[test]
+    fn one_run_of_padding_goes_in_a_few_small_replays() {
+        for places in [&[0][..], &[SIZE - 1], &[0, SIZE - 1]] {
+            let (size, replayed) = shrunk(places);
+            assert!(size == TRIMMED_BYTES && replayed <= 3 * TRIMMED_BYTES, "{places:?}");
+        }
+    }
+
+    #[test]
+    fn padding_around_and_between_the_parts_of_an_exploit_goes_too() {
+        for places in [&[SIZE / 3][..], &[0, SIZE / 3, SIZE - 1]] {
+            let (size, replayed) = shrunk(places);
+            assert!(
+                size <= TRIMMED_BYTES && replayed <= 10 * SIZE,
+                "{places:?}: {size}, {replayed}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_input_is_kept_if_it_is_small_or_needs_all_its_bytes_or_time_runs_out() {
+        let (small, large) = (Bytes::from(vec![7; TRIMMED_BYTES]), Bytes::from(vec![7; 200_000]));
+        assert_eq!(shrink(small.clone(), |_| unreachable!()), small);
+        assert_eq!(shrink(large.clone(), |_| Some(false)), large);
+        assert_eq!(shrink(large.clone(), |_| None), large);
+    }
+}

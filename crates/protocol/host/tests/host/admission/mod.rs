@@ -1,0 +1,29 @@
+//! Outbreaks are confirmed in time, whatever the hosts outside the committee do.
+
+mod backlogs;
+mod junk;
+mod silence;
+
+use bytes::Bytes;
+use cordon_host::Message::{self, Intake};
+use cordon_host::intake::Message::{Adopted, Ask, Offer, Willing};
+use cordon_host::intake::{self, aggregators, witnesses};
+use cordon_ledger::*;
+
+use crate::known_bugs::world::*;
+
+pub const DEADLINE: Time = ms(1000);
+
+fn ordinary(chain: &Chain) -> impl Iterator<Item = HostId> {
+    chain.fleet().hosts().filter(|&host| !chain.committee().has(host))
+}
+
+/// A candidate with the reports of `reporters`.
+pub fn candidate(chain: &Chain, bug: u16, input: Bytes, mut reporters: Vec<HostId>) -> Message {
+    let signature = signature(bug);
+    let statement = Statement::Report { signature, input: Digest::of_bytes(&input) };
+    let seal = |host| key("identity", host, 0).seal(chain.fleet().id(), &statement);
+    reporters.sort();
+    let reports = reporters.into_iter().map(|host| Report { host, seal: seal(host) }).collect();
+    Intake(intake::Message::Candidate(Candidate { signature, input, reports }))
+}

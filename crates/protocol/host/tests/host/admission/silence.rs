@@ -1,0 +1,104 @@
+//! Witnesses and aggregators that are dead, or that promise help and give none.
+
+use super::*;
+
+fn among_silent_hosts(percent: u64) -> Time {
+    let chain = genesis(4000, HOUR);
+    World::start(&chain, |host| !lies(&chain, host, percent)).outbreak(&input(1, 1, 1000))
+}
+
+#[test]
+fn eleven_correct_reports_are_enough_however_many_hosts_are_silent() {
+    assert!(among_silent_hosts(80) <= DEADLINE, "the control");
+    assert!(among_silent_hosts(99) <= DEADLINE, "network-7: late among silent hosts");
+}
+
+/// One detector's aggregators and its first `silent` witnesses say nothing.
+fn with_silent_witnesses(silent: usize) -> Time {
+    let chain = genesis(1200, HOUR);
+    let detector = ordinary(&chain).next().unwrap();
+    let mut liars = aggregators(&chain, detector, signature(1));
+    liars.extend(witnesses(&chain, detector).take(silent));
+    let mut world = World::start(&chain, |host| !liars.contains(&host));
+    world.detect(detector, input(1, 1, 60_000));
+    world.wait_until_confirmed(1, ms(3000))
+}
+
+#[test]
+fn silencing_a_detectors_first_witnesses_does_not_make_it_late() {
+    assert!(with_silent_witnesses(0) <= DEADLINE, "the control");
+    assert!(with_silent_witnesses(512) <= DEADLINE, "network-7: late with silent witnesses");
+}
+
+/// The only correct hosts are the members and eleven detectors, each with a variant of its own. The
+/// others are silent, or else say that they have adopted the bug and are willing to witness it.
+fn with_only_the_detectors(spacing: usize, replay_ms: u16, others_lie: bool) -> Time {
+    let chain = genesis(6000, HOUR);
+    let detectors = Vec::from_iter(ordinary(&chain).step_by(spacing).take(11));
+    let mut world =
+        World::start(&chain, |host| chain.committee().has(host) || detectors.contains(&host));
+    world.liars = Some(Box::new(move |world, liar, from, message| match message {
+        Intake(Offer(it)) if others_lie => world.send(liar, from, Time::ZERO, Intake(Adopted(it))),
+        Intake(Ask(it)) if others_lie => world.send(liar, from, Time::ZERO, Intake(Willing(it))),
+        _ => {}
+    }));
+    for (variant, &host) in detectors.iter().enumerate() {
+        world.detect(host, input(1, replay_ms, 60_000 + variant));
+    }
+    world.wait_until_confirmed(1, ms(3000))
+}
+
+#[test]
+fn eleven_detectors_need_no_other_witnesses() {
+    for (spacing, replay_ms, others_lie) in
+        [(1, 1, true), (540, 1, false), (540, 30, false), (540, 30, true)]
+    {
+        let took = with_only_the_detectors(spacing, replay_ms, others_lie);
+        // The detector's own replay comes before the world's clock starts.
+        assert!(took + ms(replay_ms.into()) <= DEADLINE, "{spacing}, {replay_ms} ms: {took:?}");
+    }
+}
+
+#[test]
+fn a_lone_detector_finds_the_only_witnesses_at_the_end_of_its_list() {
+    let chain = genesis(6000, HOUR);
+    let detector = ordinary(&chain).next().unwrap();
+    let correct = Vec::from_iter(witnesses(&chain, detector).skip(5950).take(10).chain([detector]));
+    let mut world =
+        World::start(&chain, |host| chain.committee().has(host) || correct.contains(&host));
+    world.detect(detector, input(1, 1, 60_000));
+    let took = world.wait_until_confirmed(1, ms(5000));
+    assert!(took <= ms(3000), "{took:?}");
+}
+
+/// Two of the detector's five aggregators are faulty, and its input takes 100 ms to replay.
+fn with_faulty_aggregators(they_lie: bool) -> Time {
+    let chain = genesis(600, HOUR);
+    let aggregators_of = |host| aggregators(&chain, host, signature(1));
+    let is_aggregator =
+        |host| ordinary(&chain).take(2).any(|it| aggregators_of(it).contains(&host));
+    let detector = ordinary(&chain).find(|&host| !is_aggregator(host)).unwrap();
+    let all = aggregators_of(detector);
+    let (liars, correct) = all.split_at(2);
+    let mut world = World::start(&chain, |host| !liars.contains(&host));
+    if they_lie {
+        world.liars = Some(Box::new(|world, liar, from, message| {
+            if let Intake(Offer(signature)) = message {
+                world.send(liar, from, Time::ZERO, Intake(Adopted(signature)));
+            }
+        }));
+        // One liar uses up the `Want`s of the three correct aggregators.
+        for (at, &to) in (0..3000).flat_map(|at| correct.iter().map(move |to| (at, to))) {
+            world.send(liars[0], to, ms(at), Intake(Offer(signature(1))));
+        }
+    }
+    world.run(ms(110));
+    world.detect(detector, input(1, 100, 1000));
+    world.wait_until_confirmed(1, ms(3000))
+}
+
+#[test]
+fn two_lying_aggregators_do_not_make_an_outbreak_late() {
+    assert!(with_faulty_aggregators(false) <= DEADLINE, "the control, in which they are silent");
+    assert!(with_faulty_aggregators(true) <= DEADLINE, "network-10: late with lying aggregators");
+}

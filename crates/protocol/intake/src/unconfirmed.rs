@@ -1,0 +1,44 @@
+//! Bounds the work that a member admits ahead of confirmation.
+//!
+//! A member that was cut off must fetch and replay all that the others have admitted meanwhile, before it
+//! can help to confirm anything new. So a backlog is kept waiting at its submitters, and not at the members.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{HostId, Signature, Time};
+
+use crate::config::{UNCONFIRMED_WORK_MAX, catch_up_time};
+
+/// The candidates that this member has admitted and that are not confirmed, each with its sender and the
+/// time that another member would need for it. The member's pool bounds their number.
+#[derive(Default)]
+pub(crate) struct Unconfirmed {
+    candidates: BTreeMap<Signature, (HostId, Time)>,
+    by_sender: BTreeMap<HostId, usize>,
+    work: Time,
+}
+
+impl Unconfirmed {
+    pub fn add(&mut self, signature: Signature, sender: HostId, input_bytes: usize, took: Time) {
+        self.candidates.entry(signature).or_insert_with(|| {
+            let work = catch_up_time(input_bytes, took);
+            self.work += work;
+            *self.by_sender.entry(sender).or_default() += 1;
+            (sender, work)
+        });
+    }
+
+    pub fn retain(&mut self, is_unconfirmed: impl Fn(Signature) -> bool) {
+        self.candidates.retain(|&signature, _| is_unconfirmed(signature));
+        self.work = self.candidates.values().map(|candidate| candidate.1).sum();
+        self.by_sender.clear();
+        for &(sender, _) in self.candidates.values() {
+            *self.by_sender.entry(sender).or_default() += 1;
+        }
+    }
+
+    /// Whether `sender` must wait. One that has no candidate here never must.
+    pub fn holds_back(&self, sender: HostId) -> bool {
+        self.work >= UNCONFIRMED_WORK_MAX && self.by_sender.contains_key(&sender)
+    }
+}
