@@ -9,7 +9,7 @@ took 10.67 s, against 0.1 s with no backlog.
 debt is paid.
 
 **Fix.** A submission that is less than a second old draws on a budget of its own. A former member spreads the first offers of what it has inherited at random, over the time that
-sending it all would take, so most offers find that another member has been quicker. The same detection takes 145 ms, and by then the new members have been sent 0.5 GB and not 6.7.
+sending it all would take, so most offers find that another member has been quicker. The same detection takes 145 ms, and by then the new members have been sent 0.5 GB and not 5 or more.
 
 **Cost.** A host may retry at twice the rate. A large inherited candidate that only one former member has is offered later: by up to 15 ms for each 60 KB that it inherited.
 

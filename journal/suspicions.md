@@ -26,6 +26,12 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 ## Admission and the network
 
+- A stranger with a key of the same prefix leaves a floor that cuts a peer off: now fixed by [network-11](bug-datagram-accepted-twice.md), since a floor is named by 16 bytes of the key.
+- Large commands make a page that no host can fetch: reproduced, and [fixed](bug-large-commands.md).
+- An upgrade replays only an adopted input, and not the host's own: reproduced as [network-19](bug-own-input-not-carried-over.md).
+- A detector whose clock is behind loses its first datagram to each witness, and the cache forgets the corrections: not tried on real processes. By the code, the third wave now asks the first 34 witnesses again, while their corrections are still cached. Later ones can still be forgotten.
+- Detectors with silent witnesses rank as junk, so a slow stream of junk holds them up: such an outbreak was not confirmed in 3 s, and takes 140 ms since [network-7](bug-silent-witnesses.md) and [network-6](bug-liars-candidates-go-first.md).
+
 ## The committee
 
 ## The ledger
@@ -48,3 +54,4 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 - A detection is lost if the only host that has it leaves: reproduced as [agent-17 and agent-18](bug-leave-takes-detection.md).
 - A detector's read is dropped if an upgrade overtakes it and the old module is gone: reproduced as [agent-19](bug-overtaken-read-dropped.md).
+- A host with hundreds of large detections and dead witnesses is slow to get them confirmed: reproduced as [network-18](bug-backlog-behind-dead-witnesses.md).

@@ -34,8 +34,9 @@ use upgrades::Upgrades;
 pub(crate) struct Detections {
     /// The open signatures for which the store has an input.
     saved: BTreeSet<Signature>,
-    /// The open signatures that this host has accepted, in this run or an earlier one.
-    accepted: BTreeSet<Signature>,
+    /// The open signatures that this host has accepted, in this run or an earlier one, each with its
+    /// first input. Intake may be submitting a peer's input instead.
+    accepted: BTreeMap<Signature, Bytes>,
     /// The inputs for those of them whose detections have [`Detection::has_reads`].
     with_reads: BTreeMap<Signature, Bytes>,
     /// Until when an operator's notice holds that this host is about to be removed.
@@ -74,7 +75,7 @@ impl Detections {
         if out.is_disk_stuck()
             || is_removed(cx)
             || self.waiting.len() >= WAITING_DETECTORS_MAX
-            || !intake.has_room(new.len(), detection.input.len(), &self.unsubmitted_sizes(cx))
+            || !intake.has_room(new.len(), detection.input.len(), &self.reserved_sizes(cx, intake))
         {
             return out.actions.push(Action::Reply(request_id, Reply::Busy));
         }
@@ -102,7 +103,9 @@ impl Detections {
     }
 
     fn accept(&mut self, detection: &Detection) {
-        self.accepted.extend(detection.signatures());
+        for signature in detection.signatures() {
+            self.accepted.entry(signature).or_insert_with(|| detection.input.clone());
+        }
         if detection.has_reads {
             self.with_reads.extend(detection.signatures().map(|it| (it, detection.input.clone())));
         }
@@ -112,13 +115,17 @@ impl Detections {
     /// Returns how many of the bugs that it has accepted are not confirmed yet.
     pub fn on_leave_notice(&mut self, cx: Context) -> usize {
         self.leave_notice_until = cx.now + LEAVE_NOTICE_LASTS;
-        let needed = self.accepted.iter().filter(|&&it| is_needed(cx, it)).count();
+        let needed = self.accepted.keys().filter(|&&it| is_needed(cx, it)).count();
         needed + self.unsubmitted.len() + self.upgrades.len()
     }
 
-    /// The size of the input for each open signature that is held back.
-    fn unsubmitted_sizes(&self, cx: Context) -> Vec<usize> {
-        let mut sizes = BTreeMap::new();
+    /// The size of each input that is held back, or that is kept beside a peer's for the same signature.
+    fn reserved_sizes(&self, cx: Context, intake: &Intake) -> Vec<usize> {
+        let is_spare = |&(&signature, own): &(&Signature, &Bytes)| {
+            intake.submitted_input(signature).is_some_and(|input| input.as_ptr() != own.as_ptr())
+        };
+        let spare = self.accepted.iter().filter(is_spare);
+        let mut sizes = BTreeMap::from_iter(spare.map(|(&signature, own)| (signature, own.len())));
         for detection in &self.unsubmitted {
             let open = detection.signatures().filter(|&it| cx.chain.is_open(it));
             sizes.extend(open.map(|signature| (signature, detection.input.len())));
@@ -142,7 +149,7 @@ impl Detections {
     /// input of a confirmed signature is safe, because f+1 correct members have synced it.
     pub fn reply_to_confirmed(&mut self, cx: Context, out: &mut Vec<Action>) {
         self.saved.retain(|&signature| cx.chain.is_open(signature));
-        self.accepted.retain(|&signature| cx.chain.is_open(signature));
+        self.accepted.retain(|&signature, _| cx.chain.is_open(signature));
         self.with_reads.retain(|&signature, _| cx.chain.is_open(signature));
         let safe = self.waiting.extract_if(.., |_, awaited| {
             awaited.retain(|&signature| is_needed(cx, signature));
@@ -229,6 +236,9 @@ impl Detections {
             // The submission may have had another host's input.
             if let Some(own) = self.with_reads.remove(&signature) {
                 self.upgrades.add(signature, own, true);
+            }
+            if let Some(own) = self.accepted.get(&signature) {
+                self.upgrades.add(signature, own.clone(), false);
             }
             self.upgrades.add(signature, input, false);
             let request_ids = self.take_waiting_for(signature);

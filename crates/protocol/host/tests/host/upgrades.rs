@@ -1,6 +1,6 @@
 //! An input with several signatures is replayed once for each, and the log may move on in between.
 
-use cordon_host::{Detection, Job, LoggedBlock, Record};
+use cordon_host::{Detection, Job, LoggedBlock, Record, RequestId, intake};
 
 use super::*;
 
@@ -59,4 +59,34 @@ fn a_second_upgrade_between_two_replays_of_an_input_loses_none_of_its_bugs() {
     }
     submitted.sort();
     assert_eq!(submitted, [21, 22]);
+}
+
+/// A liar can hand a host an exploit that the new build withstands, before the host detects one that it does not.
+#[test]
+fn an_upgrade_replays_a_hosts_own_input_though_it_was_submitting_a_peers() {
+    let [me, liar] = ordinary();
+    let (mut host, now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
+    let (bugs, input) = (vec![signature(1).bug], vec![9].into());
+    let message = Message::Intake(intake::Message::Handoff { signature: signature(1), input });
+    for action in step(&mut host, now, Input::Message { from: liar, message }) {
+        if let Action::Replay { job, .. } = action {
+            step(&mut host, now, Input::Replayed { job, bugs: Some(bugs.clone()) });
+        }
+    }
+    assert!(host.is_submitting());
+    let detection = Detection { build: BuildId(0), bugs, input: vec![1].into(), has_reads: false };
+    step(&mut host, now, Input::Detected { request_id: RequestId(1), detection, took: now });
+
+    let log = upgrade(&mut genesis_chain(), 1).to_vec();
+    let mut actions = step(&mut host, now, first_blocks(members::<1>()[0], log));
+    actions.extend(step(&mut host, now, Input::Module { digest: Digest([1; 32]), loaded: true }));
+    let mut replayed = Vec::new();
+    while let Some(action) = actions.pop() {
+        if let Action::Replay { job: job @ Job::Upgrade(_), input, .. } = action {
+            replayed.push(input[0]);
+            actions.extend(step(&mut host, now, Input::Replayed { job, bugs: Some(Vec::new()) }));
+        }
+    }
+    replayed.sort();
+    assert_eq!(replayed, [1, 9]);
 }

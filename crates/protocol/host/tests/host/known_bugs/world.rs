@@ -170,12 +170,6 @@ impl World {
         while !done(self) && self.now < began + limit {
             self.run(ms(5));
         }
-        eprintln!(
-            "WAIT {:?} {:?} {}MB",
-            std::thread::current().name().unwrap().rsplit("::").next().unwrap(),
-            self.now - began,
-            self.candidate_bytes >> 20
-        );
         self.now - began
     }
 
