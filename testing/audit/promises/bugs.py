@@ -8,6 +8,7 @@ from plan import SERVICES
 ROWS_OF = {
     "agent-11": "D55",
     "agent-16": "B4",
+    "agent-18": "B10 D14",
     "committee-3": "B7 B8 B14 D17 D25 D45",
     "committee-5": "B7 B8 D1 D17",
     "committee-9": "B15 D45",
@@ -36,6 +37,8 @@ ROWS_OF = {
     "outside-9": "B9",
     "outside-11": "D57",
     "outside-12": "D3 D30 D70",
+    "outside-13": "B9 D23 D31 D72",
+    "outside-20": "B7 B8 D1 D17",
     "sandbox-4": "D2 D10 D70",
     "sandbox-7": "D2 D70",
     "sandbox-11": "D2",
@@ -49,8 +52,8 @@ def still_open():
     """Gives the journal's file for each bug whose `Ids:` line says anything but `Fixed`."""
     found = {}
     for file in sorted((SERVICES.parent / "journal").glob("bug-*.md")):
-        line = re.search(r"^Ids: (.*)", file.read_text(), re.MULTILINE)
-        if not (line and (groups := re.findall(r"([a-z][^.]*)\. ([A-Z][^.]*)\.", line[1]))):
+        lines = " ".join(re.findall(r"^Ids: (.*)", file.read_text(), re.MULTILINE))
+        if not (groups := re.findall(r"([a-z][^.]*)\. ([A-Z][^.]*)\.", lines)):
             raise SystemExit(f"{file} needs a line such as `Ids: agent-1. Open.`")
         for ids, state in groups:
             if not state.startswith("Fixed"):

@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 from collections import Counter
+from functools import partial, reduce
 
 from plan import SERVICES
 
@@ -26,6 +27,14 @@ def latest_check(result, at):
     return WORDS[word].format(at) + (f", in {names}" if word != "held" else "")
 
 
+def renewed(row, before, run):
+    """A run of some of the parts cannot clear a breach that another part saw."""
+    result, not_repeated = run["rows"][row], set(re.findall("`(.*?)`", before)) - set(run["parts"])
+    if result == "not checked" or not_repeated and not result.startswith("BROKEN"):
+        return before
+    return latest_check(result, run["commit"])
+
+
 def status(check, open_bugs):
     if open_bugs or check.startswith("Breached"):
         return "**Broken**"
@@ -34,16 +43,14 @@ def status(check, open_bugs):
 
 def write(folders):
     """A row that these runs did not check keeps its last result. With no runs, only the open bugs are renewed."""
-    checks = {}
-    for folder in folders:
-        run = json.loads((folder / "rows.json").read_text())
-        checks |= {row: latest_check(text, run["commit"]) for row, text in run["rows"].items() if text != "not checked"}
+    runs = [json.loads((folder / "rows.json").read_text()) for folder in folders]
     files, lines, seen = bugs.still_open(), PAGE.read_text().split("\n"), {}
     for n, line in enumerate(lines):
         if re.match(r"\| [BD]\d+ \|", line):
             row, *promise, _, before, _ = line[2:-2].split(" | ")
             named = [bug for bug, rows in bugs.ROWS_OF.items() if bug in files and row in rows.split()]
-            check, links = checks.get(row, before), ", ".join(f"[{bug}](../journal/{files[bug]})" for bug in named)
+            check = reduce(partial(renewed, row), runs, before)
+            links = ", ".join(f"[{bug}](../journal/{files[bug]})" for bug in named)
             lines[n] = "| " + " | ".join([row, *promise, status(check, named), check, links or "none"]) + " |"
             seen[row] = check, named
     PAGE.write_text(SUMMARY.sub(summary(seen), "\n".join(lines)))

@@ -100,7 +100,9 @@ def table(folders, commit):
         for part, words in [*found[row].items(), *found[row + DOUBTFUL].items()]:
             print(*(f"\n{row}, in {part}: {breach[:600]}" for breach in words[:2]), sep="", end="")
     print("\n", *other, "", *(f"{row:4} {words}" for row, words in results.items()), sep="\n")
-    (folders[0].parent / "rows.json").write_text(json.dumps({"commit": commit, "rows": results}, indent=1))
+    finished = [folder.name for folder in folders if (folder / "verdict.json").exists()]
+    run = {"commit": commit, "parts": finished, "rows": results}
+    (folders[0].parent / "rows.json").write_text(json.dumps(run, indent=1))
     counts = {
         word: sum(words.startswith(word) for words in results.values())
         for word in ("held", "BROKEN", "doubtful", "not checked")
