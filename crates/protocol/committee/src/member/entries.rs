@@ -17,6 +17,10 @@ impl Member {
             out.push(Output::Resubmit(replayed.into_candidate()));
         } else if self.pool.admit(cx, replayed) {
             self.confirmer.on_replayed(signature);
+            // The candidate has come back with fresh reports, and its signature is already in every list.
+            if self.confirmer.durable().contains(&signature) {
+                self.pool.set_spread(signature);
+            }
         }
     }
 

@@ -1,5 +1,5 @@
-//! Traitors give padded bugs to just f+1 correct members, and say that they hold them too. Those members then
-//! seal no list without the bugs, and the other f have yet to fetch them.
+//! Traitors give padded bugs to just f+1 correct members, and say that they hold them too. If those members
+//! sealed them all, they would seal no list without them, and the other f have yet to fetch them.
 
 use cordon_host::{Input, Message, committee};
 use cordon_ledger::{Height, Time};
@@ -7,15 +7,17 @@ use cordon_ledger::{Height, Time};
 use crate::adversary::padded_leaders::feed;
 use crate::{Broken, Plan, Tactics, World, ms, sandbox};
 
-/// How long a genuine attack takes to be confirmed, after the traitors have spent `bugs` of this size.
-fn outbreak(bugs: u32, bytes: usize) -> Result<Time, Broken> {
+/// How long a genuine attack with this much `padding` takes to be confirmed, after the traitors have spent
+/// `bugs` of this size.
+pub(super) fn outbreak(bugs: u32, bytes: usize, padding: usize) -> Result<Time, Broken> {
     let mut world = World::new(Plan::new(7, 0));
     world.start_all()?;
     world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
     let members = world.members();
     let (traitors, dupes) = (&members[..2], &members[2..5]);
     traitors.iter().for_each(|&traitor| world.corrupt(traitor));
-    world.set_tactics(Tactics { silence: 1.0, ..Tactics::default() });
+    // They go on sending heartbeats, but no seals.
+    world.set_tactics(Tactics { rivalry: 1e-9, ..Tactics::default() });
     for bug in 100..100 + bugs {
         let (height, signatures) = (Height(0), vec![sandbox::signature(bug)]);
         let holds = committee::Holds { height, signatures, wants_answer: false };
@@ -30,15 +32,18 @@ fn outbreak(bugs: u32, bytes: usize) -> Result<Time, Broken> {
         world.run_for(ms(5))?;
     }
     let began = world.now();
-    world.detect(world.ordinary()[3], 1);
+    world.detect_padded(world.ordinary()[3], 1, padding);
     world.expect("confirmed", ms(30_000), |world| world.confirmed_at(1).is_some())?;
     Ok(world.now() - began)
 }
 
 #[test]
-#[should_panic(expected = "committee-5: another signature waits")]
-fn padded_bugs_that_few_members_hold_do_not_delay_another_signature() {
-    assert!(outbreak(20, 8).unwrap() < ms(1000), "the control");
-    let took = outbreak(20, 4 << 20).unwrap();
-    assert!(took < ms(1000), "committee-5: another signature waits for {took:?}");
+fn large_bugs_that_few_members_hold_do_not_delay_another_signature() {
+    assert!(outbreak(20, 8, 0).unwrap() < ms(1000), "the control");
+    assert!(outbreak(20, 4 << 20, 0).unwrap() < ms(1000));
+}
+
+#[test]
+fn nor_do_hundreds_of_the_largest_inputs_that_a_service_takes_by_default() {
+    assert!(outbreak(200, 64 << 10, 0).unwrap() < ms(1000));
 }
