@@ -62,9 +62,10 @@ impl Outbox {
         self.syncs.pop_front().unwrap_or(AfterSync::Nothing)
     }
 
-    /// The member is gone. One that takes the seat again in the same epoch must not mistake these
-    /// syncs for its own.
+    /// The member or the nominee's copies are gone. Their successors must not mistake these syncs for their own.
     pub fn cancel_vote_syncs(&mut self) {
+        use cordon_committee::Output::{Sync, SyncCopies};
+        self.committee.retain(|output| !matches!(output, Sync | SyncCopies(_)));
         let is_cancelled =
             |sync: &&mut _| matches!(sync, AfterSync::Member(_) | AfterSync::Copies(_));
         for sync in self.syncs.iter_mut().filter(is_cancelled) {

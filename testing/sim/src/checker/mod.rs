@@ -258,9 +258,6 @@ impl Checker {
     /// more than f members are faulty.
     pub fn on_disk_lost(&mut self, host: HostId, notes_too: bool) {
         self.excuse(host);
-        if self.chain.committee().has(host) {
-            self.confirmations.included_from = None;
-        }
         let host_state = self.host_state(host);
         host_state.has_lost_a_disk = true;
         (host_state.evidence, host_state.certificate, host_state.list) = Default::default();

@@ -2,7 +2,7 @@
 
 use super::{HEIGHTS, RECOVERY, RandomRun};
 use crate::{Loss, Promise, Verdict, World, ms};
-use cordon_host::Waiting;
+use cordon_host::{Presence, Waiting};
 use cordon_ledger::{Epoch, Height, HostId, Time};
 use rand::seq::IndexedRandom;
 
@@ -68,6 +68,18 @@ impl RandomRun {
         self.world.start(host)?;
         self.world
             .expect("a wiped host is current", Time::from_secs(5), |world| world.is_ready(host))
+    }
+
+    /// No host may be left with work that never ends, or go on showing an operator a fault that is over.
+    pub(super) fn fall_quiet(&mut self) -> Verdict {
+        self.world.expect("every host falls quiet", RECOVERY, |world| {
+            let honest = world.hosts().into_iter().filter(|&host| world.is_honest(host));
+            honest.filter_map(|host| world.host(host)).all(|host| {
+                let Presence { stalled, lost, copying, .. } = host.status().presence;
+                let may_be_copying = world.checker.has_risked_evidence;
+                !stalled && !lost && !host.is_submitting() && (may_be_copying || !copying)
+            })
+        })
     }
 
     pub(super) fn timed_outbreak(&mut self) -> Verdict {

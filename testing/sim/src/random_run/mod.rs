@@ -160,7 +160,8 @@ impl RandomRun {
             self.rejoin()?;
             self.world.expect_history(RECOVERY)?;
         }
-        self.world.expect_evidence(RECOVERY)
+        self.world.expect_evidence(RECOVERY)?;
+        self.fall_quiet()
     }
 
     /// Corrupts up to f eligible hosts, members first, and every host that is not eligible,

@@ -105,6 +105,8 @@ impl EvidenceCopier {
         }
         let all = installed.block.batch.signatures();
         let keeps_all = seated || installed.committee.has(cx.me);
+        // A signature that was revoked and is ordered again has new evidence, which others may have to keep.
+        installed.block.batch.signatures().for_each(|it| _ = self.missing.remove(&it));
         self.want(cx, all.filter(|&it| keeps_all || cx.chain.is_evidence_replica(cx.me, it)));
     }
 

@@ -87,3 +87,38 @@ fn saved_detections_count_towards_the_limits_before_the_host_is_ready() {
     assert!(is_refused(&[detection(1, 60)], detection(3, 41)));
     assert!(is_refused(&[detection(1, 1), detection(2, 1)], detection(3, 1)));
 }
+
+/// The member takes up a saved vote at the first block of a page, and the second block ends its term.
+#[test]
+fn a_sync_that_the_last_term_asked_for_seals_no_vote_of_the_next() {
+    let mut chain = genesis_chain();
+    let blocks = rotate(&mut chain, |host| term_key(Epoch(1), host).public());
+    let me = members::<4>().into_iter().find(|&host| chain.committee().has(host)).unwrap();
+    // The first case is the control.
+    for heights in [&[3][..], &[2, 3]] {
+        let (mut disk, mut setup) = (Recovery::new(genesis_chain()), setup(me, Epoch(0)));
+        let vote = UnsealedVote { round: Round(0), phase: Phase::Prevote, batch: None };
+        for &height in heights {
+            disk.add(Record::WalRecord(Height(height), WalRecord::Vote(vote.clone())));
+        }
+        setup.term_keys.push((Epoch(1), term_key(Epoch(1), me)));
+        let (mut host, mut now) = (Host::new(Time::ZERO, setup, disk).unwrap(), Time::ZERO);
+        step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+        (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
+        assert!(host.status().round.is_some());
+
+        let from = ordinary::<1>()[0];
+        let actions = step(&mut host, now, first_blocks(from, blocks.clone()));
+        let earlier_syncs = actions.iter().filter(|it| matches!(it, Action::Sync)).count();
+        assert!(host.chain().height() == Height(2) && host.status().round.is_none());
+        (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(2), 1));
+        let mut is_sealed_after = |syncs| {
+            (0..syncs).flat_map(|_| step(&mut host, now, Input::Synced)).any(|action| {
+                let Action::Send { message, .. } = action else { return false };
+                matches!(message, Message::Committee(committee::Message::Ballot(_)))
+            })
+        };
+        assert!(!is_sealed_after(earlier_syncs), "{heights:?}: the vote is not on the disk yet");
+        assert!(is_sealed_after(4));
+    }
+}
