@@ -14,12 +14,20 @@ account as large ones, and twelve large inputs filled the pool.
 - The leader of a late round takes a large candidate only if it has nothing else, and then only one.
 - Small proofs are served from accounts of their own, and small and large inputs each have their own room in the pool.
 
-**Test.** `padded_leaders.rs` and `padded_halves.rs` in `testing/sim/src/adversary`.
+That was not enough, because f of the 2f+1 can be traitors. With 7 seats, they gave their inputs to exactly f+1 correct members and claimed to hold them too. Twenty of 4 MiB
+then delayed a confirmation to 1.8 s, and 200 of 64 KiB to 1.2 s, while the remaining f fetched them.
+
+- While some member that is present may lack them, a member seals inputs of more than 4 KiB no faster than it can send them. One large input, or 800 kB of small ones, does not wait.
+- A member that is asked for proofs sends first those that it may have sealed.
+
+**Test.** `padded_leaders.rs`, `padded_halves.rs` and `padded_few.rs` in `testing/sim/src/adversary`. With 4 to 13 seats and up to 500 padded bugs, the slowest confirmation of a short exploit took 0.5 s.
 
 **Cost.** A large input is confirmed one trip between members later. The pool can take twice as many bytes from submitters, and a member can draw twice the rate.
+If a member is present but does not say what it holds, a flood of inputs of more than 4 KiB is confirmed at 4 MB/s.
 
-**What is left.** Traitors who give many large inputs to exactly f+1 correct members, and claim to hold them too, still make other signatures wait while the remaining f fetch them.
-With 7 seats in the simulator, twenty of 4 MiB delayed a confirmation to 1.8 s, and 200 of 64 KiB to 1.2 s. `testing/sim/src/adversary/known_bugs/padded_few.rs` shows the first, and is expected to fail.
+**What is left.** A genuine exploit of more than 4 KiB waits its turn behind the padded ones: for over a second behind 150 of 64 KiB. A member cannot tell the two apart, or a traitor's silence from
+a correct member that lacks the input. `testing/sim/src/adversary/known_bugs/padded_queue.rs` shows that, and is expected to fail.
+
 Proofs are still exempt from the pool's limits, so each true bug that traitors spend can cost a member 4 MiB until it is ordered.
 `testing/sim/src/adversary/known_bugs/padded_proofs.rs` shows that, and is expected to fail. A plain limit would not do: members whose pools were
-full of different large inputs could then never exchange them.
+full of different large inputs could then never exchange them. The fix would be to keep such inputs only on the disk, which has not been tried.

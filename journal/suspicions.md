@@ -34,9 +34,30 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 ## The committee
 
+- A lying nominee's acceptances fill the pool and the batches: fixed as [ledger-3](bug-many-acceptances.md). They can still split rounds, which is [committee-14](bug-split-rounds.md).
+- Large `Join` commands make a page that no host decodes: fixed as [ledger-5](bug-large-commands.md), since `Batch::bytes` now encodes a command.
+- A proposed module's folder is not synced, or the module is only in memory: fixed as [storage-8](bug-module-only-in-memory.md). `Programs::save` now syncs the folders too.
+- Members that restart with only nil votes go through empty rounds: fixed as [ledger-8](bug-empty-rounds.md).
+- A later reading found this: while an activation is being decided, a member replays each new input on the staged build, one at a time. Traitors' true bugs that run for long there could delay
+  another confirmation until that height ends. Not tried, since the simulator has no slow replays.
+- The lab's `turnover` once failed on a loaded machine because a command was not saved: not reproduced. In the simulator, 600 runs removed eight hosts each, amid outbreaks, slow disks and a traitor, and none stalled.
+  The lab chooses which hosts to crash from a status that may be old, so it may have crashed a new member while another was a traitor. That was read, and not run.
+
 ## The ledger
 
+- A host that starts from a snapshot keeps a detection that was ordered and revoked: reproduced as [ledger-11](bug-detection-outlives-revocation.md).
+- A block after a gap makes a start forget a saved certificate: it still does, but the host allows nothing until it is ready, and by then its log has that block. This was read, and not run.
+- A `Join` or `Update` command can give two hosts one identity: see the operators' commands below.
+- A sync from before a handover is taken by the next member for its own: reproduced as [ledger-10](bug-sync-of-the-last-term.md).
+
 ## The simulator
+
+- A former member asks for evidence without end: reproduced as [seeds-3](bug-evidence-asked-for-ever.md).
+- The checker's excuses that are gone: a member that says it has recovered is believed; the whole log is always owed; archivists are judged by what they have said; a failed sync excuses nothing;
+  certificates must grow unless more than f members are faulty; a ready host is judged by its signatures; and every run must end with no host stalled, lost, copying or submitting.
+- Those that are left: evidence is not owed if a disk was lost while no member said that it was whole, and bans are not checked at the end.
+- What random runs still do not try: revocations, a second change of the roster, detections on a host that is not ready, more than f+1 ordinary liars, slow replays, modules that fail to load, limits on a link,
+  and the 5 s for a reconnected host. They do now upgrade, and have inputs of 64 KiB.
 
 ## Storage
 

@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use cordon_ledger::{BuildId, Command, Epoch};
 use cordon_sim::deadlines::{Traitors, Trouble, stream};
 use cordon_sim::{Loss, NetworkConditions, sandbox};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
 use super::*;
@@ -199,4 +201,34 @@ fn an_activation_waits_for_the_signatures_that_were_confirmed_before_it() -> Ver
     world.set_network_conditions(NetworkConditions::default());
     world.expect("settled", PATIENCE, |world| !world.has_commands() && world.owes_nothing())?;
     catch_up(&mut world, ms(5000))
+}
+
+/// Each removal of a member is a handover, and each removal of a reporter spoils candidates. The traitor sends
+/// heartbeats and accepts its seats, so every step needs all the other members.
+#[test]
+fn hosts_leave_one_after_another_amid_outbreaks_and_slow_disks() -> Verdict {
+    (0..24).into_par_iter().try_for_each(|seed: u64| {
+        let mut rng = rand::rngs::Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut world = fleet(Plan { eligible: 16, ..Plan::new(4, seed) })?;
+        let traitor = world.members()[0];
+        world.corrupt(traitor);
+        let splits_rounds = seed.is_multiple_of(2);
+        world.set_tactics(Tactics { splits_rounds, rivalry: 0.1, ..Tactics::default() });
+        world.spare_leavers();
+        for host in world.hosts() {
+            world.set_disk(host, Default::default(), ms(rng.random_range(1..300)));
+        }
+        for bug in 1..=8 {
+            let mut hosts = if rng.random() { world.members() } else { world.ordinary() };
+            hosts.retain(|&host| host != traitor);
+            let leaver = *hosts.choose(&mut rng).unwrap();
+            world.command(Command::Leave(leaver));
+            world.run_for(ms(rng.random_range(0..1000)))?;
+            let detector = world.ordinary().into_iter().find(|&host| host != leaver).unwrap();
+            world.detect(detector, bug);
+            let what = format!("seed {seed}: h{leaver} leaves");
+            world.expect(&what, PATIENCE, |world| !world.hosts().contains(&leaver))?;
+        }
+        world.expect(&format!("seed {seed}: all is ordered"), PATIENCE, World::owes_nothing)
+    })
 }

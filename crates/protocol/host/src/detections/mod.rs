@@ -176,6 +176,11 @@ impl Detections {
         self.saved.retain(|&signature| cx.chain.is_open(signature));
     }
 
+    /// The host has skipped to a checkpoint, and so may have missed such a revocation.
+    pub fn on_skipped(&mut self) {
+        self.saved.clear();
+    }
+
     pub fn on_tick(&mut self, now: Time, out: &mut Outbox) {
         if self.sync_at.take_if(|at| *at <= now).is_some() {
             out.sync(AfterSync::Reply(std::mem::take(&mut self.waiting).into_keys().collect()));

@@ -133,7 +133,9 @@ impl Detection {
     pub(crate) fn is_ordered(&self, saved_at: Height, chain: &Chain) -> bool {
         chain.height() >= saved_at
             && self.signatures().all(|signature| {
+                // It may have been revoked since, in blocks that a start from a snapshot does not read.
                 matches!(chain.signature_state(signature), SignatureState::Ordered(_))
+                    || chain.ordered_in(signature) > Some(saved_at)
             })
     }
 

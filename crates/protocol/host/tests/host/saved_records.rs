@@ -122,3 +122,30 @@ fn a_sync_that_the_last_term_asked_for_seals_no_vote_of_the_next() {
         assert!(is_sealed_after(4));
     }
 }
+
+/// The chain that the disk begins with stands for a snapshot, so the host never reads the signature's block.
+#[test]
+fn a_detection_that_was_ordered_is_not_submitted_again_after_a_revocation_is_lifted() {
+    let mut chain = genesis_chain();
+    certify(&mut chain, &[Entry::Signature(signature(1))]);
+    for change in [Command::Revoke(LogIndex(1)), Command::Allow(LogIndex(1))] {
+        let entry = command(&chain, change, Time::MAX);
+        certify(&mut chain, &[entry]);
+    }
+    let submitting = |saved_at| {
+        let (bugs, input) = (vec![signature(1).bug], vec![0].into());
+        let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
+        let (mut disk, mut now) = (Recovery::new(chain.clone()), Time::ZERO);
+        disk.add(Record::Detection(saved_at, detection));
+        let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+        step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+        let (from, nonce) = let_it_ask(&mut host, &mut now);
+        let certificate = freshness_certificate(&chain, nonce, [3; 3]);
+        let message = freshness::Message::FreshnessCertificate(certificate);
+        step(&mut host, now, freshness_message(from, message));
+        assert!(host.is_ready());
+        host.status().submitting
+    };
+    assert_eq!(submitting(Height(3)), 1, "the control, a new attack");
+    assert_eq!(submitting(Height(0)), 0);
+}
