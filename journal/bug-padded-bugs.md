@@ -17,15 +17,16 @@ account as large ones, and twelve large inputs filled the pool.
 That was not enough, because f of the 2f+1 can be traitors. With 7 seats, they gave their inputs to exactly f+1 correct members and claimed to hold them too. Twenty of 4 MiB
 then delayed a confirmation to 1.8 s, and 200 of 64 KiB to 1.2 s, while the remaining f fetched them.
 
-- While some member that is present may lack them, a member seals inputs of more than 4 KiB no faster than it can send them. One large input, or 800 kB of small ones, does not wait.
+- While some member that is present may lack them, a member seals inputs of more than 4 KiB no faster than it can send them. Sizes that round up to the same power of four
+  share a queue, and the first input, or the first 800 kB, does not wait.
 - A member that is asked for proofs sends first those that it may have sealed.
 
-**Test.** `padded_leaders.rs`, `padded_halves.rs` and `padded_few.rs` in `testing/sim/src/adversary`. With 4 to 13 seats and up to 500 padded bugs, the slowest confirmation of a short exploit took 0.5 s.
+**Test.** `padded_leaders.rs`, `padded_halves.rs` and `padded_few.rs` in `testing/sim/src/adversary`. With 4 to 13 seats and up to 500 padded bugs of one size, the slowest confirmation of a short exploit took 0.5 s.
 
 **Cost.** A large input is confirmed one trip between members later. The pool can take twice as many bytes from submitters, and a member can draw twice the rate.
-If a member is present but does not say what it holds, a flood of inputs of more than 4 KiB is confirmed at 4 MB/s.
+If a member is present but does not say what it holds, a flood of inputs of more than 4 KiB is confirmed at 4 MB/s for each queue.
 
-**What is left.** A genuine exploit of more than 4 KiB waits its turn behind the padded ones: for over a second behind 150 of 64 KiB. A member cannot tell the two apart, or a traitor's silence from
+**What is left.** A genuine exploit of more than 4 KiB waits its turn behind padded ones of about its size: one of 300 KiB waits for seconds behind twenty of 1 MiB, which is the price of this fix. A member cannot tell the two apart, or a traitor's silence from
 a correct member that lacks the input. `testing/sim/src/adversary/known_bugs/padded_queue.rs` shows that, and is expected to fail.
 
 Proofs are still exempt from the pool's limits, so each true bug that traitors spend can cost a member 4 MiB until it is ordered.

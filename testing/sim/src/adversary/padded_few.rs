@@ -7,14 +7,19 @@ use cordon_ledger::{Height, Time};
 use crate::adversary::padded_leaders::feed;
 use crate::{Broken, Plan, Tactics, World, ms, sandbox};
 
-/// How long a genuine attack with this much `padding` takes to be confirmed, after the traitors have spent
-/// `bugs` of this size.
-pub(super) fn outbreak(bugs: u32, bytes: usize, padding: usize) -> Result<Time, Broken> {
+/// How long a genuine attack with this much `padding` takes to be confirmed, after the traitors have given
+/// `fed` correct members `bugs` of this size.
+pub(super) fn outbreak(
+    fed: usize,
+    bugs: u32,
+    bytes: usize,
+    padding: usize,
+) -> Result<Time, Broken> {
     let mut world = World::new(Plan::new(7, 0));
     world.start_all()?;
     world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
     let members = world.members();
-    let (traitors, dupes) = (&members[..2], &members[2..5]);
+    let (traitors, dupes) = (&members[..2], &members[2..2 + fed]);
     traitors.iter().for_each(|&traitor| world.corrupt(traitor));
     // They go on sending heartbeats, but no seals.
     world.set_tactics(Tactics { rivalry: 1e-9, ..Tactics::default() });
@@ -39,11 +44,16 @@ pub(super) fn outbreak(bugs: u32, bytes: usize, padding: usize) -> Result<Time, 
 
 #[test]
 fn large_bugs_that_few_members_hold_do_not_delay_another_signature() {
-    assert!(outbreak(20, 8, 0).unwrap() < ms(1000), "the control");
-    assert!(outbreak(20, 4 << 20, 0).unwrap() < ms(1000));
+    assert!(outbreak(3, 20, 8, 0).unwrap() < ms(1000), "the control");
+    assert!(outbreak(3, 20, 4 << 20, 0).unwrap() < ms(1000));
+}
+
+#[test]
+fn nor_a_long_exploit_that_is_much_shorter_than_they_are() {
+    assert!(outbreak(5, 10, 4 << 20, 100 << 10).unwrap() < ms(1000));
 }
 
 #[test]
 fn nor_do_hundreds_of_the_largest_inputs_that_a_service_takes_by_default() {
-    assert!(outbreak(200, 64 << 10, 0).unwrap() < ms(1000));
+    assert!(outbreak(3, 200, 64 << 10, 0).unwrap() < ms(1000));
 }

@@ -51,8 +51,8 @@ pub(crate) struct Pool {
     checked: BTreeMap<Entry, PoolEntry>,
     /// The total sizes of the candidates' inputs: the small ones, and then the large ones.
     bytes: [usize; 2],
-    /// When this member could have sent all those inputs to another, again for each size.
-    sent_by: [Time; 2],
+    /// When this member could have sent another all its inputs of each order of size: see [`Pool::add_input`].
+    sent_by: BTreeMap<u32, Time>,
     /// The earliest `due` of any signature.
     signatures_due: Option<Time>,
     /// The time since 1970, by this host's wall clock.
@@ -226,13 +226,16 @@ impl Pool {
         self.checked.insert(entry, pooled);
     }
 
-    /// Counts a new input, and returns its [`PoolEntry::sendable_at`].
+    /// Counts a new input, and returns its [`PoolEntry::sendable_at`]. An input waits only behind those that
+    /// round up to the same power of four, so a few huge ones do not delay a shorter exploit.
     fn add_input(&mut self, now: Time, bytes: usize) -> Time {
         let time_for = |bytes: usize| Time::from_micros(bytes as u64 / MEMBER_REPLY_BYTES_PER_US);
         let class = size_class(bytes);
+        let sent_by =
+            self.sent_by.entry(bytes.next_power_of_two().ilog2().div_ceil(2)).or_default();
         // Nobody fetches the inputs that have left the pool.
-        let start = self.sent_by[class].clamp(now, now + time_for(self.bytes[class]));
-        self.sent_by[class] = start + time_for(bytes);
+        let start = (*sent_by).clamp(now, now + time_for(self.bytes[class]));
+        *sent_by = start + time_for(bytes);
         self.bytes[class] += bytes;
         start.saturating_sub(COPY_WITHIN)
     }

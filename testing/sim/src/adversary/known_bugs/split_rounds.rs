@@ -8,8 +8,11 @@ use crate::ms;
 #[test]
 #[should_panic(expected = "committee-14: the log is late")]
 fn traitors_who_lead_in_a_row_do_not_make_the_log_late() {
-    let ordered = |traitors| stream(traitors, Trouble::None, ms(1000), 0).unwrap().worst().ordered;
-    assert!(ordered(Traitors::Lab(TraitorKind::Silent)) <= ms(1000), "the control");
-    let took = ordered(Traitors::SplittingRounds);
-    assert!(took <= ms(1000), "committee-14: the log is late, at {took:?}");
+    let ordered =
+        |traitors, seed| stream(traitors, Trouble::None, ms(3000), seed).unwrap().worst().ordered;
+    assert!(ordered(Traitors::Lab(TraitorKind::Silent), 0) <= ms(1000), "the control");
+    for seed in 0..16 {
+        let took = ordered(Traitors::SplittingRounds, seed);
+        assert!(took <= ms(1000), "committee-14: the log is late, at {took:?} with seed {seed}");
+    }
 }
