@@ -1,17 +1,17 @@
 # The guard can report a fault that only its own guess causes
 
-Ids: agent-16. Open.
+Ids: agent-16. Partly fixed.
 
 **How it showed.** A program read one byte past a block, and divided by it or used it as an index. The native program ran without harm. The sandbox gave the read a zero, and the guard
 reported the division or the write that followed. Every host then blocked the request, with no detector and no attacker. This is [agent-9](bug-guard-reports-harmless-read.md) by another route.
 
 **Cause.** The guard withheld the read, but not the faults that came of its manufactured value.
 
-**What is fixed.** If a read that the guard does not report comes first, a later fault is reported only if the request also trips it with 1 and with 0xff. Otherwise the request is unchecked (`faulting_read`).
-That costs up to two more short replays of such a request. A real attack that needs a zero there is now unchecked, and not held.
+**Fix.** If a read that the guard does not report comes first, a later fault is reported only if [it does not depend on that read's value](bug-exploit-behind-one-value.md). Otherwise the request is unchecked (`faulting_read`).
 
-**What is left.** A fault that all three values cause, and the server's own value does not, is still reported. An attempt that does not finish withholds nothing, and a detector can get any such fault confirmed.
-Reporting no fault at all after a read would close the guard's part, but would also stop it from holding any copy that overruns both its source and its target. As for
-[sandbox-7](bug-exploit-behind-one-value.md), a complete fix must track where each manufactured value flows.
+**Still open.** The test misses the same arithmetic as for sandbox-7. A detector can also get such a fault confirmed, just as it can the read itself.
+Reporting no fault at all after a read would close the guard's part, but a tolerated read would then let every new variant of a bug pass as unchecked.
 
-**Test.** `a_fault_that_only_the_manufactured_value_causes_is_not_reported` in `crates/sandbox/tests/reads.rs`. `testing/known-bugs/cases/signature_from_a_guess.py` shows what is left, and is expected to fail.
+**Test.** `a_fault_that_only_the_manufactured_value_causes_is_not_reported` and `a_fault_that_all_values_but_one_cause_is_not_reported` in `crates/sandbox/tests/reads.rs`, and `testing/known-bugs/cases/signature_from_a_guess.py`. The open part is an expected failure in `reads.rs`.
+
+**Cost.** Such a request takes three more short replays, or 258 if the program compares the byte. A real attack that first compares several unknown bytes is unchecked, and not held, unless its bug has a signature.

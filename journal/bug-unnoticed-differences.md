@@ -1,20 +1,33 @@
-# Some correct programs still fault in the sandbox, and some crashes are called clean
+# Some correct programs faulted in the sandbox, and some crashes were called clean
 
-Ids: none. Open.
+Ids: none. Partly fixed.
 
-**How it showed.** In a review of the fixes for [the C library](bug-library-unlike-glibc.md) and for [pointers](bug-native-pointers.md), programs that run cleanly under AddressSanitizer had a fault in the sandbox. Such a fault can get a signature. They relied on:
+**How it showed.** After the fixes for [the C library](bug-library-unlike-glibc.md) and for [pointers](bug-native-pointers.md), more programs that run cleanly under AddressSanitizer were found to have a fault in the sandbox. Such a fault can get a signature.
+The other way round, a use after `munmap` and a division of vectors by zero were clean.
 
-- the precision, range or size of a `long double`, the sign of a NaN, or the exact rounding of `strtof`;
-- a file that every server has and `files` does not list, such as `/proc/self/status`, `/dev/zero` or `/tmp`, or on a folder not existing;
-- a handler that recovers from `SIGFPE` or `SIGSEGV`, or `siglongjmp` restoring the signal mask;
-- a tag in the low bit of a function pointer, an address being below 2^47, or a pointer copied as 6 bytes;
-- variadic arguments read in another order than they were passed, or a struct passed where the callee takes an integer;
-- `EBADF` from a closed descriptor, `FD_CLOEXEC`, an error-checking mutex, the value that `isalpha` returns, a process id above 1, an environment that is not empty, or a date after 2023.
+**Cause.** The sandbox differed from a server in the ways below, and did not notice that the program depended on them.
 
-The other way round, an access to pages that `munmap` has removed, or that `mmap` or `mprotect` has protected, kills a server and is clean in the sandbox. So is a division of vectors by zero.
+**Fix.**
 
-**Cause.** The sandbox differs from a server in these ways, and does not notice that the program depends on them.
+| The program relied on | Now |
+|---|---|
+| The precision, range or size of a `long double` | It is computed in software, as on x86-64, and parsed and printed exactly. Functions such as `sqrtl` end the replay |
+| A file that `files` does not list, such as `/proc/self/status` or `/tmp` | A request that looks outside the service's own folders ends the replay. `/dev/zero` exists |
+| A handler that recovers from `SIGFPE` or `SIGSEGV` | Such a fault ends the replay if its signal has a handler and a `setjmp` is in force. A handler that only logs a crash, as Redis's does, hides nothing elsewhere |
+| `munmap` or `mprotect` | Pages that are unmapped at either end of a mapping are gone. A hole, or a protection that a request sets, ends the replay |
+| A tag in a function pointer, or an address below 2^47 | These work. A pointer that is copied as six bytes ends the replay |
+| A shift by its type's width or more, or a division of vectors | They behave as on x86-64 |
+| `siglongjmp`, `EBADF`, `FD_CLOEXEC`, error-checking locks, `alarm`, `isalpha`'s value, `strtof`, `logb`, `nextafterf`, a repeated repetition in `regcomp`, a process id above 1, or `PATH` | They give glibc's answers |
 
-**The fix to try.** None has been tried. Ending the replay at every such use would leave real servers unchecked: Redis installs a handler for `SIGSEGV`, and computes with `long double`. A `long double` could be computed in software, function pointers could be spaced 16 apart, and pages could be poisoned.
+**Still open.** These can still give a false fault, and no list of them can be complete.
 
-**Test.** The five expected failures in `crates/sandbox/tests/fidelity.rs`.
+- Start-up finds no unlisted file. Ending the replay there would refuse every real server, since each looks for optional files.
+- Creating a file succeeds in any folder, and so do `chmod` and a `close` of a descriptor that was never opened. A harness relies on the first for logs, and on the last for its socket.
+- C leaves the rest open: variadic arguments that are read out of order, a struct that is passed where the callee takes an integer, the sign of a NaN, and the size of a system type such as `struct stat`.
+- The replays that confirm a bug have [the date of 2023](bug-silent-other-path.md).
+
+A write to a read-only mapping, and an access to pages that start-up has protected, are still called clean.
+
+**Test.** `library.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox. `glibc.rs` compares 4,000 computations with `long double`. The open part has three expected failures in `fidelity.rs`.
+
+**Cost.** The requests in the table that end the replay were checked before, and are now unchecked. In a server with a crash handler, that includes a null pointer inside an interpreter that uses `setjmp`. Modules have a new format.

@@ -22,7 +22,15 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 ## The sandbox
 
+- A second attempt that cannot finish gives a plain `allow`: reproduced as servers-5, and [fixed](bug-exploit-behind-a-read.md).
+- The stack can run into the scratch memory, and see an earlier request: reproduced as servers-6, and [fixed](bug-stack-in-scratch-memory.md).
+- A 128-bit division by zero ends the replay as a normal exit: reproduced as servers-7, and [fixed](bug-wide-division.md).
+- The fixed clock matters to Redis: reproduced as [servers-2](bug-exploit-behind-the-clock.md). The date is fixed, and a pause within a session is open.
+
 ## Real servers
+
+- Random numbers hide an exploit: reproduced as [servers-9](bug-exploit-behind-chance.md), which is open.
+- A session that the server's data makes harmless is blocked: reproduced on a small model as [servers-10](bug-blocked-for-want-of-state.md), which is open.
 
 ## Admission and the network
 

@@ -46,6 +46,12 @@ struct {
     u32 may_overflow;
     /* Whether the program has read the calendar clock. */
     u32 has_read_time;
+    /* A bit for each signal that has a handler. */
+    u32 handled_signals;
+    /* The functions that call setjmp and have not returned. */
+    u32 jump_targets;
+    /* See cordon_trace. */
+    u64 trace;
     /* The bytes of output so far, and a ring buffer that holds the last of them. */
     u32 output_bytes;
     char output[OUTPUT_BYTES];
@@ -104,6 +110,12 @@ static INLINE int writable(u64 pointer) { return pointer >= (u64)cordon_read_onl
 static INLINE u64 least(u64 a, u64 b) { return a < b ? a : b; }
 static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room && size <= room - offset; }
 
+/* Adds a number on which the program's behaviour depends, such as an operand of a comparison, to a
+ * hash. instrument/rewrite/trace.rs says which they are. */
+INLINE void cordon_trace(u64 number) {
+    if (cordon_thorough) cordon_state.trace = __builtin_rotateleft64((cordon_state.trace ^ number) * 0x9e3779b97f4a7c15, 29) + 1;
+}
+
 /* Gives the next heap slot to an object, and returns a pointer to the object. */
 static INLINE void *add_object(u32 address, u64 size, u32 label) {
     if (heap_slot == FIRST_DISTANT_SLOT - 1) cordon_exhausted();
@@ -122,9 +134,14 @@ static INLINE void *add_object(u32 address, u64 size, u32 label) {
 #include "checks/heap.h"
 #include "checks/loops.h"
 #include "checks/output.h"
+#include "checks/x87.h"
 
 int cordon_is_starting(void) { return !request; }
 long cordon_start_time(void) { return cordon_state.has_read_time = 1, start_time; }
+
+void cordon_set_handled(int signal, int is_handled) {
+    if (signal < 32) cordon_state.handled_signals = (cordon_state.handled_signals & ~(1u << signal)) | is_handled << signal;
+}
 
 void cordon_spend(size_t steps) {
     static volatile size_t left;
@@ -149,7 +166,8 @@ void cordon_start(void) {
     /* The 16 leaves space for the link before the first block. */
     heap_floor = cordon_state.heap_top + REQUEST_ROOM + 16;
     rezeroed_bytes = spare_slots = 0, next_grant = RECURSION_GRANT_BYTES;
-    cordon_state = (typeof(cordon_state)){.heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow};
+    cordon_state = (typeof(cordon_state)){
+        .heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow, .handled_signals = cordon_state.handled_signals};
 }
 
 /* Runs one request, which the host has written after the blocks of start-up. */

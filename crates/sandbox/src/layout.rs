@@ -46,6 +46,8 @@ pub const FRAME_SLOT: u64 = FIRST_SPARE_SLOT - 1;
 /// The value of the first function pointer. It is large and arbitrary, so that a small number
 /// written over a function pointer is not a valid one.
 pub const FIRST_CALLEE: u64 = 0x5a3c_9600;
+/// Function pointers are aligned as on a server, since a program may keep a tag in their low bits.
+pub const CALLEE_BYTES: u64 = 16;
 
 /// The memory to which an access is redirected when it fails its check.
 pub const SCRATCH: std::ops::Range<usize> = 4096..1 << 20;
@@ -152,7 +154,7 @@ pub fn defines() -> Vec<String> {
         OUTPUT_BYTES NATIVE_STACK_BYTES RECURSION_GRANT_BYTES BACKED_BYTES BLOCK_BYTES_MAX
         QUARANTINE_BYTES QUARANTINE_AFTER_FAULT_BYTES REZEROED_BYTES_MAX RUNAWAY_ITERATIONS_MIN
         SLOTS FRAME_SLOT NATIVE_ADDRESS_BITS SAFE_STACK_BYTES OVERFLOWED_STACK_BYTES DEEP_BYTES
-        DEEP_FRAMES ESTIMATED_STACK_BYTES_MAX FRAMES_MAX FIXED_TIME_SECONDS
+        DEEP_FRAMES ESTIMATED_STACK_BYTES_MAX FRAMES_MAX FIXED_TIME_SECONDS CALLEE_BYTES
     );
     let narrow = define!("u":
         DEAD HUGE_BLOCK REQUEST NAME_FINAL CONSTANT_SIZE SITE_MASK WRITE IN_HELPER RANGE SITE_SHIFT

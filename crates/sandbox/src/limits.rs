@@ -96,6 +96,12 @@ pub const FAILED_CHECKS_PER_BYTE: u64 = 16;
 /// The failed checks allowed in the short first attempt of
 /// [`Program::proves`](crate::Program::proves). They take a millisecond or two.
 pub const BRIEF_CHECKS: u64 = 1 << 12;
+/// How many more failed checks a probe may make than the first replay did (see `guesses.rs`). With
+/// another value, a string can be a byte longer.
+pub const SPARE_CHECKS: u64 = 64;
+/// The probes that try each value of a byte may take this many times the request's budget in all.
+/// That is enough for a replay of 30,000 steps, and 8 more for each byte of the request.
+pub const PROBE_BUDGETS: u64 = 8;
 /// The distinct violations recorded for one request, and so the most bugs in its outcome. This
 /// bounds the host's memory. A request with more counts as over budget.
 pub const VIOLATIONS_MAX: usize = 1024;

@@ -7,10 +7,11 @@ use std::time::UNIX_EPOCH;
 
 use crate::Error;
 use crate::bug::{BugId, Classifier, Fault};
-use crate::limits::{BRIEF_CHECKS, FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
+use crate::guesses::Guesses;
+use crate::limits::{FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
-use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation};
+use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy};
 
 /// A loaded module. It uses little more than a mapped file until its first request, and threads may
 /// share it.
@@ -151,7 +152,7 @@ impl Program {
     ) -> Result<(Outcome, Option<u64>), Error> {
         let conditions = self.conditions(request.len(), time)?;
         let run = self.runner.screen(request, conditions)?;
-        if run.violations.is_empty() {
+        if run.violations.is_empty() && run.end.unknown_bytes == 0 {
             return Ok((Outcome::faultless(&run), Some(run.steps)));
         }
         let classifier = self.classifier()?;
@@ -162,76 +163,24 @@ impl Program {
             let agreed = Outcome::classified(&self.replay(request)?, &classifier, &self.manifest);
             outcome.reportable.retain(|bug| agreed.bugs.contains(bug));
         }
-        self.withhold_guessed_faults(request, conditions, &run, &classifier, &mut outcome)?;
+        let (runner, classifier) = (&self.runner, &classifier);
+        let guesses = Guesses { runner, classifier, request, conditions, first: &run };
+        guesses.withhold_faults(&mut outcome.reportable, self.manifest.short_read_bytes)?;
         // The sandbox cannot know what lies beside an object on a server. If reading a zero there
         // ends the parse, a request could hide a confirmed bug behind an out-of-bounds read. So the
         // request is run again with other values.
         if !run.finished {
             return Ok((outcome, None));
         } else if outcome.bugs.is_empty() {
-            outcome.depends_on_guess =
-                self.depends_on_guess(request, conditions, &run, &classifier)?;
+            outcome.depends_on_guess = !guesses.are_harmless()?;
         } else if run.guessed {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, conditions, attempt)?;
             outcome.over_budget = !second.finished;
             outcome.guesses =
-                Outcome::classified(&second, &classifier, &self.manifest).aliases.concat();
+                Outcome::classified(&second, classifier, &self.manifest).aliases.concat();
         }
         Ok((outcome, None))
-    }
-
-    /// A read that is not reported may be harmless on a server, and its manufactured value may then
-    /// be all that causes a later fault, such as a division by zero. So a fault stays reportable
-    /// only if the request also trips it with other values.
-    fn withhold_guessed_faults(
-        &self,
-        request: &[u8],
-        conditions: Conditions,
-        first: &Run,
-        classifier: &Classifier,
-        outcome: &mut Outcome,
-    ) -> Result<(), Error> {
-        let is_unreported = |it: &&Violation| {
-            classifier.tolerates(it) || !it.is_reportable(self.manifest.short_read_bytes)
-        };
-        let mut unreported = first.violations.iter().take_while(is_unreported);
-        if !unreported.any(Violation::is_read) {
-            return Ok(());
-        }
-        let checks_left = BRIEF_CHECKS;
-        for attempt in [Attempt::Second { checks_left }, Attempt::Third { checks_left }] {
-            if outcome.reportable.is_empty() {
-                break;
-            }
-            let other = self.runner.attempt(request, conditions, attempt)?;
-            let bugs = Outcome::classified(&other, classifier, &self.manifest).bugs;
-            outcome.reportable.retain(|bug| !other.finished || bugs.contains(bug));
-        }
-        Ok(())
-    }
-
-    /// Returns whether a request whose faults are all tolerated does anything else when its reads
-    /// return other values. A harmless over-read is masked or discarded, so the program then takes
-    /// the same number of steps, and trips no other fault.
-    fn depends_on_guess(
-        &self,
-        request: &[u8],
-        conditions: Conditions,
-        first: &Run,
-        classifier: &Classifier,
-    ) -> Result<bool, Error> {
-        if !first.violations.iter().any(Violation::is_read) {
-            return Ok(false);
-        }
-        let differs = |attempt| {
-            let run = self.runner.attempt(request, conditions, attempt)?;
-            let is_harmless = run.violations.iter().all(|it| classifier.tolerates(it));
-            Ok::<_, Error>(!run.finished || run.steps != first.steps || !is_harmless)
-        };
-        let checks_left = first.checks_left / 2;
-        Ok((first.guessed && differs(Attempt::Second { checks_left })?)
-            || differs(Attempt::Third { checks_left })?)
     }
 
     pub(crate) fn image(&self) -> Option<&Image> {

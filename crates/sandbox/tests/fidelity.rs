@@ -4,8 +4,10 @@
 mod common;
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 use common::{Native, lines_with};
+use cordon_sandbox::{Outcome, Program};
 
 const HARNESS: &str = include_str!("cases/fidelity/harness.h");
 
@@ -78,58 +80,61 @@ fn a_service_may_define_the_macros_of_the_bsds() {
     common::load(dir.path());
 }
 
-#[cfg(target_arch = "x86_64")]
+const DIFFERENCES: &str = include_str!("cases/fidelity/differences.c");
+
+static BUILDS: LazyLock<(Program, Native)> = LazyLock::new(|| {
+    let dir = common::folder(&format!("{HARNESS}#line 1\n{DIFFERENCES}"), &[]);
+    (common::load(dir.path()), Native::with_sanitizer(dir.path()))
+});
+
+/// Requires the one case with this mark to get the native verdict, or to be unchecked.
+fn agrees(mark: &str, faults: bool) -> Outcome {
+    let request = vec![lines_with(DIFFERENCES, mark).next().unwrap(), 0];
+    if cfg!(target_arch = "x86_64") {
+        assert_eq!(BUILDS.1.faults(std::slice::from_ref(&request)), [faults]);
+    }
+    let outcome = BUILDS.0.run(&request).unwrap();
+    assert!(faults || outcome.bugs.is_empty(), "sandbox-2: a correct program has a fault");
+    let is_noticed = outcome.over_budget || !outcome.bugs.is_empty();
+    assert!(!faults || is_noticed, "sandbox-2: a crash is called clean");
+    outcome
+}
+
+#[test]
+fn a_use_after_munmap_is_a_fault() {
+    for mark in ["/* munmap */", "/* first page */", "/* last page */"] {
+        assert_eq!(agrees(mark, true).bugs.len(), 1, "{mark}");
+    }
+}
+
+#[test]
+fn a_division_of_vectors_by_zero_is_a_fault() {
+    assert_eq!(agrees("/* vector */", true).bugs.len(), 1);
+}
+
+#[test]
+fn a_handler_that_cannot_recover_hides_no_fault() {
+    assert_eq!(agrees("/* crash handler */", true).bugs.len(), 1);
+}
+
 mod known_bugs {
-    use std::sync::LazyLock;
-
-    use cordon_sandbox::Program;
-
     use super::*;
 
-    const SOURCE: &str = include_str!("cases/fidelity/differences.c");
-
-    static BUILDS: LazyLock<(Program, Native)> = LazyLock::new(|| {
-        let dir = common::folder(&format!("{HARNESS}#line 1\n{SOURCE}"), &[]);
-        (common::load(dir.path()), Native::with_sanitizer(dir.path()))
-    });
-
-    /// Requires the one case with this mark to get the native verdict, or to be unchecked.
-    fn agrees(mark: &str, faults: bool) {
-        let request = vec![lines_with(SOURCE, mark).next().unwrap(), 0];
-        assert_eq!(BUILDS.1.faults(std::slice::from_ref(&request)), [faults]);
-        let outcome = BUILDS.0.run(&request).unwrap();
-        assert!(faults || outcome.bugs.is_empty(), "sandbox-2: a correct program has a fault");
-        let is_noticed = outcome.over_budget || !outcome.bugs.is_empty();
-        assert!(!faults || is_noticed, "sandbox-2: a crash is called clean");
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn start_up_may_rely_on_the_systems_files() {
+        agrees("/* start-up */", false);
     }
 
     #[test]
     #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_program_may_rely_on_a_long_double() {
-        agrees("/* long double */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_program_may_rely_on_the_systems_files() {
-        agrees("/* file */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_program_may_recover_from_a_signal() {
-        agrees("/* signal */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_program_may_tag_a_function_pointer() {
-        agrees("/* function */", false);
+    fn variadic_arguments_may_be_read_in_another_order() {
+        agrees("/* order */", false);
     }
 
     #[test]
     #[should_panic(expected = "sandbox-2: a crash is called clean")]
-    fn a_use_after_munmap_is_not_clean() {
-        agrees("/* munmap */", true);
+    fn a_write_to_a_read_only_mapping_is_not_clean() {
+        agrees("/* read-only */", true);
     }
 }

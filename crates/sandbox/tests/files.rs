@@ -28,22 +28,25 @@ fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_check
             let faults = [10, 11].map(|size| common::bugs(&program, &[letter, size]).len());
             assert_eq!(faults, [0, 1], "{}", letter as char);
         }
+        assert!((0..5).all(|path| program.run(&[b'?', path]).unwrap().over_budget));
     }
 }
 
 #[test]
 fn a_changed_file_changes_the_module_and_a_missing_one_is_named() {
     let source = r#"int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
-        if (!fopen("/etc/app.conf", "r")) fprintf(stderr, "no %s\n", "settings"), exit(1);
+        if (!fopen("/etc/app/conf", "r")) fprintf(stderr, "no %s\n", "settings"), exit(1);
         return 0;
     }"#;
-    let dir = service(source, "'/etc/app.conf' = 'conf'");
+    let dir = service(source, "'/etc/app/conf' = 'conf'");
     let before = build(dir.path()).unwrap().digest;
     fs::write(dir.path().join("conf"), "other").unwrap();
     assert_ne!(build(dir.path()).unwrap().digest, before);
 
     let refusal = |files| build(service(source, files).path()).unwrap_err().to_string();
-    assert!(refusal("").contains("not in `files`: /etc/app.conf\n    no settings\n    exit()"));
-    assert!(refusal("'/etc/app.conf' = 'absent'").contains("absent"));
+    assert!(refusal("").contains("not in `files`: /etc/app/conf"));
+    let in_own_folder = refusal("'/etc/app/other' = 'conf'");
+    assert!(in_own_folder.contains("not in `files`: /etc/app/conf\n    no settings\n    exit()"));
+    assert!(refusal("'/etc/app/conf' = 'absent'").contains("absent"));
     assert!(refusal("'/etc/../app.conf' = 'conf'").contains("not a plain path"));
 }

@@ -12,6 +12,8 @@ const CALLS_OF_EACH: usize = 1000;
 // Each list has the pieces of which an argument is made, separated by semicolons.
 const NUMBERS: &str = "0;1;7;25;255;99999;4294967296;9223372036854775807;-;+;.; ;e;E-;e30;0x;fF;p-107;\
     inf;nan;(;);\u{e9}";
+const LONG_NUMBERS: &str = "0;1;5;7;25;99999;4294967296;9223372036854775807;-;-3;.;.5;.1;e30;e-40;e400;\
+    0x;fF;p-107;inf;nan";
 const WORDS: &str = "a;b;ab;A;1;.;/;-;];[;*; ;:;\\;\u{e9}";
 const SCANS: &str = "%d;%i;%u;%x;%o;%hhd;%ld;%2d;%f;%lf;%3lf;%s;%3s;%c;%2c;%[0-9];%[^.];%[]a-];%*d;\
     %n;%%; ;.;-;%ls;%1$d;%'d";
@@ -44,6 +46,8 @@ fn arguments(rng: &mut Rng, kind: &str) -> [String; 2] {
     let (format, texts) = match kind {
         "print_integer" => (conversion(rng, "d;i;u;o;x;X;hhd;hu;ld;llx;zu;c;lc;m;%;y"), NUMBERS),
         "print_real" => (conversion(rng, "f;F;e;E;g;G;a;A;lf"), NUMBERS),
+        "print_long" => (conversion(rng, "Lf;LF;Le;LE;Lg;LG;llf"), LONG_NUMBERS),
+        "long_number" => (pieces(rng, LONG_NUMBERS, 4), LONG_NUMBERS),
         "print_text" => (conversion(rng, "s"), WORDS),
         "print_wide" => (conversion(rng, "ls;S"), WORDS),
         "print_numbered" => {

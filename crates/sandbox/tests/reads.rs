@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
-    let mut benign = b"mlwcsa".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsaeEWTMFqA".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -75,4 +75,50 @@ fn a_fault_that_only_the_manufactured_value_causes_is_not_reported() {
         assert!(outcome.unreported_read(|_| false).is_some());
     }
     assert_eq!(PROGRAM.screen(&request(b'm', 0, 9)).unwrap().reportable.len(), 1);
+}
+
+#[test]
+fn a_bug_behind_one_value_of_a_read_is_not_taken_for_a_clean_request() {
+    for (letter, value) in [(b'e', 0x21), (b'E', 0x2100), (b'M', 0x21)]
+        .into_iter()
+        .chain(b"WTFX".map(|letter| (letter, 0)))
+    {
+        let outcome = TOLERANT.screen(&request(letter, value, 400)).unwrap();
+        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
+    }
+}
+
+#[test]
+fn a_read_whose_value_cannot_matter_leaves_a_request_checked() {
+    for letter in *b"qZ" {
+        assert_eq!(TOLERANT.screen(&request(letter, 0, 8)).unwrap(), Outcome::default());
+    }
+    assert_eq!(PROGRAM.screen(&request(b'q', 0, 9)).unwrap().reportable.len(), 1);
+}
+
+#[test]
+fn a_fault_that_all_values_but_one_cause_is_not_reported() {
+    let outcome = PROGRAM.screen(&request(b'D', 0, 0)).unwrap();
+    assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty());
+}
+
+/// These programs test for one value by arithmetic alone, so the probes all have the same trace.
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-7: the request is called clean")]
+    fn a_bug_behind_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {
+        assert!(TOLERANT.screen(&request(b'e', 0x21, 400)).unwrap().depends_on_guess);
+        let outcome = TOLERANT.screen(&request(b'A', 0, 400)).unwrap();
+        assert!(outcome != Outcome::default(), "sandbox-7: the request is called clean");
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-16: the fault is reported")]
+    fn a_fault_that_arithmetic_on_the_guess_causes_is_not_reported() {
+        assert!(PROGRAM.screen(&request(b'D', 0, 0)).unwrap().reportable.is_empty());
+        let outcome = PROGRAM.screen(&request(b'B', 0, 0)).unwrap();
+        assert!(outcome.reportable.is_empty(), "agent-16: the fault is reported");
+    }
 }

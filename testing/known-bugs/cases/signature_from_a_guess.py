@@ -1,13 +1,12 @@
-"""The guard reports a fault that only its own values for a harmless over-read cause.
+"""The guard does not report a fault that only its own values for a harmless over-read cause.
 
 Trigger: the program divides by a function of the byte after a block, which glibc makes 0x21. That gives 0 for 0, 1 and 0xff.
 Control: a division by the whole byte is not reported. The native program runs both requests without harm.
-Expected failure: the guard reports the division, and the request is blocked from then on.
 """
 
 from rig.fleet import LabFleet
 from rig.services import command_service, run_natively
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 SOURCE = r"""
 static void do_NAME(char *s) { char name[8]; sink = *strcpy(name, s); } /* The planted bug. */
@@ -21,7 +20,7 @@ static void do_BIT(char *s) { int byte = look_ahead(); sink = 1000 / ((byte ^ by
 """
 
 
-@open_bug("agent-16", gates=True)
+@fixed_bug("agent-16", gates=True)
 def case():
     service = command_service("peek", SOURCE)
     assert all(run_natively(service, word, sanitized=False).returncode == 0 for word in (b"BYTE a", b"BIT a"))

@@ -49,7 +49,7 @@ INLINE void cordon_stored(char *redirected) {
 }
 
 INLINE void cordon_check_callee(void *function, u32 access) {
-    if (LIKELY((u64)function - FIRST_CALLEE < cordon_callees)) return;
+    if (LIKELY((u64)function - FIRST_CALLEE < CALLEE_BYTES * cordon_callees && (u64)function % CALLEE_BYTES == 0)) return;
     cordon_fault((u64)function, (u64)function, 1, access | CALL);
     cordon_exit();
 }
@@ -87,6 +87,7 @@ static __attribute__((noinline, cold)) void report_range(u64 provenance, u64 sum
 static INLINE u64 check_range(const void *pointer, u64 size, u32 access) {
     u64 room = (access & WRITE) && !writable((u64)pointer) ? 0 : cordon_room(pointer);
     access |= RANGE | IN_HELPER;
+    cordon_trace(size);
     if (LIKELY(size <= room) && unpoisoned((u64)pointer, size) == size) return size;
     give_up_if_quick();
     if (size <= room) report_poison((u64)pointer, size, access);
@@ -109,12 +110,19 @@ static INLINE void fill(char *to, int byte, u64 size) {
     __builtin_memset(to + size - 8, byte, 8);
 }
 
+/* Traces the bytes of a word that a search compares with `byte`. */
+static INLINE void trace_searched(u64 word, uint8_t byte, u64 left) {
+    u64 ones = 0x0101010101010101, other = word ^ ones * byte, found = (other - ones) & ~other & ones << 7;
+    cordon_trace(word & (found ^ (found - 1)) & ~0ull >> (64 - 8 * least(left, 8)));
+}
+
 /* Returns the index of the first `byte` among `size` bytes that are known to be readable, or
  * `size`. */
 INLINE size_t cordon_find(const void *from, int byte, size_t size) {
     const u64 ones = 0x0101010101010101;
     for (u64 done = 0, word; done < size; done += 8) {
         __builtin_memcpy(&word, address_of((u64)from + done), 8);
+        if (cordon_thorough && byte) trace_searched(word, byte, size - done);
         word ^= ones * (uint8_t)byte;
         if (!(word = (word - ones) & ~word & ones << 7)) continue;
         done += __builtin_ctzll(word) / 8;

@@ -33,6 +33,14 @@ INLINE void cordon_check_top_bits(u64 number) {
     find_cut_pointer(number, FIRST_SPARE_SLOT, FIRST_SPARE_SLOT + spare_slots);
 }
 
+/* Called when the program copies only the six or seven bytes that hold an address on a server. */
+INLINE void cordon_copy_low_bytes(u64 number) {
+    if (is_address(number) && number >> 48) cordon_diverge("dropping the top bits of a pointer");
+}
+
+/* Returns an address as it must look to a test of its top bits. */
+INLINE u64 cordon_native_bits(u64 number) { return is_address(number) ? number % (1ull << NATIVE_ADDRESS_BITS) : number; }
+
 /* Casts an integer back to a pointer. `origin` is the pointer that it was derived from, or null if
  * that is unknown. */
 INLINE void *cordon_pointer(void *origin, u64 sum) {

@@ -87,6 +87,7 @@ static INLINE int is_for_a_copy(u64 size, u64 alignment) {
 static INLINE void *allocate(u64 size, u64 alignment, int zeroed, u64 kept) {
     if (size > BLOCK_BYTES_MAX || alignment > BACKED_BYTES) return 0;
     u32 label = cordon_thorough ? cordon_state.call_site : 0;
+    cordon_trace(size);
     u64 backed = size ? size : 1;
     if (!LIKELY(size <= FILLED_BYTES) && is_for_a_copy(size, alignment)) {
         cordon_state.has_copy = 1;
@@ -127,6 +128,20 @@ void cordon_release(void *block) {
     *link_of(object) = *list;
     *list = object->start;
     end_lifetime(object);
+}
+
+/* A block can lose pages at either end, or all of them. Its link moves with its start. */
+int cordon_unmap(void *start, size_t size) {
+    struct object *object = object_of((u64)start);
+    u64 from = (u64)start - object->start, room = cordon_usable((void *)object->start);
+    if (!is_address((u64)start) || !is_heap_slot((u64)start >> SLOT_SHIFT)) return 0;
+    if (from >= room) return object->label & DEAD || from == room;
+    if (!from && size >= room) return cordon_release(start), 1;
+    if (object->label & HUGE_BLOCK || (from && size < room - from)) return 0;
+    if (from) return object->size = from, 1;
+    u32 link = *link_of(object);
+    object->start += size, object->size -= size;
+    return *link_of(object) = link, 1;
 }
 
 /* Reallocates a block. It always gets a new slot, because it always moves under AddressSanitizer.

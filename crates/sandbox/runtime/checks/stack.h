@@ -78,6 +78,7 @@ static struct { long frame; int place, value; } jump;
 void cordon_longjmp(long frame, int place, int value) {
     jump.frame = frame ? frame : -1, jump.place = place, jump.value = value ? value : 1;
 }
+INLINE void cordon_add_jump_targets(int count) { if (cordon_thorough) cordon_state.jump_targets += count; }
 INLINE _Bool cordon_jumping(void) { return jump.frame; }
 INLINE int cordon_jump_value(void) { return jump.value; }
 

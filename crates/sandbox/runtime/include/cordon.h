@@ -7,6 +7,9 @@
 #include <stddef.h>
 #include <stdint.h>
 
+/* Any number would do but 0 and 1, which programs treat specially. */
+enum { PROCESS_ID = 4242 };
+
 void *cordon_allocate(size_t size, size_t alignment);
 void *cordon_allocate_zeroed(size_t size);
 void *cordon_resize(void *block, size_t size);
@@ -19,6 +22,8 @@ void cordon_read_inside(const void *from, size_t size);
 void cordon_poison(const volatile void *start, size_t size, int poison);
 /* Copies a range without checking it, for use when its fault has already been reported. */
 void cordon_copy_unchecked(void *to, const void *from, size_t size);
+/* Ends the lifetime of some pages of a block. Returns 0 if the sandbox cannot. */
+int cordon_unmap(void *start, size_t size);
 size_t cordon_usable(const void *block);
 /* Returns the number of bytes from here to the last that has a value, in the object or in the
  * out-of-bounds store. */
@@ -31,6 +36,8 @@ void cordon_suppress_reports(int calls);
 size_t cordon_room(const void *pointer);
 size_t cordon_find(const void *from, int byte, size_t size);
 void cordon_longjmp(long frame, int place, int value);
+/* Tells the host whether the program has a handler for a signal. */
+void cordon_set_handled(int signal, int is_handled);
 /* Logs output. It goes nowhere, but `build` shows the end of it if the harness does not return. */
 void cordon_log_output(const void *text, size_t size);
 /* Adds a line to that output, about a call that failed or that ends the program. */
@@ -54,6 +61,15 @@ _Noreturn void cordon_unsupported(void);
 _Noreturn void cordon_diverge(const char *what);
 size_t cordon_print_double(char *to, size_t room, double value, int style, int precision, int alternate);
 double cordon_parse_double(const char *text, size_t length);
+
+/* Returns the `long double` that is nearest to mantissa * 2^power. The others take one apart. */
+long double cordon_x87_round(int negative, __uint128_t mantissa, long power);
+uint64_t cordon_x87_mantissa(long double value);
+long cordon_x87_power(long double value);
+/* Formats a finite number without its sign, in a new block. */
+char *__cordon_print_long_double(long double value, int letter, long precision, int alternate);
+/* With `keeps_odd`, an inexact result gets an odd mantissa, so that it may safely be rounded again. */
+long double __cordon_parse_long_double(const char *text, char **end, int keeps_odd);
 
 /* Ends the replay if the program has chosen a UTF-8 locale and this text is not ASCII. */
 void __cordon_require_ascii(const char *text);

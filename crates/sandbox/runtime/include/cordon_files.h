@@ -9,18 +9,19 @@ extern const struct listed { const char *path, *bytes; size_t size; } __cordon_l
 
 enum { PATH_BYTES = 4096 };
 
-/* An open file. One with no bytes is like /dev/null, unless it `is_random`. If it is a regular file,
+/* An open file. One with no bytes is like /dev/null, unless it `is_random` or `is_zero`. If it is a regular file,
  * its size is that of what has been written to it. */
 struct description {
     const char *bytes;
     size_t size, position, inode;
-    int flags, type, is_random;
+    int flags, type, is_random, is_zero;
 };
 
 /* Writes the absolute form of a path, which is empty for the root, and returns 0 if it fits. */
 int __cordon_resolve(const char *path, char absolute[PATH_BYTES]);
 int __cordon_open(const char *path, int flags);
 int __cordon_close(int descriptor);
+int __cordon_is_closed(int descriptor);
 struct description *__cordon_described(int descriptor);
 long __cordon_seek(struct description *file, long offset, int whence);
 /* Copies as much of a range as the file has, and returns the number of bytes copied. */

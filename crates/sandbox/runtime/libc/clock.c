@@ -25,6 +25,7 @@ time_t time(time_t *to) {
 }
 clock_t clock(void) { return ++passed_microseconds; }
 int clock_gettime(clockid_t clock, struct timespec *to) {
+    if (clock > CLOCK_TAI) return errno = EINVAL, -1;
     struct timeval now = read_clock(clock);
     return *to = (struct timespec){now.tv_sec, now.tv_usec * 1000}, 0;
 }
@@ -34,6 +35,14 @@ int gettimeofday(struct timeval *to, void *zone) {
     return 0;
 }
 int getrusage(__rusage_who_t who, struct rusage *to) { return *to = (struct rusage){read_clock(CLOCK_PROCESS_CPUTIME_ID)}, 0; }
+
+/* No alarm ever goes off, but a program may ask how long the last one has left. */
+unsigned alarm(unsigned seconds) {
+    static unsigned long due;
+    long left = due - passed_microseconds;
+    due = seconds ? passed_microseconds + seconds * (long)MILLION : 0;
+    return left > 0 ? (left + MILLION - 1) / MILLION : 0;
+}
 
 unsigned sleep(unsigned seconds) { return passed_microseconds += seconds * (long)MILLION, 0; }
 int usleep(useconds_t microseconds) { return passed_microseconds += microseconds, 0; }

@@ -5,12 +5,12 @@
 
 #define re(z) (__real__(z))
 #define im(z) (__imag__(z))
-#define make(Real, x, y) __builtin_complex((Real)finite_part(x), (Real)finite_part(y))
-
-static double finite_part(double x) {
-    if (!isfinite(x)) cordon_diverge("a complex number that is not finite");
-    return x;
-}
+#define make(Real, x, y) __builtin_complex(finite_part((Real)(x)), finite_part((Real)(y)))
+#define finite_part(x) ({ \
+    __auto_type part = x; \
+    if (!isfinite(part)) cordon_diverge("a complex number that is not finite"); \
+    part; \
+})
 
 /* The functions that the compiler calls for `*` and `/`. */
 #define ARITHMETIC(Real, mode) \
@@ -20,6 +20,7 @@ static double finite_part(double x) {
     }
 ARITHMETIC(float, sc)
 ARITHMETIC(double, dc)
+ARITHMETIC(long double, xc)
 
 #define FUNCTIONS(Real, f) \
     Real creal##f(_Complex Real z) { return re(z); } \
@@ -37,4 +38,5 @@ ARITHMETIC(double, dc)
     }
 FUNCTIONS(double, )
 FUNCTIONS(float, f)
-FUNCTIONS(long double, l)
+long double creall(_Complex long double z) { return re(z); }
+long double cimagl(_Complex long double z) { return im(z); }

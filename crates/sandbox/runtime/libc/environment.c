@@ -1,11 +1,15 @@
-/* The environment, which starts empty. */
+/* The environment, which starts with the variables that every service is given. */
 #include <cordon.h>
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
 
 static char *no_words[1];
-char **environ = no_words;
+/* A program may write to these. */
+static char path[] = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", home[] = "HOME=/",
+            user[] = "USER=service", login[] = "LOGNAME=service", shell[] = "SHELL=/bin/false";
+static char *first_words[] = {path, home, user, login, shell, 0};
+char **environ = first_words;
 
 /* Returns the entry for a name, or else the null entry that ends the list. */
 static char **entry_for(const char *name, size_t size) {

@@ -14,7 +14,8 @@
 
 enum { FIRST_DESCRIPTOR = 3, DESCRIPTORS_MAX = 1 << 16 };
 
-static struct description **table, nothing = {.flags = O_RDWR, .type = S_IFCHR};
+static struct entry { struct description *file; int was_closed, flags; } *table;
+static struct description nothing = {.flags = O_RDWR, .type = S_IFCHR};
 static int table_size, first_free = FIRST_DESCRIPTOR;
 static const char *folder = "";
 
@@ -61,7 +62,34 @@ static void note_made(const char *path) {
     new->next = made, made = new, strcpy(new->path, name);
 }
 
-static int find(const char *path, struct description *file) {
+/* Returns the first listed file that is in a folder or below it, or null if there is none. The
+ * folder's path ends in a slash. */
+static const struct listed *first_inside(const char *folder) {
+    const struct listed *listed = first_from(folder);
+    return listed->path && !strncmp(listed->path, folder, strlen(folder)) ? listed : 0;
+}
+
+/* Returns whether a folder is one that every server has, and that all its programs share. */
+static int is_shared(const char *folder) {
+    static const char shared[] = " / /dev/ /etc/ /etc/ssl/ /home/ /lib/ /opt/ /run/ /tmp/ /usr/ /usr/bin/ /usr/lib/ "
+        "/usr/local/ /usr/share/ /var/ /var/cache/ /var/lib/ /var/log/ /var/run/ /var/tmp/ ";
+    char word[PATH_BYTES + 3];
+    return strcpy(stpcpy(stpcpy(word, " "), folder), "/ "), !strchr(folder, ' ') && strstr(shared, word);
+}
+
+/* Returns whether a path is in one of the service's own folders, all of which `files` describes.
+ * Nothing says what else a server has in a shared one. */
+static int is_in_own_folder(const char *path) {
+    char name[PATH_BYTES];
+    if (__cordon_resolve(path, name) || !strncmp(name, "/proc/", 6) || !strncmp(name, "/sys/", 5)) return 0;
+    for (char *slash; (slash = strrchr(name, '/')); *slash = 0) {
+        slash[1] = 0;
+        if (first_inside(name)) return *slash = 0, !is_shared(name);
+    }
+    return 0;
+}
+
+static int find_listed(const char *path, struct description *file) {
     if (find_made(path)) cordon_diverge("looking for a file that the request has made");
     char name[PATH_BYTES + 1];
     if (__cordon_resolve(path, name)) return -1;
@@ -70,31 +98,45 @@ static int find(const char *path, struct description *file) {
         return *file = (struct description){listed->bytes, listed->size, 0, listed - __cordon_listed + 1, 0, S_IFREG}, 0;
     if (!strcmp(name, "/dev/null")) return *file = nothing, 0;
     if (!strcmp(name, "/dev/urandom") || !strcmp(name, "/dev/random")) return *file = nothing, file->is_random = 1, 0;
+    if (!strcmp(name, "/dev/zero")) return *file = nothing, file->is_zero = 1, 0;
     size_t size = stpcpy(name + strlen(name), "/") - name;
     listed = first_from(name);
-    if (size > 1 && (!listed->path || strncmp(listed->path, name, size))) return fail(ENOENT);
+    if (size > 1 && !first_inside(name)) return fail(ENOENT);
     return *file = (struct description){.inode = size << 32 | (listed - __cordon_listed), .type = S_IFDIR}, 0;
 }
 
-struct description *__cordon_described(int descriptor) {
-    return descriptor >= 0 && descriptor < table_size && table[descriptor] ? table[descriptor] : &nothing;
+/* Ends a request that has not found a file which a server may well have. */
+static int missing(const char *path) {
+    cordon_log_call("not in `files`: ", path);
+    if (errno == ENOENT && *path && !cordon_is_starting() && !is_in_own_folder(path))
+        cordon_diverge("looking for a file outside the folders that `files` describes");
+    return -1;
 }
 
-static int install(struct description *file, int descriptor) {
+static int find(const char *path, struct description *file) { return find_listed(path, file) ? missing(path) : 0; }
+
+static struct entry *entry_of(int descriptor) { return descriptor >= 0 && descriptor < table_size ? &table[descriptor] : 0; }
+int __cordon_is_closed(int descriptor) { return descriptor < 0 || (entry_of(descriptor) && table[descriptor].was_closed); }
+
+struct description *__cordon_described(int descriptor) {
+    return entry_of(descriptor) && table[descriptor].file ? table[descriptor].file : &nothing;
+}
+
+static int install(struct description *file, int descriptor, int flags) {
     if (descriptor < 0 || descriptor >= DESCRIPTORS_MAX) return fail(EMFILE);
     if (descriptor >= table_size) {
-        struct description **larger = cordon_allocate_zeroed(2 * (descriptor + 1) * sizeof *table);
+        struct entry *larger = cordon_allocate_zeroed(2 * (descriptor + 1) * sizeof *table);
         if (table) memcpy(larger, table, table_size * sizeof *table), cordon_release(table);
         table = larger, table_size = 2 * (descriptor + 1);
     }
-    return table[descriptor] = file, descriptor;
+    return table[descriptor] = (struct entry){file, 0, flags}, descriptor;
 }
 
-static int install_from(struct description *file, int least) {
-    while (first_free < table_size && table[first_free]) first_free++;
+static int install_from(struct description *file, int least, int flags) {
+    while (first_free < table_size && table[first_free].file) first_free++;
     if (least < first_free) least = first_free;
-    while (least < table_size && table[least]) least++;
-    return install(file, least);
+    while (least < table_size && table[least].file) least++;
+    return install(file, least, flags);
 }
 
 /* A listed file is read-only, but it may be a log, so appending to it is allowed and has no effect. */
@@ -104,9 +146,8 @@ int __cordon_open(const char *path, int flags) {
     /* A program may open its log again for each line. */
     if ((flags & (O_ACCMODE | O_EXCL)) == O_WRONLY && find_made(path)) {
         file = (struct description){.type = S_IFREG};
-    } else if (find(path, &file)) {
-        if (!writes || !*path || !(flags & O_CREAT || (flags & O_ACCMODE) == O_WRONLY))
-            return cordon_log_call("not in `files`: ", path), -1;
+    } else if (find_listed(path, &file)) {
+        if (!writes || !*path || !(flags & O_CREAT || (flags & O_ACCMODE) == O_WRONLY)) return missing(path);
         note_made(path), errno = earlier, file = (struct description){.type = S_IFREG};
     } else if (flags & O_CREAT && flags & O_EXCL) {
         return fail(EEXIST);
@@ -118,19 +159,20 @@ int __cordon_open(const char *path, int flags) {
         return fail(ENOTDIR);
     }
     *(kept = cordon_allocate(sizeof file, 0)) = file;
-    return kept->flags = flags, install_from(kept, 0);
+    return kept->flags = flags & ~O_CLOEXEC, install_from(kept, 0, flags & O_CLOEXEC ? FD_CLOEXEC : 0);
 }
 
 /* The description is not freed, since a duplicate may share it. */
 int __cordon_close(int descriptor) {
-    if (descriptor < 0) return fail(EBADF);
-    if (descriptor < table_size) table[descriptor] = 0;
+    if (__cordon_is_closed(descriptor)) return fail(EBADF);
+    if (entry_of(descriptor) && table[descriptor].file) table[descriptor] = (struct entry){.was_closed = 1};
     if (descriptor >= FIRST_DESCRIPTOR && descriptor < first_free) first_free = descriptor;
     return 0;
 }
 
 size_t __cordon_copy(struct description *file, void *to, size_t size, size_t offset) {
     if (file->is_random) return __cordon_entropy(to, size), size;
+    if (file->is_zero) return cordon_fill(to, 0, size), size;
     if (offset >= file->size) return 0;
     if (!file->bytes) cordon_diverge("reading back what was written to a file");
     if (size > file->size - offset) size = file->size - offset;
@@ -138,13 +180,14 @@ size_t __cordon_copy(struct description *file, void *to, size_t size, size_t off
 }
 
 long __cordon_seek(struct description *file, long offset, int whence) {
+    if (file->type == S_IFCHR) return 0;
     offset += whence == SEEK_CUR ? file->position : whence == SEEK_END ? file->size : 0;
     return offset < 0 || whence < SEEK_SET || whence > SEEK_END ? fail(EINVAL) : (long)(file->position = offset);
 }
 
 static long read_at(int descriptor, void *to, size_t size, size_t offset) {
     struct description *file = __cordon_described(descriptor);
-    if (descriptor < 0 || (file->flags & O_ACCMODE) == O_WRONLY) return fail(EBADF);
+    if (__cordon_is_closed(descriptor) || (file->flags & O_ACCMODE) == O_WRONLY) return fail(EBADF);
     return file->type == S_IFDIR ? fail(EISDIR) : (long)__cordon_copy(file, to, size, offset);
 }
 
@@ -156,7 +199,7 @@ static long read_next(int descriptor, void *to, size_t size) {
 
 long __cordon_count_written(int descriptor, size_t size) {
     struct description *file = __cordon_described(descriptor);
-    if (descriptor < 0 || (file->flags & O_ACCMODE) == O_RDONLY) return fail(EBADF);
+    if (__cordon_is_closed(descriptor) || (file->flags & O_ACCMODE) == O_RDONLY) return fail(EBADF);
     if (file->type == S_IFREG && !file->bytes && (file->position += size) > file->size) file->size = file->position;
     return size;
 }
@@ -169,9 +212,11 @@ static long discard(int descriptor, const void *from, size_t size) {
 int open(const char *path, int flags, ...) { return __cordon_open(path, flags); }
 int creat(const char *path, mode_t mode) { return __cordon_open(path, O_CREAT | O_WRONLY); }
 int close(int descriptor) { return __cordon_close(descriptor); }
-int dup(int descriptor) { return install_from(__cordon_described(descriptor), 0); }
-int dup2(int descriptor, int copy) { return install(__cordon_described(descriptor), copy); }
-off_t lseek(int descriptor, off_t offset, int whence) { return __cordon_seek(__cordon_described(descriptor), offset, whence); }
+int dup(int descriptor) { return __cordon_is_closed(descriptor) ? fail(EBADF) : install_from(__cordon_described(descriptor), 0, 0); }
+int dup2(int descriptor, int copy) { return __cordon_is_closed(descriptor) ? fail(EBADF) : install(__cordon_described(descriptor), copy, 0); }
+off_t lseek(int descriptor, off_t offset, int whence) {
+    return __cordon_is_closed(descriptor) ? fail(EBADF) : __cordon_seek(__cordon_described(descriptor), offset, whence);
+}
 ssize_t read(int descriptor, void *to, size_t size) { return read_next(descriptor, to, size); }
 ssize_t pread(int descriptor, void *to, size_t size, off_t offset) { return read_at(descriptor, to, size, offset); }
 ssize_t write(int descriptor, const void *from, size_t size) { return discard(descriptor, from, size); }
@@ -197,12 +242,15 @@ int openat(int base, const char *path, int flags, ...) {
     return __cordon_open(path, flags);
 }
 
-/* Locks and flags are accepted and have no effect. No other process holds a lock. */
+/* Locks are accepted and have no effect. No other process holds a lock. */
 int fcntl(int descriptor, int command, ...) {
     va_list arguments;
     va_start(arguments, command);
     struct description *file = __cordon_described(descriptor);
-    if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return install_from(file, va_arg(arguments, int));
+    if (__cordon_is_closed(descriptor)) return fail(EBADF);
+    if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return install_from(file, va_arg(arguments, int), command != F_DUPFD);
+    if (command == F_GETFD) return entry_of(descriptor) ? table[descriptor].flags : 0;
+    if (command == F_SETFD && entry_of(descriptor)) table[descriptor].flags = va_arg(arguments, int) & FD_CLOEXEC;
     if (command == F_GETLK) va_arg(arguments, struct flock *)->l_type = F_UNLCK;
     if (command == F_SETFL) file->flags = (file->flags & ~O_NONBLOCK) | (va_arg(arguments, int) & O_NONBLOCK);
     return command == F_GETFL ? file->flags : 0;
@@ -225,7 +273,7 @@ static int describe_path(const char *path, struct stat *to) {
 
 int stat(const char *path, struct stat *to) { return describe_path(path, to); }
 int lstat(const char *path, struct stat *to) { return describe_path(path, to); }
-int fstat(int descriptor, struct stat *to) { return descriptor < 0 ? fail(EBADF) : describe(__cordon_described(descriptor), to); }
+int fstat(int descriptor, struct stat *to) { return __cordon_is_closed(descriptor) ? fail(EBADF) : describe(__cordon_described(descriptor), to); }
 
 int access(const char *path, int mode) {
     struct description file;
@@ -234,7 +282,9 @@ int access(const char *path, int mode) {
 
 int mkdir(const char *path, mode_t mode) {
     struct description file;
-    return find_made(path) || !find(path, &file) ? fail(EEXIST) : (note_made(path), 0);
+    char name[PATH_BYTES];
+    if (__cordon_resolve(path, name)) return -1;
+    return is_shared(name) || find_made(path) || !find_listed(path, &file) ? fail(EEXIST) : (note_made(path), 0);
 }
 
 static int remove_path(const char *path) {
@@ -276,8 +326,10 @@ char *realpath(const char *path, char *to) {
     return find(path, &file) || __cordon_resolve(path, name) ? 0 : give(name, to, PATH_BYTES);
 }
 
-/* Accepts any folder, since a server often changes to one that it only writes in. */
+/* Start-up may change to any folder, since a server often picks one that it only writes in. */
 int chdir(const char *path) {
     char name[PATH_BYTES];
+    struct description file;
+    if (!cordon_is_starting() && !find_made(path) && find_listed(path, &file)) cordon_diverge("changing to a folder that has none of `files`");
     return __cordon_resolve(path, name) ? -1 : (folder = strdup(name), 0);
 }

@@ -28,9 +28,10 @@ void __cordon_require_ascii(const char *text) {
     while (is_utf8() && *text) is_plain(*text++);
 }
 
+/* As in glibc, the value for "true" is the class's bit. */
 #define CLASS(name, test) \
-    int is##name(int c) { return test; } \
-    int isw##name(wint_t c) { return is_plain(c) && is##name(c); }
+    int is##name(int c) { return (test) ? _IS##name : 0; } \
+    int isw##name(wint_t c) { return is_plain(c) ? is##name(c) : 0; }
 #define BETWEEN(low, high) ((unsigned)c - low <= high - low)
 
 CLASS(digit, BETWEEN('0', '9'))

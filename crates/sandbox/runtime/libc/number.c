@@ -112,16 +112,9 @@ float strtof(const char *text, char **end) {
     double value = strtod(text, end);
     float narrow = value;
     if (narrow != value && (isinf(narrow) || fabsf(narrow) < FLT_MIN)) errno = ERANGE;
+    /* A number that was rounded to halfway between two floats must not be rounded again. */
+    if (narrow != value && !(__builtin_bit_cast(uint64_t, value) << 36)) return __cordon_parse_long_double(text, 0, 1);
     return narrow;
-}
-/* A long double is only a double here. On a server it has a far greater range, so a number that is
- * near the edge of a double's, or that a few sums could take there, cannot be followed. */
-long double strtold(const char *text, char **end) {
-    int earlier = errno;
-    errno = 0;
-    double value = strtod(text, end), size = fabs(value);
-    if (errno || (size && isfinite(size) && (size < 1e-300 || size > 1e300))) cordon_diverge("a number that needs a long double");
-    return errno = earlier, value;
 }
 double strtod_l(const char *text, char **end, locale_t locale) { return strtod(text, end); }
 double atof(const char *text) { return strtod(text, 0); }
@@ -174,8 +167,7 @@ size_t __cordon_exponent(double value) {
         cordon_spend(8 + __cordon_exponent(x) + __cordon_exponent(y)); \
         return with_errno(cordon_math_##name(x, y), x, y, can_underflow); \
     }
-#define MAY_FAIL(ARITY, name, can_underflow) \
-    ARITY##_AS(double, name, can_underflow) ARITY##_AS(float, name##f, can_underflow) ARITY##_AS(long double, name##l, can_underflow)
+#define MAY_FAIL(ARITY, name, can_underflow) ARITY##_AS(double, name, can_underflow) ARITY##_AS(float, name##f, can_underflow)
 MAY_FAIL(UNARY, acos, 0) MAY_FAIL(UNARY, asin, 0) MAY_FAIL(UNARY, acosh, 0) MAY_FAIL(UNARY, atanh, 0)
 MAY_FAIL(UNARY, cos, 0) MAY_FAIL(UNARY, sin, 0) MAY_FAIL(UNARY, tan, 0) MAY_FAIL(UNARY, cosh, 0) MAY_FAIL(UNARY, sinh, 0)
 MAY_FAIL(UNARY, exp, 1) MAY_FAIL(UNARY, exp2, 1) MAY_FAIL(UNARY, exp10, 1) MAY_FAIL(UNARY, expm1, 0)
@@ -196,4 +188,3 @@ void sincos(double x, double *sine, double *cosine) { *sine = sin(x), *cosine = 
     Real frexp##f(Real x, int *power) { return *power = x && isfinite(x) ? ilogb(x) + 1 : 0, ldexp(x, -*power); }
 ANY_PRECISION(double, )
 ANY_PRECISION(float, f)
-ANY_PRECISION(long double, l)

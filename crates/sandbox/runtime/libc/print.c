@@ -11,7 +11,7 @@
 #include <wchar.h>
 
 struct output { char *to; size_t room, length; FILE *stream; };
-struct style { int left, zero, alternate, wide, narrow, starred; long width, precision; const char *plus; };
+struct style { int left, zero, alternate, wide, narrow, extended, starred; long width, precision; const char *plus; };
 /* `first` stays at the first argument, for formats such as "%2$s". */
 struct arguments { va_list first; typeof(&(va_list){0}[0]) rest; };
 
@@ -72,6 +72,13 @@ static void real(struct output *out, struct style *style, int letter, double val
     field(out, style, prefix, 0, digits, n);
 }
 
+static void long_real(struct output *out, struct style *style, int letter, long double value) {
+    if (!isfinite(value) || style->precision > 1100) return real(out, style, letter, value);
+    char *digits = __cordon_print_long_double(value, letter, style->precision, style->alternate);
+    field(out, style, signbit(value) ? "-" : style->plus, 0, digits, strlen(digits));
+    cordon_release(digits);
+}
+
 static void string(struct output *out, struct style *style, const char *text) {
     if (!text) text = style->precision < 6ul ? "" : "(null)";
     /* AddressSanitizer does not check "%.*s". */
@@ -99,13 +106,18 @@ static long position(const char **format) {
     return number && *end == '$' ? *format = end + 1, number : 0;
 }
 
-/* Returns the bits of an argument. Each fills 8 bytes, whatever its type. */
+/* Returns the bits of an argument. Each fills 8 bytes, unless it is a long double. */
 static unsigned long argument(struct arguments *arguments, long position) {
     if (!position) return va_arg(arguments->rest, unsigned long);
     va_list list;
     va_copy(list, arguments->first);
     while (--position) va_arg(list, unsigned long);
     return va_arg(list, unsigned long);
+}
+
+static long double long_argument(struct arguments *arguments, long position) {
+    if (position) cordon_diverge("printf with numbered arguments and a long double");
+    return va_arg(arguments->rest, long double);
 }
 
 static long count(const char **format, struct arguments *arguments) {
@@ -129,6 +141,7 @@ static const char *read_style(const char *format, struct style *style, struct ar
         style->precision = count(&format, arguments);
         if (style->precision < 0) style->precision = -1;
     }
+    style->extended = *format == 'L' || *format == 'q' || (*format == 'l' && format[1] == 'l');
     if (*format == 'h') style->narrow = 1 + (format[1] == 'h'), format += style->narrow;
     else if (*format && strchr("lLqjzt", *format)) style->wide = 1, format += 1 + (*format == 'l' && format[1] == 'l');
     return format;
@@ -162,12 +175,14 @@ static int print(char *to, size_t size, FILE *stream, const char *format, va_lis
         put(&out, format, percent - format);
         if (*percent++ != '%') break;
         long number = position(&percent);
+        if (number && strchr(percent, 'L')) cordon_diverge("printf with numbered arguments and a long double");
         format = read_style(percent, &style, &arguments);
         char letter = *format++;
         if (!letter) works = 0, errno = EINVAL;
         else if (style.width > INT_MAX || style.precision > INT_MAX) works = 0, errno = EOVERFLOW;
         else if (letter == '%') put(&out, "%", 1);
         else if (letter == 'm' && !style.alternate) string(&out, &style, strerror(error));
+        else if (style.extended && strchr("fFeEgGaA", letter)) long_real(&out, &style, letter, long_argument(&arguments, number));
         else works = convert(&out, &style, letter, argument(&arguments, number));
     }
     if (size) to[out.length < out.room ? out.length : out.room] = 0;

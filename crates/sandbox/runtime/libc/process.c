@@ -8,7 +8,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 int LLVMFuzzerInitialize(int *count, char ***arguments) { return 0; }
 
 void cordon_initialize(void) {
-    static char *words[] = {"service", 0}, **arguments = words;
+    static char name[] = "service", *words[] = {name, 0}, **arguments = words;
     static int count = 1;
     LLVMFuzzerInitialize(&count, &arguments);
 }
@@ -39,13 +39,6 @@ ENDS("", 0, _Exit, int status)
 ENDS(format, run_at_exit(), err, int status, char *format, ...)
 ENDS(format, run_at_exit(), errx, int status, char *format, ...)
 
-/* The instrumenter replaces setjmp with a call of this function, followed by a point at which to
- * resume. */
-void cordon_setjmp(long *buffer, void *frame, int place) { buffer[0] = (long)frame, buffer[1] = place; }
-void longjmp(long *buffer, int value) { cordon_longjmp(buffer[0], buffer[1], value); }
-void _longjmp(long *buffer, int value) { longjmp(buffer, value); }
-void siglongjmp(long *buffer, int value) { longjmp(buffer, value); }
-
 #define RETURNS(Type, value, name, ...) Type name(__VA_ARGS__) { return value; }
 #define NOTHING(name, ...) void name(__VA_ARGS__) {}
 #define SUCCEEDS(name, ...) RETURNS(int, 0, name, __VA_ARGS__)
@@ -67,35 +60,18 @@ TELLS(warnx, char *text, ...)
 TELLS(syslog, int priority, char *text, ...)
 TELLS(vsyslog, int priority, char *text, void *arguments)
 
-RETURNS(int, 1, getpid, void)
+RETURNS(int, PROCESS_ID, getpid, void)
 RETURNS(int, 4096, getpagesize, void)
 SUCCEEDS(sched_yield, void)
-SUCCEEDS(alarm, unsigned)
 RETURNS(int, 1, getuid, void)
 RETURNS(int, 1, geteuid, void)
 
-RETURNS(long, 1, pthread_self, void)
+RETURNS(long, 0x7f0000001000, pthread_self, void)
 RETURNS(int, a == b, pthread_equal, long a, long b)
 SUCCEEDS(pthread_key_delete, unsigned)
 SUCCEEDS(pthread_mutex_destroy, void *)
-SUCCEEDS(pthread_mutexattr_init, void *)
-SUCCEEDS(pthread_mutexattr_settype, void *, int)
 SUCCEEDS(pthread_mutexattr_destroy, void *)
-SUCCEEDS(pthread_rwlock_init, void *, void *)
 SUCCEEDS(pthread_rwlock_destroy, void *)
-SUCCEEDS(pthread_rwlock_rdlock, void *)
-SUCCEEDS(pthread_rwlock_wrlock, void *)
-SUCCEEDS(pthread_rwlock_unlock, void *)
-
-/* The first word of a mutex counts how often it is held. Whether it may be taken again depends on
- * its type, which is not kept. */
-int pthread_mutex_init(int *held, void *attributes) { return *held = 0; }
-int pthread_mutex_lock(int *held) { return ++*held, 0; }
-int pthread_mutex_unlock(int *held) { return *held -= *held > 0, 0; }
-int pthread_mutex_trylock(int *held) {
-    if (*held) cordon_diverge("pthread_mutex_trylock of a mutex that is held");
-    return ++*held, 0;
-}
 
 int pthread_once(int *done, void (*function)(void)) {
     if (!*done) *done = 1, function();

@@ -136,8 +136,10 @@ static int count(struct program *p, int absent) {
 static void piece(struct program *p, int first) {
     int start = p->count;
     atom(p, first);
-    while (!p->error && p->steps[start].kind != ANCHOR) {
-        if (take(p, "*")) repeat(p, start, 0, NO_LIMIT);
+    for (int is_repeated = 0; !p->error && p->steps[start].kind != ANCHOR; is_repeated = 1) {
+        /* In a basic expression, glibc refuses these two after another repetition. */
+        if (is_repeated && !(p->flags & REG_EXTENDED) && (take(p, "*") || take_operator(p, '{'))) p->error = REG_BADRPT;
+        else if (take(p, "*")) repeat(p, start, 0, NO_LIMIT);
         else if (take_operator(p, '+')) repeat(p, start, 1, NO_LIMIT);
         else if (take_operator(p, '?')) repeat(p, start, 0, 1);
         else if (take_operator(p, '{')) {

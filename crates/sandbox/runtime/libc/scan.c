@@ -71,13 +71,14 @@ static int scan_number(struct input *in, int letter, size_t width, size_t size, 
     char *copy = n < sizeof few ? few : cordon_allocate(n + 1, 0);
     *(char *)mempcpy(copy, in->at, n) = 0;
     const char *digits = n ? copy : in->at;
-    union { unsigned long integer; double wide; float narrow; } value;
+    union { unsigned long integer; long double extended; double wide; float narrow; } value;
     int base = letter == 'i' ? 0 : letter == 'o' ? 8 : letter == 'd' || letter == 'u' ? 10 : 16;
     int real = !!strchr("fega", letter | 32);
     if (letter == 'd' || letter == 'i') value.integer = strtol(digits, &end, base);
     else if (!real) value.integer = strtoul(digits, &end, base);
+    else if (size == 10) value.extended = strtold(digits, &end);
     else if (size == 8) value.wide = strtod(digits, &end);
-    else value.narrow = strtod(digits, &end);
+    else value.narrow = strtof(digits, &end);
     end = end == digits ? 0 : skip_unfinished(digits, end, real, base);
     if (end) in->at += end - digits, in->has_ended |= in->at >= in->end && end - digits < width;
     if (to && end) memcpy(to, &value, letter == 'p' ? 8 : size);
@@ -104,9 +105,11 @@ static int scan(struct input *in, const char *format, va_list arguments) {
         size_t width = isdigit(*format) ? strtoul(format, (char **)&format, 10) : 0, size = 4;
         int allocates = *format == 'm';
         format += allocates;
+        int extended = *format == 'L' || *format == 'q' || (*format == 'l' && format[1] == 'l');
         for (; *format && strchr("hlLqjzt", *format); format++) size = *format == 'h' ? size / 2 : 8;
         if (!*format || !strchr("diuoxXpfFeEgGaAsc[n", *format)) cordon_diverge("an unknown conversion in scanf");
         char letter = *format++, accepted[256];
+        if (extended && strchr("fega", letter | 32)) size = 10;
         void *to = keep ? va_arg(arguments, void *) : 0;
         if (letter == 'n') {
             if (keep) memcpy(to, &(long){in->at - text}, size);

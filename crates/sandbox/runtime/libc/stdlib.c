@@ -42,22 +42,28 @@ static void *zero_pages(void *start, size_t size) {
 
 int mprotect(void *start, size_t size, int protection) {
     if (protection & PROT_EXEC) cordon_diverge("executable memory");
+    if (!(protection & PROT_WRITE) && !cordon_is_starting()) cordon_diverge("protecting pages");
     return 0;
 }
 
 void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t offset) {
     struct description *mapped = flags & MAP_ANONYMOUS ? 0 : __cordon_described(file);
     if (!size || offset % 4096) return errno = EINVAL, MAP_FAILED;
-    if (mapped && !mapped->bytes) cordon_diverge("mmap of a file that is not in `files`");
+    if (mapped && !mapped->bytes && !mapped->is_zero) cordon_diverge("mmap of a file that is not in `files`");
     if (protection & PROT_EXEC) cordon_diverge("executable memory");
+    if (!protection && !cordon_is_starting()) cordon_diverge("protecting pages");
     if (flags & MAP_FIXED_NOREPLACE) cordon_diverge("MAP_FIXED_NOREPLACE");
     void *block = flags & MAP_FIXED ? zero_pages(hint, size) : or_no_memory(cordon_allocate(whole_pages(size), 4096));
     if (!block) return MAP_FAILED;
     if (!(flags & MAP_FIXED)) memset(block, 0, cordon_room(block));
-    if (mapped) __cordon_copy(mapped, block, whole_pages(size), offset);
+    if (mapped && mapped->bytes) __cordon_copy(mapped, block, whole_pages(size), offset);
     return block;
 }
-int munmap(void *start, size_t size) { return 0; }
+int munmap(void *start, size_t size) {
+    if (!size || (uintptr_t)start % 4096) return errno = EINVAL, -1;
+    if (start && !cordon_unmap(start, whole_pages(size)) && !cordon_is_starting()) cordon_diverge("munmap of this part of a mapping");
+    return 0;
+}
 int madvise(void *start, size_t size, int advice) {
     if ((uintptr_t)start % 4096) return errno = EINVAL, -1;
     if (advice == MADV_DONTNEED) zero_pages(start, size);

@@ -90,7 +90,7 @@ int fclose(FILE *stream) {
 
 const char *__cordon_peek(void *stream, size_t *size) {
     struct description *file = ((FILE *)stream)->file;
-    if (((FILE *)stream)->has_pushed || (file && !file->bytes && (file->size || file->is_random))) cordon_diverge("scanf of that stream");
+    if (((FILE *)stream)->has_pushed || (file && !file->bytes && (file->size || file->is_random || file->is_zero))) cordon_diverge("scanf of that stream");
     *size = file && file->position < file->size ? file->size - file->position : 0;
     return *size ? file->bytes + file->position : "";
 }

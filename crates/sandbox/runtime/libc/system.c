@@ -1,6 +1,6 @@
 /* The system calls with which a server sets itself up and sends its replies. Any call that is defined
  * nowhere ends the replay when it is reached: see instrument/system.rs. */
-#include <cordon.h>
+#include <cordon_files.h>
 #include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -31,8 +31,9 @@ SUCCEEDS(getgroups) SUCCEEDS(sigaltstack) SUCCEEDS(setitimer) SUCCEEDS(timerfd_s
 SUCCEEDS(mlock) SUCCEEDS(munlock) SUCCEEDS(mlockall) SUCCEEDS(msync)
 SUCCEEDS(posix_fadvise) SUCCEEDS(posix_fadvise64) SUCCEEDS(flock) SUCCEEDS(fdatasync)
 SUCCEEDS(chmod) SUCCEEDS(chown) SUCCEEDS(fchmod) SUCCEEDS(fchown) SUCCEEDS(utimes)
-SUCCEEDS(setsockopt) SUCCEEDS(shutdown) SUCCEEDS(epoll_ctl)
-GIVES(1, getppid) GIVES(1, gettid) GIVES(1, getpgrp) GIVES(1, setsid) GIVES(1, getgid) GIVES(1, getegid)
+SUCCEEDS(epoll_ctl)
+GIVES(1, getppid) GIVES(PROCESS_ID, gettid) GIVES(PROCESS_ID, getpgrp) GIVES(PROCESS_ID, setsid)
+GIVES(1, getgid) GIVES(1, getegid)
 GIVES(1, get_nprocs) GIVES(65536, getdtablesize)
 
 DEFINE(umask, int mask) {
@@ -171,12 +172,16 @@ int ioctl(int descriptor, unsigned long request, ...) {
     return 0;
 }
 
-DEFINE(send, int socket, const void *from, size_t size) { return cordon_read(from, size), size; }
-DEFINE(sendto, int socket, const void *from, size_t size) { return cordon_read(from, size), size; }
+static long on_socket(int socket) { return __cordon_is_closed(socket) ? errno = EBADF, -1 : 0; }
+DEFINE(setsockopt, int socket) { return on_socket(socket); }
+DEFINE(shutdown, int socket) { return on_socket(socket); }
+DEFINE(send, int socket, const void *from, size_t size) { return on_socket(socket) ? -1 : (cordon_read(from, size), size); }
+DEFINE(sendto, int socket, const void *from, size_t size) { return stands_for_send(socket, from, size); }
 DEFINE(sendfile, int socket, int file, long *offset, size_t size) { return offset && (*offset += size), size; }
 DEFINE(sendfile64, int socket, int file, long *offset, size_t size) { return stands_for_sendfile(socket, file, offset, size); }
 ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
     size_t total = 0;
+    if (on_socket(socket)) return -1;
     for (size_t part = 0; part < message->msg_iovlen; part++)
         total += stands_for_send(socket, message->msg_iov[part].iov_base, message->msg_iov[part].iov_len);
     return total;

@@ -24,7 +24,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "include/cordon.h" "include/cordon_files.h" "include/bits/wordsize.h" "include/gnu/stubs.h"
     "include/sanitizer/asan_interface.h" "include/cordon_arguments.h" "runtime.c"
     "checks/addresses.h" "checks/depth.h" "libc/clock.c" "libc/environment.c" "libc/errors.c"
-    "libc/random.c" "libc/signals.c"
+    "libc/random.c" "libc/signals.c" "checks/x87.h" "libc/long_double.c" "libc/threads.c"
     "checks/access.h" "checks/attribution.h" "checks/distant.h" "checks/heap.h" "checks/loops.h"
     "checks/output.h" "checks/poison.h" "checks/pools.h" "checks/stack.h" "libc/system.c"
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
@@ -41,7 +41,7 @@ const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrappin
 /// some libraries then leave out a harmless over-read.
 const FRONT_END: &str = "-S -emit-llvm -o - -O1 -Xclang -disable-llvm-passes -gline-tables-only \
     -fdebug-compilation-dir=. -fno-discard-value-names -fno-builtin -fwrapv -fno-strict-aliasing \
-    -Xclang -fsanitize=address -fno-stack-protector -ffp-contract=off -Xclang -mlong-double-64 \
+    -Xclang -fsanitize=address -fno-stack-protector -ffp-contract=off -Xclang -mlong-double-80 \
     -D__linux__ -D__linux -D__gnu_linux__ -D__unix__ -D__unix \
     -U__wasm -U__wasm__ -U__wasm64 -U__wasm64__ -D__NO_INLINE__ -D__NO_CTYPE";
 
@@ -125,7 +125,7 @@ impl<'a> Toolchain<'a> {
         let is_installed =
             |path: &Path| path.starts_with("/usr") || path.starts_with(self.folder());
         let read = read.filter(|path| !is_installed(path));
-        Ok((Unit { file: file.to_string(), origin, ir }, read.collect()))
+        Ok((Unit::new(file, origin, &ir), read.collect()))
     }
 
     /// Compiles some of the units natively, to measure their calls. Also returns a warning for each

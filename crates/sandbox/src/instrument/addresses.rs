@@ -35,6 +35,20 @@ pub fn drops_top_bits(text: &str) -> bool {
         .is_some_and(|limit| limit.is_power_of_two() && limit >> NATIVE_ADDRESS_BITS != 0)
 }
 
+/// If an instruction looks only at the bits above those that a server's addresses have, or compares
+/// a number with their limit, returns that number.
+pub fn tests_top_bits(text: &str) -> Option<&str> {
+    let (operation, rest) = text.split_once(" i64 ")?;
+    let [number, constant] = operands(rest, "")?;
+    let constant = constant.parse::<i64>().ok()?;
+    let tests = match operation {
+        "lshr" | "ashr" => constant >= NATIVE_ADDRESS_BITS as i64,
+        "and" => constant.trailing_zeros() >= NATIVE_ADDRESS_BITS as u32,
+        _ => operation.starts_with("icmp") && constant >= (1 << NATIVE_ADDRESS_BITS) - 1,
+    };
+    tests.then_some(number)
+}
+
 pub struct Addresses<'a> {
     /// Maps each direct result of a cast to the pointer that was cast.
     casts: HashMap<&'a str, &'a str>,

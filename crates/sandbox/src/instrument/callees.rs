@@ -4,7 +4,7 @@
 //! sequence of registers and floating-point numbers in another, and the callee takes what it wants
 //! from each.
 //!
-//! To imitate that, a function pointer here is `FIRST_CALLEE` plus the number of a row in a table.
+//! To imitate that, a function pointer here is `FIRST_CALLEE` plus the offset of a row in a table.
 //! The rows are sorted by type, so one comparison tells whether a call has its callee's type. If it
 //! has not, the caller stores its arguments in a block of memory that stands for the registers, and
 //! the row's *adapter* loads them as the callee's own types.
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use super::link::Linked;
 use super::syntax::{Call, Function, Operand};
 use super::text::names;
-use crate::layout::FIRST_CALLEE;
+use crate::layout::{CALLEE_BYTES, FIRST_CALLEE};
 
 const TABLE: &str = "@cordon.callees";
 const REGISTERS: &str = "@cordon.registers";
@@ -59,12 +59,12 @@ fn function_type(function: &Function) -> String {
 
 /// Returns the type as which a variadic argument must be passed, if that is not its own. On x86-64
 /// each fills at least 8 bytes, so a callee that takes an `int` for a `long`, or the reverse, still
-/// finds the arguments after it. `va_arg` also expects a 128-bit integer to be aligned as a vector.
+/// finds the arguments after it. `va_arg` also expects a 128-bit number to be aligned as a vector.
 pub fn passed_as(call: &Call, index: usize) -> Option<&'static str> {
     call.ty.strip_suffix("...)").filter(|fixed| index >= fixed.matches(',').count())?;
     match call.arguments[index].ty.as_str() {
         "i8" | "i16" | "i32" | "float" => Some("i64"),
-        "i128" => Some("<2 x i64>"),
+        "i128" | "fp128" => Some("<2 x i64>"),
         _ => None,
     }
 }
@@ -112,7 +112,10 @@ impl<'a> Callees<'a> {
 
     /// Returns the constant that represents a pointer to this function.
     pub fn pointer(&self, function: &str) -> Option<String> {
-        Some(format!("inttoptr (i64 {} to ptr)", FIRST_CALLEE + self.rows.get(function)?))
+        Some(format!(
+            "inttoptr (i64 {} to ptr)",
+            FIRST_CALLEE + CALLEE_BYTES * self.rows.get(function)?
+        ))
     }
 
     /// Returns the name and return type of the function to call instead, if the call goes through
@@ -200,7 +203,11 @@ fn arguments(shape: &Shape) -> Vec<String> {
 
 /// Returns IR that computes `%row` from `%callee`, which `cordon_callee` has checked.
 fn row() -> String {
-    format!("%number = ptrtoint ptr %callee to i64\n%row = sub i64 %number, {FIRST_CALLEE}")
+    format!(
+        "%number = ptrtoint ptr %callee to i64
+        %offset = sub i64 %number, {FIRST_CALLEE}
+        %row = udiv i64 %offset, {CALLEE_BYTES}"
+    )
 }
 
 fn cell(name: &str, column: u8) -> String {

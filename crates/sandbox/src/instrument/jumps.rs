@@ -46,14 +46,14 @@ impl Jumps {
         lines: &mut Vec<String>,
         result: &Option<String>,
         setjmp: &str,
-        buffer: &str,
+        [buffer, saves_mask]: [&str; 2],
     ) {
         self.places += 1;
         let place = self.places;
         let [set, landed, resume, value] =
             ["set", "landed", "resume", "value"].map(|name| format!("%\":{name}{place}\""));
         lines.extend([
-            format!("call void {setjmp}(ptr {buffer}, ptr {FRAME}, i32 {place})"),
+            format!("call void {setjmp}(ptr {buffer}, ptr {FRAME}, i32 {place}, i32 {saves_mask})"),
             format!("br label {set}\n{}:\nbr label {resume}", &set[1..]),
             format!(
                 "{}:\n{value} = call i32 @cordon_jump_value()\nbr label {resume}",

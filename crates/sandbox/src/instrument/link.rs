@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use super::long_double;
 use super::syntax::{Function, Global, Instruction, Origin};
 use super::text::{self, bare, field, names, rename};
 use crate::Error;
@@ -12,6 +13,12 @@ pub struct Unit {
     pub file: String,
     pub origin: Origin,
     pub ir: String,
+}
+
+impl Unit {
+    pub fn new(file: &str, origin: Origin, ir: &str) -> Unit {
+        Unit { file: file.to_string(), origin, ir: long_double::lower(ir) }
+    }
 }
 
 #[derive(Default)]

@@ -15,6 +15,7 @@ mod frame;
 mod function_kinds;
 mod jumps;
 mod link;
+mod long_double;
 mod pools;
 mod rewrite;
 mod syntax;

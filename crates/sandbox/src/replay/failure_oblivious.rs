@@ -8,10 +8,10 @@
 //! library.
 
 use super::access::Access;
-use super::memory::{Counter, Memory};
+use super::memory::{Counter, Memory, State};
 use super::out_of_bounds::OutOfBoundsStore;
-use super::region::Region;
-use super::violation::Stop;
+use super::region::{Owner, Region};
+use super::violation::{Progress, Stop};
 use crate::layout::{self, MANUFACTURED_SLOT, SCRATCH, access};
 use crate::limits::{
     BRIEF_CHECKS, FAILED_CHECKS_MIN, FAILED_CHECKS_PER_BYTE, LONG_OVERFLOW_STORED_BYTES,
@@ -29,9 +29,8 @@ const PIECE_BYTES: usize = 1024;
 /// The object that an access refers to and the offset in it, or `None` for a wild pointer.
 pub type Location = Option<(Region, i64)>;
 
-/// Which replay of a request this is. An out-of-bounds load gets 0 in the first, and 1 in the second.
-/// In the third, every byte outside an object is 0xff, for the C library too. The later attempts
-/// share the failed checks that the first left over.
+/// Which replay of a request this is. An out-of-bounds load gets 0 in the first, and 1 in the second,
+/// which has the failed checks that the first left over.
 #[derive(Clone, Copy)]
 pub enum Attempt {
     First,
@@ -40,7 +39,11 @@ pub enum Attempt {
     Second {
         checks_left: u64,
     },
-    Third {
+    /// Every byte outside an object is `filler`, for the C library too.
+    Probe {
+        filler: u8,
+        /// Whether the bytes of freed objects are too, since a server may have reused them.
+        fills_freed: bool,
         checks_left: u64,
     },
 }
@@ -49,11 +52,11 @@ pub enum Attempt {
 #[derive(Clone, Copy)]
 pub enum Manufactured {
     Zeros,
-    /// 0, 1 or all ones, according to the [`Attempt`].
+    /// 0, 1 or the filler, according to the [`Attempt`].
     Guess,
-    /// Zeros, or all ones in the third attempt.
+    /// Zeros, or the filler of an [`Attempt::Probe`].
     Filler,
-    /// This value in every byte. Zero is taken as [`Manufactured::Filler`].
+    /// This value in every byte, with the filler's bits inverted.
     Bytes(u8),
     /// A pointer with [`MANUFACTURED_SLOT`], whose use does not count as a second bug.
     Pointer,
@@ -63,9 +66,14 @@ pub enum Manufactured {
 pub struct FailureOblivious {
     out_of_bounds: OutOfBoundsStore,
     pub checks_left: u64,
+    failed_checks: u64,
+    /// See [`Progress::unknown_bytes`].
+    unknown_bytes: u8,
+    last_unknown: Option<(Owner, i64)>,
     guess: u8,
     /// The value of the other bytes outside an object that were never written.
     filler: u8,
+    fills_freed: bool,
     pub guessed: bool,
     /// Whether any load has been given a manufactured pointer. Until then, a pointer with that slot
     /// is a forgery.
@@ -83,14 +91,45 @@ impl FailureOblivious {
             Attempt::First => (FAILED_CHECKS_MIN + FAILED_CHECKS_PER_BYTE * request_bytes, 0, 0),
             Attempt::Brief => (BRIEF_CHECKS, 0, 0),
             Attempt::Second { checks_left } => (checks_left, 1, 0),
-            Attempt::Third { checks_left } => (checks_left, 0xff, 0xff),
+            Attempt::Probe { filler, checks_left, .. } => (checks_left, filler, filler),
         };
-        FailureOblivious { checks_left, guess, filler, ..FailureOblivious::default() }
+        let fills_freed = matches!(attempt, Attempt::Probe { fills_freed: true, .. });
+        FailureOblivious { checks_left, guess, filler, fills_freed, ..FailureOblivious::default() }
     }
 
     pub fn spend(&mut self, checks: u64) -> Result<(), Stop> {
+        self.failed_checks += checks;
         self.checks_left = self.checks_left.saturating_sub(checks);
         if self.checks_left == 0 { Err(Stop::Exhausted) } else { Ok(()) }
+    }
+
+    pub fn progress(&self, state: &State) -> Progress {
+        let Self { failed_checks, unknown_bytes, .. } = *self;
+        Progress { trace: state.trace, failed_checks, unknown_bytes }
+    }
+
+    /// Counts the bytes of a read that are outside their object, and were never written.
+    fn count_unknown(&mut self, location: &Location, size: i64) {
+        let Some((region, offset)) = location else { return self.unknown_bytes = 2 };
+        let sides = [*offset..(offset + size).min(0), region.size.max(*offset)..offset + size];
+        let kept = if self.filler == 0 { 0..0 } else { self.readable(region).forbidden };
+        for side in sides.into_iter().filter(|side| !side.is_empty()) {
+            let is_kept = kept.contains(&side.start) && side.end <= kept.end;
+            if is_kept || self.unknown_bytes == 2 {
+                continue;
+            }
+            for at in self.out_of_bounds.unwritten(region, side).take(2) {
+                if self.last_unknown.replace((region.owner, at)) != Some((region.owner, at)) {
+                    self.unknown_bytes = (self.unknown_bytes + 1).min(2);
+                }
+            }
+        }
+    }
+
+    /// Returns an object as this attempt reads it.
+    fn readable(&self, region: &Region) -> Region {
+        let forbidden = if self.fills_freed { 0..0 } else { region.forbidden.clone() };
+        Region { forbidden, ..region.clone() }
     }
 
     pub fn has_evicted(&self) -> bool {
@@ -128,16 +167,21 @@ impl FailureOblivious {
             return Err(Stop::Exhausted);
         }
         let start = if stores { STORES } else { SCRATCH.start + self.next_load };
+        if !matches!(manufactured, Manufactured::Zeros) {
+            self.count_unknown(&location, size as i64);
+        }
+        let readable = location.as_ref().map(|(region, offset)| (self.readable(region), *offset));
         let bytes = &mut self.buffer;
         bytes.clear();
         let byte = match manufactured {
-            Manufactured::Guess | Manufactured::Filler | Manufactured::Bytes(0) => self.filler,
-            Manufactured::Bytes(byte) => byte,
+            Manufactured::Guess | Manufactured::Filler => self.filler,
+            Manufactured::Bytes(byte) => byte ^ self.filler,
             Manufactured::Zeros | Manufactured::Pointer => 0,
         };
         bytes.resize(size, byte);
         match (manufactured, bytes.first_chunk_mut()) {
-            (Manufactured::Pointer, Some(pointer)) => {
+            // Some probes leave the pointer null, as it may be on a server.
+            (Manufactured::Pointer, Some(pointer)) if self.filler.is_multiple_of(2) => {
                 (*pointer, self.made_pointer) =
                     (layout::tag(MANUFACTURED_SLOT).to_le_bytes(), true);
             }
@@ -145,7 +189,7 @@ impl FailureOblivious {
             _ => {}
         }
         // The stored bytes are loaded for a write too, because an atomic update reads first.
-        if let Some((region, offset)) = &location {
+        if let Some((region, offset)) = &readable {
             self.out_of_bounds.read(memory, region, *offset, bytes);
         }
         memory.bytes[start..start + size].copy_from_slice(bytes);
@@ -186,6 +230,10 @@ impl FailureOblivious {
         if size.min(inside) - (to.room - offset).max(0) > OUT_OF_BOUNDS_BYTES_MAX {
             return Err(Stop::Exhausted);
         }
+        if from.is_some() {
+            self.count_unknown(&from, size);
+        }
+        let from = from.map(|(from, at)| (self.readable(&from), at));
         let pieces = (size as u64).div_ceil(PIECE_BYTES as u64);
         let backwards = from.as_ref().is_some_and(|(_, start)| *start < offset);
         for piece in (0..pieces).map(|piece| if backwards { pieces - 1 - piece } else { piece }) {
@@ -214,7 +262,7 @@ impl FailureOblivious {
     pub fn text(&self, memory: &Memory, pointer: u64, size: u64) -> Vec<u8> {
         let Some((region, offset)) = Region::find(memory, pointer, pointer) else { return vec![] };
         let mut bytes = vec![0; size.min(memory.bytes.len() as u64) as usize];
-        self.out_of_bounds.read(memory, &region, offset, &mut bytes);
+        self.out_of_bounds.read(memory, &self.readable(&region), offset, &mut bytes);
         bytes
     }
 
@@ -222,7 +270,8 @@ impl FailureOblivious {
     /// byte counts, and a string with no terminator grows by that byte.
     pub fn valued_bytes(&self, memory: &Memory, pointer: u64) -> u64 {
         let Some((region, offset)) = Region::find(memory, pointer, pointer) else { return 0 };
-        self.out_of_bounds.valued_bytes(&region, offset) + u64::from(self.filler != 0)
+        self.out_of_bounds.valued_bytes(&self.readable(&region), offset)
+            + u64::from(self.filler != 0)
     }
 
     pub fn reallocated(&mut self, memory: &mut Memory, old: u64, new: u64) -> Result<(), Stop> {

@@ -9,7 +9,7 @@ use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
 use super::snapshot::Snapshot;
 use super::termination::{Cause, Termination};
-use super::violation::{Kind, Stop, Violation};
+use super::violation::{Kind, Progress, Stop, Violation};
 use crate::Error;
 use crate::layout::{MEMORY_BYTES, SCRATCH, STACK_TOP};
 use crate::limits::START_UP_STEPS_MAX;
@@ -33,6 +33,7 @@ pub struct Run {
     /// Whether an out-of-bounds read was given a value that a second [`Attempt`] would change.
     pub guessed: bool,
     pub checks_left: u64,
+    pub end: Progress,
     /// Whether the program read the calendar clock.
     pub has_read_time: bool,
 }
@@ -41,7 +42,7 @@ impl Run {
     /// Returns whether the program did something that the sandbox cannot follow as a server would.
     pub fn has_diverged(&self) -> bool {
         let cause = self.termination.as_ref().map(|termination| termination.cause);
-        matches!(cause, Some(Cause::Diverged(_)))
+        matches!(cause, Some(Cause::Diverged(_) | Cause::Handled))
     }
 
     pub fn why_it_ended(&self, sites: &Sites) -> String {
@@ -198,6 +199,7 @@ impl Instance {
                 (Some(trap), _) => Cause::Trap(*trap),
                 (_, Some(Stop::Unsupported(function))) => Cause::Unsupported(*function),
                 (_, Some(Stop::Diverged(what))) => Cause::Diverged(*what),
+                (_, Some(Stop::Handled)) => Cause::Handled,
                 (_, Some(Stop::Exit)) => Cause::Exit,
                 (_, Some(Stop::Exhausted | Stop::Restart)) => Cause::Exhausted,
                 (None, None) => return Err(Error::engine(error)),
@@ -217,6 +219,7 @@ impl Instance {
             termination: cause.map(|cause| Termination::new(cause, &memory)),
             guessed: oblivious.guessed,
             checks_left: oblivious.checks_left,
+            end: oblivious.progress(&state),
             has_read_time: state.has_read_time,
         }))
     }

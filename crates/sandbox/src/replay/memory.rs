@@ -12,7 +12,7 @@ use crate::module::MemoryMap;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
 /// The number of 32-bit words in `cordon_state` before its output fields.
-const STATE_WORDS: usize = 15;
+const STATE_WORDS: usize = 20;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -41,6 +41,9 @@ pub struct State {
     pub has_copy: bool,
     pub may_overflow: bool,
     pub has_read_time: bool,
+    /// A bit for each signal whose handler could jump back into the program.
+    pub recoverable_signals: u32,
+    pub trace: u64,
 }
 
 /// The counters in `cordon_state` that the host increments, by their index in words.
@@ -100,7 +103,7 @@ impl Memory<'_> {
             rest @ ..,
         ] = self.words::<STATE_WORDS>(self.map.state as usize);
         let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
-        let [may_overflow, has_read_time] = rest;
+        let [may_overflow, has_read_time, handled_signals, jump_targets, _, low, high] = rest;
         State {
             call_site: call_site & label::SITE_MASK,
             responsible_site,
@@ -115,6 +118,8 @@ impl Memory<'_> {
             has_copy: has_copy != 0,
             may_overflow: may_overflow != 0,
             has_read_time: has_read_time != 0,
+            recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
+            trace: u64::from(high) << 32 | u64::from(low),
         }
     }
 

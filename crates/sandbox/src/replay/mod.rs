@@ -29,4 +29,4 @@ pub use incremental::{Image, IncrementalRun};
 pub use instance::{Conditions, Run};
 pub use numbers::is_math;
 pub use runner::Runner;
-pub use violation::{Kind, Place, Violation};
+pub use violation::{Kind, Place, Progress, Violation};

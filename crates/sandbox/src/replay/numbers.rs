@@ -22,15 +22,22 @@ fn double(name: &str) -> Option<Math> {
         atan2 copysign fdim fmax fmin fmod hypot nextafter pow remainder;
         "fma" => libm::fma,
         "ldexp" => |x, power, _| libm::ldexp(x, power as i32),
-        "ilogb" | "logb" => |x, _, _| libm::ilogb(x).into(),
+        "ilogb" => |x, _, _| libm::ilogb(x).into(),
+        "logb" => |x, _, _| match x.abs() {
+            0.0 => f64::NEG_INFINITY,
+            size if size.is_finite() => libm::ilogb(x).into(),
+            size => size,
+        },
+        "nextafterf" => |x, y, _| libm::nextafterf(x as f32, y as f32).into(),
+        "fmaf" => |x, y, z| libm::fmaf(x as f32, y as f32, z as f32).into(),
     }
 }
 
-/// Finds a function such as `pow` by name. `powf` and `powl` use the same implementation. The C
+/// Finds a function such as `pow` by name. `powf` uses the same implementation. The C
 /// library wraps some, and calls them as `cordon_math_pow`.
 pub fn math(name: &str) -> Option<Math> {
     let name = name.trim_start_matches("cordon_math_");
-    double(name).or_else(|| double(name.strip_suffix(['f', 'l'])?))
+    double(name).or_else(|| double(name.strip_suffix('f')?))
 }
 
 pub fn is_math(name: &str) -> bool {

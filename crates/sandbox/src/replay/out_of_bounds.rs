@@ -67,6 +67,15 @@ impl OutOfBoundsStore {
         })
     }
 
+    /// Returns the offsets in a range that are outside the object and have not been written.
+    pub fn unwritten(&self, region: &Region, all: Range<i64>) -> impl Iterator<Item = i64> {
+        let owner = region.owner;
+        outside(region, all).flat_map(move |(start, part)| {
+            let written = self.pages.get(&(owner, start)).map_or(0, |page| page.written);
+            part.filter(move |at| written >> (at - start) & 1 == 0)
+        })
+    }
+
     pub fn write(
         &mut self,
         memory: &mut Memory,

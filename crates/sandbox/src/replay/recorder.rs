@@ -20,7 +20,8 @@ fn attribute(state: &State, flags: u32, kind: Kind, label: u32) -> Violation {
     let accessor = if flags & access::IN_HELPER != 0 { state.responsible_site } else { site };
     let place = Place { site, kind, write: flags & access::WRITE != 0 };
     let (responsible, is_call) = (accessor, flags & access::CALL != 0);
-    Violation { place, label, responsible, accessor, is_call, extent: 0, checks: 0, advances: 0 }
+    let (extent, checks, advances, first) = Default::default();
+    Violation { place, label, responsible, accessor, is_call, extent, checks, advances, first }
 }
 
 /// Like [`attribute`], for an overrun. If a caller or a field declared a bound beyond the end of
@@ -107,7 +108,7 @@ impl Recorder {
         if unseen && kind != Kind::WildPointer {
             return self.ignore(memory, location, &access);
         }
-        let index = self.note(attribute(&state, flags, kind, label))?;
+        let index = self.note(&state, attribute(&state, flags, kind, label))?;
         if access.reach(object.size).1 > RUNAWAY_DISTANCE_BYTES {
             memory.count(Counter::Runaways);
         }
@@ -139,10 +140,10 @@ impl Recorder {
         }
 
         let key = base.and_then(|base| memory.block(base >> SLOT_SHIFT)).ok_or(object.label);
-        let index = self.note(attribute_overrun(&state, &access, kind, object.label))?;
+        let index = self.note(&state, attribute_overrun(&state, &access, kind, object.label))?;
         if kind == Kind::Underrun && access.beyond(object.size) > 0 {
             let after =
-                self.note(attribute_overrun(&state, &access, Kind::Overrun, object.label))?;
+                self.note(&state, attribute_overrun(&state, &access, Kind::Overrun, object.label))?;
             let after = &mut self.violations[after].extent;
             *after = access.beyond(object.size).max(*after);
         }
@@ -198,11 +199,15 @@ impl Recorder {
         };
         let in_helper = if kind == Kind::Division { 0 } else { access::IN_HELPER };
         let flags = site << access::SITE_SHIFT | in_helper;
-        self.note(attribute(&memory.state(), flags, kind, label)).map(drop)
+        let state = memory.state();
+        self.note(&state, attribute(&state, flags, kind, label)).map(drop)
     }
 
     /// Counts a failed check, and returns the index of its violation in `violations`.
-    fn note(&mut self, new: Violation) -> Result<usize, Stop> {
+    fn note(&mut self, state: &State, new: Violation) -> Result<usize, Stop> {
+        if new.place.kind.signal().is_some_and(|it| state.recoverable_signals >> it & 1 != 0) {
+            return Err(Stop::Handled);
+        }
         self.oblivious.spend(1)?;
         let key = (new.place, [new.label, new.responsible, new.accessor]);
         let index = *self.index.entry(key).or_insert(self.violations.len());
@@ -210,7 +215,7 @@ impl Recorder {
             return Err(Stop::Exhausted);
         }
         if index == self.violations.len() {
-            self.violations.push(new);
+            self.violations.push(Violation { first: self.oblivious.progress(state), ..new });
         }
         self.violations[index].checks += 1;
         Ok(index)

@@ -22,18 +22,15 @@ pub enum Cause {
     Diverged(u32),
     /// The module's stack ran out, or a server's may have.
     DeepStack,
+    /// A server would have got a signal here, and its handler may recover with `longjmp`.
+    Handled,
 }
 
 impl Cause {
     /// Returns whether a native program would have ended here too, in which case the replay is
     /// complete.
     pub fn is_native(self) -> bool {
-        use Trap::{IntegerDivisionByZero, IntegerOverflow, UnreachableCodeReached};
-        matches!(
-            self,
-            Cause::Exit
-                | Cause::Trap(UnreachableCodeReached | IntegerDivisionByZero | IntegerOverflow)
-        )
+        matches!(self, Cause::Exit | Cause::Trap(Trap::UnreachableCodeReached))
     }
 }
 
@@ -72,6 +69,7 @@ impl Termination {
                 format!("the sandbox cannot follow what the program did: {}", self.divergence)
             }
             Cause::DeepStack => "the program may have overflowed a server's stack".to_string(),
+            Cause::Handled => "the program would get a signal, and its handler may recover".into(),
             Cause::Exhausted => "the program needed more memory, or tripped more faults, than the \
                 sandbox allows (see docs/signatures.md)"
                 .to_string(),

@@ -20,6 +20,19 @@ pub enum Kind {
     Division,
 }
 
+impl Kind {
+    /// Returns the signal that a server gets for such a fault without a sanitizer, if it must get one.
+    pub fn signal(self) -> Option<u32> {
+        const SIGFPE: u32 = 8;
+        const SIGSEGV: u32 = 11;
+        match self {
+            Kind::Division => Some(SIGFPE),
+            Kind::WildPointer | Kind::StackExhausted => Some(SIGSEGV),
+            _ => None,
+        }
+    }
+}
+
 /// The kind of a violation, and the line of the service on which it happened.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
@@ -44,6 +57,18 @@ pub struct Violation {
     pub checks: u64,
     /// How many of them went farther than any before.
     pub advances: u64,
+    /// How far the run had got at the first of them.
+    pub first: Progress,
+}
+
+/// What a run has done up to some point.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// A hash of the numbers on which its path has depended. See `instrument/rewrite/trace.rs`.
+    pub trace: u64,
+    pub failed_checks: u64,
+    /// The bytes that it has read and whose value on a server is unknown: none, one, or 2 for more.
+    pub unknown_bytes: u8,
 }
 
 impl Violation {
@@ -100,6 +125,8 @@ pub enum Stop {
     /// The field is the address of a text that says what the service did.
     #[error("the service did something that the sandbox cannot follow")]
     Diverged(u32),
+    #[error("the service may recover from a signal")]
+    Handled,
     #[error("a check failed in the quick copy")]
     GaveUp,
     #[error("the request must be run again without distant pointers")]

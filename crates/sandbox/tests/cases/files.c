@@ -37,7 +37,7 @@ static void descriptors(void) {
     assert(pread(file, bytes, 8, 24) == 1 && lseek(file, 0, SEEK_CUR) == 5 && write(file, "x", 1) < 0);
     assert(!memcmp(mmap(0, 25, PROT_READ, MAP_PRIVATE, file, 0), "limit 12", 8));
     assert(!close(file) && getc(fdopen(copy, "r")) == ' ' && open("/etc/app/app.conf", O_RDONLY) == file);
-    assert(open("/etc/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/ap", &status) && !fopen("/etc/passwd", "r+"));
+    assert(open("/etc/app/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/app/site", &status) && !fopen("/etc/app/passwd", "r+"));
     assert(!fopen("/etc/app/app.conf", "w") && errno == EACCES && !access("/etc/app/app.conf", R_OK));
     int modes[] = {O_RDONLY, O_WRONLY, O_RDWR};
     for (int mode = 0; mode < 3; mode++) assert(open("/dev/null", modes[mode]) > 2);
@@ -60,13 +60,16 @@ static void folders(void) {
 int LLVMFuzzerInitialize(int *count, char ***words) {
     streams(), descriptors(), folders();
     assert((kept = fopen("/etc/app/app.conf", "r")) && (log_file = fopen("/var/log/app.log", "a")));
+    assert(open("/etc/passwd", O_RDONLY) < 0 && errno == ENOENT && access("/etc/ap", F_OK) && !fopen("/var/log/app.log", "r"));
     return 0;
 }
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char *buffer = malloc(10);
     streams(), descriptors(), folders();
-    assert(getc(kept) == 'l' && fprintf(log_file, "%zu\n", size) == 2 && !fopen("/var/log/app.log", "r"));
+    assert(getc(kept) == 'l' && fprintf(log_file, "%zu\n", size) == 2);
+    /* The sandbox cannot know whether a server has these. */
+    if (*data == '?') fopen((char *[]){"/etc/passwd", "/etc/ap", "/var/log/app.log", "/etc/app/../x", "x"}[data[1]], "r");
     if (*data == 'r') read(open("/etc/app/app.conf", O_RDONLY), buffer, data[1]);
     if (*data == 'f') fread(buffer, 1, data[1], kept);
     if (*data == 'w') fwrite(buffer, 1, data[1], log_file);

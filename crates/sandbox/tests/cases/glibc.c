@@ -34,6 +34,25 @@ static void say_time(struct tm *t) {
     say("%d-%d-%d %d:%d:%d w%d y%d %ld", t->tm_year, t->tm_mon, t->tm_mday, t->tm_hour, t->tm_min, t->tm_sec, t->tm_wday, t->tm_yday, t->tm_gmtoff);
 }
 
+static void say_long(long double x) {
+    unsigned long words[2] = {0};
+    memcpy(words, &x, 10);
+    say(isnan(x) ? "nan" : "%lx %lx", words[1], words[0]);
+}
+
+static void compute(long double x, long double y) {
+    say_long(x + y), say_long(x - y), say_long(x * y), say_long(x / y), say_long(x / 3 * 3 - x), say_long(ldexpl(x, -16400) / y);
+    say("%d%d%d%d%d%d%d", x < y, x <= y, x == y, x != y, x >= y, x > y, isunordered(x, y));
+}
+
+static void convert(long double x, long whole) {
+    int power;
+    say("%d %u %ld %lu %d %d", (int)x, (unsigned)x, (long)x, (unsigned long)x, (short)x, fpclassify(x));
+    say_long((double)x), say_long((float)x), say_long((unsigned long)whole), say_long((__int128)whole * whole * -3);
+    say_long(floorl(x)), say_long(ceill(x)), say_long(roundl(x)), say_long(rintl(x)), say_long(frexpl(x, &power)), say("%d", power);
+    say_long(powl(10, whole % 28)), say_long(modfl(x, &x)), say_long(x);
+}
+
 static void match(const char *pattern, const char *text, int flags) {
     regex_t regex;
     regmatch_t found[3];
@@ -88,6 +107,10 @@ static void call(int line, char *format, char *text) {
     CALL(address, say("%s", inet_pton(AF_INET6, text, &t) ? inet_ntop(AF_INET6, &t, out, 46) : "no"))
     CALL(address, look_up(text, "80", (struct addrinfo){AI_NUMERICHOST | strlen(format) % 4, (int[]){0, AF_INET, AF_INET6}[strlen(format) % 3], strlen(format) / 4 % 3}))
     CALL(number, look_up("10.0.0.1", text, (struct addrinfo){AI_NUMERICSERV, 0, SOCK_STREAM}))
+    CALL(print_long, PRINT(format, strtold(text, 0) / (1 + strlen(format) % 3 * 3)))
+    CALL(long_number, long double x = strtold(text, &end); say_long(x), say("%td %d", end - text, errno), say("%d", sscanf(format, "%Lf", &x)), say_long(x))
+    CALL(long_number, compute(strtold(format, 0), strtold(text, 0)))
+    CALL(long_number, convert(strtold(format, 0) * (whole | 1), whole))
     }
 }
 

@@ -9,6 +9,16 @@ static void overflow(long count) { volatile char name[8]; while (count-- > 0) na
 /* Returns a block of 8 bytes with no terminator. On a server, anything may follow it. */
 static volatile unsigned char *tag(void) { return memset(malloc(8), 't', 8); }
 
+static char is_mark[256] = {['!'] = 1};
+#define EXEMPT __attribute__((no_sanitize("address"))) static
+EXEMPT int peek(volatile unsigned char *block) { return block[8]; }
+EXEMPT long word_at_a_time_length(const char *text) {
+    const char *at = text;
+    for (uint64_t word; word = *(uint64_t *)at, !((word - 0x0101010101010101) & ~word & 0x8080808080808080);) at += 8;
+    while (*at) at++;
+    return at - text;
+}
+
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     long a, b;
     if (size != 17) return 0;
@@ -26,6 +36,18 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'a': { volatile unsigned char *t = tag(); sink = t[8]; if (t[9]) overflow(b); break; }
     case 'd': sink = 1000 / tag()[8]; break;
     case 'i': overflow(tag()[8] < 2 ? 9 : 8); break;
+    case 'e': if (tag()[8] == a) overflow(b); break;
+    case 'E': if (((volatile struct pair *)(tag() + 8))->both == a) overflow(b); break;
+    case 'W': switch (tag()[8]) { case '!': overflow(b); } break;
+    case 'T': overflow(is_mark[tag()[8]] * b); break;
+    case 'M': memcpy(sent, (void *)tag(), 9); if (memchr(sent, a, 9)) overflow(b); break;
+    case 'F': { volatile long *block = calloc(3, 8); free((void *)block); if (block[1]) overflow(b); break; }
+    case 'X': if (peek(tag())) overflow(b); break;
+    case 'q': sink = tag()[8] == '!' & a; overflow(b); break;
+    case 'Z': sink = word_at_a_time_length(strdup("a short text")); break;
+    case 'D': sink = 1000 / (tag()[8] == '!'); break;
+    case 'A': overflow((((tag()[8] ^ '!') - 1) >> 8 & 1) * b); break;
+    case 'B': sink = 1000 / (((tag()[8] ^ '!') - 1) >> 8 & 1); break;
     case 'b': if (tag()[8]) { while (a--) sink++; overflow(b); } break;
     }
     return 0;

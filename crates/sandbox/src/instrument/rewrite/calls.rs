@@ -33,7 +33,9 @@ impl<'a> Rewriter<'a> {
         if jumps::is_setjmp(call) {
             self.record_call_site(call, true, true);
             let buffer = self.context.tagged(&call.arguments[0].value);
-            return self.jumps.set(&mut self.lines, result, self.context.setjmp, &buffer);
+            let saves_mask = call.arguments.get(1).map_or("0", |it| &it.value);
+            let arguments = [buffer.as_str(), saves_mask];
+            return self.jumps.set(&mut self.lines, result, self.context.setjmp, arguments);
         }
         if callee == system::UNSUPPORTED {
             let function = self.sites.entrance(&self.function.name);
@@ -181,7 +183,12 @@ impl<'a> Rewriter<'a> {
     }
 
     fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) {
+        let is_pointer = matches!(self.frame.variables.get(from), Some(&"ptr" | &"i64"));
         let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
+        if is_pointer && matches!(size, "6" | "7") {
+            let number = self.value(format!("load i64, ptr {from}, align 1"));
+            self.lines.push(format!("call void @cordon_copy_low_bytes(i64 {number})"));
+        }
         let operands = format!("ptr {to}, ptr {from}, i64 {size}, i1 false");
         self.lines.push(format!("call void @llvm.memmove.p0.p0.i64({operands})"));
         self.commit_store();

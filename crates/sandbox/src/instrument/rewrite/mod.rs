@@ -4,6 +4,7 @@ mod arithmetic;
 mod attribution;
 mod calls;
 mod pointers;
+mod trace;
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -34,6 +35,8 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         bases: HashMap::new(),
         origins: HashMap::new(),
         lines: Vec::new(),
+        trace_lines: 0,
+        masked: trace::masked_values(function),
         line: function.line,
         column: 0,
     };
@@ -46,7 +49,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
     }
     let epilogue = rewriter.epilogue();
     rewriter.jumps.finish(&mut rewriter.lines, epilogue, &function.returns);
-    if rewriter.lines.len() > INLINED_LINES_MAX {
+    if rewriter.lines.len() - rewriter.trace_lines > INLINED_LINES_MAX {
         let checks = rewriter.lines.iter_mut().filter(|line| is_check(line));
         checks.for_each(|call| *call += " noinline");
     }
@@ -54,7 +57,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
 }
 
 fn is_check(line: &str) -> bool {
-    line.contains(" @cordon_") && line.ends_with(')')
+    line.contains(" @cordon_") && line.ends_with(')') && !line.contains(trace::FUNCTION)
 }
 
 /// If this branch decides whether a loop continues, returns its condition and the label of the
@@ -83,6 +86,10 @@ struct Rewriter<'a> {
     /// Maps each integer that was derived from a pointer to that pointer.
     origins: HashMap<&'a str, String>,
     lines: Vec<String>,
+    /// How many of the lines only add to the trace.
+    trace_lines: usize,
+    /// See [`trace::masked_values`].
+    masked: BTreeSet<&'a str>,
     line: u32,
     column: u32,
 }
@@ -148,6 +155,7 @@ impl<'a> Rewriter<'a> {
         }
         if self.function.calls().any(jumps::is_setjmp) {
             self.lines.push(format!("{} = alloca i8", jumps::FRAME));
+            self.lines.push("call void @cordon_add_jump_targets(i32 1)".to_string());
         }
         if self.has_objects() {
             self.lines.push("%\":mark\" = call i32 @cordon_stack_mark()".to_string());
@@ -174,7 +182,9 @@ impl<'a> Rewriter<'a> {
             || "call void @cordon_restore_bad_bound(i32 %\":bad_bound\")".to_string();
         let all =
             [self.has_objects().then(pop), leave, self.records_bad_bound.then(restore_bad_bound)];
-        all.into_iter().flatten().collect()
+        let target = self.function.calls().any(jumps::is_setjmp);
+        let target = target.then(|| "call void @cordon_add_jump_targets(i32 -1)".to_string());
+        all.into_iter().chain([target]).flatten().collect()
     }
 
     fn instruction(&mut self, instruction: &'a Instruction) {
@@ -197,6 +207,9 @@ impl<'a> Rewriter<'a> {
             }
             (_, Op::Other) if let Some([a, b]) = addresses::operands(text, "mul i128 ") => {
                 self.define(result, format!("call i128 @cordon_multiply(i128 {a}, i128 {b})"));
+            }
+            (_, Op::Other) if let Some(parts) = arithmetic::variable_shift(text) => {
+                self.shift(result, parts);
             }
             (_, Op::Other) if text.starts_with("fpto") => {
                 self.truncate(result, &self.context.tagged(text));
@@ -262,6 +275,7 @@ impl<'a> Rewriter<'a> {
     /// Rewrites a branch. A loop's condition is passed through the runtime, which can end a runaway
     /// loop.
     fn branch(&mut self, text: &str) {
+        self.trace_switch(text);
         let mut text = self.context.tagged(text);
         if let Some((again, body)) = loop_condition(&text) {
             let streak = derived(body, "streak");

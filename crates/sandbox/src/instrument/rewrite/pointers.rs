@@ -15,6 +15,7 @@ impl<'a> Rewriter<'a> {
     /// An access can use the plain sum, because its check is also given the pointer that was
     /// indexed.
     pub(super) fn offset(&mut self, name: &'a str, ty: &str, base: &'a str, indices: &str) {
+        self.trace_indices(indices);
         // `va_arg` must advance by at least 8 bytes. See `callees::passed_as`.
         let is_short_step = name.starts_with("%argp.next") && indices == ", i64 4";
         let indices = self.context.tagged(if is_short_step { ", i64 8" } else { indices });
@@ -73,8 +74,9 @@ impl<'a> Rewriter<'a> {
         }
         self.check_added_bits(text);
         let changed = self.cast(name, text).or_else(|| self.compare(text));
-        let changed = changed.or_else(|| self.distance(text));
+        let changed = changed.or_else(|| self.distance(text)).or_else(|| self.top_bits(text));
         self.define(result, self.context.tagged(changed.as_deref().unwrap_or(text)));
+        self.trace_comparison(name, text);
         if addresses::drops_top_bits(text) {
             self.lines.push(format!("call void @cordon_check_top_bits(i64 {name})"));
         }
@@ -90,6 +92,13 @@ impl<'a> Rewriter<'a> {
                 self.lines.push(self.context.tagged(&call));
             }
         }
+    }
+
+    /// Rewrites a test of an address's top bits, which on a server are zeros.
+    fn top_bits(&mut self, text: &'a str) -> Option<String> {
+        let number = addresses::tests_top_bits(text).filter(|it| self.origin(it).is_some())?;
+        let call = format!("call i64 @cordon_native_bits(i64 {number})");
+        Some(text.replacen(number, &self.value(self.context.tagged(&call)), 1))
     }
 
     /// Rewrites a subtraction of addresses, with which a program may measure its stack.

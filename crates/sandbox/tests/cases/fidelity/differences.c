@@ -1,27 +1,36 @@
-/* Differences from a server that the sandbox does not notice. Only the last case faults natively. */
+/* Crashes that the sandbox once missed, and differences from a server that it does not notice. */
+#include <fcntl.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
-static sigjmp_buf recovery;
-static void recover(int number) { siglongjmp(recovery, 1); }
+static FILE *status;
+int LLVMFuzzerInitialize(int *count, char ***words) { return status = fopen("/proc/self/status", "r"), 0; }
 
-KEEP int one(void) { return 1; }
-KEEP int two(void) { return 2; }
-KEEP int call_tagged(int (*function)(void)) {
-    volatile uintptr_t tagged = (uintptr_t)function | 1;
-    return ((int (*)(void))(tagged & -2))();
+KEEP void take(int count, ...) {
+    va_list arguments;
+    va_start(arguments, count);
+    CHECK(va_arg(arguments, double) == 2);
 }
 
+static jmp_buf unused;
+KEEP void set_and_return(void) { setjmp(unused); }
+static void report_crash(int number) { _exit(77); }
+
+#define PAGES(count, protection) (char *)mmap(0, 4096 * count, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
+
 static void run(int line, char *text) {
-    volatile long double exact = 9007199254740993L;
-    volatile int zero = 0;
-    char *page = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    volatile int __attribute__((vector_size(16))) ones = {1, 1, 1, 1}, zeros = {0};
+    volatile char *page = PAGES(2, PROT_READ | PROT_WRITE);
     switch (line) {
-    /* long double */ CASE(CHECK((long)exact % 2))
-    /* file */ CASE(sink = getc(fopen("/proc/self/status", "r")))
-    /* signal */ CASE(signal(SIGFPE, recover); if (!sigsetjmp(recovery, 1)) sink /= zero)
-    /* function */ CASE(CHECK(call_tagged(one) + 2 * call_tagged(two) == 5))
-    /* munmap */ CASE(munmap(page, 4096), sink = *(volatile char *)page)
+    /* munmap */ CASE(munmap((void *)page, 8192), sink = *page)
+    /* first page */ CASE(munmap((void *)page, 4096), sink = *page)
+    /* last page */ CASE(munmap((void *)page + 4096, 4096), page[4096] = 1)
+    /* vector */ CASE(ones /= zeros)
+    /* crash handler */ CASE(signal(SIGSEGV, report_crash), set_and_return(), *(volatile char *)0 = 1)
+    /* read-only */ CASE(*(volatile char *)PAGES(1, PROT_READ) = 1)
+    /* start-up */ CASE(sink = getc(status))
+    /* order */ CASE(take(2, 1, 2.0))
     }
 }

@@ -1,5 +1,6 @@
 /* Calls of the C library whose effects a program can see. */
 #include <arpa/inet.h>
+#include <ctype.h>
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <iconv.h>
@@ -67,6 +68,20 @@ static void run(int line, char *text) {
     FOLLOWS(FILE *in = fmemopen(text, 4, "r"); CHECK(fseek(in, 5, SEEK_SET) && getc(in) == EOF))
     FOLLOWS(FILE *in = fopen("/", "r"); CHECK(getc(in) == EOF && ferror(in)), clearerr(in), CHECK(!ferror(in)))
     FOLLOWS(setenv("TZ", "GMT0", 1), tzset(), SAME(localtime(&(time_t){0})->tm_zone, "GMT"), unsetenv("TZ"))
+    FOLLOWS(regex_t twice; CHECK(regcomp(&twice, "a\\{2\\}\\{2\\}", 0) == REG_BADRPT))
+    FOLLOWS(CHECK(isfinite(strtold("1e400", 0))))
+    FOLLOWS(CHECK(strtof("1.00000005960464478", 0) > 1))
+    FOLLOWS(CHECK(getc(fopen("/dev/zero", "r")) == 0), *(char *)mmap(0, 1, PROT_WRITE, MAP_PRIVATE, open("/dev/zero", O_RDWR), 0) = 1)
+    FOLLOWS(int file = open("/dev/null", O_RDWR); close(file), CHECK(write(file, text, 1) < 0 && close(file) && errno == EBADF))
+    FOLLOWS(int file = open("/dev/null", O_RDWR | O_CLOEXEC); CHECK(fcntl(file, F_GETFD) == FD_CLOEXEC && !fcntl(dup(file), F_GETFD)))
+    FOLLOWS(pthread_mutex_t lock = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP; CHECK(pthread_mutex_unlock(&lock) == EPERM))
+    FOLLOWS(CHECK((isalpha)(*text) == 1024 && getpid() > 1 && strlen(getenv("PATH"))), **environ ^= 1, **environ ^= 1)
+    FOLLOWS(p = PAGES(0, 3, 0), munmap(p, 4096), munmap(p + 8192, 4096), p[4096] = p[8191], munmap(p + 4096, 4096), munmap(p, 12288))
+    FOLLOWS(CHECK(mkdir("/tmp", 0700) && errno == EEXIST && !lseek(open("/dev/null", O_RDWR), 5, SEEK_SET)))
+    FOLLOWS(alarm(100), CHECK(alarm(0) == 100 && clock_gettime(999, &(struct timespec){0}) && send(-1, text, 1, 0) < 0))
+    FOLLOWS(pthread_rwlock_t lock = PTHREAD_RWLOCK_INITIALIZER; pthread_rwlock_wrlock(&lock), CHECK(pthread_rwlock_wrlock(&lock) == EDEADLK))
+    FOLLOWS(sink = 0, CHECK(logb(sink) == -INFINITY && nextafterf(sink + 1, 2) > 1))
+    STOPS(CHECK(chdir("/no/such/folder")))
     STOPS(wchar_t wide[8]; setlocale(LC_ALL, "C.UTF-8"), CHECK(mbstowcs(wide, "caf\xc3\xa9", 8) == 4), setlocale(LC_ALL, "C"))
     STOPS(FILE *spool = tmpfile(); fputs(text, spool), rewind(spool), CHECK(getc(spool) == 'q'))
     STOPS(FILE *spool = fopen(path, "w+"); unlink(path), fputs(text, spool), rewind(spool), CHECK(getc(spool) == 'q'))
@@ -79,6 +94,10 @@ static void run(int line, char *text) {
     STOPS(CHECK(!getpwnam("no such user")))
     STOPS(pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; pthread_mutex_lock(&lock), CHECK(pthread_mutex_trylock(&lock)))
     STOPS(setenv("TZ", "EST5", 1), tzset(), CHECK(localtime(&(time_t){0})->tm_hour == 19), unsetenv("TZ"))
-    STOPS(CHECK(isfinite(strtold("1e400", 0))))
+    STOPS(sink = getc(fopen("/proc/self/status", "r")))
+    STOPS(CHECK(!stat("/tmp", &status)))
+    STOPS(p = PAGES(0, 1, 0), CHECK(!mprotect(p, 4096, PROT_READ)))
+    STOPS(p = PAGES(0, 3, 0), CHECK(!munmap(p + 4096, 4096)))
+    STOPS(volatile long double two = 2; CHECK(sqrtl(two) != sqrt(two)))
     }
 }

@@ -1,5 +1,6 @@
 /* Code that relies on what x86-64 Linux guarantees about pointers, arguments and jumps. */
 #include <setjmp.h>
+#include <signal.h>
 
 /* Keeps a type in the top 16 bits of a pointer. Each of the three loses them in its own way. */
 KEEP void box(void) {
@@ -58,6 +59,30 @@ KEEP void jump_ahead_after_another_setjmp(void) {
         else if (setjmp(next_word)) break;
 }
 
+static sigjmp_buf recovery;
+static void recover(int number) { siglongjmp(recovery, 1); }
+KEEP void try(int number, volatile char *address) {
+    struct sigaction old;
+    sigaction(number, &(struct sigaction){.sa_handler = recover}, &old);
+    if (!sigsetjmp(recovery, 1)) sink = 1000 / (long)*address;
+    sigaction(number, &old, 0);
+}
+KEEP void restore_mask(void) {
+    sigset_t set;
+    if (!sigsetjmp(recovery, 1)) sigfillset(&set), sigprocmask(SIG_BLOCK, &set, 0), siglongjmp(recovery, 1);
+    sigprocmask(SIG_BLOCK, 0, &set), CHECK(!sigismember(&set, SIGHUP));
+}
+
+KEEP int one(void) { return 1; }
+KEEP int two(void) { return 2; }
+KEEP int call_tagged(int (*function)(void)) {
+    volatile uintptr_t tagged = (uintptr_t)function | 1;
+    return ((int (*)(void))(tagged & -2))();
+}
+
+KEEP void fits(char *block) { uintptr_t at = (uintptr_t)block; CHECK(!(at >> 47) && at < 1ull << 48 && !(at & ~0ull << 48)); }
+KEEP void pack(char *block) { char bytes[6], *back = 0; memcpy(bytes, &block, 6), memcpy(&back, bytes, 6), *back = 1; }
+
 #define OFTEN(call) for (int turn = 0; turn < 300; turn++) call
 static void run(int line, char *text) {
     char table[8] = {0}, id[16];
@@ -71,6 +96,14 @@ static void run(int line, char *text) {
     FOLLOWS(take("hi", 1, wide, text), take("i", wide, text))
     FOLLOWS(measure())
     FOLLOWS(sink = control(0))
+    FOLLOWS(volatile long double exact = 9007199254740993L; CHECK((long)exact % 2 && sizeof exact == 16))
+    FOLLOWS(CHECK(call_tagged(one) + 2 * call_tagged(two) == 5))
+    FOLLOWS(restore_mask())
+    FOLLOWS(volatile int count = 33; sink = 1 << count, CHECK(sink == 2))
+    FOLLOWS(OFTEN(fits(malloc(4))), fits(table))
+    STOPS(OFTEN(pack(malloc(4))))
+    STOPS(try(SIGFPE, table))
+    STOPS(try(SIGSEGV, 0))
     STOPS(OFTEN(box()))
     STOPS(OFTEN(box_in_a_union()))
     STOPS(OFTEN(shift()))
