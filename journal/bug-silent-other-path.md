@@ -6,9 +6,10 @@ Ids: sandbox-4. Partly fixed.
 
 **Cause.** The clock stood at 14 November 2023, and the other differences were not noticed.
 
-**Fix.** The guard's replay starts at the host's present time. The distance between two stack variables is now their real one. `fnmatch` and `printf` [were completed](bug-library-unlike-glibc.md). `tmpfile`, `raise`, that `longjmp`, and `strtold` beyond 1e300 end the replay as unchecked.
+**Fix.** The guard's replay starts at the host's present time. The distance between two stack variables is now their real one. `fnmatch` and `printf` [were completed](bug-library-unlike-glibc.md). `tmpfile`, `raise` and that `longjmp` end the replay as unchecked.
 
-**Still open.** Replays that confirm a bug keep the fixed date, because all hosts must agree. So an exploit that needs the present date cannot get a signature by itself; the remedy is to carry a checked time with the evidence. That changes the protocol, and has not been tried.
+**Still open.** Replays that confirm a bug keep the fixed date, because all hosts must agree. So an exploit that needs the present date cannot get a signature by itself; the remedy is to carry a checked time with the evidence. That has not been built, because it is not yet known to be safe.
+If any time is accepted, a liar can choose a date on which a correct program faults, such as one after 2038. If each host checks the time against its own clock, a liar can choose one at the edge, so that correct hosts disagree and take each other for liars.
 
 **Test.** `the_guard_blocks_a_variant_that_carries_the_present_time` in `crates/sandbox/tests/clock.rs`, and the library's and the machine's cases in `fidelity.rs`. The open part is an expected failure in `clock.rs`: `an_exploit_that_needs_the_present_time_can_be_confirmed`.
 
