@@ -21,8 +21,10 @@ pub(super) fn outbreak(
     let members = world.members();
     let (traitors, dupes) = (&members[..2], &members[2..2 + fed]);
     traitors.iter().for_each(|&traitor| world.corrupt(traitor));
-    // They go on sending heartbeats, but no seals.
-    world.set_tactics(Tactics { rivalry: 1e-9, ..Tactics::default() });
+    // Silence keeps the others waiting for the members that lack the inputs. If none does, the traitors
+    // send heartbeats, so that they seem to lack them, but no seals.
+    let (silence, rivalry) = if fed < 5 { (1.0, 0.0) } else { (0.0, 1e-9) };
+    world.set_tactics(Tactics { silence, rivalry, ..Tactics::default() });
     for bug in 100..100 + bugs {
         let (height, signatures) = (Height(0), vec![sandbox::signature(bug)]);
         let holds = committee::Holds { height, signatures, wants_answer: false };
@@ -55,5 +57,5 @@ fn nor_a_long_exploit_that_is_much_shorter_than_they_are() {
 
 #[test]
 fn nor_do_hundreds_of_the_largest_inputs_that_a_service_takes_by_default() {
-    assert!(outbreak(3, 200, 64 << 10, 0).unwrap() < ms(1000));
+    assert!(outbreak(3, 300, 64 << 10, 0).unwrap() < ms(1000));
 }
