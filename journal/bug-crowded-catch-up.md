@@ -5,9 +5,13 @@ Ids: outside-9, crowded-1. Open.
 **How it shows.** 83 hosts on one core missed 10,000 signatures and a handover. The slowest took 25.4 and 22.6 s in two runs. With 1,992 hosts on 24 idle cores,
 the lab's `datacenter-10000-behind` took 13.6 s, and an outbreak in `power-cut-full-log` took 2.5 s.
 
-**Cause.** Not found. The hosts are short of CPU: each used 343 ms, where 60 ms would keep the promise.
+**Cause.** The hosts are short of CPU: each has 60 ms of it in 5 s. In a profile of the first 6 s, checking pages took only 17% of the core. Much of the rest went on copying evidence,
+which began 0.3 s after the first page: in a fleet of 131, each host is a replica for about 460 of the signatures. The copying then kept the core full for over a minute, in which each host received 10 MB.
 
-**The fix to try.** Profile one host. First see whether a new committee that is still copying evidence ever issues a cumulative certificate. Fewer hosts to a
+**What is fixed.** A host with no seat that lacks much evidence now leaves it until 5 s after the first page. That delays those copies by as much.
+`copying_much_evidence_waits_until_a_catch_up_has_had_its_five_seconds`, among the host's tests, shows it.
+
+**The fix to try.** Slow the copying down when answers come late. A cumulative seal also need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
 
 **Test.** [`crowded_core_catches_up_slowly.py`](../testing/known-bugs/cases/crowded_core_catches_up_slowly.py) and

@@ -77,10 +77,15 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 ## Seen from outside
 
+- A host that starts between two rival certificates is ready with the shorter: fixed as [committee-11](bug-rival-certificates-at-a-start.md).
+- An outbreak took 2.4 s while 40,000 hosts restarted with 10,000 signatures: not tried at that size. It is [crowded-1](bug-crowded-catch-up.md), which is open.
+
 ## Operators' commands
 
 ## Limits that the documents admitted
 
+- A retired committee makes a host with an old disk ready: reproduced as [network-12](bug-old-member-made-ready.md), which is fixed, and [network-13](bug-kept-term-keys.md), which cannot be.
+- A restarted host accepts a datagram twice if the sender's clock is ahead: reproduced as [network-14](bug-datagram-from-a-fast-clock.md), which is open.
 - A detection is lost if the only host that has it leaves: reproduced as [agent-17 and agent-18](bug-leave-takes-detection.md).
 - A detector's read is dropped if an upgrade overtakes it and the old module is gone: reproduced as [agent-19](bug-overtaken-read-dropped.md).
 - A host with hundreds of large detections and dead witnesses is slow to get them confirmed: reproduced as [network-18](bug-backlog-behind-dead-witnesses.md).

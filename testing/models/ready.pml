@@ -5,7 +5,8 @@
  * one may save blocks at any moment. Members lose their disks and recover without limit.
  *
  * Checked: a host that starts after that is never ready on the old committee's attestations, whether it
- * gathers a freshness certificate or, as member 0, makes a recovery query.
+ * gathers a freshness certificate or, as member 0, makes a recovery query. The code is stricter: it
+ * needs the freshness certificate of a member too.
  *
  * Only the precommits of the certifying round are shown: section 1 keeps those locks, and any
  * other vote can only hinder. Traitors sign, and then say whatever suits, so they are only

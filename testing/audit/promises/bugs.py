@@ -21,6 +21,8 @@ ROWS_OF = {
     "network-7": "B7 B8 D1 D14 D45",
     "network-9": "B15 D1",
     "network-10": "B7 D1 D45",
+    "network-13": "D3 D26",
+    "network-14": "D44",
     "operator-4": "D37 D60 D61",
     "operator-9": "D49",
     "operator-10": "D41 D49",

@@ -163,6 +163,10 @@ pub const EVIDENCE_LIARS_MAX: usize = 256;
 pub const EVIDENCE_START_AFTER: Time = Time::from_secs(1);
 /// Copying waits this long after a new block, so that gossip can spread the block first.
 pub const EVIDENCE_AFTER_BLOCK: Time = Time::from_millis(300);
+/// A host with no seat waits this long after the first page of a catch-up, which is all that one may take.
+pub const EVIDENCE_AFTER_CATCH_UP: Time = Time::from_secs(5);
+/// It does so once in this time at most, so a host that keeps falling behind still copies.
+pub const EVIDENCE_GIVES_WAY_EVERY: Time = Time::from_secs(30);
 /// The pause after a pass that asked for some candidate for the first time. It is short because
 /// a first request goes to only one host.
 pub const EVIDENCE_FIRST_RETRY_AFTER: Time = Time::from_millis(300);

@@ -142,6 +142,25 @@ fn a_restarted_receiver_refuses_what_was_sent_before_and_needs_no_handshake() {
     assert!(accepts(&mut receiver, &heartbeat(&mut sender, NOW + SECOND * 2)));
 }
 
+/// An open bug: see `testing/known-bugs/README.md`.
+mod known_bugs {
+    use super::*;
+
+    /// The receiver accepts a datagram, and restarts a second later.
+    fn is_accepted_twice(clock_ahead: Time) -> bool {
+        let recorded = heartbeat(&mut link(0), NOW + clock_ahead);
+        assert!(accepts(&mut started_at(1, NOW - SECOND), &recorded));
+        accepts(&mut started_at(1, NOW + SECOND), &recorded)
+    }
+
+    #[test]
+    #[should_panic(expected = "network-14: the datagram is accepted twice")]
+    fn a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock() {
+        assert!(!is_accepted_twice(SECOND / 2), "the control");
+        assert!(!is_accepted_twice(SECOND * 2), "network-14: the datagram is accepted twice");
+    }
+}
+
 #[test]
 fn a_clock_that_is_behind_costs_one_datagram() {
     let (mut sender, mut receiver) = (link(0), started_at(1, NOW * 2));

@@ -103,14 +103,15 @@ fn a_member_that_lost_its_disk_says_that_it_lacks_the_candidate_until_it_has_syn
             world.lose_disk(member, Loss::Empty, false);
             world.set_disk(member, DiskFault::None, ms(50));
             world.start(member)?;
-            world.expect("it is ready", ms(5000), |world| world.is_ready(member))?;
             let status = |world: &World| world.host(member).unwrap().status();
+            world.expect("it has its seat", ms(5000), |world| status(world).round.is_some())?;
             assert_eq!(status(&world).candidates_missing, 3, "seed {seed}");
             assert!(status(&world).presence.copying, "seed {seed}");
             assert_eq!(world.faults_to_spare(), 1, "seed {seed}: it counts among the f");
 
             world
                 .expect("it lacks none", ms(5000), |world| status(world).candidates_missing == 0)?;
+            world.expect("it is ready", ms(500), |world| world.is_ready(member))?;
             assert_eq!(world.faults_to_spare(), 2, "seed {seed}: it has recovered");
             world.cut_power(member);
             world.start(member)?;

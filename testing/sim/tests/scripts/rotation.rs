@@ -212,8 +212,9 @@ fn no_host_is_ready_on_the_attestation_of_a_committee_that_has_not_seen_its_hand
             continue;
         }
         stranded += 1;
-        let (host, member) = (*world.ordinary().last().unwrap(), world.members()[0]);
-        assert!(![host, member].iter().any(|host| old.contains(host)));
+        let is_new = |host: &HostId| !old.contains(host);
+        let host = world.ordinary().into_iter().rfind(is_new).unwrap();
+        let member = world.members().into_iter().find(is_new).unwrap();
         world.detect(host, 1);
         world.expect("the new committee works", PATIENCE, |world| world.is_certified(1))?;
         world.run_for(ms(1000))?;

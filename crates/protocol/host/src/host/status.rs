@@ -4,7 +4,6 @@ use cordon_committee::Member;
 
 use super::Host;
 use crate::health::is_removed;
-use crate::interface::freshness::Progress;
 use crate::interface::{NotReady, Presence, Status, Waiting};
 
 impl Host {
@@ -24,8 +23,6 @@ impl Host {
             isolated: self.startup.is_ready() && self.now >= self.lease().current_until,
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
-            unordered: Progress::of(cx).unordered,
-            inheriting: self.membership.awaits_confirmation(cx),
             stalled: self.health.is_stalled(self.now),
             copying: candidates_missing > 0 || self.storage.is_copying_blocks(cx),
             forgot_vote: self.startup.query.has_forgotten_vote(cx),

@@ -204,10 +204,6 @@ pub struct Presence {
     pub run: u64,
     /// The number of its newest certificate of confirmation by the committee of `epoch`.
     pub certificate: u64,
-    /// See [`freshness::Progress::unordered`].
-    pub unordered: Option<Digest>,
-    /// The host is a member, and has inherited a signature that its newest certificate lacks.
-    pub inheriting: bool,
     /// The host has had work for the log for some seconds, and the log has not moved.
     pub stalled: bool,
     /// The host has yet to copy evidence or old blocks that it should keep.
@@ -227,11 +223,6 @@ pub struct Presence {
 impl Presence {
     pub fn sequence(&self) -> Sequence {
         Sequence { epoch: self.epoch, number: self.certificate }
-    }
-
-    pub(crate) fn progress(&self) -> freshness::Progress {
-        let Self { height, certificate, unordered, .. } = *self;
-        freshness::Progress { height, number: certificate, unordered }
     }
 }
 

@@ -51,7 +51,11 @@ pub(crate) struct AttestationCollector {
 }
 
 impl AttestationCollector {
-    pub fn on_ask(&mut self, from: HostId, nonce: u64) {
+    pub fn on_ask(&mut self, cx: Context, from: HostId, nonce: u64) {
+        // This member cannot miss the end of a round that it is a caller in.
+        if from == cx.me && self.round.as_ref().is_some_and(|round| round.hosts.contains(&from)) {
+            return;
+        }
         let caller = self.callers.entry(from).or_default();
         caller.nonce = nonce;
         self.waiting.insert((caller.served, from));
@@ -70,7 +74,8 @@ impl AttestationCollector {
             && let Some(seat) = committee.seat_of(from)
             && !round.can_use(cx, seat)
             && let key = committee.key_of(seat)
-            && cx.chain.verify_seal(key, &attestation(cx.chain, progress, callers), seal)
+            && (from == cx.me
+                || cx.chain.verify_seal(key, &attestation(cx.chain, progress, callers), seal))
         {
             round.attestations.insert(seat, (progress, seal));
         }

@@ -32,13 +32,13 @@
 //!    that its disk has. It does not wait for the others, or one lost module would stop the committee
 //!    that must retire it. Only now does a member get its saved votes and candidates back, and vote.
 //!    If its disk has lost a vote on the next block, it waits until the other members have certified it.
-//! 4. **It is ready,** once it also knows that the committee which answered had not already handed over
-//!    when this host started. A later committee could have certified blocks that the old one never
-//!    saw. The host then submits its saved detections again.
+//! 4. **It is ready,** once it has reached what a freshness certificate names. A member asks for one when it
+//!    is sure, because its recovery query may have been answered by a committee that had handed over.
+//!    The host then submits its saved detections again.
 //!
-//! Steps 3 and 4 usually come together. They differ for a member that restarts while there are
-//! nominees: it must vote first, or a committee that restarted all at once at that moment could
-//! never finish its handover. Neither step is taken while the log is below the host's anchor.
+//! Steps 3 and 4 come together for an ordinary host. A member must vote first, or a committee that
+//! restarted all at once could never finish a handover. Neither step is taken while the log is below the
+//! host's anchor.
 //!
 //! # The states
 //!
@@ -157,7 +157,7 @@ impl Startup {
         out: &mut Vec<Action>,
     ) -> Option<(Height, Sequence)> {
         match message {
-            Message::Ask { nonce } => self.collector.on_ask(from, nonce),
+            Message::Ask { nonce } => self.collector.on_ask(cx, from, nonce),
             Message::Call(callers) => {
                 // Being ready is not enough: a retired committee may have made this host ready.
                 if self.query.is_sure()
@@ -188,7 +188,6 @@ impl Startup {
     ) {
         let next = membership.keys().next_succession(cx);
         let missing = membership.has_begun_term(cx).then_some(candidates_missing as u64);
-        self.query.awaits_confirmation = !self.is_ready() && membership.awaits_confirmation(cx);
         self.query.advance(cx, next, missing, rng, &mut out.actions);
         self.collector.advance(cx, &mut out.actions);
         self.stored_blocks.advance(cx, &mut out.actions);

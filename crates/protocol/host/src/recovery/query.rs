@@ -87,8 +87,6 @@ pub(crate) struct RecoveryQuery {
     lost: bool,
     /// Whether the host will vote again where it has forgotten a vote, because more than f members have.
     has_given_up_vote: bool,
-    /// Whether the host has inherited a signature that the sitting committee has yet to confirm.
-    pub awaits_confirmation: bool,
 }
 
 /// What the host learns.
@@ -107,7 +105,6 @@ impl RecoveryQuery {
             may_have_voted_through: Height(0),
             lost: past.lost || past.forgotten_vote.is_some() || cx.chain.height() < past.high_water,
             has_given_up_vote: false,
-            awaits_confirmation: false,
             past,
         }
     }
@@ -304,26 +301,18 @@ impl RecoveryQuery {
         if becomes_sure {
             self.knowledge = Knowledge::Sure;
             self.progress = self.progress.max(RecoveryProgress::HasBeenSure);
+            // A member now asks for its freshness certificate.
+            self.schedule.due = cx.now;
         }
         // A forgotten vote can matter only up to the next height, and only if voting there had
         // begun.
         if !seated || self.quorum_is_idle(cx) {
             self.settle(cx);
         }
-        // If the block under way is a handover, a later committee may have saved more, so the host
-        // has not caught up. A member votes meanwhile, or a committee that restarted at that moment
-        // could never find out.
-        let no_handover = self.is_settled() || cx.chain.nominees().is_empty();
-        // The last committee may have confirmed a signature that no certificate of this one has yet.
-        // The members that have inherited it then say so, and attest nothing. One that has yet to install
-        // the handover cannot say so.
-        let is_complete = |it: &Presence| {
-            it.epoch == cx.chain.committee().epoch()
-                && !it.inheriting
-                && it.progress().is_reached(cx)
-        };
-        let none_inherited = || !self.awaits_confirmation && self.quorum_says(cx, is_complete);
-        if self.is_sure() && (attested || (no_handover && (!seated || none_inherited()))) {
+        // Answers are enough to vote on, or a committee that restarted all at once could never resume. They
+        // cannot make a host ready, since the hosts of a retired committee could give them too. A freshness
+        // certificate needs term keys, which correct members erase.
+        if self.is_sure() && attested {
             self.progress = RecoveryProgress::HasNeededLog;
         }
         // The member prevotes nil in round 0 of the heights at which it may have voted before. Even
@@ -408,8 +397,6 @@ impl RecoveryQuery {
 /// What the host asks.
 impl RecoveryQuery {
     fn ask(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
-        // A member that is sure asks for a freshness certificate too. The block that it waits for
-        // may never be finished, if only nil prevotes have begun it.
         let wants_freshness_certificate =
             !self.has_needed_log() && (!is_seated(cx) || self.is_sure());
         let queries_members = is_seated(cx) || self.calls_nominees;
@@ -473,7 +460,8 @@ impl RecoveryQuery {
     }
 
     fn ask_for_freshness_certificate(&mut self, cx: Context, out: &mut Vec<Action>) {
-        let to = self.schedule.next_members(cx);
+        // A member gathers its own, which takes one round trip, and any 2f others that it can reach.
+        let to = if is_seated(cx) { vec![cx.me] } else { self.schedule.next_members(cx) };
         self.asked.extend(&to);
         out.push(Action::send(to, freshness::Message::Ask { nonce: self.answers.call() }));
     }

@@ -18,9 +18,9 @@ use rand::seq::IteratorRandom;
 use super::modules::Modules;
 use crate::interface::{Action, Candidates, Job, Message, Record};
 use crate::limits::{
-    EVIDENCE_AFTER_BLOCK, EVIDENCE_ASKED_MAX, EVIDENCE_BYTES_PER_US, EVIDENCE_FIRST_RETRY_AFTER,
-    EVIDENCE_LIARS_MAX, EVIDENCE_PAUSE_MAX, EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER,
-    EVIDENCE_WINDOW, EVIDENCE_WINDOW_EVERY,
+    EVIDENCE_AFTER_BLOCK, EVIDENCE_AFTER_CATCH_UP, EVIDENCE_ASKED_MAX, EVIDENCE_BYTES_PER_US,
+    EVIDENCE_FIRST_RETRY_AFTER, EVIDENCE_GIVES_WAY_EVERY, EVIDENCE_LIARS_MAX, EVIDENCE_PAUSE_MAX,
+    EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER, EVIDENCE_WINDOW, EVIDENCE_WINDOW_EVERY,
 };
 
 #[derive(Default)]
@@ -41,6 +41,8 @@ pub(crate) struct EvidenceCopier {
     replaying: VecDeque<(HostId, Height, Candidate)>,
     due: Time,
     asked_at: Time,
+    /// Copying does not give way to another catch-up before this time.
+    gives_way_from: Time,
 }
 
 impl EvidenceCopier {
@@ -108,6 +110,15 @@ impl EvidenceCopier {
         // A signature that was revoked and is ordered again has new evidence, which others may have to keep.
         installed.block.batch.signatures().for_each(|it| _ = self.missing.remove(&it));
         self.want(cx, all.filter(|&it| keeps_all || cx.chain.is_evidence_replica(cx.me, it)));
+    }
+
+    /// Lets a catch-up finish first, if it has shown that much evidence is missing. Checking that costs
+    /// more than checking the blocks, and only the blocks have a deadline.
+    pub fn give_way_to_catch_up(&mut self, now: Time) {
+        if self.missing.len() > EVIDENCE_WINDOW && self.gives_way_from <= now {
+            self.due = self.due.max(now + EVIDENCE_AFTER_CATCH_UP);
+            self.gives_way_from = now + EVIDENCE_GIVES_WAY_EVERY;
+        }
     }
 
     /// Notes each of `signatures` as missing, unless the disk has its evidence.

@@ -76,7 +76,9 @@ fn a_member_gives_no_attestation_before_its_own_recovery_query() {
 #[test]
 fn callers_share_a_round_and_a_traitors_height_is_left_out_of_it() {
     let ([me, traitor, third, fourth], callers) = (members(), ordinary::<8>());
-    let ((mut host, now), chain) = (seated(genesis_chain(), me), genesis_chain());
+    let ((mut host, mut now), chain) = (seated(genesis_chain(), me), genesis_chain());
+    attest(&mut host, &mut now);
+    now += Time::from_secs(1);
     let ask = |from: HostId| freshness_message(from, Ask { nonce: from.0.into() });
     let mut calls = said(callers.into_iter().flat_map(|c| step(&mut host, now, ask(c))).collect());
 

@@ -84,6 +84,7 @@ fn a_member_that_lacks_a_module_votes_and_says_that_it_is_not_ready() {
     step(&mut host, now, Input::Module { digest: Digest::default(), loaded: false });
     (0..3).for_each(|_| answer_a_call(&mut host, &mut now, Height(0), 1));
     assert!(host.status().round.is_some());
+    attest(&mut host, &mut now);
     assert_eq!(host.not_ready_because(), Some(NotReady::NoModule));
 }
 

@@ -166,12 +166,13 @@ fn a_member_that_is_unseated_before_it_has_recovered_stops_showing_the_loss() {
     let me = members::<4>().into_iter().find(|&host| !later.committee().has(host)).unwrap();
     let from = members::<4>().into_iter().find(|&host| host != me).unwrap();
     let setup = Setup { high_water: Height(1), ..setup(me, Epoch(0)) };
-    let (mut host, now) = (start_with(genesis_chain(), setup), Time::from_secs(1));
+    let (mut host, mut now) = (start_with(genesis_chain(), setup), Time::from_secs(1));
     let mut actions = step(&mut host, now, first_blocks(from, blocks[..1].to_vec()));
     for _ in 0..2 {
         actions =
             answer(&mut host, now, actions, |_| Some(Presence { voting: true, ..present(1)? }));
     }
+    attest(&mut host, &mut now);
     assert!(host.is_ready() && host.status().presence.lost);
     step(&mut host, now, first_blocks(from, blocks));
     assert!(!host.status().presence.lost);
@@ -217,13 +218,7 @@ fn a_freshness_certificate_makes_a_member_ready_if_the_block_under_way_never_end
             answer(&mut host, now, actions, |_| Some(Presence { voting: true, ..present(1)? }));
     }
     assert!(host.status().round.is_some() && !host.is_ready());
-    let (asked, nonce) = let_it_ask(&mut host, &mut now);
-    let freshness_certificate = freshness::Message::FreshnessCertificate(freshness_certificate(
-        &genesis_chain(),
-        nonce,
-        [1; 3],
-    ));
-    step(&mut host, now, freshness_message(asked, freshness_certificate));
+    attest(&mut host, &mut now);
     assert!(host.is_ready());
 }
 
@@ -286,26 +281,22 @@ fn a_member_that_has_precommitted_the_handover_does_not_count_itself_as_idle() {
     assert!(!host.is_ready());
 }
 
-/// Members that have yet to install the handover cannot know which signatures they inherit by it.
+/// The hosts of a retired committee can answer in any way, and need no term key for that.
 #[test]
-fn a_new_member_is_not_ready_on_answers_from_before_the_handover() {
+fn no_answers_make_a_member_ready() {
     let mut chain = genesis_chain();
     rotate(&mut chain, |host| term_key(Epoch(1), host).public());
     let me = chain.committee().hosts().next().unwrap();
     let (mut host, mut now) = (start(chain, me, Epoch(1)), Time::ZERO);
-    let mut is_ready_after = |height, epoch, inheriting| {
-        let presence =
-            Presence { height, epoch, inheriting, ready: true, run: 1, ..Presence::default() };
+    for (height, epoch) in [(1, 0), (3, 1), (2, 1)].map(|it| (Height(it.0), Epoch(it.1))) {
+        let presence = Presence { height, epoch, ready: true, run: 1, ..Presence::default() };
         for _ in 0..3 {
             now += Time::from_secs(1);
             let actions = step(&mut host, now, Input::Tick);
             answer(&mut host, now, actions, |_| Some(presence));
         }
         assert!(host.status().round.is_some(), "it votes meanwhile");
-        host.is_ready()
-    };
-    assert!(!is_ready_after(Height(1), Epoch(0), false));
-    assert!(!is_ready_after(Height(2), Epoch(1), true));
-    assert!(!is_ready_after(Height(3), Epoch(1), false), "that block may hold what they inherited");
-    assert!(is_ready_after(Height(2), Epoch(1), false));
+        assert!(!host.is_ready(), "network-12: it is ready without a term key's seal");
+    }
+    attest(&mut host, &mut now);
 }

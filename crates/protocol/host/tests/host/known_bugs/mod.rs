@@ -2,5 +2,6 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod crowds_of_liars;
+mod kept_term_keys;
 mod withheld_polka;
 pub mod world;
