@@ -215,3 +215,18 @@ On fleets, `proxy`, `pico` and `identity` gave the same result in every line und
 
 `examples/trial.py` shares the fleet, the API client and the Debian download with this driver. It keeps its own loop, because it measures something
 else: whether a variant reaches a real server through the proxy, where this driver asks for the guard's verdict.
+
+## After the fixes to reads, the C library and `long double`
+
+Every set was run again at a small size, with seed 1, both with the guard asked to report reads and with `--defaults`. With `--defaults`, no variant got a plain `allow`.
+Commit b254e36 was given the same inputs for each set with a count above 0, and had the same counts.
+
+| Set | Variants allowed | With only their own bug detected | Legitimate requests blocked or, with `--defaults`, unchecked |
+|---|---|---|---|
+| `first` | 0 of 10,800 | 0 | 1 of 51,000, a damaged one for `feeds` |
+| `a`, `c`, `e` | 0 of 3,936 each | 0 | 0 of 16,000 each |
+| `b` | 0 of 3,936 | 3, which are unchecked or blocked with `--defaults` | 0 of 16,000 |
+| `d` | 0 of 3,936 | 0 | 1 of 16,000, a damaged one for `photos` |
+| `independent` | 0 of 12,053 | | 0 of 48,000. As before, 18 bugs share an earlier one's signature |
+
+On each of nginx, Redis and OpenSSL, 0 of 300 variants reached a bug, and 0 of 2,000 legitimate inputs were blocked or unchecked. Their independent authors' bugs were not run again.
