@@ -1,13 +1,18 @@
-# Whoever drafts `cordon rotate` chooses the committee
+# Whoever drafted `cordon rotate` chose the committee
 
-Ids: operator-10. Open.
+Ids: operator-10. Fixed.
 
-**How it shows.** With a threshold of two, the holder of one key tried values of the command's randomness offline. Another operator approved it, and the thief's
+**How it showed.** With a threshold of two, the holder of one key tried values of the command's randomness offline. Another operator approved it, and the thief's
 4 hosts of 20 got all four seats.
 
-**Cause.** The drafter alone supplies the randomness, and the rest of the draw's seed is public.
+**Cause.** The drafter alone supplied the randomness, and the rest of the draw's seed was public. The drafter of an eligible token could likewise try keys until the token's hosts ranked first.
 
-**The fix to try.** Have each operator who seals contribute, by committing to a secret first and revealing it afterwards. Mixing all the seals into the seed is
-cheaper, and leaves the choice to the last signer.
+**Fix.** Each approval of such a command carries the output of a verifiable random function (RFC 9381) of the operator's key and the command. The hash of those outputs is the new seed, or goes into the ranks of the token's hosts.
+The drafter cannot predict another operator's output, and the last approver has only one valid output. The old seed is left out, so holding a draft back for some terms gains nothing either.
 
-**Test.** [`rotation_chosen_by_drafter.py`](../testing/known-bugs/cases/rotation_chosen_by_drafter.py). Run `testing/known-bugs/run operator-10`.
+Mixing in the seals would have left the choice to the last approver, since a key has many valid seals. Committing to secrets and revealing them would have taken each operator two turns.
+
+**Tests.** `crates/protocol/ledger/tests/ledger/randomness.rs`, and [`rotation_chosen_by_drafter.py`](../testing/known-bugs/cases/rotation_chosen_by_drafter.py). The function is checked against the RFC's example, and the audit has its own verifier.
+
+**Cost.** The formats of an approval and of the state change. Such an approval has 80 more bytes, and every host checks one more proof for it.
+The last approver learns the outcome first, and can refuse it. Each further try needs another honest approval.

@@ -90,6 +90,13 @@ COMMANDS = [
 ]
 
 
+def read_approval(r):
+    """The operator, the encoded expiry with the members' own, the proof of its randomness if any, and the seal."""
+    operator = r.byte()
+    _, expiry = r.spanned(lambda: (r.number(), r.number(), r.listed(lambda: (r.number(), r.number(), r.number()))))
+    return operator, expiry, r.take(80) if r.byte() else None, r.take(64)
+
+
 def read_entry(r):
     kind = r.number()
     if kind == COMMAND:
@@ -97,10 +104,11 @@ def read_entry(r):
         if command >= len(COMMANDS):
             raise Invalid(f"a command of kind {command}")
         argument, raw = r.spanned(lambda: COMMANDS[command][1](r))
-        approvals = r.listed(lambda: (r.byte(), r.spanned(lambda: (r.number(), r.number()))[1], r.take(64)))
+        approvals = r.listed(lambda: read_approval(r))
         before = b"\4" + number(serial) + basis
-        seals = [(n, before + expires + number(command) + raw, seal) for n, expires, seal in approvals]
-        return COMMAND, serial, command, argument, basis, seals
+        seals = [(n, before + expiry + number(command) + raw, seal) for n, expiry, _, seal in approvals]
+        proofs = [(n, number(serial) + basis + number(command) + raw, proof) for n, _, proof, _ in approvals if proof]
+        return COMMAND, serial, command, argument, basis, seals, proofs
     if kind >= len(KINDS):
         raise Invalid(f"an entry of kind {kind}")
     return kind, *{

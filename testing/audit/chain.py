@@ -3,6 +3,7 @@
 from collections import namedtuple
 from copy import copy
 
+import vrf
 from blocks import COMMAND, COMMANDS, COVERED, CUMULATIVE, KINDS, ORDINARY, SIGNATURE, Block
 from codec import H, Invalid, cumulative_precommit, listed, number, sealed_by, vote
 from registry import Registry
@@ -123,7 +124,7 @@ class Chain:
         elif kind == "replace" and fields[:2] == (self.epoch, seats.draws):
             seats.replace(fields[2])
         elif kind == "draw" and fields == (self.epoch, seats.draws):
-            seats.draw(bytes(32))
+            seats.draw()
         return True
 
     def basis(self, kind, argument):
@@ -141,27 +142,36 @@ class Chain:
         return H("cordon command basis", self.commanded, subject)
 
     def next_command(self, kind, argument, encoded, signers):
-        """The entry of the next command, which never expires. Each of `signers` is (its number, its keys)."""
-        start, expires = number(self.serial + 1) + self.basis(kind, argument), number(2**32) + number(0)
+        """The entry of the next command, which needs no randomness and never expires. A signer is (number, keys)."""
+        start, expires = number(self.serial + 1) + self.basis(kind, argument), number(2**32) + number(0) + listed([])
         command = number([name for name, _ in COMMANDS].index(kind)) + encoded
         statement = b"\4" + start + expires + command
-        approvals = [bytes([n]) + expires + keys.seal(self.roster.fleet, statement) for n, keys in signers]
+        approvals = [bytes([n]) + expires + b"\0" + keys.seal(self.roster.fleet, statement) for n, keys in signers]
         return number(COMMAND) + start + command + listed(approvals)
 
-    def command(self, index, kind, serial, _, argument, basis, seals):
+    def command(self, index, kind, serial, _, argument, basis, seals, proofs):
         """Returns whether the command takes effect."""
         keys = self.registry.signing_keys()
         good = {n for n, statement, seal in seals if n in keys and sealed_by(keys[n], seal, self.roster.fleet, statement)}
         if len(good) < self.registry.needed or serial != self.serial + 1:
             raise Invalid("a command is unsealed or stale")
+        fleet = self.roster.fleet
+        parts = [vrf.output(keys[n], H("cordon random input", fleet, data), proof) for n, data, proof in proofs]
+        if len(parts) != len(seals) * (kind == "rotate" or kind == "token" and argument[-1]):
+            raise Invalid("a command lacks an approver's randomness, or has some that it does not need")
+        randomness = H("cordon randomness", listed(parts))
         if basis != self.basis(kind, argument):
             effective = False
         elif kind in SERVICE_COMMANDS:
             effective = self.services.apply(index, kind, argument)
         elif kind == "observe":
             effective = argument[0] in self.services.active
+        elif kind == "rotate":
+            effective = self.seats.rotate(randomness)
+        elif kind == "token":
+            effective = self.registry.token(argument, randomness)
         else:
-            effective = getattr(self.seats if kind in ("rotate", "leave", "expel") else self.registry, kind)(argument)
+            effective = getattr(self.seats if kind in ("leave", "expel") else self.registry, kind)(argument)
         if effective:
             self.serial = serial
         return effective

@@ -6,7 +6,7 @@ from blocks import Host
 from codec import Copyable, H, number
 
 TOKENS, USES = 1024, 1 << 20
-Token = namedtuple("Token", "datacenter uses eligible granted")
+Token = namedtuple("Token", "datacenter uses eligible granted randomness")
 
 
 class Registry(Copyable):
@@ -39,7 +39,8 @@ class Registry(Copyable):
         if moving is None:
             self.datacenters += [token.datacenter] * (token.datacenter not in self.datacenters)
             keys, datacenter = applicant[3:7], self.datacenters.index(token.datacenter)
-            rank_key = int.from_bytes(H("cordon joiner", applicant.token, number(len(token.granted) + 1))[:8], "little")
+            use = number(len(token.granted) + 1)
+            rank_key = int.from_bytes(H("cordon joiner", token.randomness, applicant.token, use)[:8], "little")
             self.enrol(applicant.name, Host(*keys, datacenter, token.eligible), rank_key)
         elif self.datacenters[self.hosts[moving].datacenter] == token.datacenter:
             self.hosts[moving] = self.hosts[moving]._replace(address=applicant.address)
@@ -62,11 +63,11 @@ class Registry(Copyable):
             self.hosts[host] = record
         return effective
 
-    def token(self, argument):
+    def token(self, argument, randomness):
         key, datacenter, uses, _, eligible = argument
         if key in self.tokens or len(self.tokens) >= TOKENS or uses + sum(t.uses for t in self.tokens.values()) > USES:
             return False
-        self.tokens[key] = Token(datacenter, uses, eligible, frozenset())
+        self.tokens[key] = Token(datacenter, uses, eligible, frozenset(), randomness)
         return True
 
     def withdraw(self, key):

@@ -30,15 +30,16 @@ class Seats(Copyable):
         self.last_drawn = set(drawn)
         return drawn[: self.size], drawn[self.size :]
 
-    def draw(self, entropy):
-        self.draws, self.seed, self.redrawn = self.draws + 1, H("cordon draw", self.seed, entropy), False
+    def draw(self):
+        self.draws, self.seed, self.redrawn = self.draws + 1, H("cordon draw", self.seed, bytes(32)), False
         nominees, self.drawn_substitutes = self.drawn_hosts()
         self.nominees = dict.fromkeys(nominees)
         if len(nominees) < self.size:
             self.nominees, self.drawn_substitutes = {}, None
 
-    def rotate(self, entropy):
-        self.draw(entropy)
+    def rotate(self, seed):
+        self.seed = seed
+        self.draw()
         return True
 
     def substitute(self, old):
@@ -55,7 +56,7 @@ class Seats(Copyable):
         if old not in (seats := self.nominees or committee) or self.substitute(old):
             return
         if not self.redrawn:
-            self.draw(bytes(32))
+            self.draw()
             self.redrawn = True
         elif self.drawn_substitutes is not None:
             self.nominees, self.drawn_substitutes = {}, None
@@ -78,7 +79,7 @@ class Seats(Copyable):
             leaving.discard(host)
             del hosts[host]
         if host in (self.nominees or committee) and not self.substitute(host):
-            self.draw(bytes(32))
+            self.draw()
         return True
 
     def hand_over(self):

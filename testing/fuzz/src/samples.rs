@@ -89,7 +89,13 @@ fn entries() -> Vec<Entry> {
     entries.iter().for_each(|entry| append(&mut state, entry));
     // A command is valid only in the state that it was made for.
     for command in commands {
-        let approvals = vec![Approval { operator: 0, expires: Time::MAX, seal: SEAL }];
+        let approvals = vec![Approval {
+            operator: 0,
+            expires: Time::MAX,
+            fast_clocks: vec![(HostId(1), Time::MAX)],
+            randomness: None,
+            seal: SEAL,
+        }];
         let entry = Entry::Command(Box::new(SignedCommand { approvals, ..state.draft(command) }));
         append(&mut state, &entry);
         entries.push(entry);

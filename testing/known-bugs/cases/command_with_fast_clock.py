@@ -2,16 +2,16 @@
 
 Trigger: one member is down, and another's clock is two days ahead.
 Control: the committee confirms an attack, and saves a command whose `command_lifetime` is three days.
-Expected failure: with the default lifetime, the command expires.
+Before the fix: with the default lifetime, the command expires.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary, wrong_clock
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("operator-9", needs=["faketime"])
+@fixed_bug("operator-9", needs=["faketime"])
 def case():
     fleet = FoundedFleet()
     down, fast, *_ = fleet.split()[0]

@@ -3,7 +3,7 @@
 A thief with one key can try drafts offline until one seats its own hosts. This case shows what makes that possible.
 Trigger: two copies of one fleet of 20 take the same draft, each approved by a different operator.
 Control: a third copy takes another draft, and seats another committee.
-Expected failure: the first two seat the same four hosts, so the approver added nothing.
+Before the fix: the first two seat the same four hosts, so the approver added nothing.
 """
 
 import shutil
@@ -11,7 +11,7 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.host import Host
 from rig.program import WORK, each, wait_for
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
 def committee_after(fleet, draft, approver):
@@ -28,7 +28,7 @@ def committee_after(fleet, draft, approver):
     return seats
 
 
-@open_bug("operator-10")
+@fixed_bug("operator-10")
 def case():
     fleet = FoundedFleet(hosts=20)
     fleet.add_operator("carol")

@@ -217,7 +217,7 @@ impl Pool {
         if entry.signature().is_some() {
             self.signatures_due.get_or_insert(due);
         }
-        let expires = cx.chain.expiry(&entry);
+        let expires = cx.chain.expiry(&entry, cx.me);
         let bytes = size(&proof);
         let sendable_at = self.add_input(cx.now, bytes);
         let is_spread = bytes <= TINY_INPUT_BYTES_MAX

@@ -1,6 +1,6 @@
 //! The condition that each kind of entry must meet, and its effect on the state.
 
-use crate::{Accept, Chain, Digest, Entry, LogIndex, Rejection, Statement, Time};
+use crate::{Accept, Chain, Digest, Entry, HostId, LogIndex, Rejection, Statement, Time};
 
 impl Chain {
     /// Checks the condition that `entry` must meet in the present state. The evidence for the
@@ -30,11 +30,11 @@ impl Chain {
         }
     }
 
-    /// From when on members no longer propose `entry`, as the time since 1970. The log has no clock,
+    /// From when on `member` no longer proposes `entry`, as the time since 1970. The log has no clock,
     /// so this is no part of the entry's condition.
-    pub fn expiry(&self, entry: &Entry) -> Option<Time> {
+    pub fn expiry(&self, entry: &Entry, member: HostId) -> Option<Time> {
         match entry {
-            Entry::Command(signed) => Some(signed.expires()),
+            Entry::Command(signed) => Some(signed.expires_for(member)),
             Entry::Join(join) => Some(self.fleet.tokens().get(join.applicant.token)?.expires),
             _ => None,
         }
@@ -65,10 +65,10 @@ impl Chain {
             Entry::Expire { token, .. } => self.fleet.state.tokens.remove(*token),
             Entry::Join(join) => self.fleet.join(index, join),
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
-            Entry::Draw { .. } => self.rotation.draw(&self.fleet, Digest::default()),
+            Entry::Draw { .. } => self.rotation.draw(&self.fleet),
             Entry::Command(signed) => {
                 (self.serial, self.commanded) = (signed.serial, self.last.1);
-                self.apply_command(&signed.command);
+                self.apply_command(signed);
             }
         }
     }

@@ -1,6 +1,8 @@
 //! The conditions that an operator's command must meet, and the command's effect on the state.
 
-use crate::{Chain, Command, Digest, HostId, Rejection, SignedCommand, Subject};
+use crate::{
+    Approval, Chain, Command, Digest, HostId, Rejection, SealClaim, SignedCommand, Subject,
+};
 
 impl Chain {
     /// Makes `command` the next command, for the present state. It has no approvals yet.
@@ -54,11 +56,30 @@ impl Chain {
             return refuse("what it acts on has changed since it was made; make it again");
         }
         // Every host checks the seals, so even a captured committee cannot forge a command.
-        if operators.have_approved(fleet.id(), signed, &*self.verifier) {
+        if operators.are_enough(signed.approvals.iter().map(|it| it.operator))
+            && self.has_genuine_approvals(signed)
+        {
             Ok(())
         } else {
             Err(Rejection::TooFewOperators)
         }
+    }
+
+    /// Whether each approval is well formed, and was given with a present operator's key.
+    pub fn has_genuine_approvals(&self, signed: &SignedCommand) -> bool {
+        let (fleet, input) = (self.fleet.id(), signed.random_input(self.fleet.id()));
+        let claim = |approval: &Approval| {
+            let key = self.fleet.operators().get(approval.operator)?.key?;
+            let has_its_part = match (input, approval.randomness) {
+                (Some(input), Some(proof)) => proof.is_valid(key, &input.0),
+                (input, proof) => input.is_none() && proof.is_none(),
+            };
+            let (digest, seal) = (signed.sealed_digest(fleet, approval), approval.seal);
+            (has_its_part && approval.fast_clocks.len() < self.committee().weak_quorum())
+                .then_some(SealClaim { key, digest, seal })
+        };
+        let claims = signed.approvals.iter().map(claim).collect::<Option<Vec<_>>>();
+        claims.is_some_and(|claims| self.verify(&claims))
     }
 
     fn check_leave(&self, host: HostId) -> Result<(), Rejection> {
@@ -93,10 +114,10 @@ impl Chain {
         leavers.into_iter().for_each(|host| self.fleet.remove(self.last.0, host));
     }
 
-    pub(super) fn apply_command(&mut self, command: &Command) {
+    pub(super) fn apply_command(&mut self, signed: &SignedCommand) {
         let at = self.last.0;
-        match command {
-            Command::Rotate { entropy } => self.rotation.draw(&self.fleet, *entropy),
+        match &signed.command {
+            Command::Rotate { .. } => self.rotation.draw_afresh(&self.fleet, signed.randomness()),
             Command::Join { hosts, .. } => {
                 hosts.iter().for_each(|(name, record)| self.fleet.add(name, *record, None))
             }
@@ -112,7 +133,9 @@ impl Chain {
                 self.fleet.remove(at, *host);
                 self.rotation.on_left(&self.fleet, *host);
             }
-            Command::Token(token) => self.fleet.state.tokens.add(token.clone()),
+            Command::Token(token) => {
+                self.fleet.state.tokens.add(token.clone(), signed.randomness())
+            }
             Command::Withdraw(key) => self.fleet.state.tokens.remove(*key),
             Command::Operator { name, keys } => {
                 self.fleet.state.operators =

@@ -64,10 +64,17 @@ impl Rotation {
         }
     }
 
+    /// Draws from the operators' new seed. The old seed is left out, or the last approver could
+    /// choose between outcomes by holding the command back for some terms.
+    pub fn draw_afresh(&mut self, fleet: &Fleet, seed: Digest) {
+        self.seed = seed;
+        self.draw(fleet);
+    }
+
     /// Nominates a whole new committee.
-    pub fn draw(&mut self, fleet: &Fleet, entropy: Digest) {
+    pub fn draw(&mut self, fleet: &Fleet) {
         (self.draws, self.redrawn) = (self.draws + 1, false);
-        self.seed = Digest::of("cordon draw", &(self.seed, entropy));
+        self.seed = Digest::of("cordon draw", &(self.seed, Digest::default()));
         let mut hosts = drawn_hosts(fleet, self.seed);
         if hosts.len() < self.committee.size() {
             return self.give_up_draw();
@@ -109,7 +116,7 @@ impl Rotation {
             return;
         }
         if !self.redrawn {
-            self.draw(fleet, Digest::default());
+            self.draw(fleet);
             self.redrawn = true;
         } else if self.drawn_substitutes.is_some() {
             self.give_up_draw();
@@ -126,7 +133,7 @@ impl Rotation {
     /// substitute is left, there is a new draw, as after `cordon rotate`.
     pub fn on_left(&mut self, fleet: &Fleet, host: HostId) {
         if self.seat_of(host).is_some_and(|seat| !self.substitute(fleet, seat)) {
-            self.draw(fleet, Digest::default());
+            self.draw(fleet);
         }
     }
 

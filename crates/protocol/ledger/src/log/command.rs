@@ -6,7 +6,7 @@ use strum::IntoStaticStr;
 
 use crate::{
     BuildId, Digest, HostId, HostRecord, LogIndex, Module, Operator, PublicKey, Seal, Signature,
-    Time, Token,
+    Time, Token, VrfProof,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
@@ -27,7 +27,7 @@ pub enum Command {
     Revoke(LogIndex),
     /// Lets the revoked signature at this index be confirmed again.
     Allow(LogIndex),
-    /// Draws a committee now, and mixes `entropy` into the seed of this draw and all later draws.
+    /// Draws a committee now, from a new seed. See [`SignedCommand::randomness`].
     Rotate { entropy: Digest },
     /// Enrols these named hosts. They get consecutive ids from `first`, which must be the next
     /// unused id.
@@ -62,6 +62,11 @@ impl Command {
         self.into()
     }
 
+    /// Whether the command ranks hosts for seats, so that no single operator may choose its outcome.
+    pub fn needs_randomness(&self) -> bool {
+        matches!(self, Self::Rotate { .. } | Self::Token(Token { eligible: true, .. }))
+    }
+
     /// The host that this command removes, now or once its seat is filled.
     pub fn leaver(&self) -> Option<HostId> {
         match *self {
@@ -85,20 +90,43 @@ pub struct SignedCommand {
 }
 
 /// One operator's consent to a command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Approval {
     /// The operator's number.
     pub operator: u8,
     /// When the consent ends, as the time since 1970. Each approval has its own time, because the
     /// first must wait for other people, and the last only for the committee.
     pub expires: Time,
+    /// Up to f members whose clocks the operator found to be ahead, each with the end of the consent
+    /// by its own clock. A traitor that claims a fast clock thus prolongs nothing but its own vote.
+    pub fast_clocks: Vec<(HostId, Time)>,
+    /// This operator's part of the command's randomness, if the command needs any.
+    pub randomness: Option<VrfProof>,
     pub seal: Seal,
+}
+
+impl Approval {
+    fn expires_for(&self, member: HostId) -> Time {
+        self.fast_clocks.iter().find(|it| it.0 == member).map_or(self.expires, |it| it.1)
+    }
 }
 
 impl SignedCommand {
     /// When the first of the approvals expires.
     pub fn expires(&self) -> Time {
         self.approvals.iter().map(|approval| approval.expires).min().unwrap_or_default()
+    }
+
+    /// When the first of the approvals expires by the clock of `member`.
+    pub fn expires_for(&self, member: HostId) -> Time {
+        self.approvals.iter().map(|it| it.expires_for(member)).min().unwrap_or_default()
+    }
+
+    /// The hash of all the approvers' parts. The drafter cannot predict another operator's part, and
+    /// the last approver has no choice of its own.
+    pub fn randomness(&self) -> Digest {
+        let parts = self.approvals.iter().filter_map(|it| Some(it.randomness?.output()));
+        Digest::of("cordon randomness", &Vec::from_iter(parts))
     }
 }
 

@@ -58,18 +58,6 @@ impl Operators {
         numbered.filter_map(|(number, (name, keys))| Some((number, name.as_str(), (*keys)?)))
     }
 
-    /// Whether enough distinct operators have approved `signed`.
-    pub(crate) fn have_approved(
-        &self,
-        fleet: Digest,
-        signed: &SignedCommand,
-        verifier: &dyn Verifier,
-    ) -> bool {
-        let sealed =
-            |it: &Approval| (it.operator, signed.statement(it.expires).digest(fleet), it.seal);
-        self.are_enough(signed.approvals.iter().map(sealed), verifier)
-    }
-
     /// Whether enough distinct operators have sealed `digest`.
     pub(crate) fn have_sealed(
         &self,
@@ -77,20 +65,18 @@ impl Operators {
         seals: &[(u8, Seal)],
         verifier: &dyn Verifier,
     ) -> bool {
-        self.are_enough(seals.iter().map(|&(number, seal)| (number, digest, seal)), verifier)
+        let claim = |&(number, seal)| Some(SealClaim { key: self.get(number)?.key?, digest, seal });
+        self.are_enough(seals.iter().map(|it| it.0))
+            && seals
+                .iter()
+                .map(claim)
+                .collect::<Option<Vec<_>>>()
+                .is_some_and(|it| verifier.verify(&it))
     }
 
-    /// Each of `seals` comes with its operator's number, and the digest that it is over.
-    fn are_enough(
-        &self,
-        seals: impl ExactSizeIterator<Item = (u8, Digest, Seal)> + Clone,
-        verifier: &dyn Verifier,
-    ) -> bool {
-        let claim =
-            |(number, digest, seal)| Some(SealClaim { key: self.get(number)?.key?, digest, seal });
-        seals.len() >= usize::from(self.needed)
-            && seals.clone().is_sorted_by(|a, b| a.0 < b.0)
-            && seals.map(claim).collect::<Option<Vec<_>>>().is_some_and(|it| verifier.verify(&it))
+    /// Whether these numbers are distinct, and as many as the threshold.
+    pub(crate) fn are_enough(&self, numbers: impl ExactSizeIterator<Item = u8>) -> bool {
+        numbers.len() >= usize::from(self.needed) && numbers.is_sorted_by(|a, b| a < b)
     }
 
     /// A copy in which the operator `name` has `keys`, or has been removed if `keys` is `None`.

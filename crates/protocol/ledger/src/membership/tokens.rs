@@ -48,6 +48,8 @@ pub struct Tokens(BTreeMap<PublicKey, Issued>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Issued {
     token: Token,
+    /// The randomness of the command that issued it.
+    randomness: Digest,
     /// The fingerprints of the requests that the token has granted. Anyone can copy a request from
     /// the log, so no request may be granted twice.
     used_by: BTreeSet<u64>,
@@ -76,8 +78,8 @@ impl Tokens {
         Err(Rejection::Inadmissible(problem))
     }
 
-    pub(crate) fn add(&mut self, token: Token) {
-        self.0.insert(token.key, Issued { token, used_by: BTreeSet::new() });
+    pub(crate) fn add(&mut self, token: Token, randomness: Digest) {
+        self.0.insert(token.key, Issued { token, randomness, used_by: BTreeSet::new() });
     }
 
     pub(crate) fn remove(&mut self, key: PublicKey) {
@@ -95,15 +97,16 @@ impl Tokens {
     /// Counts one use. Returns the token, and the number by which draws will rank the host.
     ///
     /// That number depends only on the token and on how often it has been used. If draws ranked
-    /// hosts by id, the holder of a token could wait for an id that a coming draw favours.
+    /// hosts by id, the holder of a token could wait for an id that a coming draw favours. Without
+    /// the approvers' randomness, the token's drafter could try keys until it had such a number.
     pub(crate) fn spend(&mut self, join: &Join) -> Option<(Token, u64)> {
-        let Issued { token, used_by } = self.0.get_mut(&join.applicant.token)?;
+        let Issued { token, randomness, used_by } = self.0.get_mut(&join.applicant.token)?;
         used_by.insert(join.fingerprint());
         let (token, used) = (token.clone(), used_by.len() as u32);
+        let draw_number = Digest::of("cordon joiner", &(*randomness, token.key, used)).word(0);
         if used >= token.uses {
             self.remove(token.key);
         }
-        let draw_number = Digest::of("cordon joiner", &(token.key, used)).word(0);
         Some((token, draw_number))
     }
 }

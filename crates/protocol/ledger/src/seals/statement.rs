@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Applicant, Approval, Command, Confirmation, Digest, Entry, Epoch, Height, PublicKey, Round,
-    Seal, SecretKey, Sequence, Signature, SignedCommand, Time,
+    Applicant, Approval, Command, Confirmation, Digest, Entry, Epoch, Height, HostId, PublicKey,
+    Round, Seal, SecretKey, Sequence, Signature, SignedCommand, Time,
 };
 
 /// The two votes of a round, under Tendermint's names.
@@ -31,7 +31,13 @@ pub enum Statement<'a> {
     /// A nominee's announcement of the key that it will vote with in `epoch`.
     Accept { epoch: Epoch, key: PublicKey },
     /// An operator's approval of a command.
-    Command { serial: u64, basis: Digest, expires: Time, command: &'a Command },
+    Command {
+        serial: u64,
+        basis: Digest,
+        expires: Time,
+        fast_clocks: &'a [(HostId, Time)],
+        command: &'a Command,
+    },
     /// An operator's approval of the roster, whose hash is the fleet's identity.
     Roster,
     /// A member's statement of its log's height and its newest certificate of confirmation, made
@@ -61,23 +67,49 @@ impl Statement<'_> {
 
 impl SecretKey {
     pub fn seal(&self, fleet: Digest, statement: &Statement) -> Seal {
-        let signature = self.0.sign(&statement.digest(fleet).0);
+        self.seal_digest(statement.digest(fleet))
+    }
+
+    fn seal_digest(&self, digest: Digest) -> Seal {
+        let signature = self.0.sign(&digest.0);
         Seal([*signature.r_bytes(), *signature.s_bytes()])
     }
 }
 
 impl SignedCommand {
-    /// What an approval that lasts until `expires` seals.
-    pub fn statement(&self, expires: Time) -> Statement<'_> {
+    /// The digest that `approval` seals.
+    pub(crate) fn sealed_digest(&self, fleet: Digest, approval: &Approval) -> Digest {
         let Self { serial, basis, ref command, .. } = *self;
-        Statement::Command { serial, basis, expires, command }
+        let Approval { expires, ref fast_clocks, .. } = *approval;
+        Statement::Command { serial, basis, expires, fast_clocks, command }.digest(fleet)
+    }
+
+    /// The input of each operator's part of the randomness. It holds nothing that an approver chooses.
+    pub(crate) fn random_input(&self, fleet: Digest) -> Option<Digest> {
+        let input = (fleet, self.serial, self.basis, &self.command);
+        self.command.needs_randomness().then(|| Digest::of("cordon random input", &input))
     }
 
     /// Adds an operator's approval, in place of any earlier one by the same operator.
     pub fn approve(&mut self, fleet: Digest, operator: u8, key: &SecretKey, expires: Time) {
-        let seal = key.seal(fleet, &self.statement(expires));
-        self.approvals.retain(|approval| approval.operator != operator);
-        self.approvals.push(Approval { operator, expires, seal });
+        self.approve_with_clocks(fleet, operator, key, expires, Vec::new());
+    }
+
+    /// Like [`Self::approve`], with [`Approval::fast_clocks`].
+    pub fn approve_with_clocks(
+        &mut self,
+        fleet: Digest,
+        operator: u8,
+        key: &SecretKey,
+        expires: Time,
+        fast_clocks: Vec<(HostId, Time)>,
+    ) {
+        let randomness = self.random_input(fleet).map(|input| key.prove(&input.0));
+        let mut approval =
+            Approval { operator, expires, fast_clocks, randomness, seal: Seal::default() };
+        approval.seal = key.seal_digest(self.sealed_digest(fleet, &approval));
+        self.approvals.retain(|other| other.operator != operator);
+        self.approvals.push(approval);
         self.approvals.sort();
     }
 }

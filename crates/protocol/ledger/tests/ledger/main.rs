@@ -6,6 +6,7 @@ mod commands;
 mod draws;
 mod log_loader;
 mod membership;
+mod randomness;
 mod runs;
 
 use std::sync::Arc;

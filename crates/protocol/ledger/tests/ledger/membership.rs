@@ -20,7 +20,7 @@ fn issue(chain: &mut Chain, datacenter: &str, uses: u32) {
     );
 }
 
-fn applicant(number: u16) -> Applicant {
+pub fn applicant(number: u16) -> Applicant {
     let identity = key(HostId(1000 + u32::from(number))).public();
     Applicant {
         token: key(TOKEN).public(),
@@ -35,7 +35,7 @@ fn applicant(number: u16) -> Applicant {
 }
 
 /// The chain does not check the seals of a join, because the members do that.
-fn join(applicant: Applicant) -> Entry {
+pub fn join(applicant: Applicant) -> Entry {
     Entry::Join(Box::new(Join { applicant, seals: Default::default() }))
 }
 
@@ -94,8 +94,8 @@ fn a_joiner_cannot_change_its_chances_by_waiting_for_another_id() {
         let mut chain = chain(4, 1, 20, 0);
         let record = *chain.fleet().get(HostId(1)).unwrap();
         let hosts = (0..earlier).map(|number| (format!("other{number}"), record)).collect();
-        give(&mut chain, Command::Join { first: HostId(20), hosts });
         issue(&mut chain, "0", 1);
+        give(&mut chain, Command::Join { first: HostId(20), hosts });
         append(&mut chain, &[join(applicant(0))]);
         let joiner = chain.fleet().named("web0").unwrap();
         let is_drawn = |_| {

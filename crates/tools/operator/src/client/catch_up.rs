@@ -125,11 +125,16 @@ impl Session {
     /// Takes the time from the member with the (f+1)th latest clock. Of 2f+1 answers or more, that
     /// lies between two correct members' clocks.
     fn read_clocks(&mut self, clocks: &BTreeMap<HostId, (Time, Instant)>) {
-        let date = |member| clocks.get(&member).map(|(date, at)| date.saturating_add(at.elapsed()));
-        let mut dates: Vec<Time> = self.members().into_iter().filter_map(date).collect();
+        let date =
+            |host| clocks.get(&host).map(|(date, at)| (date.saturating_add(at.elapsed()), host));
+        let mut dates: Vec<_> = self.members().into_iter().filter_map(date).collect();
         dates.sort_by(|a, b| b.cmp(a));
-        let date = dates.get(self.chain().committee().weak_quorum() - 1);
-        self.members_date = date.map(|&date| (date, Instant::now()));
+        let Some(&(date, _)) = dates.get(self.chain().committee().weak_quorum() - 1) else {
+            return;
+        };
+        self.members_date = Some((date, Instant::now()));
+        let ahead = dates.into_iter().map(|(theirs, host)| (host, theirs.saturating_sub(date)));
+        self.fast_clocks = ahead.filter(|&(_, by)| by > limits::CLOCK_ERROR_IGNORED).collect();
     }
 
     /// Whether 2f+1 members attest that this session's log is current.

@@ -25,8 +25,7 @@ pub struct Config {
     /// Where else to look for the fleet, as `NAME:PORT` or `IP:PORT`. Tokens pass these on.
     #[serde(default)]
     pub seeds: Vec<String>,
-    /// How long the committee has to save a command, if the default of 30 s is too short. A member
-    /// whose clock is ahead by more than this does not vote for the command.
+    /// How long the committee has to save a command, if the default of 30 s is too short.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub command_lifetime: Option<Duration>,
 }

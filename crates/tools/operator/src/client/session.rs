@@ -49,6 +49,8 @@ pub struct Session {
     pub(super) reached: Reached,
     /// The members' time since 1970, and the instant at which it was that.
     pub(super) members_date: Option<(Time, Instant)>,
+    /// The members whose clocks are ahead of that time, and by how much. There are at most f.
+    pub(super) fast_clocks: Vec<(HostId, Time)>,
 }
 
 impl Session {
@@ -87,6 +89,7 @@ impl Session {
             is_answered: false,
             reached: Reached::Nobody,
             members_date: None,
+            fast_clocks: Vec::new(),
         };
         session.operator = operator.map_or_else(|| session.ask_for_number(), Ok)?;
         session.peer.identify(HostId::of_operator(session.operator));
@@ -157,7 +160,9 @@ impl Session {
             "this is a viewer's key; commands need an operator's"
         );
         let expires = self.date()?.saturating_add(lifetime);
-        signed.approve(fleet.id(), self.operator, &self.secret.signing(), expires);
+        let later = self.fast_clocks.iter().map(|&(host, by)| (host, expires.saturating_add(by)));
+        let key = self.secret.signing();
+        signed.approve_with_clocks(fleet.id(), self.operator, &key, expires, later.collect());
         Ok(())
     }
 

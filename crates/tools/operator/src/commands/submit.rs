@@ -13,8 +13,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{
-    Approval, Chain, Command, Digest, Entry, HostId, LogIndex, Rejection, SealClaim, SignedCommand,
-    chunk_hashes,
+    Command, Digest, Entry, HostId, LogIndex, Rejection, SignedCommand, chunk_hashes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +31,7 @@ pub(crate) struct PendingCommand {
 }
 
 impl Format for PendingCommand {
-    const NAME: &str = "cordon command 2";
+    const NAME: &str = "cordon command 3";
 }
 
 impl PendingCommand {
@@ -60,17 +59,11 @@ impl PendingCommand {
             "that command is for another fleet; use that fleet's --config"
         );
         ensure!(
-            pending.signed.approvals.iter().all(|it| pending.is_genuine(it, session.chain())),
+            session.chain().has_genuine_approvals(&pending.signed),
             "{} has an approval that is forged, or whose key has been replaced; do not approve it",
             path.display()
         );
         Ok(pending)
-    }
-
-    fn is_genuine(&self, &Approval { operator, expires, seal }: &Approval, chain: &Chain) -> bool {
-        let key = chain.fleet().operators().get(operator).and_then(|it| it.key);
-        let digest = self.signed.statement(expires).digest(self.fleet);
-        key.is_some_and(|key| chain.verify(&[SealClaim { key, digest, seal }]))
     }
 
     /// Fails unless more approvals are all that the command lacks.
@@ -177,7 +170,7 @@ fn submit_sealed(
             "the command expired before the committee saved it. If the committee paused while it was \
              voting on it, it may still be in the next block, and otherwise in none. `cordon status` \
              says whether it is paused, and `cordon override` works on a host without it. If the \
-             members' clocks differ, raise `command_lifetime` in operator.toml"
+             committee is only slow, raise `command_lifetime` in operator.toml"
         );
         if resend <= Instant::now() {
             session.chain().admits(&entry).map_err(|why| anyhow!("refused: {why}"))?;
