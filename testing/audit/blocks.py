@@ -12,7 +12,7 @@ ORDINARY, CUMULATIVE, COVERED = range(3)
 RECORD_BYTES = 116
 
 Host = namedtuple("Host", "identity link first_term address datacenter eligible")
-Applicant = namedtuple("Applicant", "token moving name identity link first_term address nonce")
+Applicant = namedtuple("Applicant", "token moving name identity link first_term address seen")
 Block = namedtuple("Block", "kind batch round signers seals")
 
 

@@ -112,7 +112,7 @@ class Chain:
             keys = applicant.token, applicant.identity
             if not all(sealed_by(key, seal, fleet, b"\x08" + encoded) for key, seal in zip(keys, seals)):
                 raise Invalid("a join lacks the seal of its token or of its host")
-            return self.registry.join(applicant)
+            return self.registry.join(index, applicant)
         if kind == "expire":
             return fields[0] == self.epoch and self.registry.withdraw(fields[1])
         if kind == "accept":
@@ -168,6 +168,8 @@ class Chain:
             effective = argument[0] in self.services.active
         elif kind == "rotate":
             effective = self.seats.rotate(randomness)
+        elif kind == "update":
+            effective = self.registry.update(index, argument)
         elif kind == "token":
             effective = self.registry.token(argument, randomness)
         else:

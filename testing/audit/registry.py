@@ -16,6 +16,7 @@ class Registry(Copyable):
         self.hosts, self.datacenters = dict(enumerate(roster.hosts)), list(roster.datacenters)
         self.names, self.rank_keys = [f"host-{host}" for host in self.hosts], list(self.hosts)
         self.operators = {f"operator-{n}": operator for n, operator in enumerate(roster.operators)}
+        self.changed_at, self.identities = {}, {host.identity for host in roster.hosts}
         self.needed, self.tokens, self.leaving = roster.operators_needed, {}, set()
 
     def signing_keys(self, operators=None):
@@ -26,15 +27,18 @@ class Registry(Copyable):
 
     def enrol(self, name, record, rank_key):
         self.hosts[len(self.names)] = record
+        self.identities.add(record.identity)
         self.names.append(name)
         self.rank_keys.append(rank_key)
 
-    def join(self, applicant):
+    def join(self, index, applicant):
         token, (moving,) = self.tokens.get(applicant.token), applicant.moving or [None]
         if not token or applicant in token.granted or any(h.address == applicant.address for h in self.hosts.values()):
             return False
         same_identity = next((n for n, host in self.hosts.items() if host.identity == applicant.identity), None)
         if not self.named(applicant.name) == same_identity == moving:
+            return False
+        if applicant.identity in self.identities if moving is None else applicant.seen < self.changed_at.get(moving, 0):
             return False
         if moving is None:
             self.datacenters += [token.datacenter] * (token.datacenter not in self.datacenters)
@@ -44,6 +48,7 @@ class Registry(Copyable):
             self.enrol(applicant.name, Host(*keys, datacenter, token.eligible), rank_key)
         elif self.datacenters[self.hosts[moving].datacenter] == token.datacenter:
             self.hosts[moving] = self.hosts[moving]._replace(address=applicant.address)
+            self.changed_at[moving] = index
         else:
             return False
         self.tokens[applicant.token] = token._replace(uses=token.uses - 1, granted=token.granted | {applicant})
@@ -57,10 +62,11 @@ class Registry(Copyable):
             self.enrol(name, record, host)
         return True
 
-    def update(self, argument):
+    def update(self, index, argument):
         host, record = argument
         if effective := host in self.hosts and self.hosts[host].datacenter == record.datacenter:
-            self.hosts[host] = record
+            self.hosts[host], self.changed_at[host] = record, index
+            self.identities.add(record.identity)
         return effective
 
     def token(self, argument, randomness):

@@ -43,7 +43,7 @@ pub fn join() -> Join {
         link: [4; 32],
         first_term: identity,
         address,
-        nonce: 0,
+        seen: LogIndex(0),
     };
     Join { applicant, seals: [SEAL; 2] }
 }

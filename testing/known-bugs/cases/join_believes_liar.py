@@ -2,14 +2,14 @@
 
 Trigger: a host that has joined asks to move with a withdrawn token, and one host answers that it is enrolled.
 Control: while that host is honest, the move is refused.
-Expected failure: the command exits with 0, and writes the new address into agent.toml.
+Before the fix: the command exits with 0, and writes the new address into agent.toml.
 """
 
 from codec import Reader, number
 
 from rig.fleet import FoundedFleet
 from rig.program import background
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.wire import bound
 
 QUERY, ANSWER, ENROLLED = b"\x80", b"\x81", b"\0\1\2"
@@ -23,7 +23,7 @@ def lie(udp, liar, claim):
             udp.sendto(ANSWER + nonce + number(liar.id) + bytes(32) + claim, source)
 
 
-@open_bug("operator-20")
+@fixed_bug("operator-20")
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home").strip()

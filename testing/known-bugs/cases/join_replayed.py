@@ -2,14 +2,14 @@
 
 Trigger: the stranger saw an unencrypted query of a repeated or interrupted `cordon join`, and the token is still live.
 Control: before the replay, the host is at its new address, and the removed host is not enrolled.
-Expected failure: the first goes back to its old address, and the second is enrolled again.
+Before the fix: the first goes back to its old address, and the second is enrolled again.
 """
 
 import subprocess
 
 from rig.fleet import FoundedFleet
 from rig.program import spawn, wait_for
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 from rig.wire import bound
 
 
@@ -32,7 +32,7 @@ def send_again(fleet, query):
         udp.sendto(query[:at] + b"\1" + query[at + 1 :], fleet.split()[0][0].address)
 
 
-@open_bug("operator-15")
+@fixed_bug("operator-15")
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home", "--uses", 10).strip()

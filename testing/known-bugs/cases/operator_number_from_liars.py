@@ -2,7 +2,7 @@
 
 Trigger: the operator has no cached log, and most hosts answer with a false number for that operator's key.
 Control: while those hosts are merely down, every command succeeds.
-Expected failure: one of 30 commands fails.
+Before the fix: one of 30 commands fails.
 """
 
 import shutil
@@ -12,7 +12,7 @@ from codec import Reader, number
 from rig.fleet import FoundedFleet
 from rig.host import Host
 from rig.program import background, each
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.wire import bound
 
 QUERY, ANSWER, YOU_ARE_OPERATOR_119 = b"\x80", b"\x81", b"\0\1\0\1\x77"
@@ -26,7 +26,7 @@ def lie(udp, liar):
             udp.sendto(ANSWER + nonce + number(liar.id) + bytes(32) + YOU_ARE_OPERATOR_119, source)
 
 
-@open_bug("operator-21")
+@fixed_bug("operator-21")
 def case():
     fleet = FoundedFleet(hosts=12)
     fleet.add_bob(threshold=1)

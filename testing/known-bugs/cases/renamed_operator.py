@@ -2,15 +2,15 @@
 
 Trigger: the same key gets a new name, and so a new number.
 Control: she could give the command before, and the other operator still can.
-Expected failure: she is told that no host answers.
+Before the fix: she is told that no host answers.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK, cordon, summary, wait_for
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("operator-21", gates=True)
+@fixed_bug("operator-21", gates=True)
 def case():
     fleet = FoundedFleet()
     fleet.add_bob(threshold=1)

@@ -3,7 +3,7 @@
 Trigger: the founding members, which are ordinary hosts by now, repeat the answers that they gave while the log was empty.
 The operator has no cached log, and hears from no other host first.
 Control: while they are correct, the audit covers the signature. While they and the others are silent, it fails.
-Expected failure: the audit passes on 0 entries.
+Before the fix: the audit passes on 0 entries.
 """
 
 import shutil
@@ -15,7 +15,7 @@ from link import Link
 from rig.fleet import FoundedFleet
 from rig.program import summary, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 from rig.wire import ask_as, bound, identity, secret
 
 RECOVERY_QUERY, PRESENT = b"\3", b"\4"
@@ -36,7 +36,7 @@ def audit(fleet):
     return done
 
 
-@open_bug("operator-4")
+@fixed_bug("operator-4")
 def case():
     fleet = FoundedFleet(hosts=10)
     founders, (asker, *_) = fleet.split()

@@ -54,6 +54,7 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
     };
     let on_logged = post(Counter::Logged);
     Ok(Hooks {
+        listen: None,
         wire: Some(Box::new(wire)),
         protocol: Some(Box::new(|host, setup| {
             trace.wrap(Box::new(Liar::new(host, setup, environment)))

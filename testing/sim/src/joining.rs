@@ -4,8 +4,7 @@
 use std::net::SocketAddr;
 
 use cordon_host::Input;
-use cordon_ledger::{Applicant, Command, HostId, Join, PublicKey, Time, Token};
-use rand::RngExt;
+use cordon_ledger::{Applicant, Command, HostId, Join, LogIndex, PublicKey, Time, Token};
 use rand::seq::IndexedRandom;
 
 use crate::daemon::Event;
@@ -50,7 +49,7 @@ impl World {
             link: [0; 32],
             first_term: identity.public(),
             address: SocketAddr::from(([127, 0, 0, 2], 1 + number as u16)),
-            nonce: self.rng.random(),
+            seen: LogIndex(0),
         };
         let fleet = self.chain().fleet().id();
         let join = Join::new(applicant, fleet, &key(KeyName::Token(token)), &identity);

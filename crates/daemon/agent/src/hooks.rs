@@ -36,6 +36,8 @@ type WrapHost = Box<dyn FnOnce(Host, &Setup) -> Box<dyn Protocol>>;
 #[derive(Default)]
 pub struct Hooks {
     pub wire: Option<Box<dyn Wire>>,
+    /// Listens here, whatever the log and the configuration say. `cordon join` checks a move so.
+    pub listen: Option<SocketAddr>,
     /// Wraps the host's state machine, for example to make it lie.
     pub protocol: Option<WrapHost>,
     /// Called with the length of the store's file after each sync, before anything relies on the

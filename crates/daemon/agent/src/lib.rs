@@ -75,6 +75,6 @@ pub use files::replace::replace_file;
 pub use files::{peers, setup};
 pub use guard::programs::chunk_of;
 pub use hooks::{Datagram, Hooks, Wire};
-pub use join::catch_up;
+pub use join::{OwnRecord, catch_up};
 pub use seals::parallel::ParallelVerifier;
 pub use start::{run, start_logging};

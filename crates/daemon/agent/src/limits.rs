@@ -339,3 +339,9 @@ pub const RENEWALS_MAX: usize = 3;
 /// How long a host is ready, with its new identity in its log, before it erases the old one. That is
 /// twice the time in which any other host catches up, and so learns of the new one.
 pub const OLD_IDENTITY_KEPT: Duration = Duration::from_secs(10);
+
+/// How often `cordon join` asks a running agent whether its log has a move.
+pub const OWN_STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long it waits for each answer. An agent that is starting answers once it has read its store.
+pub const OWN_STATUS_TIMEOUT: Duration = Duration::from_secs(30);

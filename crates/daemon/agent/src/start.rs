@@ -120,6 +120,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let poll = Poll::new()?;
     let metrics = Metrics::default();
     let sockets = Sockets::bind(
+        hooks.listen,
         config.listen,
         config.joined_at,
         protocol.host().chain().fleet(),

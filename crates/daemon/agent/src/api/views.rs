@@ -2,6 +2,7 @@
 //!
 //! None of them ever includes a captured input. `docs/openapi.yaml` describes each field.
 
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leaders;
@@ -21,6 +22,9 @@ pub(crate) struct StatusView {
     /// Absent until the host's own log has the entry that enrols it.
     #[serde(skip_serializing_if = "Option::is_none")]
     name: Option<String>,
+    /// The address that the host's own log gives it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    address: Option<SocketAddr>,
     ready: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     not_ready_because: Option<NotReady>,
@@ -94,6 +98,7 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
     StatusView {
         host: host.id(),
         name: chain.fleet().name(host.id()).map(Into::into),
+        address: chain.fleet().get(host.id()).map(|record| record.address()),
         ready: status.not_ready.is_none(),
         not_ready_because: status.not_ready,
         height: chain.last().0,

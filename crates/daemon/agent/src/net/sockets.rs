@@ -29,6 +29,8 @@ pub(crate) struct Sockets {
     /// The first is the main socket, which receives from anyone and does all the sending.
     pub all: Vec<PolledSocket>,
     registry: Registry,
+    /// See [`crate::Hooks::listen`].
+    fixed: Option<SocketAddr>,
     /// `listen` in the configuration.
     configured: Option<SocketAddr>,
     pub bound: SocketAddr,
@@ -39,13 +41,15 @@ pub(crate) struct Sockets {
 
 impl Sockets {
     pub fn bind(
+        fixed: Option<SocketAddr>,
         configured: Option<SocketAddr>,
         joined_at: Option<SocketAddr>,
         fleet: &Fleet,
         me: HostId,
         registry: &Registry,
     ) -> Result<Self> {
-        let wanted = listen_address(configured, fleet, me)
+        let wanted = fixed
+            .or(listen_address(configured, fleet, me))
             .or(joined_at)
             .context("this host is not in the roster; set `joined_at` to its UDP address")?;
         let held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
@@ -75,6 +79,7 @@ impl Sockets {
         let mut sockets = Self {
             all: Vec::new(),
             registry,
+            fixed,
             configured,
             bound,
             wanted,
@@ -87,7 +92,8 @@ impl Sockets {
     /// Moves to the address that the log gives this host, and keeps a connected socket for each of
     /// `other_members`.
     pub fn follow(&mut self, fleet: &Fleet, me: HostId, other_members: Vec<SocketAddr>) {
-        self.wanted = listen_address(self.configured, fleet, me).unwrap_or(self.wanted);
+        self.wanted =
+            self.fixed.or(listen_address(self.configured, fleet, me)).unwrap_or(self.wanted);
         self.other_members = other_members;
         self.arrange();
     }

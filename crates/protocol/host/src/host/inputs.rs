@@ -186,7 +186,10 @@ impl Host {
     /// A host answers even before its own recovery query has ended, so that a committee that
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
-        let presence = self.status().presence;
+        let (cx, mut presence) = (cx!(self), self.status().presence);
+        if let Some((_, key)) = to.as_operator().and_then(|_| self.membership.keys().seat(cx)) {
+            presence.seal = Some(key.seal(cx.chain.fleet().id(), &presence.statement(nonce)));
+        }
         self.out.send(vec![to], Message::Present { nonce, presence });
     }
 
@@ -214,7 +217,8 @@ impl Host {
         let may_see = to.as_operator().is_some()
             || cx.chain.committee().has(to)
             || is_evidence_replica(cx, to, signature);
-        if !may_see {
+        // A member that was told to leave may have been broken into.
+        if !may_see || cx.chain.fleet().is_leaving(to) {
             return;
         }
         let member = self.membership.member().filter(|_| cx.is_confirmed(signature));

@@ -30,6 +30,7 @@ impl Host {
             head: self.chain.last().1,
             date_seconds: self.membership.date(cx.now).as_secs(),
             in_office: member.is_some_and(|member| !member.may_have_handed_over(cx)),
+            seal: None,
         };
         Status {
             presence,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cordon_ledger::{
     Candidate, Committee, Digest, Entry, Epoch, Handover, Height, HostId, INPUT_BYTES_MAX,
-    LogIndex, SEATS_MAX, Sequence, Signature, Time,
+    LogIndex, SEATS_MAX, Seal, Sequence, Signature, Statement, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -218,9 +218,17 @@ pub struct Presence {
     pub date_seconds: u64,
     /// The host is a member, and knows that it has precommitted no handover as the next block.
     pub in_office: bool,
+    /// Only in a member's answer to an operator: its term key's seal over [`Presence::statement`].
+    /// Correct members erase those keys, so a retired committee cannot vouch for an old log.
+    pub seal: Option<Seal>,
 }
 
 impl Presence {
+    pub fn statement(&self, nonce: u64) -> Statement<'static> {
+        let Self { epoch, height, head, .. } = *self;
+        Statement::Presence { nonce, epoch, height, head }
+    }
+
     pub fn sequence(&self) -> Sequence {
         Sequence { epoch: self.epoch, number: self.certificate }
     }
@@ -229,7 +237,7 @@ impl Presence {
 #[cfg(test)]
 mod tests {
     use cordon_committee::{self as committee, Ballot, Proof};
-    use cordon_ledger::{Batch, BuildId, Report, SecretKey, Statement, encode};
+    use cordon_ledger::{Batch, BuildId, Report, SecretKey, encode};
 
     use super::*;
 

@@ -92,7 +92,7 @@ fn an_expired_token_admits_nobody_though_the_log_still_has_it() {
         link: [0; 32],
         first_term: newcomer.public(),
         address: ([127, 0, 0, 2], 2).into(),
-        nonce: 0,
+        seen: LogIndex(0),
     };
     let join = Entry::Join(Box::new(Join::new(applicant, chain.fleet().id(), &token, &newcomer)));
     assert!(reaction(EARLY, &log, &join, Vec::new()).0);

@@ -32,7 +32,7 @@ fn catch_up(founders: u32) -> Time {
             link,
             first_term: identity,
             address,
-            nonce: 0,
+            seen: LogIndex(0),
         };
         Entry::Join(Box::new(Join::new(applicant, fleet, &secret, &own)))
     };
@@ -83,7 +83,7 @@ fn cost(has_nominees: bool) -> Time {
             link: [0; 32],
             first_term: key(n),
             address: ([127, 0, 0, 2], n as u16).into(),
-            nonce: 0,
+            seen: LogIndex(0),
         };
         Entry::Join(Box::new(Join { applicant, seals: Default::default() }))
     };

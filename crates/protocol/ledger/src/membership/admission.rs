@@ -10,6 +10,9 @@ use crate::{Fleet, HostId, HostRecord, Join, LogIndex, Rejection, check_address,
 
 type Verdict = Result<(), Rejection>;
 
+const REMOVED: &str =
+    "this host was removed, or has other keys now; to join as a new host, empty its folder";
+
 fn require(holds: bool, otherwise: &'static str) -> Verdict {
     if holds { Ok(()) } else { Err(Rejection::Inadmissible(otherwise)) }
 }
@@ -33,9 +36,10 @@ impl Fleet {
         self.check_address(applicant.address)?;
         if let Some(host) = applicant.host {
             let identity = self.get(host).map(HostRecord::identity);
+            require(identity == Some(applicant.identity), REMOVED)?;
             require(
-                identity == Some(applicant.identity),
-                "this host was removed, or has other keys now; to join as a new host, empty its folder",
+                self.changed_at(host) <= applicant.seen,
+                "this host's record has changed since its log and its token were made; use a new token",
             )?;
             require(
                 self.named(&applicant.name) == Some(host)
@@ -44,6 +48,7 @@ impl Fleet {
             )?;
         } else {
             self.check_name_is_free(&applicant.name)?;
+            require(!self.has_retired(applicant.identity), REMOVED)?;
             require(
                 self.datacenters() < u8::MAX || self.datacenter_named(&token.datacenter).is_some(),
                 "a fleet has 255 datacenters at most",

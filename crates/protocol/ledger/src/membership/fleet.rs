@@ -212,6 +212,16 @@ impl Fleet {
         given_up.or_else(|| self.get(host).map(HostRecord::identity))
     }
 
+    /// Whether a host has had this identity, and has been removed or has renewed its keys.
+    pub(crate) fn has_retired(&self, identity: PublicKey) -> bool {
+        self.state.retired.has(identity)
+    }
+
+    /// The last entry that changed the record of an enrolled host, or 0 if none has.
+    pub(crate) fn changed_at(&self, host: HostId) -> LogIndex {
+        self.state.former.range(all_of(host)).next_back().map_or(LogIndex(0), |(key, _)| key.1)
+    }
+
     /// The last few records that `host` had before it was updated or removed, oldest first.
     pub fn former(&self, host: HostId) -> impl Iterator<Item = &HostRecord> {
         self.state.former.range(all_of(host)).map(|(_, record)| record)

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, HostRecord, LinkKey, PublicKey, Seal, Time};
+use crate::{HostId, HostRecord, LinkKey, LogIndex, PublicKey, Seal, Time};
 
 /// The public half of a join token, with the limits on its use.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,9 +32,9 @@ pub struct Applicant {
     /// The key for a seat on the first committee, which only a founder can have.
     pub first_term: PublicKey,
     pub address: SocketAddr,
-    /// A random number that makes each request different, so that a host can ask again for an
-    /// address that it had before.
-    pub nonce: u64,
+    /// For a move, an entry that the host knew the log to have. The request is void once the host's
+    /// record has changed at a later entry, so nobody can undo that change by repeating it.
+    pub seen: LogIndex,
 }
 
 impl Applicant {

@@ -31,6 +31,10 @@ impl Retired {
         self.0.push([&open.unwrap_or_default(), record.as_bytes()].concat().into());
     }
 
+    pub fn has(&self, identity: PublicKey) -> bool {
+        self.0.iter().flat_map(|segment| records(segment)).any(|it| it.identity == identity.0)
+    }
+
     /// The first identity that `host` gave up at `index` or later.
     pub fn since(&self, index: LogIndex, host: HostId) -> Option<PublicKey> {
         let is_earlier = |record: &Record| record.at.get() < index.0;

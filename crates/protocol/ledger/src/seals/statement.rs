@@ -56,6 +56,8 @@ pub enum Statement<'a> {
     /// A member's precommit for `head`, with its statement that it has itself checked the reports
     /// for every earlier signature in the log, and replayed the input.
     CumulativePrecommit { epoch: Epoch, height: Height, round: Round, head: Digest },
+    /// A member's answer to an operator's recovery query, which shows that it still has its term key.
+    Presence { nonce: u64, epoch: Epoch, height: Height, head: Digest },
 }
 
 impl Statement<'_> {

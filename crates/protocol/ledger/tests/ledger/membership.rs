@@ -30,13 +30,40 @@ pub fn applicant(number: u16) -> Applicant {
         link: [0; 32],
         first_term: identity,
         address: ([127, 0, 0, 2], 1 + number).into(),
-        nonce: 0,
+        seen: LogIndex(0),
     }
 }
 
 /// The chain does not check the seals of a join, because the members do that.
 pub fn join(applicant: Applicant) -> Entry {
     Entry::Join(Box::new(Join { applicant, seals: Default::default() }))
+}
+
+/// Asks to move the first host that joined, which knows of the entry `seen`.
+fn move_to(number: u16, seen: u64) -> Entry {
+    let (host, address) = (Some(HostId(20)), applicant(number).address);
+    join(Applicant { host, address, seen: LogIndex(seen), ..applicant(0) })
+}
+
+#[test]
+fn a_request_that_was_never_granted_is_void_once_its_host_has_changed_or_left() {
+    let mut chain = chain(4, 1, 20, 0);
+    issue(&mut chain, "0", 9);
+    append(&mut chain, &[join(applicant(0))]);
+    let (host, overheard) = (HostId(20), move_to(1, 2));
+    assert!(chain.admits(&overheard).is_ok());
+    let record = applicant(2).record(0, true);
+    let changes = [
+        move_to(2, 2),
+        command(&chain, OPERATOR, Command::Update { host, record }),
+        command(&chain, OPERATOR, Command::Leave(host)),
+    ];
+    for change in changes {
+        let mut chain = chain.clone();
+        append(&mut chain, &[change]);
+        let first_try = join(Applicant { identity: applicant(0).identity, ..applicant(3) });
+        assert!(chain.admits(&overheard).is_err() && chain.admits(&first_try).is_err());
+    }
 }
 
 #[test]
@@ -76,14 +103,16 @@ fn a_request_in_the_log_neither_undoes_a_move_nor_brings_back_a_host_that_was_re
     let mut chain = chain(4, 1, 20, 0);
     issue(&mut chain, "0", 9);
     let host = Some(HostId(20));
-    let moves =
-        [1, 2].map(|to| join(Applicant { host, address: applicant(to).address, ..applicant(0) }));
+    let moves = [move_to(1, 2), move_to(2, 3)];
     for entry in [&join(applicant(0)), &moves[0], &moves[1]] {
         append(&mut chain, std::slice::from_ref(entry));
     }
     assert_eq!(chain.fleet().get(HostId(20)).unwrap().address(), applicant(2).address);
     assert!(chain.admits(&moves[0]).is_err());
-    assert!(chain.admits(&join(Applicant { host, ..applicant(3) })).is_err(), "another's keys");
+    assert!(
+        chain.admits(&join(Applicant { host, seen: LogIndex(4), ..applicant(3) })).is_err(),
+        "another's keys"
+    );
     give(&mut chain, Command::Leave(HostId(20)));
     assert!(chain.admits(&join(applicant(0))).is_err());
 }

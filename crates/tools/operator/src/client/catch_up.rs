@@ -2,14 +2,14 @@
 //!
 //! Each round asks hosts how long their logs are, and downloads from those that are ahead. The log
 //! is known to be current once 2f+1 members of its last committee have no more than it has,
-//! and all that it had before.
+//! and all that it had before. They must seal that with their term keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cordon_host::{Message, Presence};
-use cordon_ledger::{Height, HostId, Time};
+use cordon_ledger::{Chain, Height, HostId, Time};
 use rand::seq::IteratorRandom;
 
 use crate::client::history::History;
@@ -56,7 +56,7 @@ impl Session {
         let (mut reached, mut rounds) = (Reached::Nobody, 0);
         let (nonce, mut answers, mut failed) = (rand::random(), BTreeMap::new(), BTreeSet::new());
         let (known, mut clocks) = (self.chain().height(), BTreeMap::new());
-        self.reported_numbers.clear();
+        self.peer.forget_reported_numbers();
         while rounds < limits::QUERY_ROUNDS_MAX && reached != Reached::Quorum {
             // The members that this history knows of may all be gone.
             let others = self
@@ -67,7 +67,7 @@ impl Session {
             self.peer.discover(limits::DISCOVERIES_PER_ROUND);
             let provisional_ids =
                 self.peer.bootstrap.peers().iter().map(|peer| peer.provisional_id);
-            let discovered = provisional_ids.chain(self.reported_numbers.keys().copied());
+            let discovered = provisional_ids.chain(self.peer.reported_numbers().keys().copied());
             let archivists = self.chain().archivists().iter().copied();
             let to: BTreeSet<_> = self
                 .members()
@@ -94,9 +94,14 @@ impl Session {
             }
             let ahead = answers.iter().filter(|(_, answer)| answer.height > height);
             failed.extend(self.download(ahead.map(|(&host, a)| (host, a.height)).collect()));
+            self.find_own_number();
             // A round that reached a newer committee is progress, so it does not count towards the
             // limit.
-            rounds += u32::from(self.chain().committee().epoch() == committee.epoch());
+            if self.chain().committee().epoch() == committee.epoch() {
+                rounds += 1;
+            } else {
+                answers.values_mut().for_each(|answer| answer.seal = None);
+            }
             if !answers.is_empty() {
                 reached = if self.has_quorum(&answers, known) {
                     Reached::Quorum
@@ -117,6 +122,7 @@ impl Session {
         if reached == Reached::Quorum {
             self.save_peers();
             self.read_clocks(&clocks);
+            self.peer.forget_reported_numbers();
         }
         self.reached = reached;
         reached
@@ -139,8 +145,9 @@ impl Session {
 
     /// Whether 2f+1 members attest that this session's log is current.
     fn has_quorum(&self, answers: &BTreeMap<HostId, Presence>, known: Height) -> bool {
-        self.members_whose(answers, |answer| attests_to_log(self.history(), known, answer))
-            >= self.chain().committee().quorum()
+        self.members_whose(answers, |it| {
+            it.seal.is_some() && attests_to_log(self.history(), known, it)
+        }) >= self.chain().committee().quorum()
     }
 
     fn members_whose(
@@ -151,11 +158,15 @@ impl Session {
         self.chain().committee().hosts().filter(|m| answers.get(m).is_some_and(&test)).count()
     }
 
+    /// The answer has a seal only if that is by the sender's key in this session's last committee.
     fn next_presence(&mut self, wanted: u64, until: Instant) -> Option<(HostId, Presence)> {
         loop {
-            if let (from, Message::Present { nonce, presence }) = self.receive(until)?
+            if let (from, Message::Present { nonce, mut presence }) = self.receive(until)?
                 && nonce == wanted
             {
+                if !is_sealed_by_member(self.chain(), from, nonce, &presence) {
+                    presence.seal = None;
+                }
                 return Some((from, presence));
             }
         }
@@ -204,6 +215,12 @@ impl Session {
         Some(self.sequence()) >= sure
             && newest.is_none_or(|it| it.confirmation.height <= self.chain().height())
     }
+}
+
+fn is_sealed_by_member(chain: &Chain, from: HostId, nonce: u64, answer: &Presence) -> bool {
+    let key = chain.committee().seat_of(from).map(|seat| chain.committee().key_of(seat));
+    key.zip(answer.seal)
+        .is_some_and(|(key, seal)| chain.verify_seal(key, &answer.statement(nonce), seal))
 }
 
 /// Whether a member's answer is evidence that `history` is current.

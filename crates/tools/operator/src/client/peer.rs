@@ -4,6 +4,7 @@
 //! *message* is encrypted, and goes to a host whose key is known from the log or from a discovery
 //! answer. A host that is known only from an answer is addressed by a *provisional id*.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
@@ -11,7 +12,7 @@ use anyhow::{Context, Result};
 use cordon_agent::wall_clock;
 use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
-use cordon_link::discovery::{Answer, Question, is_discovery};
+use cordon_link::discovery::{Answer, EnrolmentState, Question, is_discovery};
 use cordon_link::{Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::set_socket_recv_buffer_size;
@@ -71,21 +72,49 @@ pub(crate) struct Peer {
     socket: Socket,
     secret: LinkSecret,
     /// `None` until [`Peer::identify`] is called.
-    link: Option<Link>,
+    me: Option<HostId>,
+    /// The operator's number that each discovered host has given for this key, or `None` if it does
+    /// not know the key. A number is used only with the host that gave it, so a liar cuts off only itself.
+    reported_numbers: BTreeMap<HostId, Option<u8>>,
+    /// A link for each id that this peer has used. There are at most 256 operators' ids.
+    links: BTreeMap<HostId, Link>,
     pub bootstrap: Bootstrap,
 }
 
 impl Peer {
     pub fn new(socket: Socket, secret: LinkSecret, bootstrap: Bootstrap) -> Self {
-        Self { socket, secret, link: None, bootstrap }
+        Self {
+            socket,
+            secret,
+            me: None,
+            reported_numbers: BTreeMap::new(),
+            links: BTreeMap::new(),
+            bootstrap,
+        }
     }
 
-    /// Gives the peer its id. Before this, it can send only discovery queries.
+    /// Gives the peer its id. Before this, it can send messages only to hosts that have reported one.
     pub fn identify(&mut self, me: HostId) {
+        self.me = Some(me);
+    }
+
+    pub fn reported_numbers(&self) -> &BTreeMap<HostId, Option<u8>> {
+        &self.reported_numbers
+    }
+
+    pub fn forget_reported_numbers(&mut self) {
+        self.reported_numbers.clear();
+    }
+
+    /// The link for the id by which `host` knows this peer.
+    fn link_with(&mut self, host: HostId) -> Option<&mut Link> {
+        let reported = self.reported_numbers.get(&host).copied().flatten();
+        let me = reported.map(HostId::of_operator).or(self.me)?;
         // `Time::ZERO` accepts datagrams from before this run. Replayed ones are harmless, as each
         // reply has a nonce or a certificate, and refusing them would make every subcommand depend
         // on this machine's clock.
-        self.link = Some(Link::new(me, self.secret.clone(), usize::MAX, Time::ZERO));
+        let new = || Link::new(me, self.secret.clone(), usize::MAX, Time::ZERO);
+        Some(self.links.entry(me).or_insert_with(new))
     }
 
     pub fn ask(&self, address: SocketAddr, question: &Question) {
@@ -116,12 +145,11 @@ impl Peer {
     ) {
         let frames = Frame::split(&encode(message));
         for to in to {
-            let Some(((id, key, address), link)) = self.route(fleet, to).zip(self.link.as_mut())
-            else {
-                continue;
-            };
+            let Some((id, key, address)) = self.route(fleet, to) else { continue };
             for frame in &frames {
-                self.socket.send(address, &link.encrypt(wall_clock(), id, key, frame));
+                let Some(link) = self.link_with(to) else { break };
+                let datagram = link.encrypt(wall_clock(), id, key, frame);
+                self.socket.send(address, &datagram);
             }
         }
     }
@@ -133,6 +161,11 @@ impl Peer {
             let (mut datagram, source) = self.socket.receive(until)?;
             if is_discovery(&datagram) {
                 if let Some((peer, answer)) = self.bootstrap.on_answer(fleet, source, &datagram) {
+                    if let (Some(_), Some(EnrolmentState::Operator(number))) =
+                        (fleet, &answer.state)
+                    {
+                        self.reported_numbers.insert(peer.provisional_id, *number);
+                    }
                     return Some(Received::Answer(peer, answer));
                 }
                 continue;
@@ -154,8 +187,11 @@ impl Peer {
         datagram: &mut [u8],
     ) -> Option<(HostId, Message)> {
         let peer = self.bootstrap.sender_of(source, datagram);
-        let link = self.link.as_mut()?;
-        let opened = match peer.filter(|peer| !fleet.is_some_and(|fleet| peer.is_enrolled(fleet))) {
+        let stranger = peer.filter(|peer| !fleet.is_some_and(|fleet| peer.is_enrolled(fleet)));
+        let sender =
+            stranger.map(|it| it.provisional_id).or_else(|| Link::claimed_sender(datagram))?;
+        let link = self.link_with(sender)?;
+        let opened = match stranger {
             Some(peer) => link.open_from(peer, datagram),
             None => link.open(datagram, |host| Some(fleet?.get(host)?.link())),
         };

@@ -3,11 +3,10 @@
 //! Everything runs on the caller's thread, so the log advances only while the caller is in
 //! [`Session::receive`]. `catch_up.rs` and `survey.rs` add the two ways to query many hosts.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use cordon_agent::peers;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_host::{Message, gossip};
@@ -16,7 +15,6 @@ use cordon_ledger::{
     Signature, SignedCommand, Time,
 };
 use cordon_link::Bootstrap;
-use cordon_link::discovery::{Answer, EnrolmentState};
 use rand::seq::IteratorRandom;
 
 use crate::client::catch_up::Reached;
@@ -32,17 +30,12 @@ pub(super) const NOBODY_ANSWERS: &str = "no host answers; check that the fleet i
 pub struct Session {
     config: Config,
     secret: Secret,
-    /// This operator's number in the fleet's list of operators.
-    operator: u8,
     history: History,
     /// The signatures that are confirmed and not in the log yet.
     pub(super) confirmed: ConfirmedSignatures,
     pub(super) peer: Peer,
     /// How many blocks the cache file holds.
     cached_blocks: usize,
-    /// The operator number that each discovered host gives for this key, or `None` if that host
-    /// does not know the key.
-    pub(super) reported_numbers: BTreeMap<HostId, Option<u8>>,
     /// Whether any host has sent this session a message, which shows that the key is accepted.
     is_answered: bool,
     /// Which hosts replied during the last catch-up.
@@ -63,8 +56,7 @@ impl Session {
         Ok(session)
     }
 
-    /// Opens a session with the cached log. It sends nothing, unless that log lacks the operator's
-    /// key.
+    /// Opens a session with the cached log. It sends nothing.
     pub(crate) fn open(config: &Path) -> Result<Self> {
         let config = Config::load(config)?;
         let (roster, secret) =
@@ -75,46 +67,38 @@ impl Session {
         seeds.extend(config.peers().addresses());
         seeds.extend(peers::sample(&history.chain, limits::DISCOVERIES_PER_ROUND).into_values());
         let peer = Peer::new(socket, secret.link(), Bootstrap::new(fleet.id(), seeds));
-        let operator = fleet.operators().find(secret.link().public());
-        let (cached_blocks, reported_numbers) = (history.blocks.len(), BTreeMap::new());
+        let cached_blocks = history.blocks.len();
         let mut session = Self {
             config,
             secret,
-            operator: 0,
             cached_blocks,
             history,
             confirmed: ConfirmedSignatures::default(),
             peer,
-            reported_numbers,
             is_answered: false,
             reached: Reached::Nobody,
             members_date: None,
             fast_clocks: Vec::new(),
         };
-        session.operator = operator.map_or_else(|| session.ask_for_number(), Ok)?;
-        session.peer.identify(HostId::of_operator(session.operator));
+        session.find_own_number();
         Ok(session)
     }
 
-    /// Asks hosts for this operator's number, which encrypted messages need as their sender's id.
-    /// An operator who was added after the founding is not in the roster.
-    fn ask_for_number(&mut self) -> Result<u8> {
-        for _ in 0..limits::QUERY_ROUNDS_MAX {
-            self.peer.discover(limits::DISCOVERIES_PER_ROUND);
-            let until = Instant::now() + self.reply_timeout();
-            while self.receive(until).is_some() {}
-            self.check_key()?;
-            if let Some(Some(number)) = self.reported_number() {
-                return Ok(number);
-            }
+    /// Takes this operator's number from the log, for the hosts that have reported none.
+    pub(super) fn find_own_number(&mut self) {
+        if let Some(number) = self.own_number() {
+            self.peer.identify(HostId::of_operator(number));
         }
-        bail!(NOBODY_ANSWERS)
     }
 
-    /// The commonest answer among `reported_numbers`. The outer `None` means that no host has
+    fn own_number(&self) -> Option<u8> {
+        self.chain().fleet().operators().find(self.secret.link().public())
+    }
+
+    /// The commonest answer among the reported numbers. The outer `None` means that no host has
     /// answered.
     fn reported_number(&self) -> Option<Option<u8>> {
-        let said = || self.reported_numbers.values().copied();
+        let said = || self.peer.reported_numbers().values().copied();
         said().max_by_key(|&number| (said().filter(|&other| other == number).count(), number))
     }
 
@@ -155,14 +139,15 @@ impl Session {
     /// Adds this operator's approval to a command. It lasts for `lifetime`.
     pub(crate) fn approve(&self, signed: &mut SignedCommand, lifetime: Duration) -> Result<()> {
         let fleet = self.chain().fleet();
-        ensure!(
-            fleet.operators().get(self.operator) == Some(self.secret.operator()),
-            "this is a viewer's key; commands need an operator's"
-        );
+        let may_seal = |&number: &u8| fleet.operators().get(number) == Some(self.secret.operator());
+        let number = self
+            .own_number()
+            .filter(may_seal)
+            .context("this is a viewer's key; commands need an operator's")?;
         let expires = self.date()?.saturating_add(lifetime);
         let later = self.fast_clocks.iter().map(|&(host, by)| (host, expires.saturating_add(by)));
         let key = self.secret.signing();
-        signed.approve_with_clocks(fleet.id(), self.operator, &key, expires, later.collect());
+        signed.approve_with_clocks(fleet.id(), number, &key, expires, later.collect());
         Ok(())
     }
 
@@ -187,15 +172,10 @@ impl Session {
     /// the message have been verified and added to the session.
     pub(crate) fn receive(&mut self, until: Instant) -> Option<(HostId, Message)> {
         let (from, message) = loop {
-            match self.peer.receive(Some(self.history.chain.fleet()), until)? {
-                Received::Message(from, message) => break (from, message),
-                Received::Answer(
-                    peer,
-                    Answer { state: Some(EnrolmentState::Operator(number)), .. },
-                ) => {
-                    self.reported_numbers.insert(peer.provisional_id, number);
-                }
-                Received::Answer(..) => {}
+            if let Received::Message(from, message) =
+                self.peer.receive(Some(self.history.chain.fleet()), until)?
+            {
+                break (from, message);
             }
         };
         self.is_answered = true;

@@ -42,6 +42,7 @@ pub(crate) fn draft_token(session: &Session, terms: TokenOptions) -> Result<(Joi
         trust: Trust::Fleet(session.chain().fleet().id(), session.chain().anchor()),
         addresses: peers::sample(session.chain(), limits::TOKEN_ADDRESSES).into_values().collect(),
         seeds: session.config().seeds.clone(),
+        seen: session.chain().last().0,
     };
     let (key, expires) = (token.key().public(), wall_clock() + expires);
     Ok((token, Command::Token(Token { key, datacenter, uses, expires, eligible })))

@@ -14,8 +14,8 @@ use cordon_agent::setup::{Secret, module_path};
 use cordon_agent::{chunk_of, wall_clock};
 use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{
-    Applicant, Digest, Ed25519, HostId, Join, PublicKey, Rejection, Roster, Time, Verifier,
-    check_address, check_host_name, check_name, encode,
+    Applicant, Digest, Ed25519, HostId, Join, LogIndex, PublicKey, Rejection, Roster, Time,
+    Verifier, check_address, check_host_name, check_name, encode,
 };
 use cordon_link::discovery::{Answer, EnrolmentState, Question};
 use cordon_link::{Frame, Link};
@@ -75,8 +75,7 @@ impl Founders {
     fn admit(&mut self, join: &Join) -> Result<usize> {
         let new = &join.applicant;
         let &(datacenter, wanted) = self.tokens.get(&new.token).ok_or(Rejection::NoSuchToken)?;
-        let is_same = |old: &Applicant| *new == Applicant { nonce: new.nonce, ..old.clone() };
-        if let Some(position) = self.hosts.iter().position(|(_, old)| is_same(old)) {
+        if let Some(position) = self.hosts.iter().position(|(_, old)| old == new) {
             return Ok(position);
         }
         ensure!(Ed25519.verify(&join.claims(self.scope)), Rejection::BadSeal);
@@ -145,8 +144,13 @@ pub(crate) fn run(options: Options) -> Result<String> {
         Founders { scope: trust.scope(), listen, tokens: BTreeMap::new(), hosts: Vec::new() };
     let token_file = |datacenter: &str| dir.join(format!("{datacenter}.token"));
     for (number, (datacenter, hosts)) in (0..=u8::MAX).zip(&datacenters) {
-        let token =
-            JoinToken { secret: rand::random(), trust, addresses: vec![listen], seeds: Vec::new() };
+        let token = JoinToken {
+            secret: rand::random(),
+            trust,
+            addresses: vec![listen],
+            seeds: Vec::new(),
+            seen: LogIndex(0),
+        };
         founders.tokens.insert(token.key().public(), (number, *hosts));
         let (text, path) = (token.to_text(), token_file(datacenter));
         file::replace(&path, format!("{text}\n").as_bytes())?;

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cordon_agent::setup::{Secret, module_path};
-use cordon_agent::{Config, KeyFolder, peers};
+use cordon_agent::{Config, KeyFolder, OwnRecord, peers};
 use cordon_ledger::{
-    Applicant, Digest, HostId, Join, PublicKey, Roster, check_address, check_host_name,
+    Applicant, Digest, HostId, Join, LogIndex, PublicKey, Roster, check_address, check_host_name,
 };
 use cordon_link::Bootstrap;
 
@@ -105,11 +105,8 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
         peer.identify(grant.host);
         let is_done = download(&mut peer, token.trust, &grant, &config, &keys)? && {
             drop(peer);
-            let timeout = deadline
-                .saturating_duration_since(Instant::now())
-                .min(limits::JOIN_CATCH_UP_TIMEOUT);
             matches!(token.trust, Trust::FoundingOperator(..))
-                || cordon_agent::catch_up(&config, timeout)?
+                || cordon_agent::catch_up(&config, catch_up_timeout(deadline))?
         };
         if is_done {
             return save(&config, &home.join("agent.toml")).map(|()| grant.host);
@@ -148,14 +145,40 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
         );
         return Ok(host);
     }
-    let request = options.request(token, &keys, Some(host))?;
-    Application::new(request, options.deadline(token))
-        .submit(&mut options.peer(token, &keys, 0)?, false)?;
+    move_host(options, token, &config, host)?;
     if !is_unchanged {
         (config.listen, config.joined_at) = addresses;
         save(&config, path)?;
     }
     Ok(host)
+}
+
+/// Returns once the host's own log is current, and gives it the address that was asked for.
+fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId) -> Result<()> {
+    let (keys, deadline) = (KeyFolder::at(&config.keys), options.deadline(token));
+    let (mut peer, listen) =
+        (options.peer(token, &keys, 0)?, options.listen.unwrap_or(options.address));
+    let seen = OwnRecord::follow(config, listen, Duration::ZERO, |_| true)?.height.max(token.seen);
+    let mut application =
+        Application::new(options.request(token, &keys, Some((host, seen)))?, deadline);
+    let has_moved = |record: &OwnRecord| record.is_at(options.address);
+    loop {
+        let grant = application.submit(&mut peer, false)?;
+        if has_moved(&OwnRecord::follow(config, listen, catch_up_timeout(deadline), has_moved)?) {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "hosts say that this one is at {}, but its own log does not show that, or is not known \
+             to be current. If its agent cannot be reached there, stop it, and run this again",
+            options.address
+        );
+        application.distrust(&grant);
+    }
+}
+
+fn catch_up_timeout(deadline: Instant) -> Duration {
+    deadline.saturating_duration_since(Instant::now()).min(limits::JOIN_CATCH_UP_TIMEOUT)
 }
 
 impl Options {
@@ -167,7 +190,13 @@ impl Options {
         Instant::now() + self.timeout.unwrap_or(default).min(limits::JOIN_TIMEOUT_MAX)
     }
 
-    fn request(&self, token: &JoinToken, keys: &KeyFolder, host: Option<HostId>) -> Result<Join> {
+    fn request(
+        &self,
+        token: &JoinToken,
+        keys: &KeyFolder,
+        moving: Option<(HostId, LogIndex)>,
+    ) -> Result<Join> {
+        let (host, seen) = moving.unzip();
         let card = keys.public_keys()?;
         let applicant = Applicant {
             token: token.key().public(),
@@ -177,7 +206,7 @@ impl Options {
             link: card.link,
             first_term: PublicKey(card.first_term),
             address: self.address,
-            nonce: rand::random(),
+            seen: seen.unwrap_or_default(),
         };
         Ok(Join::new(applicant, token.trust.scope(), &token.key(), &keys.identity()?.signing()))
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use cordon_ledger::{Anchor, Digest, Genesis, PublicKey, SecretKey, decode, encode};
+use cordon_ledger::{Anchor, Digest, Genesis, LogIndex, PublicKey, SecretKey, decode, encode};
 use serde::{Deserialize, Serialize};
 
 /// The start of every token's text.
@@ -22,6 +22,8 @@ pub(crate) struct JoinToken {
     pub addresses: Vec<SocketAddr>,
     /// `seeds` from `operator.toml`.
     pub seeds: Vec<String>,
+    /// The last entry of the log that the operator had checked.
+    pub seen: LogIndex,
 }
 
 /// What the new host takes on trust.

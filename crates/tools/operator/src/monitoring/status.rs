@@ -47,6 +47,8 @@ pub struct Status {
     pub members: Vec<MemberRow>,
     /// The next committee's hosts that have yet to accept.
     pub awaited: Vec<HostId>,
+    /// The members that were told to leave, and whose seats have not been filled yet.
+    pub leaving: Vec<HostId>,
     /// How many more members or nominees can be replaced before there is a new draw.
     pub substitutes: usize,
     /// The committee is sitting beyond its term, because a draw could not fill its seats.
@@ -153,6 +155,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         committee: session.members(),
         members,
         awaited: nominees.filter(|n| n.key.is_none()).map(|nominee| nominee.host).collect(),
+        leaving: chain.committee().hosts().filter(|&host| fleet.is_leaving(host)).collect(),
         substitutes: chain.substitutes().count(),
         rotation_stalled: chain.is_rotation_stalled(),
         datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
@@ -256,6 +259,10 @@ impl Status {
                 self.has_recovering_member(),
                 "a member is recovering from a loss of data, so no other member's disk may be emptied",
             ),
+            (
+                !self.leaving.is_empty(),
+                "a member that was told to leave still votes, and sees new exploits",
+            ),
             (self.rotation_stalled, "the committee is overdue to be replaced"),
             (
                 self.archive.as_ref().is_some_and(is_thin),
@@ -316,6 +323,9 @@ impl fmt::Display for Status {
         if !copying.is_empty() {
             let names = self.names.all(&copying);
             writeln!(f, "  copying     {names}: do not empty another member's disk yet")?;
+        }
+        if !self.leaving.is_empty() {
+            writeln!(f, "  leaving     {}", self.names.all(&self.leaving))?;
         }
         writeln!(f, "  substitutes {} left", self.substitutes)?;
         if self.rotation_stalled {
