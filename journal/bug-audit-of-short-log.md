@@ -1,6 +1,6 @@
 # `audit` passed, and `status` said healthy, on a log that was cut short
 
-Ids: operator-4. Partly fixed.
+Ids: operator-4. Fixed.
 
 **How it showed.** When the only host that answered had an empty disk, `cordon audit` printed "0 entries" and exited with 0. With the archivists' disks lost, `cordon status` showed the first committee as voting while the real one was paused.
 
@@ -12,5 +12,6 @@ Ids: operator-4. Partly fixed.
 
 **Cost.** With more than f members down, reading takes 5 s longer and exits with 1, and a command waits 30 s and sends nothing.
 
-**Still open.** If the operator's cached log ends in a retired committee's term, 2f+1 of those hosts can attest that it is current. They need only their identity keys, and to answer before any host with a longer log does.
-`testing/known-bugs/cases/retired_committee_attests.py` shows this, and is expected to fail. Answers that are sealed with term keys, which correct members erase, would narrow it. That has not been tried.
+**A retired committee.** At first, 2f+1 hosts of a retired committee could still attest an old log to an operator whose cache was no newer than their term. They needed only their identity keys.
+A member now seals its answer to an operator with its term key, and no other answer counts. Correct members erase that key after the handover, so the attack now needs more than f traitors in that committee's own term.
+[`retired_committee_attests.py`](../testing/known-bugs/cases/retired_committee_attests.py) tests this. The answer has 64 more bytes, which costs each command one more round trip, to prove its address.

@@ -1,12 +1,15 @@
-# A stranger replays a request to join
+# A stranger replayed a request to join
 
-Ids: operator-15. Open.
+Ids: operator-15. Fixed.
 
-**How it shows.** With no key and no token, a stranger moved a host back to an address that it had left, and enrolled a removed host with its old keys.
+**How it showed.** With no key and no token, a stranger moved a host back to an address that it had left, and enrolled a removed host with its old keys.
 
-**Cause.** Each run seals a request with a new nonce, and only granted requests are remembered. The query is not encrypted, and its flag `submit` is not sealed.
+**Cause.** Each run sealed a request with a new nonce, and only granted requests were remembered. The query is not encrypted, and its flag `submit` is not sealed.
 
-**The fix to try.** Refuse an identity that has been given up. Have a move name the address that it moves from, and the count of the host's changes. Ask without
-a sealed request first.
+**Fix.** No request enrols an identity that has been given up. A move names an entry that its host knew the log to have, and is void once that host's record has changed at a later one.
+The entry comes from the host's own log or from the token. A number that other hosts supplied could be of the future, and would keep the request good for too long.
 
-**Test.** [`join_replayed.py`](../testing/known-bugs/cases/join_replayed.py). Run `testing/known-bugs/run operator-15`.
+**Tests.** `a_request_that_was_never_granted_is_void_once_its_host_has_changed_or_left`, and [`join_replayed.py`](../testing/known-bugs/cases/join_replayed.py).
+
+**Cost.** The formats of a request and of a token change. A host whose log and token are both older than the last change of its record needs a new token to move.
+A join or a move that was interrupted is still pending, like any write that timed out: it can be granted until the record changes or the token ends.

@@ -12,10 +12,14 @@ Ids: operator-9. Partly fixed.
 
 **Cost.** The format of a command changes, and commands now depend on the members' clocks.
 
-**Still open.** Two cases remain, each with a test that is expected to fail.
+**A fast clock.** At first a member whose clock was over 30 s ahead counted as faulty for commands, so with f others down they all expired. An approval now gives each such member an expiry by its own clock.
+A traitor that claims a fast clock prolongs only its own vote. [`command_with_fast_clock.py`](../testing/known-bugs/cases/command_with_fast_clock.py) tests this.
 
-- A command for which f+1 correct members prevoted in time can be in the next block, however late that comes. A pause can cause this, and so can traitors who withhold their prevotes (`a_withheld_prevote_does_not_revive_an_expired_command`).
-  A member cannot refuse such a polka, because others may be locked on it. Any other block ends the risk.
-- A member whose clock is over 30 s ahead counts as faulty for commands. With f others down, commands then expire although the committee confirms exploits (`testing/known-bugs/cases/command_with_fast_clock.py`).
-  The simulator found this, and its operator now does what the guide says, which is to raise `command_lifetime`. The program does not do so by itself, because a traitor could then prolong any command by claiming a fast clock.
-  At first that setting was silently cut to 24 hours, so a clock that was further ahead left no way to give a command. The same case shows that it no longer is.
+**A withheld prevote.** If f+1 correct members had prevoted in time, a traitor could complete the polka at any later moment, until some other block was added. In a quiet fleet that could be an hour.
+Members that see f+1 prevotes for an expired command now vote for a `Lapse` entry, which has no effect and ends the height. A committee that has its quorum thus settles the command about a second after its expiry,
+and the operator's program waits for 5 s. `a_height_is_ended_once_a_command_that_f_plus_1_prevoted_for_has_expired` tests this.
+
+**Still open, and no fix is possible.** If the committee pauses in the middle of the vote, or traitors delay that height, the command can be in the next block after its operator has given up.
+Suppose that 2f+1 members precommit it just before it expires, and that only one of them receives those votes before the network fails. That member has installed the block, so every other host must do so too, however late.
+The operator sees exactly what it would see if the command had reached nobody. Any second phase would have a last vote, with the same problem. So a program that gives up can say only that it does not know, and this one does.
+For the same reason a member cannot refuse a late polka: others may be locked on it. `a_withheld_prevote_does_not_revive_an_expired_command` shows that, and is expected to fail.

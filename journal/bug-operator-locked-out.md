@@ -1,13 +1,15 @@
-# Lying hosts, or a new name, lock an operator out
+# Lying hosts, or a new name, locked an operator out
 
-Ids: operator-21. Open.
+Ids: operator-21. Fixed.
 
-**How it shows.** With 7 lying ordinary hosts of 12, up to half of a later operator's commands failed. A founding operator who was removed and added under
+**How it showed.** With 7 lying ordinary hosts of 12, up to half of a later operator's commands failed. A founding operator who was removed and added under
 another name could give none.
 
-**Cause.** The client fixes its operator's number once, from the roster or from the commonest unauthenticated answer.
+**Cause.** The client fixed its operator's number once, from the roster or from the commonest unauthenticated answer.
 
-**The fix to try.** Try each number that any host gives, and keep the one that gets an authenticated reply.
+**Fix.** The client speaks to each host under the number which that host gave, so a liar cuts off only itself. For all other hosts, and for its seals, it takes the number from the log that it has checked.
+Keeping whichever number gets an authenticated reply would not do, because a lying host can give one under any number.
 
-**Test.** [`operator_number_from_liars.py`](../testing/known-bugs/cases/operator_number_from_liars.py) and
-[`renamed_operator.py`](../testing/known-bugs/cases/renamed_operator.py). Run `testing/known-bugs/run operator-21`.
+**Tests.** [`operator_number_from_liars.py`](../testing/known-bugs/cases/operator_number_from_liars.py) and [`renamed_operator.py`](../testing/known-bugs/cases/renamed_operator.py).
+
+**Cost.** None that was measured.

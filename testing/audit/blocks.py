@@ -6,8 +6,8 @@ from collections import namedtuple
 from codec import H, Invalid, Reader, digest, mix, number
 
 MAGIC = b"cordon roster 1\n"
-KINDS = ["signature", "accept", "replace", "draw", "checkpoint", "expire", "join"]
-SIGNATURE, ACCEPT, COMMAND, ACTIVATE = 0, 1, 7, 1
+KINDS = ["signature", "accept", "replace", "draw", "checkpoint", "expire", "join", "lapse"]
+SIGNATURE, ACCEPT, COMMAND, ACTIVATE = 0, 1, 8, 1
 ORDINARY, CUMULATIVE, COVERED = range(3)
 RECORD_BYTES = 116
 
@@ -118,6 +118,7 @@ def read_entry(r):
         "draw": lambda: (r.number(), r.number()),
         "checkpoint": lambda: (r.number(), r.take(32), r.number()),
         "expire": lambda: (r.number(), r.take(32)),
+        "lapse": lambda: (r.number(), r.number()),
         "join": lambda: (*r.spanned(lambda: read_applicant(r)), r.take(64), r.take(64)),
     }[KINDS[kind]]()
 

@@ -31,7 +31,11 @@ class Seats(Copyable):
         return drawn[: self.size], drawn[self.size :]
 
     def draw(self):
-        self.draws, self.seed, self.redrawn = self.draws + 1, H("cordon draw", self.seed, bytes(32)), False
+        self.seed, self.redrawn = H("cordon draw", self.seed, bytes(32)), False
+        self.nominate()
+
+    def nominate(self):
+        self.draws += 1
         nominees, self.drawn_substitutes = self.drawn_hosts()
         self.nominees = dict.fromkeys(nominees)
         if len(nominees) < self.size:
@@ -60,6 +64,8 @@ class Seats(Copyable):
             self.redrawn = True
         elif self.drawn_substitutes is not None:
             self.nominees, self.drawn_substitutes = {}, None
+        elif not self.nominees and old in self.registry.leaving:
+            self.nominate()
         else:
             kept = dict(holder if seat[0] == old else seat for seat, holder in zip(seats.items(), committee.items()))
             self.nominees = {} if kept == committee else kept

@@ -101,6 +101,7 @@ fn entries() -> Vec<Entry> {
         entries.push(entry);
     }
     entries.push(Entry::Join(Box::new(join())));
+    entries.push(Entry::Lapse { epoch: Epoch(0), height: Height(1) });
     entries.push(Entry::Expire { epoch: Epoch(0), token: PublicKey([3; 32]) });
     entries
 }

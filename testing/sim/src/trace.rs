@@ -22,9 +22,11 @@ pub(crate) fn entry(entry: &Entry) -> String {
         Entry::Accept(accept) => format!("accept h{} for epoch {}", accept.host, accept.epoch),
         Entry::Replace { host, .. } => format!("replace h{host}"),
         Entry::Join(join) => format!("join {}", join.applicant.name),
-        Entry::Draw { .. } | Entry::Expire { .. } | Entry::Checkpoint(_) | Entry::Command(_) => {
-            entry.kind().to_owned()
-        }
+        Entry::Draw { .. }
+        | Entry::Expire { .. }
+        | Entry::Lapse { .. }
+        | Entry::Checkpoint(_)
+        | Entry::Command(_) => entry.kind().to_owned(),
     }
 }
 

@@ -1,4 +1,5 @@
-//! This member's votes to replace a failed host, to draw a new committee, and to expire a token.
+//! This member's votes to replace a failed host, to draw a new committee, and to expire a token
+//! or a command.
 //!
 //! Each vote is an opinion, formed from one member's clock and links. It becomes a proof that anyone
 //! can check when 2f+1 members seal the same vote, so f traitors can evict nobody and force no draw.
@@ -7,7 +8,9 @@ use std::collections::BTreeSet;
 
 use cordon_ledger::{Context, Entry, HostId, Seal, SecretKey, Statement, Time};
 
-use crate::config::{ACCEPT_WITHIN, EVICT_AFTER, HANDOVER_GRACE, reconfiguration_votes_max};
+use crate::config::{
+    ACCEPT_WITHIN, EVICT_AFTER, HANDOVER_GRACE, REPEAT_DRAW_AFTER, reconfiguration_votes_max,
+};
 use crate::peers::Peers;
 use crate::pool::{Pool, unaccepted_nominees};
 
@@ -19,6 +22,8 @@ pub(crate) struct ReconfigurationVotes {
     pub term_age: Time,
     /// The time since 1970, by this host's wall clock.
     pub date: Time,
+    /// Whether the next block is overdue, because of a command that expired in the middle of the vote.
+    pub has_stranded_command: bool,
     /// When the list of nominees last changed.
     pub nominated: Time,
     /// When this member was last cut off or paused. Others' silence counts only from then. A sealed
@@ -54,6 +59,9 @@ impl ReconfigurationVotes {
                 .map(|host| Entry::Replace { epoch, draw, host })
                 .collect()
         };
+        if self.has_stranded_command {
+            entries.insert(0, Entry::Lapse { epoch, height: cx.chain.height().next() });
+        }
         entries.retain(|entry| cx.chain.admits(entry).is_ok());
 
         // The oldest expiries go first, so that members whose clocks differ still name the same tokens.
@@ -90,6 +98,19 @@ impl ReconfigurationVotes {
         if cx.now >= self.nominated.max(self.cut_off) + ACCEPT_WITHIN + 2 * genesis.round_trip {
             failed.extend(unaccepted_nominees(cx, pool.entries()));
         }
+        if cx.chain.nominees().is_empty() {
+            let is_leaving = |host: &HostId| cx.chain.fleet().is_leaving(*host);
+            failed.retain(|host| !is_leaving(host));
+            failed.extend(committee.hosts().find(is_leaving).filter(|_| self.is_repeat_due(cx)));
+        }
         failed
+    }
+
+    /// Whether to try again to fill the seat of a member that is leaving. Each try starts the term
+    /// again, so the tries stop before they can put the next scheduled draw off by half a term.
+    fn is_repeat_due(&self, cx: Context) -> bool {
+        let wait = REPEAT_DRAW_AFTER.saturating_mul(2u32.saturating_pow(cx.chain.repeated_draws()));
+        wait <= self.term_age.min(cx.chain.fleet().genesis().rotate_every / 4)
+            && cx.chain.can_fill_seats()
     }
 }

@@ -56,3 +56,9 @@ pub(crate) fn write(path: &Path, bytes: &[u8], mode: u32, sync: bool) -> Result<
     let written = folder.and_then(|()| replace_file(path, bytes, mode, sync));
     written.with_context(|| format!("cannot write {}; choose a writable folder", path.display()))
 }
+
+/// Makes the name of a new file or folder survive a power cut.
+pub(crate) fn sync_parent(path: &Path) -> Result<()> {
+    let path = path.canonicalize()?;
+    Ok(std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+}

@@ -156,7 +156,8 @@ pub const TOKEN_LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 86_400)
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a command is still awaited after its expiry, for the votes that were cast just before.
-pub const EXPIRY_SLACK: Duration = Duration::from_secs(2);
+/// A committee that has its quorum ends that vote, one way or the other, in about a second.
+pub const EXPIRY_SLACK: Duration = Duration::from_secs(5);
 
 /// How long an approval lasts if the command still needs others, which people must give.
 pub const DRAFT_LIFETIME: Duration = Duration::from_secs(24 * 3600);

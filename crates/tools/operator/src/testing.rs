@@ -6,12 +6,14 @@ use cordon_ledger::{
     Time,
 };
 
+pub const OPERATOR: Secret = Secret([0xff; 32]);
+
 /// Hosts 0 to 3 are the committee. Each host's keys come from its number.
 pub fn roster(module: Module) -> Roster {
     let record = |n: u8| {
         HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n < 4)
     };
-    let (operator, second) = (Secret::random(), Time::from_secs(1));
+    let (operator, second) = (OPERATOR, Time::from_secs(1));
     let genesis = Genesis {
         operators: vec![operator.operator()],
         operators_needed: 1,
@@ -30,7 +32,11 @@ pub fn roster(module: Module) -> Roster {
 
 /// The next block of `chain`, holding `entry`, with the whole committee's seals.
 pub fn certified(chain: &Chain, entry: Entry) -> Block {
-    let batch = Batch([entry].into());
+    certified_batch(chain, vec![entry])
+}
+
+pub fn certified_batch(chain: &Chain, entries: Vec<Entry>) -> Block {
+    let batch = Batch(entries.into());
     let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
     let seal =
         |host: HostId| SecretKey::from_seed([host.0 as u8; 32]).seal(chain.fleet().id(), &vote);

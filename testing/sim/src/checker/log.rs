@@ -123,9 +123,10 @@ impl Checker {
                     self.lies(accept.host) || accept.key == own
                 }
                 Entry::Checkpoint(checkpoint) => self.chain.due_checkpoint() == Some(*checkpoint),
-                Entry::Replace { .. } | Entry::Draw { .. } | Entry::Expire { .. } => {
-                    self.was_moved(entry)
-                }
+                Entry::Replace { .. }
+                | Entry::Draw { .. }
+                | Entry::Expire { .. }
+                | Entry::Lapse { .. } => self.was_moved(entry),
                 Entry::Join(join) => self.membership.requests.contains(join),
             };
             Promise::Verified.holds(genuine, || format!("{} is a fake", trace::entry(entry)))?;
@@ -190,10 +191,14 @@ impl Checker {
                 Some(Command::Rotate { .. } | Command::Leave(_) | Command::Expel(_))
             );
         let a_seat_failed = entries.iter().any(|entry| matches!(entry, Entry::Replace { .. }));
+        // The ledger's tests check that such a repeat names the same hosts.
+        let is_for_leaver = |entry: &Entry| matches!(entry, Entry::Replace { host, .. } if self.chain.fleet().is_leaving(*host));
+        let is_repeat = entries.iter().any(is_for_leaver);
         let again = std::mem::replace(&mut self.redrawn, !begins_term);
-        Promise::Seats.holds(begins_term || (a_seat_failed && draws == 1 && !again), || {
-            format!("#{} has a draw that the term does not allow", new.height)
-        })
+        Promise::Seats
+            .holds(begins_term || (a_seat_failed && draws == 1 && (!again || is_repeat)), || {
+                format!("#{} has a draw that the term does not allow", new.height)
+            })
     }
 
     fn check_handover(&mut self, handover: &Installed) -> Verdict {

@@ -118,6 +118,18 @@ fn correct_members_can_leave_while_f_others_are_silent() -> Verdict {
     outbreak(&mut world, 1)
 }
 
+#[test]
+fn a_member_leaves_soon_after_the_hosts_that_could_take_its_seat_are_back() -> Verdict {
+    let mut world = fleet(Plan { eligible: 20, rotate_every: HOUR, ..Plan::new(4, 5) })?;
+    let (leaver, others) = (world.members()[0], world.ordinary());
+    world.spare_leavers();
+    world.isolate(&others);
+    world.command(Command::Leave(leaver));
+    world.expect("the draws are given up", ms(60_000), |it| it.chain().is_rotation_stalled())?;
+    world.heal();
+    world.expect("it leaves", ms(30_000), |world| world.chain().fleet().get(leaver).is_none())
+}
+
 /// The disk of a member that is leaving will soon be gone, so a copy there is not safe.
 #[test]
 fn a_member_that_is_leaving_submits_a_detection_but_does_not_call_it_safe() -> Verdict {

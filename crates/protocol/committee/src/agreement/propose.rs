@@ -43,6 +43,17 @@ impl Agreement {
             && committee.seats().filter(has_voted).count() < committee.weak_quorum()
     }
 
+    /// Whether f+1 seats have prevoted for a command that has expired. With the traitors' prevotes that
+    /// may be a polka, which would stay good for as long as this height lasts.
+    pub fn has_stranded_command(&self, cx: Context, pool: &Pool) -> bool {
+        let is_stranded = |round| {
+            let backed =
+                choice::named_by(cx.chain.committee().weak_quorum(), self.prevoted(Round(round)));
+            backed.into_iter().any(|entry| entry.command().is_some() && pool.has_expired(entry))
+        };
+        pool.expired() > 0 && (0..=self.round().0).any(is_stranded)
+    }
+
     fn has_polka(&self, batch: &Batch) -> bool {
         self.rules.polkas().any(|(_, head)| self.batches.get(head) == Some(batch))
     }

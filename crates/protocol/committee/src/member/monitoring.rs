@@ -18,6 +18,8 @@ impl Member {
         }
         // The member counts as present before it reviews the seats, or it might vote itself out.
         self.peers.on_heartbeat(cx.now, self.seat, Vec::new());
+        self.reconfiguration_votes.has_stranded_command =
+            self.agreement.has_stranded_command(cx, &self.pool);
         let reconfiguration_votes =
             self.reconfiguration_votes.review(cx, &self.peers, &self.pool, &self.key).to_vec();
         self.on_heartbeat(cx, self.seat, reconfiguration_votes.clone());

@@ -76,6 +76,36 @@ fn a_polka_is_followed_though_its_command_has_expired() {
     assert!(reaction(EXPIRES, &[], &entry, polka.into()).0);
 }
 
+/// Two members prevoted in time, and a traitor holds back the third prevote. Unless the others end the
+/// height, it can revive the command whenever it likes.
+#[test]
+fn a_height_is_ended_once_a_command_that_f_plus_1_prevoted_for_has_expired() {
+    let ([_, others @ ..], entry) = (members::<4>(), retirement());
+    let lapse = Entry::Lapse { epoch: Epoch(0), height: Height(1) };
+    let heartbeat = |from: HostId| {
+        let statement = Statement::ReconfigurationVote { epoch: Epoch(0), entry: &lapse };
+        let seal = term_key(Epoch(0), from).seal(genesis_chain().fleet().id(), &statement);
+        let (height, sequence, reconfiguration_votes) =
+            (Height(0), Sequence::default(), vec![(lapse.clone(), seal)]);
+        (
+            from,
+            Message::Committee(committee::Message::Heartbeat {
+                height,
+                sequence,
+                reconfiguration_votes,
+            }),
+        )
+    };
+    let proposes_lapse = |prevotes: usize| {
+        let mut messages = vec![(HostId::of_operator(0), Message::Submit(entry.clone()))];
+        messages.extend(others[..prevotes].iter().map(|&from| prevote(from, 0, Some(&entry))));
+        messages.extend(others[..2].iter().copied().map(heartbeat));
+        reaction(EXPIRES, &[], &lapse, messages).0
+    };
+    assert!(proposes_lapse(2));
+    assert!(!proposes_lapse(1), "a traitor's old copy of a command causes no block");
+}
+
 #[test]
 fn an_expired_token_admits_nobody_though_the_log_still_has_it() {
     let (mut chain, token, newcomer) =

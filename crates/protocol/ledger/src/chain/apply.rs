@@ -13,6 +13,9 @@ impl Chain {
             Entry::Expire { epoch, token } => {
                 *epoch == self.committee().epoch() && self.fleet.tokens().get(*token).is_some()
             }
+            Entry::Lapse { epoch, height } => {
+                *epoch == self.committee().epoch() && *height == self.height.next()
+            }
             Entry::Signature(signature) => self.is_open(*signature),
             Entry::Checkpoint(checkpoint) => self.due_checkpoint() == Some(*checkpoint),
             Entry::Accept(accept) => {
@@ -63,6 +66,7 @@ impl Chain {
             }
             Entry::Accept(accept) => self.rotation.accept(accept),
             Entry::Expire { token, .. } => self.fleet.state.tokens.remove(*token),
+            Entry::Lapse { .. } => {}
             Entry::Join(join) => self.fleet.join(index, join),
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
             Entry::Draw { .. } => self.rotation.draw(&self.fleet),

@@ -6,7 +6,8 @@
 //!
 //! A draw has a fixed number of substitutes, which its nominees and later its members share. When
 //! one more is needed there is a second draw, once in a term. If the second draw runs out too, the
-//! committee stays as it is until the next scheduled draw.
+//! committee stays as it is until the next scheduled draw. Only for a member that is leaving is the
+//! second draw repeated. A repeat has the same seed, so it gives an attacker no new chance.
 
 use std::sync::Arc;
 
@@ -41,6 +42,8 @@ pub(crate) struct Rotation {
     drawn_substitutes: Option<Vec<HostId>>,
     /// Whether this term has had its second draw.
     redrawn: bool,
+    /// How often the last draw has been repeated.
+    pub repeats: u32,
 }
 
 impl Rotation {
@@ -61,6 +64,7 @@ impl Rotation {
             substitutes,
             drawn_substitutes: None,
             redrawn: false,
+            repeats: 0,
         }
     }
 
@@ -73,8 +77,14 @@ impl Rotation {
 
     /// Nominates a whole new committee.
     pub fn draw(&mut self, fleet: &Fleet) {
-        (self.draws, self.redrawn) = (self.draws + 1, false);
+        (self.redrawn, self.repeats) = (false, 0);
         self.seed = Digest::of("cordon draw", &(self.seed, Digest::default()));
+        self.nominate(fleet);
+    }
+
+    /// Counts as a draw even if the seed is the same, which voids the votes against earlier nominees.
+    fn nominate(&mut self, fleet: &Fleet) {
+        self.draws += 1;
         let mut hosts = drawn_hosts(fleet, self.seed);
         if hosts.len() < self.committee.size() {
             return self.give_up_draw();
@@ -105,8 +115,12 @@ impl Rotation {
     /// Whether [`Rotation::replace`] would change anything.
     pub fn can_replace(&self, fleet: &Fleet, host: HostId) -> bool {
         let is_nominated = self.drawn_substitutes.is_some() || !self.committee.has(host);
+        let is_overstaying = self.nominees.is_empty() && fleet.is_leaving(host);
         self.seat_of(host).is_some()
-            && (self.substitutes(fleet).next().is_some() || !self.redrawn || is_nominated)
+            && (self.substitutes(fleet).next().is_some()
+                || !self.redrawn
+                || is_nominated
+                || is_overstaying)
     }
 
     /// Tries to fill the seat of `host`, which 2f+1 members have found to be dead or lying.
@@ -126,6 +140,9 @@ impl Rotation {
             if self.nominees.iter().map(|nominee| nominee.host).eq(self.committee.hosts()) {
                 self.nominees.clear();
             }
+        } else if fleet.is_leaving(host) {
+            self.repeats += 1;
+            self.nominate(fleet);
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    BugId, BuildId, Checkpoint, Digest, Epoch, HostId, Join, LogIndex, PublicKey, Seal,
+    BugId, BuildId, Checkpoint, Digest, Epoch, Height, HostId, Join, LogIndex, PublicKey, Seal,
     SignedCommand,
 };
 
@@ -60,6 +60,12 @@ pub enum Entry {
     },
     /// A host enrols itself with a token, or takes a new address.
     Join(Box<Join>),
+    /// Has no effect. It ends a height at which members prevoted for a command that has since
+    /// expired, so that a traitor cannot complete the polka later.
+    Lapse {
+        epoch: Epoch,
+        height: Height,
+    },
     Command(Box<SignedCommand>),
 }
 
@@ -82,9 +88,10 @@ impl Entry {
     /// votes.
     pub fn reconfiguration_vote_epoch(&self) -> Option<Epoch> {
         match *self {
-            Self::Replace { epoch, .. } | Self::Draw { epoch, .. } | Self::Expire { epoch, .. } => {
-                Some(epoch)
-            }
+            Self::Replace { epoch, .. }
+            | Self::Draw { epoch, .. }
+            | Self::Expire { epoch, .. }
+            | Self::Lapse { epoch, .. } => Some(epoch),
             _ => None,
         }
     }

@@ -166,3 +166,27 @@ fn real_draws_are_no_worse_than_the_printed_chance() {
     let printed = 2000.0 * chance_of_capture(7, 0.1);
     assert!((0.6 * printed..1.2 * printed).contains(&f64::from(captured)), "{captured}");
 }
+
+#[test]
+fn a_draw_is_repeated_only_for_a_member_that_is_leaving_and_names_the_same_hosts() {
+    let mut chain = chain(4, 1, 80, 0);
+    let [leaver, other, ..] = Vec::from_iter(chain.committee().hosts())[..] else { panic!() };
+    let replace =
+        |chain: &Chain, host| Entry::Replace { epoch: Epoch(0), draw: chain.draws(), host };
+    // Replaces nominees until the draws are given up, and returns the last draw's nominees.
+    let give_up = |chain: &mut Chain| {
+        let mut lists = std::collections::BTreeMap::new();
+        while let Some(nominee) = chain.nominees().iter().find(|it| it.key.is_none()) {
+            lists.entry(chain.draws()).or_insert(nominees(chain));
+            append(chain, &[replace(chain, nominee.host)]);
+        }
+        lists.pop_last().unwrap()
+    };
+    let leave = command(&chain, OPERATOR, Command::Leave(leaver));
+    append(&mut chain, &[leave]);
+    let (draw, hosts) = give_up(&mut chain);
+    assert!(chain.admits(&replace(&chain, other)).is_err());
+    let repeat = replace(&chain, leaver);
+    append(&mut chain, &[repeat]);
+    assert_eq!(give_up(&mut chain), (draw + 1, hosts));
+}

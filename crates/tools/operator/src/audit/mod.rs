@@ -154,6 +154,9 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
     let kept = |(then, now): (&cordon_ledger::Installed, &Block)| then.block.batch == now.batch;
     if blocks.len() < remembered.blocks.len() || !remembered.blocks.iter().zip(&blocks).all(kept) {
         auditor.problems.push("the log has lost or changed entries that were seen here".into());
+    } else {
+        session.keeps_cache = false;
+        session.save_cache();
     }
     let unordered = list_unordered(&session);
     let proved = unordered_candidates(&mut session, &unordered)?;

@@ -73,6 +73,7 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
                 await_settled(&mut Session::open(&options.config)?, LogIndex(entries));
             options.print(&status)?;
             ensure!(settled, "the wait timed out; the status above says what the fleet lacks");
+            ensure!(status.healthy || options.json, "the fleet is not healthy");
             Ok(())
         }
         ReadSubcommand::Log { from, options } => {
@@ -80,9 +81,7 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
         }
         ReadSubcommand::Events { from, every, webhook, options } => {
             let webhook = webhook.map(Webhook::start).transpose()?;
-            let session = options.read_log()?;
-            session.ensure_current().unwrap_or_else(|error| eprintln!("warning: {error}"));
-            let mut poller = EventPoller::new(session, from.map(LogIndex));
+            let mut poller = EventPoller::new(options.read_log()?, from.map(LogIndex));
             eprintln!("following the fleet's events");
             loop {
                 for event in poller.poll() {

@@ -1,7 +1,7 @@
 //! The operator's own copy of the whole log. Each block's certificate is verified as a host would
 //! verify it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +22,8 @@ pub(crate) struct History {
     /// The entry of each command that took effect, by serial number. A command can be in the log
     /// and have no effect, if an earlier entry of its own block made it invalid.
     pub applied: BTreeMap<u64, LogIndex>,
+    /// The commands and the requests to join that are in the log, and had no effect.
+    pub void: BTreeSet<LogIndex>,
     /// The hosts that have left, whose names the chain no longer has.
     departed: BTreeMap<HostId, String>,
     verifier: Arc<SkippableVerifier>,
@@ -60,6 +62,7 @@ impl History {
             chain,
             blocks: Vec::new(),
             applied: BTreeMap::new(),
+            void: BTreeSet::new(),
             departed: BTreeMap::new(),
             verifier,
         }
@@ -108,11 +111,23 @@ impl History {
                     self.departed.insert(host, self.name(host));
                 }
                 blocks = &blocks[1..];
-                self.blocks.push(self.chain.install(certified));
+                let installed = self.chain.install(certified);
                 self.applied.entry(self.chain.serial()).or_insert(self.chain.last().0);
+                self.note_void_entries(&installed);
+                self.blocks.push(installed);
             }
         }
         Ok(())
+    }
+
+    fn note_void_entries(&mut self, block: &Installed) {
+        let is_void = |index, entry: &Entry| match entry {
+            Entry::Command(signed) => self.applied.get(&signed.serial) != Some(&index),
+            Entry::Join(join) => self.chain.fleet().granted(join).is_none(),
+            _ => false,
+        };
+        let indexed = (block.previous.0.0 + 1..).map(LogIndex).zip(block.block.batch.entries());
+        self.void.extend(indexed.filter(|&(index, entry)| is_void(index, entry)).map(|it| it.0));
     }
 
     /// The block that holds an entry, or the last block if the log is shorter.

@@ -36,6 +36,8 @@ pub struct Session {
     pub(super) peer: Peer,
     /// How many blocks the cache file holds.
     cached_blocks: usize,
+    /// Whether the cache must be left alone, because it may have entries that this log lacks.
+    pub(crate) keeps_cache: bool,
     /// Whether any host has sent this session a message, which shows that the key is accepted.
     is_answered: bool,
     /// Which hosts replied during the last catch-up.
@@ -72,6 +74,7 @@ impl Session {
             config,
             secret,
             cached_blocks,
+            keeps_cache: false,
             history,
             confirmed: ConfirmedSignatures::default(),
             peer,
@@ -126,6 +129,7 @@ impl Session {
 
     /// Forgets the log, so that the next catch-up verifies all of it again. Returns the old copy.
     pub(crate) fn forget_log(&mut self) -> History {
+        self.keeps_cache = true;
         let empty = History::new(self.chain().fleet().roster().clone());
         std::mem::replace(&mut self.history, empty)
     }
@@ -262,8 +266,10 @@ impl Session {
         (Digest::of_bytes(&whole) == module.digest).then_some(whole)
     }
 
-    pub(super) fn save_cache(&mut self) {
-        if self.history.blocks.len() >= self.cached_blocks + limits::CACHE_AFTER_BLOCKS {
+    pub(crate) fn save_cache(&mut self) {
+        if !self.keeps_cache
+            && self.history.blocks.len() >= self.cached_blocks + limits::CACHE_AFTER_BLOCKS
+        {
             // The error is dropped, because a missing cache only costs time.
             self.history.save(&log_cache(&self.config)).ok();
             self.cached_blocks = self.history.blocks.len();

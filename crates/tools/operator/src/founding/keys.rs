@@ -14,6 +14,7 @@ pub(crate) fn make_operator_key(path: &Path) -> Result<String> {
     if !path.exists() {
         Secret::random().save(path)?;
         fs::File::open(path)?.sync_all()?;
+        crate::file::sync_parent(path)?;
     }
     let secret = Secret::load(path)?;
     let (key, link) = (secret.signing().public().0, secret.link().public());

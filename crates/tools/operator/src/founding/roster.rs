@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cordon_agent::setup::{Secret, add_seal, module_of, module_path, sign_roster, write_toml};
+use cordon_agent::setup::{Secret, add_seal, module_of, module_path, sign_roster};
 use cordon_ledger::{
     DRAWS_PER_TERM_MAX, Genesis, HostId, HostRecord, Module, Roster, chance_of_capture,
     hosts_per_draw,
@@ -35,7 +35,7 @@ pub(crate) fn build_services(
 ) -> Result<Vec<Module>> {
     let build = |folder: PathBuf| {
         let (module, bytes) = build_service(&folder)?;
-        fs::write(module_path(&out.join("modules"), module.digest), bytes)?;
+        file::write(&module_path(&out.join("modules"), module.digest), &bytes, 0o644, true)?;
         Ok(module)
     };
     folders.into_iter().map(build).collect()
@@ -63,8 +63,9 @@ pub(crate) fn write_roster(
         modules: vec!["modules".into()],
         ..Config::default()
     };
-    write_toml(&out.join("operator.toml"), &config)?;
-    fs::write(out.join("roster"), roster.to_bytes())?;
+    file::write(&out.join("operator.toml"), toml::to_string(&config)?.as_bytes(), 0o644, true)?;
+    file::write(&out.join("roster"), &roster.to_bytes(), 0o644, true)?;
+    file::sync_parent(out)?;
     Ok(roster)
 }
 
@@ -72,7 +73,7 @@ pub(crate) fn write_roster(
 pub(crate) fn seal_roster(path: &Path, key: &Path) -> Result<String> {
     let mut roster = Roster::read(file::read(path)?.into())?;
     add_seal(&mut roster, &Secret::load(key)?)?;
-    file::write(path, &roster.to_bytes(), fs::metadata(path)?.mode(), false)?;
+    file::write(path, &roster.to_bytes(), fs::metadata(path)?.mode(), true)?;
     describe_roster(&roster)
 }
 

@@ -59,6 +59,8 @@ pub(crate) struct EventPoller {
     unordered: BTreeSet<Signature>,
     /// The hosts that detected each signature whose confirmation has yet to be reported.
     detectors: BTreeMap<Signature, Vec<HostId>>,
+    /// Whether the last poll could not read the current log.
+    is_stale: bool,
 }
 
 impl EventPoller {
@@ -70,7 +72,17 @@ impl EventPoller {
         let read_to =
             from.map_or(session.chain().last().0, |from| LogIndex(from.0.saturating_sub(1)));
         let (faults, unordered, detectors) = Default::default();
-        Self { session, activity, faults, read_to, unordered, detectors }
+        Self { session, activity, faults, read_to, unordered, detectors, is_stale: false }
+    }
+
+    /// Silence would look like a quiet fleet, so each loss of contact is reported, and so is its end.
+    fn warn_if_stale(&mut self) {
+        let outcome = self.session.check_key().and_then(|()| self.session.ensure_current());
+        match (std::mem::replace(&mut self.is_stale, outcome.is_err()), outcome) {
+            (false, Err(error)) => eprintln!("warning: events may be missing: {error}"),
+            (true, Ok(())) => eprintln!("the current log can be read again"),
+            _ => {}
+        }
     }
 
     /// Asks the fleet, and returns the events since the last call.
@@ -94,6 +106,7 @@ impl EventPoller {
             }
         }
         self.session.catch_up();
+        self.warn_if_stale();
         let happened = in_order(logged, reported);
         let signatures = happened.iter().map(|((_, signature), _)| *signature);
         let confirmed: BTreeSet<_> =

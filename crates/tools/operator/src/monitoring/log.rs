@@ -70,10 +70,13 @@ pub(crate) fn entry_row(session: &Session, index: LogIndex) -> Option<EntryRow> 
             let (verb, token) = (if host.is_some() { "moves to" } else { "at" }, token_id(*token));
             format!("{name} {verb} {address}, with token {token}")
         }
+        Entry::Lapse { .. } => "a command expired in the middle of the vote".to_owned(),
         Entry::Draw { .. } => "the term is over".to_owned(),
         Entry::Checkpoint(checkpoint) => format!("the state after block {}", checkpoint.height),
         Entry::Command(signed) => describe_command(session, &signed.command),
     };
+    let effect = if session.history().void.contains(&index) { "NO EFFECT: " } else { "" };
+    let summary = format!("{effect}{summary}");
     let (hash, kind, signers) = (hash.to_string(), entry.kind(), block.signers().collect());
     Some(EntryRow { index, time: None, hash, kind, summary, signers, operators, service, state })
 }
@@ -146,5 +149,61 @@ impl fmt::Display for Log {
         self.entries
             .iter()
             .try_for_each(|row| write!(f, "{:20}{row}", row.time.as_deref().unwrap_or("")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_agent::setup::{Secret, write_toml};
+    use cordon_ledger::{Digest, Epoch, Join, Module, Time, Token};
+
+    use super::*;
+    use crate::client::config::Config;
+    use crate::client::history::History;
+    use crate::testing::{OPERATOR, certified_batch, roster};
+
+    /// A session that has `history` as its cached log.
+    fn session_with(history: &History) -> Session {
+        let (folder, roster) = (tempfile::tempdir().unwrap(), history.chain.fleet().roster());
+        let [path, key] = ["operator.toml", "key"].map(|name| folder.path().join(name));
+        std::fs::write(folder.path().join("roster"), roster.to_bytes()).unwrap();
+        OPERATOR.save(&key).unwrap();
+        history.save(&folder.path().join("log")).unwrap();
+        let fleet = roster.id().to_string();
+        write_toml(&path, &Config { fleet, roster: "roster".into(), key, ..Config::default() })
+            .unwrap();
+        Session::open(&path).unwrap()
+    }
+
+    #[test]
+    fn entries_that_had_no_effect_are_marked() {
+        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
+        let (mut history, key) =
+            (History::new(roster(module)), Secret::random().signing().public());
+        let mut append = |mut entries: Vec<Entry>, command| {
+            let mut signed = history.chain.draft(command);
+            signed.approve(history.chain.fleet().id(), 0, &OPERATOR.signing(), Time::MAX);
+            entries.push(Entry::Command(Box::new(signed)));
+            history.extend(&[certified_batch(&history.chain, entries)]).unwrap();
+        };
+        let token =
+            Token { key, datacenter: "here".into(), uses: 1, expires: Time::MAX, eligible: false };
+        append(Vec::new(), Command::Token(token));
+        let applicant = Applicant {
+            token: key,
+            host: None,
+            name: "late".into(),
+            identity: key,
+            link: [0; 32],
+            first_term: key,
+            address: ([127, 0, 0, 99], 1).into(),
+            seen: LogIndex(0),
+        };
+        let join = Entry::Join(Box::new(Join { applicant, seals: Default::default() }));
+        append(vec![Entry::Expire { epoch: Epoch(0), token: key }, join], Command::Withdraw(key));
+        let session = session_with(&history);
+        let is_marked =
+            |at| entry_row(&session, LogIndex(at)).unwrap().summary.contains("NO EFFECT");
+        assert_eq!([1, 2, 3, 4].map(is_marked), [false, false, true, true]);
     }
 }

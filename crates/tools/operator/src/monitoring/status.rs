@@ -187,6 +187,8 @@ pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status
             && status.awaited.is_empty();
         let whole = !status.has_recovering_member();
         let settled = steady && whole && status.unordered.is_empty() && status.height >= entries;
+        // An override does not end by itself, so it is not waited for.
+        let settled = settled && status.problems_beyond(status.overridden.len()).is_empty();
         if settled || Instant::now() > deadline {
             return (status, settled);
         }
@@ -240,6 +242,11 @@ impl Status {
     /// Fills in `healthy` and `problems`. Up to `tolerated` hosts may be unprotected in a healthy
     /// fleet.
     pub(crate) fn assess(mut self, tolerated: usize) -> Self {
+        self.problems = self.problems_beyond(tolerated);
+        Self { healthy: self.problems.is_empty(), ..self }
+    }
+
+    fn problems_beyond(&self, tolerated: usize) -> Vec<String> {
         let unprotected = self.unprotected.len();
         let verb = if unprotected == 1 { "is" } else { "are" };
         let hosts = format!("{unprotected} of {} hosts {verb} not protected", self.hosts);
@@ -269,8 +276,7 @@ impl Status {
                 "too few archivists have the whole log, so no host can prune it",
             ),
         ];
-        self.problems = problems.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()).collect();
-        Self { healthy: self.problems.is_empty(), ..self }
+        problems.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()).collect()
     }
 
     pub(crate) fn summary(&self) -> String {
