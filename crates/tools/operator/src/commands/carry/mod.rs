@@ -8,6 +8,8 @@ mod plan;
 pub mod report;
 mod successors;
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, ensure};
 use cordon_ledger::{
     BuildId, Command, Module, SUCCESSORS_MAX, Service, Signature, SignatureState, Successor,
@@ -19,7 +21,7 @@ use crate::client::session::Session;
 use crate::commands::exploits::{Exploits, submit};
 use crate::commands::submit::{submit_command, submit_with_module};
 use crate::{file, limits};
-use plan::{Plan, State, plan};
+use plan::{Findings, Plan, State, plan};
 use report::Report;
 
 /// Returns once the service's active build has `module`, and all that its earlier builds and `export`
@@ -33,7 +35,7 @@ pub(crate) fn carry_over(
 ) -> Result<Report> {
     let Service { active, staged, .. } = service(session, module)?;
     if has_module(session, active, module) {
-        let plan = plan(session, active, export, force)?;
+        let plan = plan(session, active, export, force, &mut Findings::default())?;
         if plan.wanted.values().all(|(state, _)| *state != State::Revoked) {
             apply(session, active, &plan)?;
             ensure!(service(session, module)?.active == active, OVERTAKEN);
@@ -50,13 +52,13 @@ pub(crate) fn carry_over(
     let staged = staged.context(OVERTAKEN)?;
     // Activation is refused if a signature was ordered, revoked or allowed meanwhile.
     let changed_at = |it: &Session| it.chain().services().build(active).map(|old| old.changed_at);
-    let mut tries = 0;
+    let (mut findings, mut deadline) = (Findings::default(), None);
     loop {
         let before = changed_at(session);
-        tries += 1;
-        match activate(session, staged, export, force) {
-            Err(_) if changed_at(session) != before && tries < limits::UPGRADE_ATTEMPTS_MAX => {}
-            outcome => return outcome,
+        let outcome = activate(session, staged, export, force, &mut findings);
+        let deadline = *deadline.get_or_insert(Instant::now() + limits::UPGRADE_RETRY_TIMEOUT);
+        if outcome.is_ok() || changed_at(session) == before || deadline < Instant::now() {
+            return outcome;
         }
     }
 }
@@ -77,10 +79,11 @@ fn activate(
     build: BuildId,
     export: Option<&OpenExport>,
     force: bool,
+    findings: &mut Findings,
 ) -> Result<Report> {
     session.poll_log();
     let carried_through = session.chain().last().0;
-    let plan = plan(session, build, export, force)?;
+    let plan = plan(session, build, export, force, findings)?;
     ensure!(
         force || plan.report.own.doubtful.is_empty(),
         "the old build stays active, because of these entries:\n{}\
@@ -118,7 +121,7 @@ pub(crate) fn check_activation(
     build: BuildId,
     claimed: &[Successor],
 ) -> Result<Report> {
-    let plan = plan(session, build, None, false)?;
+    let plan = plan(session, build, None, false, &mut Findings::default())?;
     ensure!(
         is_met(session, build, &plan),
         "that build lacks signatures or revocations of the active one; run `cordon upgrade` again"

@@ -35,6 +35,10 @@ struct Decision {
 }
 
 impl Decision {
+    fn key(&self) -> (bool, LogIndex, State) {
+        (self.imported, self.entry, self.state)
+    }
+
     fn age(&self) -> (bool, BuildId) {
         (!self.imported, self.signature.build)
     }
@@ -48,30 +52,55 @@ pub(super) struct Plan {
     pub report: Report,
 }
 
+/// The successors that earlier plans for one build found beyond doubt, by [`Decision::key`]. A new
+/// signature voids an activation, so each further plan must take time only for what is new.
+#[derive(Default)]
+pub(super) struct Findings {
+    successors: BTreeMap<(bool, LogIndex, State), Successors>,
+    /// The service's revocations when those were found, since a finding can depend on them.
+    revoked: Vec<LogIndex>,
+}
+
 /// Plans for `target`, which is the active or the staged build. An active build keeps its own decisions.
 pub(super) fn plan(
     session: &mut Session,
     target: BuildId,
     export: Option<&OpenExport>,
     force: bool,
+    findings: &mut Findings,
 ) -> Result<Plan> {
     let (services, new) = (session.chain().shared_services(), load_program(session, target)?);
     let own = services.build(target).expect("its module was loaded");
     let mut decisions = all_decisions(&services, &own.module.name, false);
     decisions.retain(|it| it.signature.build != target);
+    let revoked =
+        decisions.iter().filter(|it| it.state == State::Revoked).map(|it| it.entry).collect();
+    if findings.revoked != revoked {
+        *findings = Findings { revoked, ..Findings::default() };
+    }
     let weak_quorum = session.chain().committee().weak_quorum();
-    replay(&mut decisions, &services, (&new, weak_quorum, force), |build, signatures| {
-        let old = load_program(session, build)?;
-        let trips = |it: Signature, input: &[u8]| old.proves(input, it.bug).unwrap_or(false);
-        Ok((fetch_copies(session, signatures, trips), old))
-    })?;
+    replay(
+        &mut decisions,
+        &services,
+        findings,
+        (&new, weak_quorum, force),
+        |build, signatures| {
+            let old = load_program(session, build)?;
+            let trips = |it: Signature, input: &[u8]| old.proves(input, it.bug).unwrap_or(false);
+            Ok((fetch_copies(session, signatures, trips), old))
+        },
+    )?;
     if let Some(export) = export {
         let (services, weak_quorum) =
             (export.chain.services(), export.chain.committee().weak_quorum());
         let mut imported = all_decisions(services, &own.module.name, true);
-        replay(&mut imported, services, (&new, weak_quorum, force), |build, signatures| {
-            Ok((export.copies(signatures), export.program(build)?))
-        })?;
+        replay(
+            &mut imported,
+            services,
+            findings,
+            (&new, weak_quorum, force),
+            |build, signatures| Ok((export.copies(signatures), export.program(build)?)),
+        )?;
         decisions.extend(imported);
     }
     Ok(resolve(&decisions, own, force))
@@ -102,10 +131,18 @@ fn all_decisions(services: &Services, name: &str, imported: bool) -> Vec<Decisio
 fn replay(
     decisions: &mut [Decision],
     services: &Services,
+    findings: &mut Findings,
     (new, weak_quorum, force): (&Program, usize, bool),
     mut evidence: impl FnMut(BuildId, Vec<Signature>) -> Result<(BTreeMap<Signature, Copies>, Program)>,
 ) -> Result<()> {
-    for decisions in decisions.chunk_by_mut(|a, b| a.signature.build == b.signature.build) {
+    let mut unknown = Vec::new();
+    for decision in decisions {
+        match findings.successors.get(&decision.key()) {
+            Some(found) => decision.successors = found.clone(),
+            None => unknown.push(decision),
+        }
+    }
+    for decisions in unknown.chunk_by_mut(|a, b| a.signature.build == b.signature.build) {
         let build = decisions[0].signature.build;
         let known = services.build(build).expect("it has decisions");
         let (copies, old) = match evidence(build, decisions.iter().map(|it| it.signature).collect())
@@ -119,13 +156,18 @@ fn replay(
             }
         };
         let comparison = Comparison { known, old: &old, new, weak_quorum, force };
-        for Decision { signature, is_current, successors, .. } in decisions {
+        for decision in decisions {
+            let key = decision.key();
+            let Decision { signature, is_current, successors, .. } = decision;
             let copies = &copies[signature];
             *successors = comparison.successors(signature.bug, copies)?;
             // An operator has already accepted such a doubt, in the upgrade that replaced the build.
             successors.doubt.take_if(|_| !*is_current);
             if copies.holders() < weak_quorum {
                 successors.doubt = Some("fewer than f+1 members that answer have its evidence");
+            }
+            if successors.doubt.is_none() {
+                findings.successors.insert(key, successors.clone());
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::client::copies::Copies;
 
 /// The bug's names on the new build, each with an input that trips it there. If there is no name and
 /// no doubt, the bug is fixed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Successors {
     pub bugs: BTreeMap<BugId, Bytes>,
     pub doubt: Option<&'static str>,
