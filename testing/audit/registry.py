@@ -54,9 +54,15 @@ class Registry(Copyable):
         self.tokens[applicant.token] = token._replace(uses=token.uses - 1, granted=token.granted | {applicant})
         return token.uses > 1 or self.withdraw(applicant.token)
 
+    @staticmethod
+    def are_distinct(records):
+        return len({it.address for it in records}) == len({it.identity for it in records}) == len(records)
+
     def add_hosts(self, argument):
         first, hosts = argument
         if first != len(self.names) or any(self.named(name) is not None for name, _ in hosts):
+            return False
+        if not self.are_distinct([*self.hosts.values(), *(record for _, record in hosts)]):
             return False
         for host, (name, record) in enumerate(hosts, first):
             self.enrol(name, record, host)
@@ -64,7 +70,8 @@ class Registry(Copyable):
 
     def update(self, index, argument):
         host, record = argument
-        if effective := host in self.hosts and self.hosts[host].datacenter == record.datacenter:
+        is_enrolled_there = host in self.hosts and self.hosts[host].datacenter == record.datacenter
+        if effective := is_enrolled_there and self.are_distinct((self.hosts | {host: record}).values()):
             self.hosts[host], self.changed_at[host] = record, index
             self.identities.add(record.identity)
         return effective

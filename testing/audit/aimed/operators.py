@@ -3,6 +3,7 @@
 import asyncio
 import re
 
+from blocks import COMMAND
 from codec import Secret, number
 from link import OPERATOR, Link
 from patched import Patched
@@ -32,7 +33,7 @@ async def takes_effect(t, entries):
                     link.send(sending, b"\5" + entry)
     await asyncio.sleep(0.3)
     await t.certify()
-    return any(entry.raw[0] == 7 and entry.effective for entry in (await t.follow())[before:])
+    return any(entry.raw[0] == COMMAND and entry.effective for entry in (await t.follow())[before:])
 
 
 async def add_operator(t, name, *options, verb="add"):

@@ -256,6 +256,7 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::Probe { nonce: 1 },
         Message::Progress { nonce: 1, height: Height(1), sequence: Default::default() },
         Message::WantCommittee(Epoch(0)),
+        Message::WantSealedPresence { nonce: 1, padding: [0; 32] },
         Message::LeaveNotice { nonce: 1 },
         Message::Unconfirmed { nonce: 1, count: 1 },
     ];

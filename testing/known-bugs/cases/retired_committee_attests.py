@@ -10,6 +10,7 @@ import shutil
 import threading
 from contextlib import suppress
 
+from codec import Reader, number
 from link import Link
 
 from rig.fleet import FoundedFleet
@@ -18,15 +19,16 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
 from rig.wire import ask_as, bound, identity, secret
 
-RECOVERY_QUERY, PRESENT = b"\3", b"\4"
+RECOVERY_QUERY, PRESENT, WANT_SEALED_PRESENCE = b"\3", b"\4", b"\x1b"
 
 
-def repeat(udp, link, presence):
+def repeat(udp, link, presence, asked):
     while True:
         with suppress(OSError):
             datagram, link.address = udp.recvfrom(2048)
-            if datagram[0] == 2 and (query := link.open(datagram) or b"").startswith(RECOVERY_QUERY):
-                link.send(udp, PRESENT + query[1:] + presence)
+            if datagram[0] == 2 and (query := link.open(datagram) or b"")[:1] in (RECOVERY_QUERY, WANT_SEALED_PRESENCE):
+                link.send(udp, PRESENT + number(Reader(query[1:]).number()) + presence)
+                asked.add(udp)
 
 
 def audit(fleet):
@@ -51,7 +53,10 @@ def case():
     assert audit(fleet).returncode == 0
     fleet.stop()
     assert audit(fleet).returncode != 0
+    asked = set()
     for host, answer in zip(founders, answers):
         link = Link(host.id, identity(host), secret(fleet.folder / "alice.key").link, None)
-        threading.Thread(target=repeat, args=(bound(host.address), link, answer), daemon=True).start()
-    expect(audit(fleet).returncode != 0, "the audit fails, since it has not read the current log")
+        threading.Thread(target=repeat, args=(bound(host.address), link, answer, asked), daemon=True).start()
+    done = audit(fleet)
+    assert len(asked) == len(founders) and "no host answers" not in done.stderr
+    expect(done.returncode != 0, "the audit fails, since it has not read the current log")

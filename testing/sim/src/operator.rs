@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cordon_host::{Input, Message};
-use cordon_ledger::{Command, Digest, Entry, HostId, SignedCommand, Time};
+use cordon_ledger::{Command, Digest, Entry, HostId, HostRecord, SignedCommand, Time};
 use rand::RngExt;
 
 use crate::daemon::Event;
@@ -15,8 +15,8 @@ use crate::{Verdict, World, ms};
 const SEND_AGAIN: Time = ms(150);
 
 /// Real commands last ten times as long. This is short enough to expire during the faults of a run.
-/// Those faults also put members' clocks ahead, so the operator doubles it after each expiry, as the
-/// guide says to do.
+/// Those faults also put members' clocks ahead, and this operator does not read them, so it doubles
+/// the lifetime after each expiry.
 const LIFETIME: Time = ms(3000);
 
 #[derive(Default)]
@@ -42,7 +42,9 @@ impl World {
     pub fn command_join(&mut self, eligible: bool) {
         let first = HostId(self.chain().fleet().ids());
         let datacenter = self.rng.random_range(0..self.plan.datacenters);
-        let hosts = vec![(first.default_name(), record(first, 0, datacenter, eligible))];
+        let address = ([127, 0, 0, 3], first.0 as u16).into();
+        let record = record(first, 0, datacenter, eligible).moved_to(address);
+        let hosts = vec![(first.default_name(), record)];
         self.command(Command::Join { first, hosts });
     }
 
@@ -90,13 +92,19 @@ impl World {
         let machine = &self.machines[self.home(host)];
         let record =
             record(host, machine.key_changes + 1, machine.datacenter, self.is_eligible(host));
-        self.command(Command::Update { host, record });
+        self.command_update(host, record);
     }
 
     pub fn command_eligibility(&mut self, host: HostId, eligible: bool) {
         let machine = &self.machines[self.home(host)];
         let record = record(host, machine.key_changes, machine.datacenter, eligible);
-        self.command(Command::Update { host, record });
+        self.command_update(host, record);
+    }
+
+    /// The host keeps its address. The founders all share one, which no other host may take.
+    fn command_update(&mut self, host: HostId, record: HostRecord) {
+        let address = self.chain().fleet().get(host).unwrap_or(&record).address();
+        self.command(Command::Update { host, record: record.moved_to(address) });
     }
 
     pub fn command(&mut self, command: Command) {

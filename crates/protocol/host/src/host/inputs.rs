@@ -120,6 +120,9 @@ impl Host {
             Message::TermAge(age) => self.membership.on_term_age(cx, from, age, &mut out.actions),
 
             Message::RecoveryQuery { nonce } => self.answer_recovery_query(from, nonce),
+            Message::WantSealedPresence { nonce, .. } if operator => {
+                self.answer_with_seal(from, nonce)
+            }
             Message::Present { nonce, presence } if !operator => {
                 if self.startup.query.on_present(cx, from, nonce, presence) {
                     let claimed = (presence.height, presence.sequence());
@@ -176,6 +179,7 @@ impl Host {
 
             // The sender has no right to send these.
             Message::Present { .. } | Message::Freshness(_) | Message::LeaveNotice { .. } => {}
+            Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             // These are meant for an operator, or for the shell.
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
@@ -186,8 +190,13 @@ impl Host {
     /// A host answers even before its own recovery query has ended, so that a committee that
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
+        let presence = self.status().presence;
+        self.out.send(vec![to], Message::Present { nonce, presence });
+    }
+
+    fn answer_with_seal(&mut self, to: HostId, nonce: u64) {
         let (cx, mut presence) = (cx!(self), self.status().presence);
-        if let Some((_, key)) = to.as_operator().and_then(|_| self.membership.keys().seat(cx)) {
+        if let Some((_, key)) = self.membership.keys().seat(cx) {
             presence.seal = Some(key.seal(cx.chain.fleet().id(), &presence.statement(nonce)));
         }
         self.out.send(vec![to], Message::Present { nonce, presence });

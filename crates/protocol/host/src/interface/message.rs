@@ -87,6 +87,12 @@ pub enum Message {
         nonce: u64,
         count: u64,
     },
+    /// An operator's `RecoveryQuery`, to which a member's answer is sealed. The padding keeps that
+    /// answer within what a host sends to an address that has not echoed a challenge.
+    WantSealedPresence {
+        nonce: u64,
+        padding: [u8; 32],
+    },
 }
 
 /// A member's count of how far the committee is through its term.
@@ -218,7 +224,7 @@ pub struct Presence {
     pub date_seconds: u64,
     /// The host is a member, and knows that it has precommitted no handover as the next block.
     pub in_office: bool,
-    /// Only in a member's answer to an operator: its term key's seal over [`Presence::statement`].
+    /// Only in a member's answer to `WantSealedPresence`: its term key's seal over [`Presence::statement`].
     /// Correct members erase those keys, so a retired committee cannot vouch for an old log.
     pub seal: Option<Seal>,
 }

@@ -13,6 +13,8 @@ type Verdict = Result<(), Rejection>;
 const REMOVED: &str =
     "this host was removed, or has other keys now; to join as a new host, empty its folder";
 
+const TAKEN: &str = "the host would have another's card or address; give each host its own";
+
 fn require(holds: bool, otherwise: &'static str) -> Verdict {
     if holds { Ok(()) } else { Err(Rejection::Inadmissible(otherwise)) }
 }
@@ -92,12 +94,15 @@ impl Fleet {
     pub(crate) fn check_newcomers(&self, first: HostId, hosts: &[(String, HostRecord)]) -> Verdict {
         require(first.0 == self.ids(), "other hosts have joined since; give this command again")?;
         require(hosts.len() <= COMMAND_JOINS_MAX, "at most 256 hosts may join by one command")?;
-        let mut names = BTreeSet::new();
+        let (mut names, mut keys, mut addresses) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         hosts.iter().try_for_each(|(name, record)| {
             require(record.datacenter() < self.datacenters(), "there is no such datacenter")?;
             require(names.insert(name), "two of the hosts have the same name")?;
             check_host_name(name)?;
             self.check_address(record.address())?;
+            self.check_distinct(record, None)?;
+            require(keys.insert(record.identity()) && addresses.insert(record.address()), TAKEN)?;
             self.check_name_is_free(name)
         })
     }
@@ -108,6 +113,17 @@ impl Fleet {
             self.datacenter_of(host) == Some(record.datacenter()),
             "that host is not enrolled in that datacenter",
         )?;
-        self.check_address(record.address())
+        self.check_address(record.address())?;
+        self.check_distinct(record, self.get(host))
+    }
+
+    /// Checks the address and the identity, unless they are as in the host's `old` record.
+    fn check_distinct(&self, new: &HostRecord, old: Option<&HostRecord>) -> Verdict {
+        let is_free = |key| self.holders(key).next().is_none();
+        let address = old.is_some_and(|old| old.address() == new.address())
+            || is_free(Key::Address(new.address()));
+        let identity = old.is_some_and(|old| old.identity() == new.identity())
+            || is_free(Key::Identity(new.identity()));
+        require(address && identity, TAKEN)
     }
 }

@@ -62,7 +62,7 @@ impl HostRecord {
         }
     }
 
-    pub(crate) fn moved_to(&self, address: SocketAddr) -> Self {
+    pub fn moved_to(&self, address: SocketAddr) -> Self {
         let (identity, first_term) = (self.identity(), self.first_term());
         Self::new(identity, self.link, first_term, address, self.datacenter, self.eligible())
     }

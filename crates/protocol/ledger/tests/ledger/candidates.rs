@@ -54,7 +54,8 @@ fn a_reporter_that_changes_its_key_during_the_replay_no_longer_backs_the_candida
     let backed = BackedCandidate::verify(candidate(&chain, &[1, 3]), &chain).unwrap();
     let replayed = backed.replayed(&[signature(1).bug]).unwrap();
     for (host, still) in [(5, true), (3, false)] {
-        let record = *chain.fleet().get(HostId(7)).unwrap();
+        let (new, address) = (key(HostId(100 + host)).public(), ([127, 0, 0, 1], 1).into());
+        let record = HostRecord::new(new, [0; 32], new, address, 0, false);
         let rekey = command(&chain, OPERATOR, Command::Update { host: HostId(host), record });
         append(&mut chain, &[rekey]);
         assert_eq!(replayed.is_still_backed(&chain), still);

@@ -67,6 +67,24 @@ fn a_request_that_was_never_granted_is_void_once_its_host_has_changed_or_left() 
 }
 
 #[test]
+fn a_command_cannot_give_a_host_the_address_or_the_keys_of_one_that_has_just_joined() {
+    let mut chain = chain(4, 1, 20, 0);
+    issue(&mut chain, "0", 9);
+    let Applicant { address, identity, .. } = applicant(0);
+    let mut after = chain.clone();
+    append(&mut after, &[join(applicant(0))]);
+    for rival in [Applicant { address, ..applicant(1) }, Applicant { identity, ..applicant(1) }] {
+        let record = rival.record(0, false);
+        let commands = |chain: &Chain| {
+            let (first, hosts) = (HostId(chain.fleet().ids()), vec![("other".into(), record)]);
+            [Command::Update { host: HostId(1), record }, Command::Join { first, hosts }]
+                .map(|it| chain.admits(&command(chain, OPERATOR, it)).is_ok())
+        };
+        assert_eq!([commands(&chain), commands(&after)], [[true; 2], [false; 2]]);
+    }
+}
+
+#[test]
 fn positions_have_no_gaps_whoever_has_left() {
     let mut chain = chain(4, 3, 60, 0);
     issue(&mut chain, "1", 20);
@@ -121,8 +139,8 @@ fn a_request_in_the_log_neither_undoes_a_move_nor_brings_back_a_host_that_was_re
 fn a_joiner_cannot_change_its_chances_by_waiting_for_another_id() {
     let seats = |earlier: u32| {
         let mut chain = chain(4, 1, 20, 0);
-        let record = *chain.fleet().get(HostId(1)).unwrap();
-        let hosts = (0..earlier).map(|number| (format!("other{number}"), record)).collect();
+        let record = |number| applicant(1 + number as u16).record(0, false);
+        let hosts = (0..earlier).map(|number| (format!("other{number}"), record(number))).collect();
         issue(&mut chain, "0", 1);
         give(&mut chain, Command::Join { first: HostId(20), hosts });
         append(&mut chain, &[join(applicant(0))]);
@@ -169,8 +187,11 @@ fn a_name_an_address_or_a_key_is_taken_only_while_an_enrolled_host_has_it() {
     for (host, own) in [(HostId(20), applicant(0)), (HostId(1), founder)] {
         let has_name = Applicant { name: own.name.clone(), ..applicant(9) };
         for to in [2, 3] {
-            let address = applicant(to).address;
-            append(&mut chain, &[join(Applicant { host: Some(host), address, ..own.clone() })]);
+            let (address, seen) = (applicant(to).address, chain.last().0);
+            append(
+                &mut chain,
+                &[join(Applicant { host: Some(host), address, seen, ..own.clone() })],
+            );
             assert!(!is_free(&chain, has_address(to)) && is_free(&chain, has_address(5 - to)));
             assert!(!is_free(&chain, Applicant { identity: own.identity, ..applicant(9) }));
             assert!(!is_free(&chain, has_name.clone()));

@@ -76,7 +76,7 @@ impl Session {
                 .chain(others)
                 .chain(discovered)
                 .collect();
-            self.send(to, Message::RecoveryQuery { nonce });
+            self.send(to, Message::WantSealedPresence { nonce, padding: [0; 32] });
             let (height, until) = (self.chain().height(), Instant::now() + self.reply_timeout());
             let committee = self.chain().committee().clone();
             // Listen until a quorum attests to our log, or f+1 members, and so a correct one, are
