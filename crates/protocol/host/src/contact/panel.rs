@@ -159,10 +159,15 @@ impl Panel {
     }
 
     fn probe(&mut self, cx: Context, at: usize, rng: &mut StdRng, out: &mut Vec<Action>) {
-        let (peer, nonce) = (self.peers.remove(at), rng.random());
+        let peer = self.peers.remove(at);
+        // A recent probe is repeated and not replaced, since its answer may only be slow.
+        let is_awaited = |it: &&Probe| it.answer.is_none() && cx.now < it.sent + self.renew_after;
+        let awaited = peer.probe.as_ref().filter(is_awaited);
+        let (nonce, sent) =
+            awaited.map_or_else(|| (rng.random(), cx.now), |it| (it.nonce, it.sent));
         out.push(Action::send([peer.id], Message::Probe { nonce }));
         let deadline = Some(cx.now + cx.chain.fleet().genesis().round_trip + PROBE_MARGIN);
-        let probe = Some(Probe { nonce, sent: cx.now, answer: None, deadline });
+        let probe = Some(Probe { nonce, sent, answer: None, deadline });
         self.peers.push(Peer { probe, ..peer });
     }
 

@@ -102,3 +102,20 @@ fn f_members_that_answer_fitfully_make_no_host_unready_and_keep_none_ready() {
     world.run(ms(5000));
     assert!(ordinary[..20].iter().all(|host| is_unready(&world, host)), "outside-12: it is ready");
 }
+
+/// The test plays every member, as if each had a long queue for its core.
+#[test]
+fn answers_that_come_after_a_probe_was_repeated_still_keep_a_host_ready() {
+    let chain = genesis(60, HOUR);
+    let mut world = World::start(&chain, |_| true);
+    world.hosts.retain(|&host, _| !chain.committee().has(host));
+    world.liars = Some(Box::new(|world, member, from, message| {
+        if let Probe { nonce } = message {
+            let (height, sequence) = (Height(0), Sequence::default());
+            world.send(member, from, ms(1000 + nonce % 1000), Progress { nonce, height, sequence });
+        }
+    }));
+    let is_unready =
+        |world: &World| world.hosts.values().any(|it| it.not_ready_because().is_some());
+    assert_eq!(world.wait(ms(30_000), is_unready), ms(30_000));
+}
