@@ -1,6 +1,6 @@
 # Liars' candidates go ahead of a real outbreak
 
-Ids: network-6. Fixed in part.
+Ids: network-6. Partly fixed.
 
 **How it shows.** Two harmless candidates of 4 MiB delayed an outbreak of another service by 2 s. In virtual time, one liar with 66 real bugs delayed one to
 1.32 s, and one false candidate from each of 700 liars delayed it to 10.4 s.
