@@ -63,7 +63,8 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A former member asks for evidence without end: reproduced as [seeds-3](bug-evidence-asked-for-ever.md).
 - The checker's excuses that are gone: a member that says it has recovered is believed; the whole log is always owed; archivists are judged by what they have said; a failed sync excuses nothing;
   certificates must grow unless more than f members are faulty; a ready host is judged by its signatures; and every run must end with no host stalled, lost, copying or submitting.
-- Those that are left: evidence is not owed if a disk was lost while no member said that it was whole, and bans are not checked at the end.
+- Two fresh seeds with upgrades failed through a fault of the checker. It looked for a confirmed signature only on builds up to the active one, and the log had it on the staged build.
+- Those excuses that are left: evidence is not owed if a disk was lost while no member said that it was whole, and bans are not checked at the end.
 - What random runs still do not try: revocations, a second change of the roster, detections on a host that is not ready, more than f+1 ordinary liars, slow replays, modules that fail to load, limits on a link,
   and the 5 s for a reconnected host. They do now upgrade, and have inputs of 64 KiB.
 
