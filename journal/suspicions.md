@@ -55,7 +55,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 
 - A host that starts from a snapshot keeps a detection that was ordered and revoked: reproduced as [ledger-11](bug-detection-outlives-revocation.md).
 - A block after a gap makes a start forget a saved certificate: it still does, but the host allows nothing until it is ready, and by then its log has that block. This was read, and not run.
-- A `Join` or `Update` command can give two hosts one identity: see the operators' commands below.
+- A `Join` or `Update` command can give two hosts one identity: the ledger now refuses such a command.
 - A sync from before a handover is taken by the next member for its own: reproduced as [ledger-10](bug-sync-of-the-last-term.md).
 
 ## The simulator
