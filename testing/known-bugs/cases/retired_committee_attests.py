@@ -27,8 +27,8 @@ def repeat(udp, link, presence, asked):
         with suppress(OSError):
             datagram, link.address = udp.recvfrom(2048)
             if datagram[0] == 2 and (query := link.open(datagram) or b"")[:1] in (RECOVERY_QUERY, WANT_SEALED_PRESENCE):
-                link.send(udp, PRESENT + number(Reader(query[1:]).number()) + presence)
                 asked.add(udp)
+                link.send(udp, PRESENT + number(Reader(query[1:]).number()) + presence)
 
 
 def audit(fleet):
@@ -58,5 +58,5 @@ def case():
         link = Link(host.id, identity(host), secret(fleet.folder / "alice.key").link, None)
         threading.Thread(target=repeat, args=(bound(host.address), link, answer, asked), daemon=True).start()
     done = audit(fleet)
-    assert len(asked) == len(founders) and "no host answers" not in done.stderr
+    assert len(asked) >= 3 and "no host answers" not in done.stderr, "2f+1 of them must have been heard"
     expect(done.returncode != 0, "the audit fails, since it has not read the current log")
