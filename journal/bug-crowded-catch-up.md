@@ -10,6 +10,7 @@ which began 0.3 s after the first page: in a fleet of 131, each host is a replic
 
 **What is fixed.** A host with no seat that lacks much evidence now leaves it until 5 s after the first page. That delays those copies by as much.
 `copying_much_evidence_waits_until_a_catch_up_has_had_its_five_seconds`, among the host's tests, shows it.
+The slowest host then took 7.2 s, in one run. Two runs before it, on the same busy machine, had taken 38.4 and 14.9 s. The lab's two scenarios have not been run again.
 
 **The fix to try.** Slow the copying down when answers come late. A cumulative seal also need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
