@@ -13,21 +13,32 @@ account as large ones, and twelve large inputs filled the pool.
 - A member neither seals nor proposes a large candidate until 2f+1 members have said that they hold it.
 - The leader of a late round takes a large candidate only if it has nothing else, and then only one.
 - Small proofs are served from accounts of their own, and small and large inputs each have their own room in the pool.
-
-That was not enough, because f of the 2f+1 can be traitors. With 7 seats, they gave their inputs to exactly f+1 correct members and claimed to hold them too. Twenty of 4 MiB
-then delayed a confirmation to 1.8 s, and 200 of 64 KiB to 1.2 s, while the remaining f fetched them.
-
-- While some member that is present may lack them, a member seals inputs of more than 4 KiB no faster than it can send them. Sizes that round up to the same power of four
-  share a queue, and the first input, or the first 800 kB, does not wait.
 - A member that is asked for proofs sends first those that it may have sealed.
 
-**Test.** `padded_leaders.rs`, `padded_halves.rs` and `padded_few.rs` in `testing/sim/src/adversary`. With 4 to 13 seats and up to 500 padded bugs of one size, the slowest confirmation of a short exploit took 0.5 s.
+**Test.** `padded_leaders.rs`, `padded_halves.rs` and `padded_few.rs` in `testing/sim/src/adversary`.
 
 **Cost.** A large input is confirmed one trip between members later. The pool can take twice as many bytes from submitters, and a member can draw twice the rate.
-If a member is present but does not say what it holds, a flood of inputs of more than 4 KiB is confirmed at 4 MB/s for each queue.
 
-**What is left.** A genuine exploit of more than 4 KiB waits its turn behind padded ones of about its size: one of 300 KiB waits for seconds behind twenty of 1 MiB, which is the price of this fix. A member cannot tell the two apart, or a traitor's silence from
-a correct member that lacks the input. `testing/sim/src/adversary/known_bugs/padded_queue.rs` shows that, and is expected to fail.
+**What is left.** f of the 2f+1 holders can be traitors, who give their inputs to exactly f+1 correct members. Other signatures then wait while the remaining f fetch them, or until the log orders them.
+`testing/sim/src/adversary/known_bugs/padded_few.rs` shows that, and is expected to fail.
+
+**A fix that was undone.** While some member might lack them, a member sealed inputs of more than 4 KiB no faster than it could send them. But it cannot tell a traitor that stays quiet from a member
+that lacks the input, nor a padded input from a genuine one. So traitors could fill that queue without keeping anything from anybody. And by giving each member the inputs in another order, they made members
+wait for each other. These are the times until a genuine exploit was confirmed or ordered, with 7 seats and one seed. Each is the worst of four tactics: feeding three correct members or all five, in one order or in several.
+
+| The traitors' bugs | The exploit | Without pacing | With pacing |
+|---|---|---|---|
+| 20 of 1 MiB | short | 1.8 s | 1.1 s |
+| | 300 KiB | 2.0 s | 5.0 s |
+| 60 of 1 MiB | short | 1.6 s | 1.6 s |
+| | 300 KiB | 3.0 s | 5.2 s |
+| 20 of 4 MiB | short | 1.8 s | 0.5 s |
+| | 300 KiB | 3.2 s | 0.5 s |
+| 300 of 64 KiB | short | 1.4 s | 0.3 s |
+| | 20 KiB | 1.4 s | 2.3 s |
+
+Traitors choose the row. Pacing left their best delay of a short exploit at 1.6 s instead of 1.8 s, and raised that of a long one from 3.2 s to 5.2 s. With inputs of the default size, it helped
+short exploits, but took longer ones past the 2 s deadline as well.
 
 Proofs are still exempt from the pool's limits, so each true bug that traitors spend can cost a member 4 MiB until it is ordered.
 `testing/sim/src/adversary/known_bugs/padded_proofs.rs` shows that, and is expected to fail. A plain limit would not do: members whose pools were

@@ -7,7 +7,7 @@ for 97 to 134 ms, in 8 of 8 seeds.
 
 **Cause.** An attestation named a certificate only by its number, and a host takes only the first certificate of each number.
 
-**Fix.** An attestation, and an answer to a recovery query, also give the hash of the certificate's unordered signatures. A host with a rival is not ready
+**Fix.** An attestation also gives the hash of the certificate's unordered signatures. A host with a rival is not ready
 until it has the next certificate, or the members' logs have those signatures. It would not have been enough for the member that sealed both lists to
 wait, since that member need not hold the longer certificate.
 
@@ -17,4 +17,4 @@ And a member counted another's word that it had inherited nothing, although that
 **Test.** `testing/sim/src/adversary/rival_start.rs`, for an ordinary host and for a member. The simulator's checker now judges every ready host by signatures, and not only by a number.
 The other two ways are in `freshness_certificates.rs` and `recovery_query.rs`, among the host's tests.
 
-**Cost.** The wire format changed. An attestation and an answer are one byte longer, or 33 while a signature is unordered. A host that starts among rival certificates is ready one certificate later.
+**Cost.** The wire format changed. An attestation is one byte longer, or 33 while a signature is unordered. A host that starts among rival certificates is ready one certificate later.

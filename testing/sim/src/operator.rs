@@ -15,8 +15,8 @@ use crate::{Verdict, World, ms};
 const SEND_AGAIN: Time = ms(150);
 
 /// Real commands last ten times as long. This is short enough to expire during the faults of a run.
-/// Those faults also put members' clocks ahead, and this operator does not read them, so it doubles
-/// the lifetime after each expiry.
+/// Those faults also put members' clocks ahead. This operator reads them only once some command has
+/// expired, and it doubles the lifetime after each expiry.
 const LIFETIME: Time = ms(3000);
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub(crate) struct Operator {
     awake: bool,
     /// How often the present command has expired.
     expiries: u32,
+    /// Whether any command has.
+    reads_clocks: bool,
     /// Whether hosts that are ordered to leave are left running.
     pub spares_leavers: bool,
     /// How often the operators have changed.
@@ -138,6 +140,7 @@ impl World {
         }
         if let Some(expired) = self.operator.sent.take_if(|sent| sent.expires() <= self.now) {
             self.operator.expiries += 1;
+            self.operator.reads_clocks = true;
             self.operator.waiting.push_front(expired.command);
         }
         if self.operator.sent.is_none() {
@@ -171,10 +174,23 @@ impl World {
             self.now + LIFETIME * (1 << self.operator.expiries.min(8)),
         );
         for (number, name) in self.operator_keys() {
-            signed.approve(self.chain().fleet().id(), number, &key(name), expires);
+            let (fleet, fast_clocks) = (self.chain().fleet().id(), self.fast_clocks(expires));
+            signed.approve_with_clocks(fleet, number, &key(name), expires, fast_clocks);
         }
         self.checker.commands.push(signed.clone());
         signed
+    }
+
+    /// The f members whose clocks are furthest ahead, each with the time `expires` by its own clock.
+    fn fast_clocks(&self, expires: Time) -> Vec<(HostId, Time)> {
+        let ahead = |member| {
+            let date = Time::from_secs(self.host(member)?.status().presence.date_seconds);
+            Some((member, expires + date.checked_sub(self.now)?))
+        };
+        let mut fast = Vec::from_iter(self.members().into_iter().filter_map(ahead));
+        fast.sort_by_key(|&(_, expires)| std::cmp::Reverse(expires));
+        fast.truncate(if self.operator.reads_clocks { self.plan.f() } else { 0 });
+        fast
     }
 
     fn follow_up(&mut self, command: Command) -> Verdict {

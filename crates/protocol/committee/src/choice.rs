@@ -16,7 +16,7 @@
 //!   height. A silent leader costs a timeout, after which the round goes on without it. A leader that
 //!   leaves out what a quorum has just prevoted is not followed.
 //!
-//! No rule takes a large candidate before the others can soon have it (`Pool::may_propose`).
+//! No rule takes a large candidate before 2f+1 members hold it (`Pool::may_propose`).
 //!
 //! This file holds the rules, and `agreement/propose.rs` picks the one that applies.
 

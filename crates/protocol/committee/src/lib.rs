@@ -65,7 +65,7 @@ mod reconfiguration_votes;
 mod rules;
 mod wal;
 
-pub use config::{Limits, MEMBER_REPLY_BYTES_PER_US, SMALL_INPUT_BYTES_MAX, timeout};
+pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
 pub use leaders::leaders;
 pub use member::{Member, TermSetup};
 pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};

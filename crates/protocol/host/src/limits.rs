@@ -239,7 +239,7 @@ pub const UNMATCHED_FOR_MAX: Time = Time::from_secs(30);
 /// An account may run this far ahead of its rate, so that a peer is sent several pages at once.
 pub const REPLY_BURST: Time = Time::from_millis(250);
 /// Each member has its own account of 4 MB/s, which no other host can use up.
-pub const MEMBER_REPLY_BYTES_PER_US: u64 = cordon_committee::MEMBER_REPLY_BYTES_PER_US;
+pub const MEMBER_REPLY_BYTES_PER_US: u64 = 4;
 /// Each operator has an account of 16 MB/s, or 250 pages a second. All other hosts share one more.
 pub const REPLY_BYTES_PER_US: u64 = 16;
 /// A member charges this many times the time that an answer took to read. It then spends at most an

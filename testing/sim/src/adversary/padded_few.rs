@@ -1,5 +1,5 @@
-//! Traitors give padded bugs to just f+1 correct members, and say that they hold them too. If those members
-//! sealed them all, they would seal no list without them, and the other f have yet to fetch them.
+//! Traitors give padded bugs to just f+1 correct members, and say that they hold them too. Or they give them
+//! to every correct member, and never say that they hold them.
 
 use cordon_host::{Input, Message, committee};
 use cordon_ledger::{Height, Time};
@@ -45,17 +45,13 @@ pub(super) fn outbreak(
 }
 
 #[test]
-fn large_bugs_that_few_members_hold_do_not_delay_another_signature() {
-    assert!(outbreak(3, 20, 8, 0).unwrap() < ms(1000), "the control");
-    assert!(outbreak(3, 20, 4 << 20, 0).unwrap() < ms(1000));
-}
-
-#[test]
-fn nor_a_long_exploit_that_is_much_shorter_than_they_are() {
+fn padded_bugs_that_all_correct_members_hold_do_not_delay_a_long_exploit() {
     assert!(outbreak(5, 10, 4 << 20, 100 << 10).unwrap() < ms(1000));
 }
 
+/// A member cannot tell these traitors from members that lack the inputs, so it must not wait for them.
 #[test]
-fn nor_do_hundreds_of_the_largest_inputs_that_a_service_takes_by_default() {
-    assert!(outbreak(3, 300, 64 << 10, 0).unwrap() < ms(1000));
+fn nor_one_of_about_their_own_size() {
+    assert!(outbreak(5, 20, 8, 300 << 10).unwrap() < ms(1000), "the control");
+    assert!(outbreak(5, 20, 1 << 20, 300 << 10).unwrap() < ms(1000));
 }

@@ -2,9 +2,8 @@
 //!
 //! Most signatures may be sealed as soon as their candidates are synced. There are two exceptions:
 //!
-//! - A large candidate, or one of a flood of smaller ones, waits until the other members can soon have it
-//!   (`Pool::review_spread`). A member seals no list that lacks a signature which it may have sealed
-//!   before, so every other signature would wait while the rest fetched it.
+//! - A large candidate waits until 2f+1 members have it. A member seals no list that lacks a signature
+//!   which it may have sealed before, so every other signature would wait while the rest fetched it.
 //! - While a handover or an activation is being decided, the rules of [`crate::crossing`] apply.
 //!
 //! Members and nominees tell each other what they have with [`Message::Holds`].
@@ -58,11 +57,11 @@ impl Member {
         mut synced: Vec<Signature>,
         out: &mut Vec<Output>,
     ) {
-        synced.iter().for_each(|&signature| self.pool.add_holder(signature, cx.me));
+        synced.iter().for_each(|&signature| self.pool.add_holder(cx, signature, cx.me));
         self.should_review = true;
         let nominees = cx.chain.nominees().iter().map(|nominee| nominee.host);
         let mut to = BTreeSet::from_iter(nominees);
-        synced.retain(|&it| !to.is_empty() || !self.pool.is_spread(it));
+        synced.retain(|&signature| !to.is_empty() || self.pool.is_large(signature));
         to.extend(cx.chain.committee().hosts());
         to.remove(&cx.me);
         out.extend(Holds::announce(cx, Vec::from_iter(to), &synced));
@@ -74,8 +73,7 @@ impl Member {
         if self.crossing.follow(cx, &self.agreement) {
             (self.should_review, self.ask_holders_at) = (true, None);
         }
-        let is_time_to_ask = |member: &Self| member.ask_holders_at.is_some_and(|at| at <= cx.now);
-        if std::mem::take(&mut self.should_review) || is_time_to_ask(self) {
+        if std::mem::take(&mut self.should_review) {
             self.release(cx);
             let is_all_copied = self.uncopied().next().is_none();
             self.may_hand_over = is_all_copied;
@@ -88,18 +86,17 @@ impl Member {
         }
         let held_back = self.crossing.handover().filter(|_| !self.may_hand_over);
         self.agreement.seal_synced(cx, &self.key, held_back.map(|(batch, _)| batch), out);
-        if is_time_to_ask(self) {
+        if self.ask_holders_at.is_some_and(|at| at <= cx.now) {
             self.ask_holders(cx, out);
         }
     }
 
     fn release(&mut self, cx: Context) {
-        let (crossing, pool) = (&self.crossing, &mut self.pool);
+        let (crossing, pool) = (&self.crossing, &self.pool);
         // A counterpart is of a later build, so it comes later in the order of signatures.
         let withheld = Vec::from_iter(self.confirmer.withheld().iter().rev().copied());
         for signature in withheld {
             let counterparts = crossing.counterparts.get(&signature).map_or(&[][..], Vec::as_slice);
-            pool.review_spread(cx, &self.peers, signature);
             if pool.is_spread(signature)
                 && !crossing.needs_copies(pool, signature)
                 && !crossing.needs_replay(cx, signature)

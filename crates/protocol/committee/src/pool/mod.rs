@@ -14,13 +14,9 @@ use cordon_ledger::{
     ReplayedCandidate, Seat, Signature, Time,
 };
 
-use crate::config::{
-    ACCEPTS_WAIT, COPY_WITHIN, JOIN_SHARE, Limits, MEMBER_REPLY_BYTES_PER_US, ORDER_AFTER,
-    SMALL_INPUT_BYTES_MAX, TINY_INPUT_BYTES_MAX,
-};
+use crate::config::{ACCEPTS_WAIT, JOIN_SHARE, Limits, ORDER_AFTER, SMALL_INPUT_BYTES_MAX};
 use crate::message::{Holds, Proof};
 use crate::output::Output;
-use crate::peers::Peers;
 use crate::wal::WalRecord;
 use fetcher::Fetcher;
 use holders::Holders;
@@ -31,10 +27,8 @@ struct PoolEntry {
     due: Time,
     /// Whether the proof has been written to the disk for the current height.
     saved: bool,
-    /// Whether the other members can soon have the proof: see [`Pool::review_spread`].
+    /// Whether the other members can soon have the proof, because it is small or 2f+1 of them hold it.
     is_spread: bool,
-    /// From this time on, this member could soon send the proof to one that has been fetching all its others.
-    sendable_at: Time,
     /// See [`cordon_ledger::Chain::expiry`].
     expires: Option<Time>,
 }
@@ -51,8 +45,6 @@ pub(crate) struct Pool {
     checked: BTreeMap<Entry, PoolEntry>,
     /// The total sizes of the candidates' inputs: the small ones, and then the large ones.
     bytes: [usize; 2],
-    /// When this member could have sent another all its inputs of each order of size: see [`Pool::add_input`].
-    sent_by: BTreeMap<u32, Time>,
     /// The earliest `due` of any signature.
     signatures_due: Option<Time>,
     /// The time since 1970, by this host's wall clock.
@@ -121,6 +113,10 @@ impl Pool {
         self.proof(&Entry::Signature(signature))?.candidate()
     }
 
+    pub fn is_large(&self, signature: Signature) -> bool {
+        self.has_large(&Entry::Signature(signature))
+    }
+
     pub fn has_large(&self, entry: &Entry) -> bool {
         self.proof(entry).is_some_and(|proof| size(proof) > SMALL_INPUT_BYTES_MAX)
     }
@@ -149,30 +145,15 @@ impl Pool {
             if self.has_or_wants(&Entry::Signature(signature))
                 && cx.chain.ordered_in(signature) <= Some(holds.height)
             {
-                self.add_holder(signature, from);
+                self.add_holder(cx, signature, from);
             }
         }
     }
 
-    pub fn add_holder(&mut self, signature: Signature, host: HostId) {
+    pub fn add_holder(&mut self, cx: Context, signature: Signature, host: HostId) {
         self.holders.add(signature, host);
-    }
-
-    /// Marks the candidate as spread if sealing it will keep no other signature waiting.
-    ///
-    /// It is not enough that 2f+1 members hold it. f of those may be traitors, and then f correct members
-    /// have yet to fetch it. So while any member may lack them, inputs are sealed no faster than they are sent.
-    pub fn review_spread(&mut self, cx: Context, peers: &Peers, signature: Signature) {
-        let (committee, holders) = (cx.chain.committee(), &self.holders);
-        let may_lack = |seat| {
-            peers.is_worth_awaiting(cx, seat)
-                && !holders.include(signature, committee.host_of(seat))
-        };
-        if let Some(pooled) = self.checked.get_mut(&Entry::Signature(signature))
-            && !pooled.is_spread
-        {
-            pooled.is_spread = holders.are_quorum(signature, committee)
-                && (pooled.sendable_at <= cx.now || !committee.seats().any(may_lack));
+        if !self.is_spread(signature) && self.holders.are_quorum(signature, cx.chain.committee()) {
+            self.set_spread(signature);
         }
     }
 
@@ -218,26 +199,9 @@ impl Pool {
             self.signatures_due.get_or_insert(due);
         }
         let expires = cx.chain.expiry(&entry, cx.me);
-        let bytes = size(&proof);
-        let sendable_at = self.add_input(cx.now, bytes);
-        let is_spread = bytes <= TINY_INPUT_BYTES_MAX
-            || (bytes <= SMALL_INPUT_BYTES_MAX && sendable_at <= cx.now);
-        let pooled = PoolEntry { proof, due, saved: false, is_spread, sendable_at, expires };
-        self.checked.insert(entry, pooled);
-    }
-
-    /// Counts a new input, and returns its [`PoolEntry::sendable_at`]. An input waits only behind those that
-    /// round up to the same power of four, so a few huge ones do not delay a shorter exploit.
-    fn add_input(&mut self, now: Time, bytes: usize) -> Time {
-        let time_for = |bytes: usize| Time::from_micros(bytes as u64 / MEMBER_REPLY_BYTES_PER_US);
-        let class = size_class(bytes);
-        let sent_by =
-            self.sent_by.entry(bytes.next_power_of_two().ilog2().div_ceil(2)).or_default();
-        // Nobody fetches the inputs that have left the pool.
-        let start = (*sent_by).clamp(now, now + time_for(self.bytes[class]));
-        *sent_by = start + time_for(bytes);
-        self.bytes[class] += bytes;
-        start.saturating_sub(COPY_WITHIN)
+        self.bytes[size_class(size(&proof))] += size(&proof);
+        let is_spread = size(&proof) <= SMALL_INPUT_BYTES_MAX;
+        self.checked.insert(entry, PoolEntry { proof, due, saved: false, is_spread, expires });
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of

@@ -29,10 +29,14 @@ impl Progress {
     }
 
     /// Whether this host has all that a member of the sitting committee had at this point. A later
-    /// certificate includes every rival of an earlier one, and one always follows rivals that differ.
+    /// certificate includes every rival of an earlier one, less what the log had ordered by its height.
     pub(crate) fn is_reached(&self, cx: Context) -> bool {
         let has_the_same = || self.unordered.is_none_or(|it| it == hash_unordered(cx, self.height));
-        self.is_counted_up_to(cx) && (self.number < cx.sequence().number || has_the_same())
+        let has_a_later = cx.confirmed.newest(cx.chain).is_some_and(|newest| {
+            self.number < newest.sequence().number
+                && newest.confirmation.height <= cx.chain.height()
+        });
+        self.is_counted_up_to(cx) && (has_a_later || has_the_same())
     }
 
     /// Whether this host has as many blocks and certificates, whatever its newest certificate holds.

@@ -131,8 +131,14 @@ impl Round {
     /// Whether the seat has attested progress that this member has made itself. No other attestation is
     /// used, so a traitor's false one cannot keep the callers waiting. Such a seat is asked again,
     /// because a correct member may have had a rival of this member's certificate.
+    ///
+    /// Nor is a hash of the newest certificate used once the log has all its signatures. No certificate
+    /// need follow then, so a caller that holds a rival could never match the hash.
     fn can_use(&self, cx: Context, seat: Seat) -> bool {
-        self.attestations.get(&seat).is_some_and(|(progress, _)| progress.is_reached(cx))
+        self.attestations.get(&seat).is_some_and(|(progress, _)| {
+            let has_hash = progress.unordered.is_some() && progress.number == cx.sequence().number;
+            progress.is_reached(cx) && !(has_hash && Progress::of(cx).unordered.is_none())
+        })
     }
 
     fn freshness_certificate(&self, cx: Context) -> Option<FreshnessCertificate> {

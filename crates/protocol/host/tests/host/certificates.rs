@@ -8,7 +8,7 @@ use cordon_ledger::{Certificate, Confirmation, Sequence, Statement};
 use super::*;
 
 /// A certificate that the first seats of `chain`'s committee have sealed.
-fn certificate(chain: &Chain, number: u64, bugs: &[u8]) -> Certificate {
+pub fn certificate(chain: &Chain, number: u64, bugs: &[u8]) -> Certificate {
     let committee = chain.committee();
     let confirmation = Confirmation {
         sequence: Sequence { epoch: committee.epoch(), number },

@@ -3,6 +3,7 @@
 use freshness::Message::{Ask, Call, HeightAttestation};
 
 use super::*;
+use crate::certificates::certificate;
 
 #[test]
 fn a_host_is_ready_only_with_the_longest_log_that_was_attested() {
@@ -153,4 +154,63 @@ fn a_handover_does_not_stand_in_for_a_certificate_that_was_attested() {
         step(&mut host, now, first_blocks(from, blocks));
         assert_eq!(host.is_ready(), unordered.is_none());
     }
+}
+
+fn give(host: &mut Host, now: Time, from: HostId, certificate: cordon_ledger::Certificate) {
+    let message = Message::Gossip(gossip::Message::Certificate(certificate));
+    step(host, now, Input::Message { from, message });
+    (0..10).for_each(|_| drop(step(host, now, Input::Tick)));
+    assert!(host.confirmed().newest(host.chain()).is_some());
+}
+
+/// The progress of a member with no blocks, whose first certificate has these bugs.
+fn progress_with(bugs: &[u8]) -> freshness::Progress {
+    let signatures = Vec::from_iter(bugs.iter().map(|&bug| signature(bug)));
+    let unordered = Some(Digest::of("cordon unordered", &signatures));
+    freshness::Progress { number: 1, unordered, ..progress_at(0) }
+}
+
+/// A later certificate leaves out what the log has ordered meanwhile.
+#[test]
+fn a_later_certificate_stands_in_for_an_attested_one_only_with_the_blocks_that_it_follows() {
+    let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    let attested = freshness_certificate_for(&genesis_chain(), nonce, [progress_with(&[1]); 3]);
+    let message = freshness::Message::FreshnessCertificate(attested);
+    step(&mut host, now, freshness_message(from, message));
+
+    let mut chain = genesis_chain();
+    let block = certify(&mut chain, &[Entry::Signature(signature(1))]);
+    give(&mut host, now, from, certificate(&chain, 2, &[2]));
+    assert!(!host.is_ready(), "it would allow the first bug");
+    step(&mut host, now, first_blocks(from, vec![block]));
+    assert!(host.is_ready());
+}
+
+/// Once the log has every signature of two rivals, no certificate follows them. A traitor that attested
+/// one rival's hash, at an earlier height, would keep the holders of the other from ever being ready.
+#[test]
+fn a_traitors_hash_of_signatures_that_have_been_ordered_is_left_out_of_a_round() {
+    let ([me, traitor, third, fourth], [caller]) = (members(), ordinary());
+    let ((mut host, mut now), mut chain) = (seated(genesis_chain(), me), genesis_chain());
+    attest(&mut host, &mut now);
+    give(&mut host, now, third, certificate(&chain, 1, &[1, 2]));
+    let block = certify(&mut chain, &[1, 2].map(|bug| Entry::Signature(signature(bug))));
+    step(&mut host, now, first_blocks(third, vec![block]));
+
+    now += Time::from_secs(1);
+    let calls = said(step(&mut host, now, freshness_message(caller, Ask { nonce: 7 })));
+    let [(_, Call(callers))] = calls[..] else { panic!("{calls:?}") };
+    let truth = freshness::Progress { number: 1, ..progress_at(1) };
+    let mut answers = Vec::new();
+    for (from, progress) in [(traitor, progress_with(&[1, 2])), (third, truth), (fourth, truth)] {
+        let attestation = freshness::attestation(&chain, progress, callers);
+        let seal = term_key(Epoch(0), from).seal(chain.fleet().id(), &attestation);
+        let message = freshness_message(from, HeightAttestation { callers, progress, seal });
+        answers.extend(said(step(&mut host, now, message)));
+    }
+    let [(_, freshness::Message::FreshnessCertificate(gathered))] = &answers[..] else {
+        panic!("{answers:?}")
+    };
+    assert_eq!(gathered.progress, [truth; 3]);
 }
