@@ -60,3 +60,11 @@ fn a_seed_replays_exactly() {
         assert!(trace(seed) == trace(seed) && trace(seed) != trace(seed + 1), "seed {seed}");
     }
 }
+
+/// In these runs an archivist leaves or is replaced after it has agreed to a pruning.
+#[test]
+fn a_former_archivists_consent_to_prune_does_not_count() {
+    for seed in [5_072_000_312, 5_072_000_321, 5_072_001_451] {
+        RandomRun::new(4, seed).run().unwrap();
+    }
+}

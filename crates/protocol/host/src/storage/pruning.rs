@@ -51,6 +51,8 @@ impl Pruning {
         if self.asked > 0 && extent >= self.prune.through && cx.chain.archivists().contains(&from) {
             self.agreed.insert(from);
         }
+        // An archivist may have been replaced since it agreed.
+        self.agreed.retain(|host| cx.chain.archivists().contains(host));
         self.agreed.len() >= cx.chain.committee().quorum()
     }
 
