@@ -10,4 +10,4 @@ Ids: agent-21. Fixed.
 
 **Test.** `testing/known-bugs/cases/command_gives_up_on_module.py`.
 
-**Cost.** A command takes 10 s longer to say that a module is gone from every host.
+**Cost.** A command takes 10 s longer for each module that is gone from every host. An upgrade pays that again at each of its attempts.

@@ -7,7 +7,7 @@ Ids: ledger-7. Fixed.
 **Cause.** A start took any key that it could read.
 
 **Fix.** A start writes the key of any coming term again, in place, and syncs it and its folder. Syncing alone would not do, since a failed sync leaves pages that are never written.
-If that fails the agent logs an error and keeps the key, because the log may already name it.
+If that fails the agent keeps the key, because the log may already name it, and [accepts no seat with it](bug-term-key-save-fails.md) until a later try succeeds.
 
 **Test.** `testing/known-bugs/cases/term_key_never_synced.py`.
 

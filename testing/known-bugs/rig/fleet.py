@@ -80,9 +80,9 @@ class FoundedFleet(Fleet):
     No member is replaced for being down or slow, so that the committee changes only when the case asks for it.
     """
 
-    def __init__(self, hosts=8, committee=4, service=None, flags=()):
+    def __init__(self, hosts=8, committee=4, service=None, flags=(), ip=None):
         super().__init__()
-        self.service = service or toy()
+        self.service, self.ip = service or toy(), ip or self.ip
         words = ["--operator", "alice", "--dir", self.folder, "--listen", f"{self.ip}:7399", "--committee", committee]
         words += ["--round-trip", "20ms", "--replace-after", "1h", "--datacenter", f"home={hosts}"]
         init = spawn("init", *words, "--service", self.service, *flags)

@@ -1,13 +1,14 @@
 //! Puts an agent together, and runs it until it is told to stop.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use cordon_host::{Host, Protocol, Setup};
-use cordon_ledger::{Chain, Height, HostId, Time};
+use cordon_host::{Host, Input, Protocol, Setup};
+use cordon_ledger::{Chain, Epoch, Height, HostId, Time};
 use cordon_link::Link;
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
@@ -23,6 +24,7 @@ use crate::engine::{Engine, EngineState};
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_folder::KeyFolder;
+use crate::files::key_writes::KeyWrite;
 use crate::files::setup::{self, Secret};
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
@@ -89,9 +91,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
-    if let Err(error) = keys.save_coming_term_keys(recovery.chain().committee().epoch()) {
-        tracing::error!(%error, "cannot save a term key again");
-    }
+    let failures = save_coming_term_keys(&keys, recovery.chain().committee().epoch())?;
     let lacks_lift = |lift: &Height| recovery.chain().height() < *lift;
     let missing_lift = Some(keys.last_lift.get()).filter(lacks_lift).unwrap_or_default();
 
@@ -151,7 +151,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         lease: SharedLease::new(started),
         missing_lift: missing_lift.0.into(),
         reloading: Mutex::default(),
-        events: Mutex::default(),
+        events: Mutex::new(failures),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
@@ -174,6 +174,18 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         started,
         state: EngineState::default(),
     })
+}
+
+/// Saves the keys of the terms after `epoch` again. Returns what the engine must be told of failures.
+fn save_coming_term_keys(keys: &KeyFolder, epoch: Epoch) -> io::Result<VecDeque<EngineEvent>> {
+    let mut events = VecDeque::new();
+    for (epoch, _) in keys.term_keys()?.into_iter().filter(|(made_for, _)| *made_for > epoch) {
+        if let Err(error) = keys.save_term_key(epoch) {
+            events.push_back(EngineEvent::Input(Input::TermKeySaved { epoch, saved: false }));
+            events.push_back(EngineEvent::KeyWriteFailed(KeyWrite::SaveTermKey(epoch), error));
+        }
+    }
+    Ok(events)
 }
 
 fn forged_log_advice(config: &Config) -> String {

@@ -247,12 +247,10 @@ impl KeyFolder {
         Ok(())
     }
 
-    /// Saves the keys of the terms after `epoch` again. An earlier process may have died before it
-    /// had synced one, or its sync may have failed, and this process would accept a seat with it.
-    pub(crate) fn save_coming_term_keys(&self, epoch: Epoch) -> io::Result<()> {
-        for (_, _, path) in
-            self.term_files()?.into_iter().filter(|(made_for, ..)| *made_for > epoch)
-        {
+    /// Saves the key of the term `epoch` again. An earlier process may have died before it had synced
+    /// that key, or its sync may have failed.
+    pub(crate) fn save_term_key(&self, epoch: Epoch) -> io::Result<()> {
+        for (_, _, path) in self.term_files()?.into_iter().filter(|it| it.0 == epoch) {
             Note::at(path.clone()).write(&fs::read(path)?)?;
         }
         Ok(())

@@ -11,6 +11,7 @@ use crate::limits::KEY_WRITE_RETRY;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum KeyWrite {
     MakeTermKey(Epoch),
+    SaveTermKey(Epoch),
     EraseTermKey(PublicKey),
     HighWater(Height),
     LastLift(Height),
@@ -23,6 +24,10 @@ impl KeyWrite {
             Self::MakeTermKey(epoch) => {
                 return Ok(Some(Input::TermKey { epoch, key: keys.make_term_key(epoch)? }));
             }
+            Self::SaveTermKey(epoch) => {
+                keys.save_term_key(epoch)?;
+                return Ok(Some(Input::TermKeySaved { epoch, saved: true }));
+            }
             Self::EraseTermKey(key) => keys.erase_term_key(key)?,
             Self::HighWater(height) => keys.high_water.raise(height)?,
             Self::LastLift(height) => keys.last_lift.raise(height)?,
@@ -34,6 +39,7 @@ impl KeyWrite {
     pub fn purpose(self) -> &'static str {
         match self {
             Self::MakeTermKey(_) => "make a term key",
+            Self::SaveTermKey(_) => "save a term key again",
             Self::EraseTermKey(_) => "erase a term key",
             Self::HighWater(_) => "save the high-water mark",
             Self::LastLift(_) => "save the height of the last lift",
@@ -52,8 +58,8 @@ impl KeyWrite {
     }
 }
 
-/// The writes that have failed. There is one of each kind at most, and one for each key to erase
-/// and each revocation.
+/// The writes that have failed. There is one of each kind at most, and one for each key to save
+/// or erase and each revocation.
 #[derive(Default)]
 pub(crate) struct FailedKeyWrites {
     writes: Vec<KeyWrite>,

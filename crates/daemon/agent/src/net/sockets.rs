@@ -1,4 +1,4 @@
-//! The agent's UDP sockets, which all share one address.
+//! The agent's UDP sockets, which normally share one address.
 //!
 //! Every host has a main socket. A member also opens a connected socket, on the same port, for each
 //! other member. The kernel then queues each member's datagrams separately, so a flood of reports
@@ -19,7 +19,7 @@ use crate::limits::SOCKET_BUFFER_BYTES;
 
 pub(crate) struct PolledSocket {
     pub socket: UdpSocket,
-    /// The member to which the socket is connected, or `None` for the main socket.
+    /// The member to which the socket is connected, or `None` for the main and the spare socket.
     peer: Option<SocketAddr>,
     /// Whether the socket may have a datagram. It stays set until a read would block.
     pub readable: bool,
@@ -36,6 +36,8 @@ pub(crate) struct Sockets {
     pub bound: SocketAddr,
     /// The address to listen on. It differs from `bound` while a move has not succeeded.
     wanted: SocketAddr,
+    /// The port of the spare socket, if there is one. See [`Self::arrange_spare`].
+    spare_port: Option<u16>,
     other_members: Vec<SocketAddr>,
 }
 
@@ -65,12 +67,7 @@ impl Sockets {
             // The machine's address may have changed while the agent was down, by a log entry that
             // this host does not have yet.
             tracing::warn!(%wanted, "this machine does not have the address; listening on all addresses");
-            let any: IpAddr = if wanted.is_ipv4() {
-                Ipv4Addr::UNSPECIFIED.into()
-            } else {
-                Ipv6Addr::UNSPECIFIED.into()
-            };
-            open((any, wanted.port()).into(), None)
+            open(on_all_addresses(wanted), None)
         });
         let socket = socket.with_context(|| {
             format!("cannot listen on {wanted}; free that UDP port, or set `listen`")
@@ -83,6 +80,7 @@ impl Sockets {
             configured,
             bound,
             wanted,
+            spare_port: None,
             other_members: Vec::new(),
         };
         sockets.add(socket, None)?;
@@ -114,7 +112,8 @@ impl Sockets {
     /// index as its poll token.
     fn arrange(&mut self) {
         let address = self.wanted;
-        if self.must_move() {
+        self.arrange_spare();
+        if self.must_move() && self.spare_port.is_none() {
             match open(address, None).and_then(|socket| self.add(socket, None)) {
                 Ok(()) => {
                     self.all.drain(..self.all.len() - 1);
@@ -137,6 +136,28 @@ impl Sockets {
         for (token, polled) in self.all.iter_mut().enumerate() {
             self.registry.reregister(&mut polled.socket, Token(token), Interest::READABLE).ok();
             polled.readable = true;
+        }
+    }
+
+    /// Keeps a spare socket on the wanted port, for as long as this machine lacks the wanted address.
+    ///
+    /// NAT may forward that address here. The main socket stays where it is, because the address may
+    /// also be a mistake, or one from an old log.
+    fn arrange_spare(&mut self) {
+        let address = self.wanted;
+        let lacks = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
+        let port = Some(address.port()).filter(|&port| {
+            port != self.bound.port() && open((address.ip(), 0).into(), None).is_err_and(lacks)
+        });
+        if port == self.spare_port {
+            return;
+        }
+        self.all.extract_if(1.., |polled| polled.peer.is_none()).for_each(drop);
+        self.spare_port = port.filter(|_| {
+            open(on_all_addresses(address), None).and_then(|socket| self.add(socket, None)).is_ok()
+        });
+        if self.spare_port.is_some() {
+            tracing::warn!(%address, "this machine does not have the address; listening on its port too");
         }
     }
 
@@ -177,6 +198,12 @@ fn listen_address(configured: Option<SocketAddr>, fleet: &Fleet, me: HostId) -> 
     } else {
         configured
     })
+}
+
+fn on_all_addresses(address: SocketAddr) -> SocketAddr {
+    let any: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    (any, address.port()).into()
 }
 
 fn open(address: SocketAddr, peer: Option<SocketAddr>) -> io::Result<UdpSocket> {

@@ -57,6 +57,9 @@ impl Host {
                 let evidence = &mut self.storage.evidence;
                 evidence.on_signers(cx, signature, &signers, &mut self.rng, &mut out.actions);
             }
+            Input::TermKeySaved { epoch, saved } => {
+                self.membership.keys_mut().set_saved(epoch, saved)
+            }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
             Input::Module { digest, loaded } => {
                 self.storage.modules.on_loaded(cx.now, digest, loaded, &mut out.actions);

@@ -67,6 +67,12 @@ pub enum Input {
         signature: Signature,
         signers: Vec<HostId>,
     },
+    /// Whether a key that the host had at its start is safe from a power cut. It is taken to be unless
+    /// the shell says otherwise, which it must do before the host is ready.
+    TermKeySaved {
+        epoch: Epoch,
+        saved: bool,
+    },
     /// Answers [`Action::MakeTermKey`].
     TermKey {
         epoch: Epoch,

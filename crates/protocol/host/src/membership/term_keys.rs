@@ -30,6 +30,8 @@ pub(crate) struct TermKeys {
     /// The keys that the host had at its start, with which it may have cast votes that it has
     /// forgotten.
     old: Vec<PublicKey>,
+    /// The epochs of the keys that a power cut could take, and that the log must not name yet.
+    unsaved: Vec<Epoch>,
     /// The last epoch for which the shell was asked to make a key.
     requested: Option<Epoch>,
     accept_at: Option<Time>,
@@ -38,7 +40,7 @@ pub(crate) struct TermKeys {
 impl TermKeys {
     pub fn new(identity: SecretKey, keys: Vec<(Epoch, SecretKey)>) -> Self {
         let old = keys.iter().map(|(_, key)| key.public()).collect();
-        Self { identity, keys, old, requested: None, accept_at: None }
+        Self { identity, keys, old, unsaved: Vec::new(), requested: None, accept_at: None }
     }
 
     pub fn set_identity(&mut self, identity: SecretKey) {
@@ -47,6 +49,11 @@ impl TermKeys {
 
     pub fn add(&mut self, epoch: Epoch, key: SecretKey) {
         self.keys.push((epoch, key));
+    }
+
+    pub fn set_saved(&mut self, epoch: Epoch, saved: bool) {
+        self.unsaved.retain(|&it| it != epoch);
+        self.unsaved.extend((!saved).then_some(epoch));
     }
 
     /// This host's seat and the key for it, if it has both.
@@ -107,11 +114,11 @@ impl TermKeys {
     /// If this host is a nominee, makes its key and sends its acceptance until the log has it. Call
     /// this only once the host is ready.
     pub fn accept_nomination(&mut self, cx: Context, out: &mut Vec<Action>) {
-        if !cx.chain.awaits(cx.me) {
+        let epoch = cx.chain.committee().epoch().next();
+        if !cx.chain.awaits(cx.me) || self.unsaved.contains(&epoch) {
             self.accept_at = None;
             return;
         }
-        let epoch = cx.chain.committee().epoch().next();
         let Some(key) = self.for_next_term(cx) else {
             self.accept_at = None;
             if self.requested.replace(epoch) != Some(epoch) {
