@@ -24,6 +24,7 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 - Start-up finds no unlisted file. Ending the replay there would refuse every real server, since each looks for optional files.
 - Creating a file succeeds in any folder, and so do `chmod` and a `close` of a descriptor that was never opened. A harness relies on the first for logs, and on the last for its socket.
 - C leaves the rest open: variadic arguments that are read out of order, a struct that is passed where the callee takes an integer, the sign of a NaN, and the size of a system type such as `struct stat`.
+- An address has bits above its 47th, unless the program compares them with a constant at once. `msync` succeeds on pages that are not mapped.
 - The replays that confirm a bug have [the date of 2023](bug-silent-other-path.md).
 
 A write to a read-only mapping, and an access to pages that start-up has protected, are still called clean.

@@ -5,9 +5,11 @@
 //! bytes. If a few probes all have the first replay's trace, the program discarded the bytes. If not,
 //! and there is only one such byte, its 256 values are all tried. Otherwise nothing is certain.
 
+use std::collections::BTreeSet;
+
 use crate::Error;
 use crate::bug::{BugId, Classifier};
-use crate::limits::{FAILED_CHECKS_MIN, PROBE_BUDGETS, SPARE_CHECKS};
+use crate::limits::{BYTES_PER_STEP, FAILED_CHECKS_MIN, PROBE_BUDGETS, SPARE_CHECKS};
 use crate::replay::{Attempt, Conditions, Progress, Run, Runner, Violation};
 
 /// With zero, these give each pair of neighbouring bits all four of its values.
@@ -68,6 +70,17 @@ impl Guesses<'_> {
         Ok(())
     }
 
+    /// Returns the names of all the bugs that the probes trip.
+    pub fn suspects(&self) -> Result<BTreeSet<BugId>, Error> {
+        let mut names = BTreeSet::new();
+        self.always(Freed::MayBeReused, |run| {
+            let real = run.violations.iter().filter(|it| !self.classifier.tolerates(it));
+            names.extend(real.flat_map(|it| self.classifier.names(it)));
+            Some(run.end)
+        })?;
+        Ok(names)
+    }
+
     /// Returns the point by which a run has tripped all these bugs, if it does.
     fn trips_all(&self, run: &Run, bugs: &[BugId]) -> Option<Progress> {
         let mut left = bugs.to_vec();
@@ -86,7 +99,7 @@ impl Guesses<'_> {
     fn always(
         &self,
         freed: Freed,
-        reaches: impl Fn(&Run) -> Option<Progress>,
+        mut reaches: impl FnMut(&Run) -> Option<Progress>,
     ) -> Result<bool, Error> {
         let Some(goal) = reaches(self.first) else { return Ok(false) };
         let checks_left = goal.failed_checks + SPARE_CHECKS;
@@ -94,11 +107,15 @@ impl Guesses<'_> {
         let probe = |filler, steps| {
             let attempt = Attempt::Probe { filler, fills_freed, checks_left };
             let conditions = Conditions { steps, ..self.conditions };
-            Ok::<_, Error>(reaches(&self.runner.attempt(self.request, conditions, attempt)?))
+            self.runner.attempt(self.request, conditions, attempt)
         };
         let mut is_discarded = true;
-        for filler in FIRST_FILLERS {
-            let Some(other) = probe(filler, self.conditions.steps)? else { return Ok(false) };
+        // The first replay found a freed object's old bytes, so it has not tried zeros there.
+        let zeros = (fills_freed && goal.has_read_freed).then_some(0);
+        for filler in FIRST_FILLERS.into_iter().chain(zeros) {
+            let Some(other) = reaches(&probe(filler, self.conditions.steps)?) else {
+                return Ok(false);
+            };
             is_discarded &= other.trace == goal.trace || other.unknown_bytes == 0;
         }
         if is_discarded || checks_left > FAILED_CHECKS_MIN / 256 {
@@ -106,7 +123,11 @@ impl Guesses<'_> {
         }
         let steps = self.conditions.steps / (256 / PROBE_BUDGETS) as i64;
         for filler in 1..=u8::MAX {
-            if probe(filler, steps)?.is_none_or(|other| other.unknown_bytes > 1) {
+            let run = probe(filler, steps)?;
+            // The limit on steps alone bounds nothing: recursion earns more, and memory is slow to touch.
+            let cost = run.steps + run.used_bytes as u64 / BYTES_PER_STEP as u64;
+            if reaches(&run).is_none_or(|other| other.unknown_bytes > 1) || cost > 2 * steps as u64
+            {
                 return Ok(false);
             }
         }

@@ -100,7 +100,8 @@ pub const BRIEF_CHECKS: u64 = 1 << 12;
 /// another value, a string can be a byte longer.
 pub const SPARE_CHECKS: u64 = 64;
 /// The probes that try each value of a byte may take this many times the request's budget in all.
-/// That is enough for a replay of 30,000 steps, and 8 more for each byte of the request.
+/// That is enough for a replay of 30,000 steps, and 8 more for each byte of the request. They
+/// may take as much again in recursion, or in memory at [`BYTES_PER_STEP`].
 pub const PROBE_BUDGETS: u64 = 8;
 /// The distinct violations recorded for one request, and so the most bugs in its outcome. This
 /// bounds the host's memory. A request with more counts as over budget.

@@ -1,5 +1,6 @@
 //! A loaded module, and the ways to run a request against it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -11,7 +12,7 @@ use crate::guesses::Guesses;
 use crate::limits::{FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
-use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy};
+use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation};
 
 /// A loaded module. It uses little more than a mapped file until its first request, and threads may
 /// share it.
@@ -181,6 +182,19 @@ impl Program {
                 Outcome::classified(&second, classifier, &self.manifest).aliases.concat();
         }
         Ok((outcome, None))
+    }
+
+    /// Returns the names of the bugs that a request may trip, if its faulting reads return other
+    /// bytes. This can take hundreds of replays, so it is for a request that would otherwise pass
+    /// because its own bugs are revoked or overridden.
+    pub fn suspects(&self, request: &[u8]) -> Result<BTreeSet<BugId>, Error> {
+        let conditions = self.conditions(request.len(), present())?;
+        let (runner, classifier) = (&self.runner, &self.classifier()?);
+        let first = &runner.run(request, conditions)?;
+        match first.end.unknown_bytes > 0 || first.violations.iter().any(Violation::is_read) {
+            true => Guesses { runner, classifier, request, conditions, first }.suspects(),
+            false => Ok(BTreeSet::new()),
+        }
     }
 
     pub(crate) fn image(&self) -> Option<&Image> {

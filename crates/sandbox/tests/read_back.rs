@@ -33,7 +33,11 @@ fn reading_back_a_tolerated_fault_does_not_hide_the_next_bug() {
     let benign: Vec<_> = benign.iter().map(|request| &request[..]).collect();
     let program = common::load(common::folder(SOURCE, &benign).path());
     for line in lines("CASE(") {
-        assert_eq!(outcome(&program, &[line, 1]), Outcome::default());
+        // A server may have reused an object that is gone, so a request that uses its bytes is unchecked.
+        let depends_on_guess =
+            SOURCE.lines().nth(line as usize - 1).unwrap().ends_with("/* gone */");
+        let expected = Outcome { depends_on_guess, ..Outcome::default() };
+        assert_eq!(outcome(&program, &[line, 1]), expected, "line {line}");
         assert_eq!(outcome(&program, &[line, BUG]), outcome(&program, &[0, BUG]), "line {line}");
     }
 }

@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
-    let mut benign = b"mlwcsaeEWTMFqA".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsaeEWTMFqAGHKU".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -89,6 +89,23 @@ fn a_bug_behind_one_value_of_a_read_is_not_taken_for_a_clean_request() {
 }
 
 #[test]
+fn a_bug_behind_a_zero_in_a_freed_block_is_not_taken_for_a_clean_request() {
+    for letter in *b"GH" {
+        let outcome = TOLERANT.screen(&request(letter, 0, 400)).unwrap();
+        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
+    }
+}
+
+/// Recursion earns more steps, and touching a page costs far more than its one step.
+#[test]
+fn a_request_that_is_costly_in_few_steps_is_not_replayed_with_every_value() {
+    let screen = |depth, pages| TOLERANT.screen(&request(b'K', depth, pages)).unwrap();
+    assert_eq!(screen(100, 100), Outcome::default());
+    let unchecked = Outcome { depends_on_guess: true, ..Outcome::default() };
+    assert_eq!([screen(2000, 0), screen(0, 4000)], [unchecked.clone(), unchecked]);
+}
+
+#[test]
 fn a_read_whose_value_cannot_matter_leaves_a_request_checked() {
     for letter in *b"qZ" {
         assert_eq!(TOLERANT.screen(&request(letter, 0, 8)).unwrap(), Outcome::default());
@@ -102,10 +119,36 @@ fn a_fault_that_all_values_but_one_cause_is_not_reported() {
     assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty());
 }
 
-/// These programs test for one value by arithmetic alone, so the probes all have the same trace.
+fn suspects_the_overflow(letter: u8, value: i64) -> bool {
+    let overflow = PROGRAM.run(&request(b'o', 0, 400)).unwrap().bugs[0];
+    PROGRAM.suspects(&request(letter, value, 400)).unwrap().contains(&overflow)
+}
+
+#[test]
+fn a_bug_behind_one_value_of_a_read_that_is_not_tolerated_is_suspected() {
+    assert!(b"eWTMFG".iter().all(|letter| suspects_the_overflow(*letter, 0x21)));
+    assert!(!suspects_the_overflow(b'e', 256));
+}
+
 mod known_bugs {
     use super::*;
 
+    #[test]
+    #[should_panic(expected = "sandbox-7: the bug is not suspected")]
+    fn a_bug_behind_one_value_of_several_revoked_bytes_is_suspected() {
+        assert!(suspects_the_overflow(b'E', 0x5555));
+        assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-7: the request is called clean")]
+    fn a_bug_behind_a_tolerated_atomic_update_is_not_taken_for_a_clean_request() {
+        let outcome = TOLERANT.screen(&request(b'U', 0, 400)).unwrap();
+        assert!(outcome != Outcome::default(), "sandbox-7: the request is called clean");
+    }
+
+    /// This program and the next test for one value by arithmetic alone, so the probes all have the
+    /// same trace.
     #[test]
     #[should_panic(expected = "sandbox-7: the request is called clean")]
     fn a_bug_behind_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {

@@ -47,6 +47,8 @@ ROWS_OF = {
     "sandbox-11": "D2",
     "servers-2": "D2 D10 D70",
     "servers-4": "D2 D9 D70",
+    "servers-9": "D2 D10 D70",
+    "servers-10": "B4",
     "unnoticed-differences": "B2 B4 D10",
 }
 

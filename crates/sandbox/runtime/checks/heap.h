@@ -130,13 +130,17 @@ void cordon_release(void *block) {
     end_lifetime(object);
 }
 
-/* A block can lose pages at either end, or all of them. Its link moves with its start. */
+/* A block can lose pages at either end, or all of them. Its link moves with its start. Its memory
+ * is never reused, since what is left of it may be less than its size class holds. */
 int cordon_unmap(void *start, size_t size) {
     struct object *object = object_of((u64)start);
     u64 from = (u64)start - object->start, room = cordon_usable((void *)object->start);
     if (!is_address((u64)start) || !is_heap_slot((u64)start >> SLOT_SHIFT)) return 0;
     if (from >= room) return object->label & DEAD || from == room;
-    if (!from && size >= room) return cordon_release(start), 1;
+    if (!from && size >= room) {
+        if ((object = block_to_free((u64)start))) end_lifetime(object);
+        return 1;
+    }
     if (object->label & HUGE_BLOCK || (from && size < room - from)) return 0;
     if (from) return object->size = from, 1;
     u32 link = *link_of(object);

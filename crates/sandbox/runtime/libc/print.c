@@ -115,6 +115,12 @@ static unsigned long argument(struct arguments *arguments, long position) {
     return va_arg(list, unsigned long);
 }
 
+static int has_numbered_long_double(const char *format) {
+    while ((format = strchr(format, '$')))
+        if (*(format += strspn(format, "$*.0123456789-+ #'")) == 'L') return 1;
+    return 0;
+}
+
 static long double long_argument(struct arguments *arguments, long position) {
     if (position) cordon_diverge("printf with numbered arguments and a long double");
     return va_arg(arguments->rest, long double);
@@ -175,7 +181,7 @@ static int print(char *to, size_t size, FILE *stream, const char *format, va_lis
         put(&out, format, percent - format);
         if (*percent++ != '%') break;
         long number = position(&percent);
-        if (number && strchr(percent, 'L')) cordon_diverge("printf with numbered arguments and a long double");
+        if (number && has_numbered_long_double(percent)) cordon_diverge("printf with numbered arguments and a long double");
         format = read_style(percent, &style, &arguments);
         char letter = *format++;
         if (!letter) works = 0, errno = EINVAL;

@@ -29,6 +29,7 @@ static FILE *attach(FILE *stream, struct description *file, int descriptor) {
 static FILE *open_as(FILE *stream, const char *path, const char *mode) {
     int access = strchr(mode, '+') ? O_RDWR : *mode == 'r' ? O_RDONLY : O_WRONLY;
     if (*mode == 'w' && strchr(mode, 'x')) access |= O_EXCL;
+    if (strchr(mode, 'e')) access |= O_CLOEXEC;
     int descriptor = __cordon_open(path, access | (*mode == 'r' ? 0 : *mode == 'a' ? O_CREAT | O_APPEND : O_CREAT));
     return descriptor < 0 ? 0 : attach(stream, __cordon_described(descriptor), descriptor);
 }

@@ -49,6 +49,12 @@ pub fn tests_top_bits(text: &str) -> Option<&str> {
     tests.then_some(number)
 }
 
+/// If an instruction compares a 64-bit number with a constant, returns that number.
+pub fn compared_with_a_constant(text: &str) -> Option<&str> {
+    let [number, constant] = operands(text.strip_prefix("icmp ")?.split_once(' ')?.1, "i64 ")?;
+    constant.parse::<i64>().is_ok().then_some(number)
+}
+
 pub struct Addresses<'a> {
     /// Maps each direct result of a cast to the pointer that was cast.
     casts: HashMap<&'a str, &'a str>,

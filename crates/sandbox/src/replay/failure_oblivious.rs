@@ -69,6 +69,7 @@ pub struct FailureOblivious {
     failed_checks: u64,
     /// See [`Progress::unknown_bytes`].
     unknown_bytes: u8,
+    has_read_freed: bool,
     last_unknown: Option<(Owner, i64)>,
     guess: u8,
     /// The value of the other bytes outside an object that were never written.
@@ -104,13 +105,14 @@ impl FailureOblivious {
     }
 
     pub fn progress(&self, state: &State) -> Progress {
-        let Self { failed_checks, unknown_bytes, .. } = *self;
-        Progress { trace: state.trace, failed_checks, unknown_bytes }
+        let Self { failed_checks, unknown_bytes, has_read_freed, .. } = *self;
+        Progress { trace: state.trace, failed_checks, unknown_bytes, has_read_freed }
     }
 
     /// Counts the bytes of a read that are outside their object, and were never written.
     fn count_unknown(&mut self, location: &Location, size: i64) {
         let Some((region, offset)) = location else { return self.unknown_bytes = 2 };
+        self.has_read_freed |= !region.forbidden.is_empty();
         let sides = [*offset..(offset + size).min(0), region.size.max(*offset)..offset + size];
         let kept = if self.filler == 0 { 0..0 } else { self.readable(region).forbidden };
         for side in sides.into_iter().filter(|side| !side.is_empty()) {

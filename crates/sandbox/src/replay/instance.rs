@@ -34,6 +34,8 @@ pub struct Run {
     pub guessed: bool,
     pub checks_left: u64,
     pub end: Progress,
+    /// The stack and heap that the request took, all of which had to be cleared.
+    pub used_bytes: usize,
     /// Whether the program read the calendar clock.
     pub has_read_time: bool,
 }
@@ -154,8 +156,8 @@ impl Instance {
         let result = self.entry.call(&mut self.store, (request.len() as u32, conditions.time));
         let run = self.conclude(result, conditions.steps);
         let lowest_stack = self.lowest_stack.get(&mut self.store).unwrap_i64();
-        snapshot.restore(&mut self.memory(), request.len(), lowest_stack as u64);
-        run
+        let used_bytes = snapshot.restore(&mut self.memory(), request.len(), lowest_stack as u64);
+        Ok(run?.map(|run| Run { used_bytes, ..run }))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -219,6 +221,7 @@ impl Instance {
             termination: cause.map(|cause| Termination::new(cause, &memory)),
             guessed: oblivious.guessed,
             checks_left: oblivious.checks_left,
+            used_bytes: 0,
             end: oblivious.progress(&state),
             has_read_time: state.has_read_time,
         }))

@@ -111,8 +111,9 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Undoes all that a request can have written, so that the next one sees nothing of it.
-    pub fn restore(&self, memory: &mut Memory, request_bytes: usize, lowest_stack: u64) {
+    /// Undoes all that a request can have written, so that the next one sees nothing of it. Returns
+    /// how many bytes of stack and heap that request took.
+    pub fn restore(&self, memory: &mut Memory, request_bytes: usize, lowest_stack: u64) -> usize {
         let (state, request) = (memory.state(), self.request_address());
         let heap = request + REQUEST_ROOM as usize;
         // If the program frees the request or its copy, a later block may use the whole of that
@@ -124,6 +125,7 @@ impl Snapshot {
             if state.has_copy { block(request + COPY_OFFSET as usize - 16) } else { 0..0 },
             heap..heap.max(state.heap_top as usize),
         ];
+        let used_bytes = fresh.iter().map(|used| used.len()).sum();
         for used in fresh {
             if state.has_shadow {
                 memory.clear(shadow_of(used.clone()));
@@ -146,6 +148,7 @@ impl Snapshot {
                 false => memory.bytes[part.clone()].copy_from_slice(original),
             }
         }
+        used_bytes
     }
 }
 

@@ -69,6 +69,8 @@ pub struct Progress {
     pub failed_checks: u64,
     /// The bytes that it has read and whose value on a server is unknown: none, one, or 2 for more.
     pub unknown_bytes: u8,
+    /// Whether it has read an object that is freed, out of scope or poisoned.
+    pub has_read_freed: bool,
 }
 
 impl Violation {

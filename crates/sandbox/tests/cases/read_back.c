@@ -71,9 +71,9 @@ static int reads_back(int line, const uint8_t *script, size_t size) {
     CASE(a[ten] = 1; return malloc_usable_size(a) == 6)
     CASE(a[-four] = 7; return a[-four] == 7)
     CASE(a[ten] = 7, a[ten + 4] = 8; a = realloc(a, 12); return a[10] == 7 && a[ten + 4] == 8)
-    CASE(a = block(40, "................text"); free(a); a[ten + 10] = 's'; return strlen(a + 16) == 5 && !memcmp(a + 16, "texts", 5))
-    CASE(a = block(40, "................text"); free(a); a[20] = 0; for (int i = 0; i < 20000; i++) calloc(40, 1); b = block(40, "................kept"); free(b); calloc(40, 1); return b[16] == 'k')
-    CASE({ char inner[8] = "text"; a = inner; } return *a == 't' && strlen(a) == 4)
+    CASE(a = block(40, "................text"); free(a); a[ten + 10] = 's'; return strlen(a + 16) == 5 && !memcmp(a + 16, "texts", 5)) /* gone */
+    CASE(a = block(40, "................text"); free(a); a[20] = 0; for (int i = 0; i < 20000; i++) calloc(40, 1); b = block(40, "................kept"); free(b); calloc(40, 1); return b[16] == 'k') /* gone */
+    CASE({ char inner[8] = "text"; a = inner; } return *a == 't' && strlen(a) == 4) /* gone */
     CASE(return nest(2, four))
     CASE(a = malloc(1 << 30); int *far = (int *)(a + (1 << 29) + 254); *far = 7; a = realloc(a, 1 << 30); return b[ten] = 1, *(int *)(a + (1 << 29) + 254) == 7)
     CASE(a[ten << 16] = 7; return a[ten << 16] == 7)

@@ -19,6 +19,13 @@ EXEMPT long word_at_a_time_length(const char *text) {
     return at - text;
 }
 
+static int recurse(long depth) {
+    volatile char frame[200];
+    for (int turn = 0; turn < 100; turn++) frame[turn] = turn;
+    return depth ? recurse(depth - 1) + frame[0] : 0;
+}
+static void touch_pages(long count) { for (volatile char *pages = malloc(4096 * count); count--;) pages[4096 * count] = 1; }
+
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     long a, b;
     if (size != 17) return 0;
@@ -42,6 +49,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'T': overflow(is_mark[tag()[8]] * b); break;
     case 'M': memcpy(sent, (void *)tag(), 9); if (memchr(sent, a, 9)) overflow(b); break;
     case 'F': { volatile long *block = calloc(3, 8); free((void *)block); if (block[1]) overflow(b); break; }
+    case 'G': { volatile char *block = memset(malloc(24), 'x', 24); free((void *)block); if (!block[7]) overflow(b); break; }
+    case 'H': { volatile long *block = memset(malloc(24), 'x', 24); free((void *)block); if (!block[0]) overflow(b); break; }
+    case 'K': sink = tag()[8] == '!'; recurse(a), touch_pages(b); break;
+    case 'U': if (__atomic_fetch_add(tag() + 8, 1, __ATOMIC_RELAXED)) overflow(b); break;
     case 'X': if (peek(tag())) overflow(b); break;
     case 'q': sink = tag()[8] == '!' & a; overflow(b); break;
     case 'Z': sink = word_at_a_time_length(strdup("a short text")); break;

@@ -76,11 +76,12 @@ pub fn stops(program: &Program, detected: &[u8], request: &[u8]) -> bool {
         || (is_held(outcome(program, request)) && is_held(program.screen(request).unwrap()))
 }
 
-/// Returns a request's outcome, after asserting that the guard and a full replay agree on it.
+/// Returns a request's outcome, after asserting that the guard and a full replay agree on it. Only
+/// the guard can tell whether it `depends_on_guess`, so that field is the guard's.
 pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
-    let outcome = program.run(request).unwrap();
-    let screened = program.screen(request).unwrap();
-    let mut screened = Outcome { guesses: Vec::new(), depends_on_guess: false, ..screened };
+    let mut screened = Outcome { guesses: Vec::new(), ..program.screen(request).unwrap() };
+    let depends_on_guess = screened.depends_on_guess;
+    let outcome = Outcome { depends_on_guess, ..program.run(request).unwrap() };
     // Only the guard tries other values for a read, and withholds a fault that needs the first.
     if screened.reportable != outcome.reportable {
         let faults = program.explain(request).unwrap();

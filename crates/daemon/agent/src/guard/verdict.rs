@@ -1,11 +1,12 @@
 //! The guard's verdicts, and the result of a replay from which it reaches them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_ledger::{BuildId, Digest, LogIndex};
-use cordon_sandbox::{Outcome, Program};
+use cordon_sandbox::{BugId, Outcome, Program};
 
 use crate::guard::trim::trim;
 
@@ -101,6 +102,8 @@ pub(crate) struct Replay {
     pub took: Duration,
     pub(super) program: Arc<Program>,
     pub(super) outcome: Outcome,
+    /// See [`Program::suspects`]. There are none unless the request's own bugs are all excused.
+    pub(super) suspects: BTreeSet<BugId>,
 }
 
 impl Replay {

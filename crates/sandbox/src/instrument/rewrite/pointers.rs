@@ -74,7 +74,7 @@ impl<'a> Rewriter<'a> {
         }
         self.check_added_bits(text);
         let changed = self.cast(name, text).or_else(|| self.compare(text));
-        let changed = changed.or_else(|| self.distance(text)).or_else(|| self.top_bits(text));
+        let changed = changed.or_else(|| self.distance(text)).or_else(|| self.top_bits(name, text));
         self.define(result, self.context.tagged(changed.as_deref().unwrap_or(text)));
         self.trace_comparison(name, text);
         if addresses::drops_top_bits(text) {
@@ -94,9 +94,15 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    /// Rewrites a test of an address's top bits, which on a server are zeros.
-    fn top_bits(&mut self, text: &'a str) -> Option<String> {
+    /// Rewrites a test of an address's top bits, which on a server are zeros. Bits that are put to
+    /// any other use stay as they are, since the program may hash them or make a pointer of them again.
+    fn top_bits(&mut self, name: &str, text: &'a str) -> Option<String> {
         let number = addresses::tests_top_bits(text).filter(|it| self.origin(it).is_some())?;
+        let is_compared = |text| addresses::compared_with_a_constant(text) == Some(name);
+        if !text.starts_with("icmp ") && !self.function.body.iter().any(|it| is_compared(&it.text))
+        {
+            return None;
+        }
         let call = format!("call i64 @cordon_native_bits(i64 {number})");
         Some(text.replacen(number, &self.value(self.context.tagged(&call)), 1))
     }

@@ -81,6 +81,13 @@ KEEP int call_tagged(int (*function)(void)) {
 }
 
 KEEP void fits(char *block) { uintptr_t at = (uintptr_t)block; CHECK(!(at >> 47) && at < 1ull << 48 && !(at & ~0ull << 48)); }
+KEEP void split(char *block) {
+    uintptr_t at = (uintptr_t)block;
+    uint16_t quarters[] = {at, at >> 16, at >> 32, at >> 48};
+    memcpy(&block, quarters, 8), *block = 1;
+}
+KEEP uintptr_t mix(uintptr_t key) { return key ^ key >> 48; }
+KEEP void hash(char *block) { uintptr_t at = (uintptr_t)block; CHECK((at ^ at >> 48) == mix(at)); }
 KEEP void pack(char *block) { char bytes[6], *back = 0; memcpy(bytes, &block, 6), memcpy(&back, bytes, 6), *back = 1; }
 
 #define OFTEN(call) for (int turn = 0; turn < 300; turn++) call
@@ -101,6 +108,8 @@ static void run(int line, char *text) {
     FOLLOWS(restore_mask())
     FOLLOWS(volatile int count = 33; sink = 1 << count, CHECK(sink == 2))
     FOLLOWS(OFTEN(fits(malloc(4))), fits(table))
+    FOLLOWS(OFTEN(split(malloc(4))), split(table))
+    FOLLOWS(OFTEN(hash(malloc(4))), hash(table))
     STOPS(OFTEN(pack(malloc(4))))
     STOPS(try(SIGFPE, table))
     STOPS(try(SIGSEGV, 0))
