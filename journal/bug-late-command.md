@@ -13,11 +13,14 @@ Ids: operator-9. Partly fixed.
 **Cost.** The format of a command changes, and commands now depend on the members' clocks.
 
 **A fast clock.** At first a member whose clock was over 30 s ahead counted as faulty for commands, so with f others down they all expired. An approval now gives each such member an expiry by its own clock.
-A traitor that claims a fast clock prolongs only its own vote. [`command_with_fast_clock.py`](../testing/known-bugs/cases/command_with_fast_clock.py) tests this.
+[`command_with_fast_clock.py`](../testing/known-bugs/cases/command_with_fast_clock.py) tests this.
+That left a gap. With f traitors claiming fast clocks, the operator took the time from the one correct member whose clock was two days ahead, and the command lasted two days at all the others.
+Members that are behind the time that was taken now get their own expiries too. `a_traitor_and_one_fast_clock_do_not_prolong_a_command_for_the_other_members` tests this. A slow clock that is corrected after an approval may find it expired.
 
 **A withheld prevote.** If f+1 correct members had prevoted in time, a traitor could complete the polka at any later moment, until some other block was added. In a quiet fleet that could be an hour.
 Members that see f+1 prevotes for an expired command now vote for a `Lapse` entry, which has no effect and ends the height. A committee that has its quorum thus settles the command about a second after its expiry,
-and the operator's program waits for 5 s. `a_height_is_ended_once_a_command_that_f_plus_1_prevoted_for_has_expired` tests this.
+and the operator's program waits for 5 s. `a_height_is_ended_once_a_command_that_f_plus_1_prevoted_for_has_expired` tests this on one member,
+and `a_fleet_ends_the_height_before_a_withheld_prevote_can_revive_a_command` on committees of 4, 7 and 13.
 
 **Still open, and no fix is possible.** If the committee pauses in the middle of the vote, or traitors delay that height, the command can be in the next block after its operator has given up.
 Suppose that 2f+1 members precommit it just before it expires, and that only one of them receives those votes before the network fails. That member has installed the block, so every other host must do so too, however late.

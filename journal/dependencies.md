@@ -63,6 +63,12 @@ there is limited by CPU. A saving of about a tenth of that is worth four small c
 
 We found no faster setting. The AVX-512 backend is already chosen at run time, through `.cargo/config.toml`; version 5 of the curve library still needs that flag. The precomputed tables are already on.
 
+## The verifiable random function
+
+`vrf-rfc9381` replaced 80 lines of our own, and makes the same bytes. It uses our version of the curve library, and brings `group`, `ff` and `const-oid` with it. It has one author and no audit, so we read its Edwards code.
+It accepts encodings of a proof that the RFC forbids, so we refuse any proof that does not encode back to the same bytes. It also turns on the curve library's `legacy_compatibility`, which adds one constructor.
+The feature of that name in `ed25519-dalek`, which would weaken its checks, stays off.
+
 ## Installing `cargo-deny`
 
 Debian 12 does not have it, and building it would add minutes to `scripts/check` on two cores (not timed). PyPI has two packages of it: `cargo-deny`, which stopped at 0.14.2 in 2023, and

@@ -92,7 +92,7 @@ fn entries() -> Vec<Entry> {
         let approvals = vec![Approval {
             operator: 0,
             expires: Time::MAX,
-            fast_clocks: vec![(HostId(1), Time::MAX)],
+            member_expiries: vec![(HostId(1), Time::MAX)],
             randomness: None,
             seal: SEAL,
         }];

@@ -5,31 +5,10 @@ Control: before the replay, the host is at its new address, and the removed host
 Before the fix: the first goes back to its old address, and the second is enrolled again.
 """
 
-import subprocess
-
 from rig.fleet import FoundedFleet
-from rig.program import spawn, wait_for
+from rig.joins import overhear, send_again
+from rig.program import wait_for
 from rig.verdict import expect, fixed_bug, never
-from rig.wire import bound
-
-
-def overhear(fleet, token, number):
-    """Runs `cordon join` until it has asked an address of the stranger's, and returns that query."""
-    udp = bound((fleet.ip, 0), timeout=30)
-    join = spawn(*fleet.join_words(number), *["--seed", "%s:%d" % udp.getsockname()] * 500, stdin=subprocess.PIPE)
-    join.stdin.write(token.encode())
-    join.stdin.close()
-    query = udp.recv(2048)
-    join.kill()
-    join.wait()
-    return query
-
-
-def send_again(fleet, query):
-    """Sets the flag `submit`, which is not sealed, and is one of the first bytes after the query's last seal."""
-    udp, end = bound((fleet.ip, 0)), len(query.rstrip(b"\0"))
-    for at in range(end, end + 3):
-        udp.sendto(query[:at] + b"\1" + query[at + 1 :], fleet.split()[0][0].address)
 
 
 @fixed_bug("operator-15")

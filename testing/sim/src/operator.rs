@@ -174,15 +174,16 @@ impl World {
             self.now + LIFETIME * (1 << self.operator.expiries.min(8)),
         );
         for (number, name) in self.operator_keys() {
-            let (fleet, fast_clocks) = (self.chain().fleet().id(), self.fast_clocks(expires));
-            signed.approve_with_clocks(fleet, number, &key(name), expires, fast_clocks);
+            let (fleet, member_expiries) =
+                (self.chain().fleet().id(), self.member_expiries(expires));
+            signed.approve_with_expiries(fleet, number, &key(name), expires, member_expiries);
         }
         self.checker.commands.push(signed.clone());
         signed
     }
 
     /// The f members whose clocks are furthest ahead, each with the time `expires` by its own clock.
-    fn fast_clocks(&self, expires: Time) -> Vec<(HostId, Time)> {
+    fn member_expiries(&self, expires: Time) -> Vec<(HostId, Time)> {
         let ahead = |member| {
             let date = Time::from_secs(self.host(member)?.status().presence.date_seconds);
             Some((member, expires + date.checked_sub(self.now)?))

@@ -265,6 +265,6 @@ pub const TIMING_HOSTS: usize = 500;
 /// How many snapshots in all time an outbreak while some of those hosts do not reply.
 pub const TIMING_ATTEMPTS_MAX: u32 = 3;
 
-/// An approval has a separate expiry for a member whose clock is ahead by more than this. Members
+/// An approval has a separate expiry for a member whose clock differs by more than this. Members
 /// tell the time in whole seconds, so smaller differences are mostly rounding.
 pub const CLOCK_ERROR_IGNORED: Duration = Duration::from_secs(3);

@@ -1,10 +1,14 @@
 //! A roster and certificates for unit tests, made with keys that the tests know.
 
-use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster};
+use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster, write_toml};
 use cordon_ledger::{
     Batch, Block, Chain, Digest, Entry, Genesis, HostId, Module, Phase, Roster, Round, SecretKey,
     Time,
 };
+
+use crate::client::config::Config;
+use crate::client::history::History;
+use crate::client::session::Session;
 
 pub const OPERATOR: Secret = Secret([0xff; 32]);
 
@@ -43,4 +47,17 @@ pub fn certified_batch(chain: &Chain, entries: Vec<Entry>) -> Block {
     let committee = chain.committee();
     let certificate = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
     Block::new(batch, Round(0), certificate)
+}
+
+/// A session that has `history` as its cached log.
+pub fn session_with(history: &History) -> Session {
+    let (folder, roster) = (tempfile::tempdir().unwrap(), history.chain.fleet().roster());
+    let [path, key] = ["operator.toml", "key"].map(|name| folder.path().join(name));
+    std::fs::write(folder.path().join("roster"), roster.to_bytes()).unwrap();
+    OPERATOR.save(&key).unwrap();
+    history.save(&folder.path().join("log")).unwrap();
+    let fleet = roster.id().to_string();
+    write_toml(&path, &Config { fleet, roster: "roster".into(), key, ..Config::default() })
+        .unwrap();
+    Session::open(&path).unwrap()
 }

@@ -192,8 +192,11 @@ impl Checker {
             );
         let a_seat_failed = entries.iter().any(|entry| matches!(entry, Entry::Replace { .. }));
         // The ledger's tests check that such a repeat names the same hosts.
-        let is_for_leaver = |entry: &Entry| matches!(entry, Entry::Replace { host, .. } if self.chain.fleet().is_leaving(*host));
-        let is_repeat = entries.iter().any(is_for_leaver);
+        let is_for_leaver = |entry: &Entry| match entry {
+            Entry::Replace { host, .. } => self.chain.fleet().is_leaving(*host),
+            _ => false,
+        };
+        let is_repeat = entries.iter().any(is_for_leaver) && self.chain.repeated_draws() > 0;
         let again = std::mem::replace(&mut self.redrawn, !begins_term);
         Promise::Seats
             .holds(begins_term || (a_seat_failed && draws == 1 && (!again || is_repeat)), || {

@@ -75,7 +75,7 @@ impl Chain {
                 (input, proof) => input.is_none() && proof.is_none(),
             };
             let (digest, seal) = (signed.sealed_digest(fleet, approval), approval.seal);
-            (has_its_part && approval.fast_clocks.len() < self.committee().weak_quorum())
+            (has_its_part && approval.member_expiries.len() < self.committee().size())
                 .then_some(SealClaim { key, digest, seal })
         };
         let claims = signed.approvals.iter().map(claim).collect::<Option<Vec<_>>>();

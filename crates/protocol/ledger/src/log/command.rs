@@ -97,9 +97,9 @@ pub struct Approval {
     /// When the consent ends, as the time since 1970. Each approval has its own time, because the
     /// first must wait for other people, and the last only for the committee.
     pub expires: Time,
-    /// Up to f members whose clocks the operator found to be ahead, each with the end of the consent
-    /// by its own clock. A traitor that claims a fast clock thus prolongs nothing but its own vote.
-    pub fast_clocks: Vec<(HostId, Time)>,
+    /// The members whose clocks the operator found to differ, each with the end of the consent by its
+    /// own clock. Traitors that claim fast clocks thus prolong no vote of a member that told the time.
+    pub member_expiries: Vec<(HostId, Time)>,
     /// This operator's part of the command's randomness, if the command needs any.
     pub randomness: Option<VrfProof>,
     pub seal: Seal,
@@ -107,7 +107,7 @@ pub struct Approval {
 
 impl Approval {
     fn expires_for(&self, member: HostId) -> Time {
-        self.fast_clocks.iter().find(|it| it.0 == member).map_or(self.expires, |it| it.1)
+        self.member_expiries.iter().find(|it| it.0 == member).map_or(self.expires, |it| it.1)
     }
 }
 

@@ -35,7 +35,7 @@ pub enum Statement<'a> {
         serial: u64,
         basis: Digest,
         expires: Time,
-        fast_clocks: &'a [(HostId, Time)],
+        member_expiries: &'a [(HostId, Time)],
         command: &'a Command,
     },
     /// An operator's approval of the roster, whose hash is the fleet's identity.
@@ -82,8 +82,8 @@ impl SignedCommand {
     /// The digest that `approval` seals.
     pub(crate) fn sealed_digest(&self, fleet: Digest, approval: &Approval) -> Digest {
         let Self { serial, basis, ref command, .. } = *self;
-        let Approval { expires, ref fast_clocks, .. } = *approval;
-        Statement::Command { serial, basis, expires, fast_clocks, command }.digest(fleet)
+        let Approval { expires, ref member_expiries, .. } = *approval;
+        Statement::Command { serial, basis, expires, member_expiries, command }.digest(fleet)
     }
 
     /// The input of each operator's part of the randomness. It holds nothing that an approver chooses.
@@ -94,21 +94,21 @@ impl SignedCommand {
 
     /// Adds an operator's approval, in place of any earlier one by the same operator.
     pub fn approve(&mut self, fleet: Digest, operator: u8, key: &SecretKey, expires: Time) {
-        self.approve_with_clocks(fleet, operator, key, expires, Vec::new());
+        self.approve_with_expiries(fleet, operator, key, expires, Vec::new());
     }
 
-    /// Like [`Self::approve`], with [`Approval::fast_clocks`].
-    pub fn approve_with_clocks(
+    /// Like [`Self::approve`], with [`Approval::member_expiries`].
+    pub fn approve_with_expiries(
         &mut self,
         fleet: Digest,
         operator: u8,
         key: &SecretKey,
         expires: Time,
-        fast_clocks: Vec<(HostId, Time)>,
+        member_expiries: Vec<(HostId, Time)>,
     ) {
         let randomness = self.random_input(fleet).map(|input| key.prove(&input.0));
         let mut approval =
-            Approval { operator, expires, fast_clocks, randomness, seal: Seal::default() };
+            Approval { operator, expires, member_expiries, randomness, seal: Seal::default() };
         approval.seal = key.seal_digest(self.sealed_digest(fleet, &approval));
         self.approvals.retain(|other| other.operator != operator);
         self.approvals.push(approval);

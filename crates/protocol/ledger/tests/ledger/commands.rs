@@ -65,20 +65,20 @@ fn an_approval_cannot_be_prolonged() {
 }
 
 #[test]
-fn a_later_expiry_is_sealed_and_holds_only_for_the_f_members_that_it_names() {
+fn a_later_expiry_is_sealed_and_holds_only_for_the_members_that_it_names() {
     let (chain, [soon, late]) = (chain(4, 1, 12, 0), [30, 9000].map(Time::from_secs));
     let naming = |hosts: &[u32]| {
         let (mut signed, clocks) =
             (chain.draft(observe()), hosts.iter().map(|&it| (HostId(it), late)));
-        signed.approve_with_clocks(chain.fleet().id(), 0, &key(OPERATOR), soon, clocks.collect());
+        signed.approve_with_expiries(chain.fleet().id(), 0, &key(OPERATOR), soon, clocks.collect());
         signed
     };
     let entry = |signed| Entry::Command(Box::new(signed));
     let expiries = [0, 2].map(|host| chain.expiry(&entry(naming(&[2])), HostId(host)));
     assert_eq!(expiries, [Some(soon), Some(late)]);
     let mut changed = naming(&[2]);
-    changed.approvals[0].fast_clocks[0].0 = HostId(0);
+    changed.approvals[0].member_expiries[0].0 = HostId(0);
     let verdicts =
-        [naming(&[2]), naming(&[0, 2]), changed].map(|it| chain.admits(&entry(it)).is_ok());
+        [naming(&[2]), naming(&[0, 1, 2, 3]), changed].map(|it| chain.admits(&entry(it)).is_ok());
     assert_eq!(verdicts, [true, false, false]);
 }

@@ -80,3 +80,29 @@ fn the_drafter_of_a_token_does_not_decide_how_its_hosts_are_ranked() {
     };
     assert_ne!(seats([0, 1]), seats([0, 2]));
 }
+
+mod known_bugs {
+    use super::*;
+
+    /// Operators 0 and 1 approve a rotation. A traitor on the committee sees it, and has key 2.
+    #[test]
+    #[should_panic(expected = "operator-10: the thief chooses among several committees")]
+    fn a_thief_who_sees_an_approved_rotation_cannot_change_its_outcome() {
+        let chain = three_operators();
+        let honest = approved(&chain, ROTATE, [0, 1], Time::MAX);
+        let outcomes = |thief: HostId| {
+            let with_approvals = |kept: &[u8]| {
+                let mut signed = honest.clone();
+                signed.approvals.retain(|it| kept.contains(&it.operator));
+                signed.approve(chain.fleet().id(), 2, &key(thief), Time::MAX);
+                chain.admits(&Entry::Command(Box::new(signed.clone()))).ok().map(|()| signed)
+            };
+            let rivals = [&[0][..], &[1], &[0, 1]].into_iter().filter_map(with_approvals);
+            let all = rivals.chain([honest.clone()]).map(|it| after(&chain, it));
+            let all = all.map(|it| Vec::from_iter(it.nominees().iter().map(|it| it.host)));
+            std::collections::BTreeSet::from_iter(all).len()
+        };
+        assert_eq!(outcomes(HostId(5)), 1, "the control, in which no key is stolen");
+        assert_eq!(outcomes(KEYS[2]), 1, "operator-10: the thief chooses among several committees");
+    }
+}

@@ -129,7 +129,8 @@ impl Session {
     }
 
     /// Takes the time from the member with the (f+1)th latest clock. Of 2f+1 answers or more, that
-    /// lies between two correct members' clocks.
+    /// lies between two correct members' clocks. One of those may be far ahead, so the members that are
+    /// behind this time need expiries of their own, like those that are ahead of it.
     fn read_clocks(&mut self, clocks: &BTreeMap<HostId, (Time, Instant)>) {
         let date =
             |host| clocks.get(&host).map(|(date, at)| (date.saturating_add(at.elapsed()), host));
@@ -139,8 +140,8 @@ impl Session {
             return;
         };
         self.members_date = Some((date, Instant::now()));
-        let ahead = dates.into_iter().map(|(theirs, host)| (host, theirs.saturating_sub(date)));
-        self.fast_clocks = ahead.filter(|&(_, by)| by > limits::CLOCK_ERROR_IGNORED).collect();
+        dates.retain(|(theirs, _)| theirs.abs_diff(date) > limits::CLOCK_ERROR_IGNORED);
+        self.other_dates = dates.into_iter().map(|(theirs, host)| (host, theirs)).collect();
     }
 
     /// Whether 2f+1 members attest that this session's log is current.
@@ -243,14 +244,30 @@ fn attests_to_log(history: &History, known: Height, answer: &Presence) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use cordon_ledger::{BuildId, Digest, Entry, Epoch, Module, Signature};
+    use cordon_ledger::{BuildId, Command, Digest, Entry, Epoch, Module, Signature};
 
     use super::*;
-    use crate::testing::{certified, roster};
+    use crate::testing::{certified, roster, session_with};
 
     fn presence(history: &History) -> Presence {
         let (height, head) = (history.chain.height(), history.chain.last().1);
         Presence { height, head, ready: true, ..Presence::default() }
+    }
+
+    #[test]
+    fn a_traitor_and_one_fast_clock_do_not_prolong_a_command_for_the_other_members() {
+        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
+        let mut session = session_with(&History::new(roster(module)));
+        let (today, traitor, fast) = (1_000_000, u64::MAX, 1_200_000);
+        let dates = [today, today, traitor, fast].map(|it| (Time::from_secs(it), Instant::now()));
+        session.read_clocks(&(0..4).map(HostId).zip(dates).collect());
+        let mut signed = session.chain().draft(Command::Retire { service: "toy".into() });
+        session.approve(&mut signed, Duration::from_secs(30)).unwrap();
+        for (host, date) in [(0, today), (1, today), (3, fast)] {
+            let left = signed.expires_for(HostId(host)).as_secs() - date;
+            assert!((30..3600).contains(&left), "host {host} may vote for {left} s");
+        }
+        assert!(session.chain().admits(&Entry::Command(Box::new(signed))).is_ok());
     }
 
     #[test]

@@ -44,8 +44,8 @@ pub struct Session {
     pub(super) reached: Reached,
     /// The members' time since 1970, and the instant at which it was that.
     pub(super) members_date: Option<(Time, Instant)>,
-    /// The members whose clocks are ahead of that time, and by how much. There are at most f.
-    pub(super) fast_clocks: Vec<(HostId, Time)>,
+    /// The members whose clocks differ from that time, and what each said at that instant.
+    pub(super) other_dates: Vec<(HostId, Time)>,
 }
 
 impl Session {
@@ -81,7 +81,7 @@ impl Session {
             is_answered: false,
             reached: Reached::Nobody,
             members_date: None,
-            fast_clocks: Vec::new(),
+            other_dates: Vec::new(),
         };
         session.find_own_number();
         Ok(session)
@@ -149,9 +149,10 @@ impl Session {
             .filter(may_seal)
             .context("this is a viewer's key; commands need an operator's")?;
         let expires = self.date()?.saturating_add(lifetime);
-        let later = self.fast_clocks.iter().map(|&(host, by)| (host, expires.saturating_add(by)));
+        let left = expires.saturating_sub(self.members_date.map_or(expires, |it| it.0));
+        let own = self.other_dates.iter().map(|&(host, date)| (host, date.saturating_add(left)));
         let key = self.secret.signing();
-        signed.approve_with_clocks(fleet.id(), number, &key, expires, later.collect());
+        signed.approve_with_expiries(fleet.id(), number, &key, expires, own.collect());
         Ok(())
     }
 

@@ -154,26 +154,12 @@ impl fmt::Display for Log {
 
 #[cfg(test)]
 mod tests {
-    use cordon_agent::setup::{Secret, write_toml};
+    use cordon_agent::setup::Secret;
     use cordon_ledger::{Digest, Epoch, Join, Module, Time, Token};
 
     use super::*;
-    use crate::client::config::Config;
     use crate::client::history::History;
-    use crate::testing::{OPERATOR, certified_batch, roster};
-
-    /// A session that has `history` as its cached log.
-    fn session_with(history: &History) -> Session {
-        let (folder, roster) = (tempfile::tempdir().unwrap(), history.chain.fleet().roster());
-        let [path, key] = ["operator.toml", "key"].map(|name| folder.path().join(name));
-        std::fs::write(folder.path().join("roster"), roster.to_bytes()).unwrap();
-        OPERATOR.save(&key).unwrap();
-        history.save(&folder.path().join("log")).unwrap();
-        let fleet = roster.id().to_string();
-        write_toml(&path, &Config { fleet, roster: "roster".into(), key, ..Config::default() })
-            .unwrap();
-        Session::open(&path).unwrap()
-    }
+    use crate::testing::{OPERATOR, certified_batch, roster, session_with};
 
     #[test]
     fn entries_that_had_no_effect_are_marked() {

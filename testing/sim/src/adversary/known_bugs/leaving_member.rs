@@ -1,0 +1,30 @@
+//! A member has been told to leave, and the hosts that could take its seat do not accept it.
+
+use cordon_ledger::{Command, Height, HostId};
+
+use crate::{Broken, Plan, World, ms};
+
+/// Whether the member gets an exploit that is detected after the command.
+fn gets_exploit(command: fn(HostId) -> Command) -> Result<bool, Broken> {
+    let mut world = World::new(Plan { others: 4, ..Plan::new(4, 0) });
+    world.start_all()?;
+    world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+    let leaver = world.members()[0];
+    let (spares, others): (Vec<_>, Vec<_>) =
+        world.ordinary().into_iter().partition(|&host| world.is_eligible(host));
+    world.spare_leavers();
+    world.isolate(&spares);
+    world.command(command(leaver));
+    world.expect("the command", ms(10_000), |world| !world.has_commands())?;
+    others.iter().for_each(|&host| world.detect(host, 1));
+    world.expect("the signature", ms(30_000), |world| world.is_certified(1))?;
+    world.run_for(ms(1000))?;
+    Ok(world.has_a_candidate(leaver, 1))
+}
+
+#[test]
+#[should_panic(expected = "operator-19: it is sent the exploit")]
+fn a_member_that_was_told_to_leave_gets_no_new_candidate() {
+    assert!(!gets_exploit(Command::Expel).unwrap(), "the control, with `--now`");
+    assert!(!gets_exploit(Command::Leave).unwrap(), "operator-19: it is sent the exploit");
+}
