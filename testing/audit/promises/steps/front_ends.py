@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import json
+import os
 import re
 import socket
 import struct
@@ -68,6 +69,8 @@ async def no_verdict(t):
             t, host, "fresh", "http-body", answer_http, "--metrics", f"127.0.0.1:{port}", fail=fail
         ) as proxy:
             t.fleet.pause([host])
+            # On busy cores an agent's threads can go on answering for a moment after the signal.
+            os.waitid(os.P_PID, t.fleet.processes[host].pid, os.WSTOPPED)
             began, (reply, _) = time.time(), await proxy.exchange([sized(HARMLESS)])
             took = time.time() - began
             t.expect(
@@ -77,13 +80,10 @@ async def no_verdict(t):
             counted = metric(
                 await get(asyncio.open_connection("127.0.0.1", port), "/metrics"), "cordon_proxy_unchecked_total"
             )
-
-            async def logged():
-                line = f'"reason":"no_answer","passed":{json.dumps(fail == "open")}'
-                return line in (t.fleet.out / "hosts.log").read_text()
-
+            line = f'"reason":"no_answer","passed":{json.dumps(fail == "open")}'
+            logged = line in (t.fleet.out / "hosts.log").read_text()
             t.expect("D73", counted == 1, f"with `--fail {fail}`, it is counted {counted} times")
-            t.expect("D73", await t.comes(logged, 2), f"with `--fail {fail}`, it is not logged")
+            t.expect("D73", logged, f"with `--fail {fail}`, it is not logged")
             await t.fleet.ready(host)
             t.expect("D74", (await proxy.exchange([sized(HARMLESS)]))[0] == OK, "the proxy does not recover")
 
