@@ -12,5 +12,5 @@ became ready. They were ordinary hosts by then, of which any number may lie, and
 
 **Test.** `no_answers_make_a_member_ready` in `crates/protocol/host/tests/host/recovery_query.rs`.
 
-**Cost.** A member that starts is ready one round trip later. It votes as soon as before. One that has lost its term key is not ready while f others are down.
+**Cost.** A member that starts is ready one round trip later, since it [serves itself first](bug-members-serve-the-same-callers.md). It votes as soon as before. One that has lost its term key is not ready while f others are down.
 An answer to a recovery query has two fields fewer.

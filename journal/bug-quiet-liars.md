@@ -12,8 +12,9 @@ traitors in a row. So f+1 members now also send each host a `Have`, from 0.3 to 
 
 **Test.** `crates/protocol/host/tests/host/quiet_liars.rs`.
 
-**Cost.** Each host gets f+1 more small datagrams for an outbreak. By calculation, each of 31 members sends 14,200 at 40,000 hosts, and at most 18,000 a second however many
-outbreaks there are. That has not been measured at that size.
+**Cost.** Each host gets f+1 more small datagrams for an outbreak. By calculation, each of 31 members sends 14,200 at 40,000 hosts, and at most 28,400 a second however many
+[outbreaks](bug-stream-draws-pulls.md) there are. That has not been measured at that size. After a handover, old and new members alike must first derive most of those link keys, which by
+calculation takes about a second, so that sweep is slower.
 
 **What remains.** A member limits the pages and the large certificates that it sends to ordinary hosts. Over 64 liars that keep asking for them can crowd out a host that has no correct neighbour.
 That host stops calling itself ready. This was read from the code, and not tried.

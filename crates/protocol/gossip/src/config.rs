@@ -54,8 +54,11 @@ pub const UNANNOUNCED_BLOCKS_MAX: usize = 2;
 pub const SWEEP_DELAY: Time = Time::from_millis(300);
 
 /// It takes this long over them. With the delay and a pull, that fits in the second which is left after the
-/// slowest confirmation. A member of 40,000 hosts sends at most 18,000 small datagrams a second for this.
+/// slowest confirmation. A member of 40,000 hosts sends at most 28,400 small datagrams a second for this.
 pub const SWEEP_TIME: Time = Time::from_millis(500);
+
+/// News that comes this soon after other news is kept back no longer than that, which bounds the queue.
+pub const SWEEP_NEWS_MERGED_WITHIN: Time = Time::from_millis(20);
 
 /// It takes this many positions of the fleet at a time, and tells about a third of them. That delays its
 /// next vote by under a millisecond.

@@ -38,6 +38,8 @@ pub const CONTACT_OVERDUE_AFTER: Time = Time::from_secs(3);
 pub const SAMPLE_AFTER: Time = Time::from_millis(3800);
 /// The margin before a probe counts as missed. A later answer still counts when it comes.
 pub const PROBE_MARGIN: Time = Time::from_millis(200);
+/// News in an answer is pulled after this long, if the flood has not brought it. The sweep keeps the deadline.
+pub const PULL_AFTER_PROBE: Time = Time::from_millis(200);
 /// A peer that misses this many probes in a row is taken to be dead. One miss may be a lost packet.
 pub const MISSES_MAX: u32 = 2;
 /// One peer that has missed a probe is tried again in this time, so that those who come back share the load.

@@ -14,6 +14,9 @@ impl Host {
         match input {
             Input::Tick => {
                 self.gossip.on_tick(cx, &mut out.gossip);
+                while let Some((from, progress)) = self.contact.take_due_claim(cx.now) {
+                    self.gossip.on_heard(cx, from, progress, &mut out.gossip);
+                }
                 self.intake.on_tick(cx, &mut out.intake);
                 let neighbours = &self.gossip.overlay().neighbours;
                 self.storage.on_tick(cx, neighbours, &mut self.rng, &mut out.actions);
@@ -143,7 +146,7 @@ impl Host {
                 }
             }
             Message::Progress { nonce, height, sequence } => {
-                if self.contact.on_progress(from, nonce, (height, sequence)) {
+                if self.contact.on_progress(cx, from, nonce, (height, sequence)) {
                     self.gossip.on_heard(cx, from, (height, sequence), &mut out.gossip);
                 }
             }

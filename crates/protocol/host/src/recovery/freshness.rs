@@ -36,6 +36,20 @@ struct Caller {
     nonce: u64,
     /// How many rounds have included this caller.
     served: u32,
+    is_waiting: bool,
+}
+
+/// A waiting caller's place in the queue. The least goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// A member serves itself first, because it answers no probe until it is ready.
+    is_other: bool,
+    /// Liars that ask without end thus delay nobody.
+    served: u32,
+    /// Each member begins with another part of the fleet. A fleet that has waited for its committee has
+    /// asked every member, and they would otherwise all serve the same hosts.
+    part: u32,
+    host: HostId,
 }
 
 /// A member's callers, and the one round that it has under way for them.
@@ -43,8 +57,7 @@ struct Caller {
 pub(crate) struct AttestationCollector {
     /// There is at most one for each enrolled host, which bounds this map and `waiting`.
     callers: BTreeMap<HostId, Caller>,
-    /// The callers that were served least go first, so liars that ask without end delay nobody.
-    waiting: BTreeSet<(u32, HostId)>,
+    waiting: BTreeSet<Place>,
     round: Option<Round>,
     next_round: Time,
     ask_again: Time,
@@ -56,9 +69,15 @@ impl AttestationCollector {
         if from == cx.me && self.round.as_ref().is_some_and(|round| round.hosts.contains(&from)) {
             return;
         }
+        let committee = cx.chain.committee();
+        let Some(seat) = committee.hosts().position(|host| host == cx.me) else { return };
         let caller = self.callers.entry(from).or_default();
         caller.nonce = nonce;
-        self.waiting.insert((caller.served, from));
+        if !std::mem::replace(&mut caller.is_waiting, true) {
+            let (is_other, served) = (from != cx.me, caller.served);
+            let part = from.0.wrapping_add(seat as u32) % committee.size() as u32;
+            self.waiting.insert(Place { is_other, served, part, host: from });
+        }
     }
 
     pub fn on_attestation(
@@ -109,10 +128,11 @@ impl AttestationCollector {
 
     fn begin_round(&mut self, epoch: Epoch) -> Round {
         let first = std::iter::from_fn(|| self.waiting.pop_first()).take(CALLERS_PER_ROUND);
-        let hosts: Vec<HostId> = first.map(|(_, host)| host).collect();
+        let mut hosts: Vec<HostId> = first.map(|place| place.host).collect();
+        hosts.sort_unstable();
         let serve = |&host: &HostId| {
             let caller = self.callers.entry(host).or_default();
-            caller.served = caller.served.saturating_add(1);
+            (caller.served, caller.is_waiting) = (caller.served.saturating_add(1), false);
             caller.nonce
         };
         let nonces: Vec<u64> = hosts.iter().map(serve).collect();

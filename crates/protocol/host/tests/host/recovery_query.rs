@@ -255,6 +255,12 @@ fn a_member_that_cannot_sit_says_whether_it_waits_for_a_module_or_lacks_its_key(
 /// member has heard nothing of that, and the traitor says the same.
 #[test]
 fn a_member_that_has_precommitted_the_handover_does_not_count_itself_as_idle() {
+    assert!(finds_a_quorum_idle(false), "the control");
+    assert!(!finds_a_quorum_idle(true));
+}
+
+/// A member that has lost something shows this: it is whole again only once no block can have been under way.
+fn finds_a_quorum_idle(has_precommitted: bool) -> bool {
     let ([me, signer], mut later, mut chain) = (members(), genesis_chain(), genesis_chain());
     let blocks = rotate(&mut later, |host| term_key(Epoch(1), host).public());
     let draw = chain.install(chain.certify(&blocks).unwrap().remove(0));
@@ -265,10 +271,11 @@ fn a_member_that_has_precommitted_the_handover_does_not_count_itself_as_idle() {
     let prevotes = committee.gather(committee.seats().zip(committee.hosts().map(seal))).unwrap();
     let mut disk = Recovery::new(genesis_chain());
     disk.add(Record::Block(LoggedBlock::new(&draw, 0)));
-    disk.add(Record::WalRecord(
-        Height(2),
-        WalRecord::Lock(Polka { round: Round(0), batch, prevotes }),
-    ));
+    disk.add(Record::Lost(true));
+    if has_precommitted {
+        let lock = WalRecord::Lock(Polka { round: Round(0), batch, prevotes });
+        disk.add(Record::WalRecord(Height(2), lock));
+    }
 
     let now = Time::from_secs(1);
     let mut host = Host::new(now, setup(me, Epoch(0)), disk).unwrap();
@@ -279,6 +286,9 @@ fn a_member_that_has_precommitted_the_handover_does_not_count_itself_as_idle() {
     }
     assert!(host.status().round.is_some(), "it must vote, in case nothing was certified");
     assert!(!host.is_ready());
+    let syncs = actions.iter().filter(|action| matches!(action, Action::Sync));
+    syncs.for_each(|_| _ = step(&mut host, now, Input::Synced));
+    !host.status().presence.lost
 }
 
 /// The hosts of a retired committee can answer in any way, and need no term key for that.

@@ -84,6 +84,10 @@ pub struct World {
     pub cut_off: BTreeSet<HostId>,
     /// The size of all the inputs that have been sent to members in candidates.
     pub candidate_bytes: usize,
+    /// How many requests for blocks or a certificate ordinary hosts have sent to the first committee.
+    pub pulls_from_members: usize,
+    /// How long each ordinary host takes to get a message out, as if it had to wait for a core.
+    pub relay_takes: Time,
     logs: BTreeMap<HostId, Vec<Block>>,
     ticks: BTreeMap<HostId, Time>,
     events: BTreeMap<(Time, u64), (HostId, Input)>,
@@ -93,6 +97,14 @@ pub struct World {
 impl World {
     /// Starts the correct hosts, and waits until they are ready.
     pub fn start(genesis: &Chain, is_correct: impl Fn(HostId) -> bool) -> Self {
+        let mut world = Self::switch_on(genesis, is_correct);
+        let ready = world.wait(ms(60_000), |world| world.hosts.values().all(Host::is_ready));
+        assert!(ready < ms(60_000), "the world did not start");
+        world
+    }
+
+    /// Starts the correct hosts, and lets no time pass.
+    pub fn switch_on(genesis: &Chain, is_correct: impl Fn(HostId) -> bool) -> Self {
         let (now, genesis) = (Time::ZERO, genesis.clone());
         let (hosts, cut_off, candidate_bytes, logs, ticks, events) = Default::default();
         let mut world = Self {
@@ -102,6 +114,8 @@ impl World {
             liars: None,
             cut_off,
             candidate_bytes,
+            pulls_from_members: 0,
+            relay_takes: Time::ZERO,
             logs,
             ticks,
             events,
@@ -120,8 +134,6 @@ impl World {
             world.hosts.insert(me, host);
             world.post(me, now, Input::Date(now));
         }
-        let ready = world.wait(ms(60_000), |world| world.hosts.values().all(Host::is_ready));
-        assert!(ready < ms(60_000), "the world did not start");
         world
     }
 
@@ -137,6 +149,12 @@ impl World {
 
     /// Sends a message once `after` has passed.
     pub fn send(&mut self, from: HostId, to: HostId, after: Time, message: Message) {
+        let is_member = |host| self.genesis.committee().has(host);
+        if let Message::Gossip(gossip::Message::Pull { .. } | gossip::Message::PullCertificate) =
+            message
+        {
+            self.pulls_from_members += usize::from(is_member(to) && !is_member(from));
+        }
         let [here, there] = [from, to].map(|it| self.genesis.fleet().datacenter_of(it).unwrap());
         let way = Time::from_micros(250) + ms(40) * u32::from(here.abs_diff(there)) / 11;
         self.post(to, after + way, Input::Message { from, message });
@@ -211,7 +229,8 @@ impl World {
                     if let Message::Intake(intake::Message::Candidate(candidate)) = &message {
                         self.candidate_bytes += to.len() * candidate.input.len();
                     }
-                    to.into_iter().for_each(|to| self.send(me, to, Time::ZERO, message.clone()))
+                    let after = self.relay_takes * u32::from(!self.genesis.committee().has(me));
+                    to.into_iter().for_each(|to| self.send(me, to, after, message.clone()))
                 }
                 Action::Install(it) => self.logs.entry(me).or_default().push(it.block),
                 Action::Serve { to, query: Query::Blocks { first, last } } => {
