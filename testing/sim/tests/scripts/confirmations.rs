@@ -93,16 +93,19 @@ fn it_reaches_the_log_though_every_member_loses_its_disk_in_turn() -> Verdict {
 
 /// The operator follows the manual, and takes the next disk as soon as the last member says that
 /// it is ready and lacks no candidate. The power fails at that moment, so only what was synced counts.
+/// A hasty operator does not even wait until it is ready.
 #[test]
 fn a_member_that_lost_its_disk_says_that_it_lacks_the_candidate_until_it_has_synced_it() -> Verdict
 {
-    (0..8).into_par_iter().try_for_each(|seed| {
+    (0..16).into_par_iter().try_for_each(|run| {
+        let (seed, is_hasty) = (run / 2, run % 2 == 0);
         let mut world = unordered(seed, 3)?;
         world.run_for(ms(500))?;
         for member in world.members() {
             world.lose_disk(member, Loss::Empty, false);
             world.set_disk(member, DiskFault::None, ms(50));
             world.start(member)?;
+            let ready_by = world.now() + ms(5000);
             let status = |world: &World| world.host(member).unwrap().status();
             world.expect("it has its seat", ms(5000), |world| status(world).round.is_some())?;
             assert_eq!(status(&world).candidates_missing, 3, "seed {seed}");
@@ -111,7 +114,10 @@ fn a_member_that_lost_its_disk_says_that_it_lacks_the_candidate_until_it_has_syn
 
             world
                 .expect("it lacks none", ms(5000), |world| status(world).candidates_missing == 0)?;
-            world.expect("it is ready", ms(500), |world| world.is_ready(member))?;
+            if !is_hasty {
+                let within = ready_by.saturating_sub(world.now()).min(ms(500));
+                world.expect("it is ready", within, |world| world.is_ready(member))?;
+            }
             assert_eq!(world.faults_to_spare(), 2, "seed {seed}: it has recovered");
             world.cut_power(member);
             world.start(member)?;

@@ -197,6 +197,12 @@ fn a_proved_liar_is_not_forgiven_at_another_seats_handover() -> Verdict {
 #[test]
 fn no_host_is_ready_on_the_attestation_of_a_committee_that_has_not_seen_its_handover_through()
 -> Verdict {
+    (0..2).try_for_each(strand_the_old_committee)
+}
+
+/// An old and a new member lose their disks. If the old one has kept its seat, both at once would be
+/// more than f of the new committee, so `turn` says which.
+fn strand_the_old_committee(turn: usize) -> Verdict {
     let mut stranded = 0;
     for delay in (0..200).step_by(5) {
         let mut world = fleet(Plan { eligible: 40, datacenters: 4, ..Plan::new(4, 12) })?;
@@ -226,7 +232,9 @@ fn no_host_is_ready_on_the_attestation_of_a_committee_that_has_not_seen_its_hand
             ..NetworkConditions::default()
         });
         let bystanders = world.ordinary().into_iter().filter(|host| !old.contains(host));
-        let wiped: Vec<_> = bystanders.take(8).chain([host, member, old[0]]).collect();
+        let seated = [member, old[0]];
+        let seated = if world.members().contains(&old[0]) { &seated[turn..=turn] } else { &seated };
+        let wiped: Vec<_> = bystanders.take(8).chain([host]).chain(seated.to_vec()).collect();
         world.isolate(&[&old[1..], &wiped].concat());
         wiped.iter().for_each(|&host| world.lose_disk(host, Loss::Empty, true));
         // Every other time, they must also remember their precommits through a power cut.
