@@ -54,6 +54,8 @@ impl Intake {
             }
             Offer(_) if is_member => out.push(Output::reply(from, Busy(signature))),
             Candidate(candidate) => self.on_candidate(cx, seated, from, candidate, out),
+            // This member passes its candidate to the others, so the seeker needs no witnesses.
+            Seek(_) if seated.has_pooled(signature) => {}
             Seek(_) => self.introduce(from, signature, out),
             // As an aggregator.
             Offer(_) => self.on_offer(cx, from, signature, out),

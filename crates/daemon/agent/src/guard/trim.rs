@@ -1,9 +1,10 @@
 //! Removes padding from a large exploit before it is reported.
 //!
 //! An input is sent whole to about fifty hosts, so one of megabytes misses the deadlines. Trimming is
-//! delta debugging (Zeller and Hildebrandt, 2002): cut out a part, and keep the cut if the same bugs still
-//! trip. It stops as soon as the input is small, so as to leave as much of the original as it can.
+//! delta debugging (Zeller and Hildebrandt, 2002): cut out a part, and keep the cut if the faults stay
+//! the same. It stops as soon as the input is small, so as to leave as much of the original as it can.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,22 +13,33 @@ use cordon_sandbox::Program;
 
 use crate::limits::{TRIM_FOR, TRIMMED_BYTES};
 
-/// Returns a shorter input that trips exactly the same `bugs`, and how long its replay took. Returns
+/// Returns a shorter input that trips exactly the same faults, and how long its replay took. Returns
 /// `None` if the input is small already, or no cut was found in time.
-pub(crate) fn trim(program: &Program, input: &Bytes, bugs: &[BugId]) -> Option<(Bytes, Duration)> {
+pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)> {
+    if input.len() <= TRIMMED_BYTES {
+        return None;
+    }
+    let whole = faults(program, input)?;
     let (began, mut took) = (Instant::now(), None);
     let shortest = shrink(input.clone(), |shorter| {
         let trial = Instant::now();
         if trial - began >= TRIM_FOR {
             return None;
         }
-        let trips = program.run(shorter).ok()?.bugs == bugs;
+        let trips = faults(program, shorter)? == whole;
         if trips {
             took = Some(trial.elapsed());
         }
         Some(trips)
     });
     took.map(|took| (shortest, took))
+}
+
+/// The bug of each fault, and how far it reaches. An upgrade replays the trimmed input, and a shorter
+/// overflow would pass for fixed on a build that has only a larger buffer.
+fn faults(program: &Program, input: &[u8]) -> Option<BTreeSet<(BugId, bool, u64)>> {
+    let faults = program.explain(input).ok()?.into_iter().filter(|fault| !fault.tolerated);
+    Some(faults.map(|fault| (fault.bug, fault.write, fault.extent)).collect())
 }
 
 /// Returns the last input that `trips` accepted, or `input`. It stops when `trips` returns `None`.

@@ -110,8 +110,7 @@ impl Replay {
     /// The work of trimming the request, for a worker thread. See [`trim`].
     pub fn trimming(&self) -> impl FnOnce() -> Option<(Bytes, Duration)> + use<> {
         let (program, request) = (self.program.clone(), self.request.clone());
-        let bugs = self.outcome.bugs.clone();
-        move || trim(&program, &request, &bugs)
+        move || trim(&program, &request)
     }
 
     /// The verdict if this request cannot be decided, by its service's policy.

@@ -3,6 +3,7 @@
 mod backlogs;
 mod junk;
 mod silence;
+mod storms;
 
 use bytes::Bytes;
 use cordon_host::Message::{self, Intake};

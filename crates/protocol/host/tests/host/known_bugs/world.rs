@@ -1,5 +1,5 @@
 //! Real hosts in virtual time, beside liars that a test plays by hand. Unlike the simulator's, a replay
-//! here takes as long as its input says. There is no loss, and every host has cores to spare.
+//! here takes as long as its input says. There is no loss, and by default every host has cores to spare.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -88,6 +88,10 @@ pub struct World {
     pub pulls_from_members: usize,
     /// How long each ordinary host takes to get a message out, as if it had to wait for a core.
     pub relay_takes: Time,
+    /// How many messages of each of intake's kinds correct hosts have sent.
+    pub sent: BTreeMap<&'static str, usize>,
+    /// If there are any, all replays share these cores. Each is busy until the given time.
+    pub cores: Vec<Time>,
     logs: BTreeMap<HostId, Vec<Block>>,
     ticks: BTreeMap<HostId, Time>,
     events: BTreeMap<(Time, u64), (HostId, Input)>,
@@ -116,6 +120,8 @@ impl World {
             candidate_bytes,
             pulls_from_members: 0,
             relay_takes: Time::ZERO,
+            sent: BTreeMap::new(),
+            cores: Vec::new(),
             logs,
             ticks,
             events,
@@ -161,9 +167,17 @@ impl World {
     }
 
     pub fn detect(&mut self, host: HostId, input: Bytes) {
-        let ((bugs, took), request_id) = (replay(&input), RequestId(self.serial));
+        let ((bugs, takes), request_id) = (replay(&input), RequestId(self.serial));
+        let took = self.on_a_core(takes);
         let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
         self.post(host, Time::ZERO, Input::Detected { request_id, detection, took });
+    }
+
+    /// How long it is from now until work that `takes` this long is done.
+    fn on_a_core(&mut self, takes: Time) -> Time {
+        let Some(core) = self.cores.iter_mut().min() else { return takes };
+        *core = self.now.max(*core) + takes;
+        *core - self.now
     }
 
     pub fn enforces(&self, host: HostId, bug: u16) -> bool {
@@ -229,6 +243,9 @@ impl World {
                     if let Message::Intake(intake::Message::Candidate(candidate)) = &message {
                         self.candidate_bytes += to.len() * candidate.input.len();
                     }
+                    if let Message::Intake(message) = &message {
+                        *self.sent.entry(message.into()).or_default() += to.len();
+                    }
                     let after = self.relay_takes * u32::from(!self.genesis.committee().has(me));
                     to.into_iter().for_each(|to| self.send(me, to, after, message.clone()))
                 }
@@ -250,6 +267,7 @@ impl World {
                 }
                 Action::Replay { job, input, .. } => {
                     let (bugs, takes) = replay(&input);
+                    let takes = self.on_a_core(takes);
                     self.post(me, takes, Input::Replayed { job, bugs: Some(bugs) });
                 }
                 Action::CheckPage(page) => self.post(me, ms(10), Input::PageChecked(page.check())),
