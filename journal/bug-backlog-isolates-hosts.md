@@ -1,15 +1,31 @@
 # On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated
 
-Ids: outside-13. Open.
+Ids: outside-13. Partly fixed.
 
 **How it shows.** 48 hosts with 31 seats shared four cores, and 400 bugs were detected during a cut of the committee. Over 5 s after the cut had ended, 13 hosts marked
 a legitimate request as unchecked, with the reason `isolated`. A proxy with `--fail closed` refuses such a request. In the audit's `31-seats`, on eight cores that it shared
 with two other fleets, up to all 72 hosts were not ready, on and off for 140 s after a flood of 1,100 bugs. Before large inputs were trimmed, the promise check's `padded`
 also held the log up for 150 s, and small checks took up to 20 s. Nothing was lost in any of these runs.
 
-**Cause.** It has not been traced. [A host's lease](bug-cut-off-host-allows.md) lasts only while its probes are answered in time, and it has caught up with the answers.
-Most likely the probes wait behind [the backlog](bug-outbreak-behind-backlog.md), so that a slow host cannot be told from one that is cut off.
+**Cause.** [A host's lease](bug-cut-off-host-allows.md) lasts only while its probes are answered in time. The sockets' queues, the scheduler's counts and a profile showed three reasons why they were not.
 
-**The fix to try.** Send, answer and read probes ahead of all work on candidates, and bound that work.
+1. Members flooded each other with copies. A member asks up to eight others for a proof that is late, and each answers every request. One member received 170 MB for 12 MB of inputs.
+   Its queue of long messages was full, and it computed parity for 481,000 frames that it then dropped. The log stood at entry 3 for over 30 s.
+2. In each turn a member read up to 480 datagrams from the other members, and only 16 from the socket that brings all other hosts' probes. That socket overflowed.
+3. The members had raised their priority, so an ordinary host on the same cores got 0.4% of one, and waited seconds for it.
 
-**Test.** `testing/known-bugs/cases/backlog_isolates_hosts.py`.
+**Fixed so far.**
+
+1. The queue holds no message twice, drops a small proof that has waited 100 ms if its recipient has asked again since, and computes parity only for what it sends. The log then gained 150 to 210 entries in 30 s.
+2. The main socket may take as long in a turn as the members' sockets did.
+3. An engine that is a second late, or whose lease has under 2 s left, raises its priority for 30 s.
+
+With four cores to itself, the case then showed no isolated host. On four cores that other work was also using, it still showed 1 to 11. In the two runs that named them, those were members.
+
+**What is left.** A member still asks for proofs faster than it can read them, and holds 15 MB or more in its sockets. The answers to its own probes wait behind those. Its requests need a window
+that traitors cannot close, which has not been tried. The same copies are a likely cause of [outside-7](bug-outbreak-behind-backlog.md).
+
+**Cost.** During a flood on the main socket, a member's turn can take twice as long. A starved or cut-off agent runs ahead of its machine's other work.
+
+**Tests.** `testing/known-bugs/cases/backlog_isolates_hosts.py` asserts the first case, and expects it to fail on one core. The queue and the rule for priority have unit tests in
+`crates/daemon/agent/src/net/bulk.rs` and `engine/priority.rs`.

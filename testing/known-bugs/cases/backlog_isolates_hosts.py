@@ -3,7 +3,8 @@
 Trigger: 48 hosts with 31 seats share four cores, and 400 bugs with inputs of 60 KB are detected while half of the
 members are cut off for 3 s.
 Control: on the same cores, the same cut with one bug leaves a legitimate request a plain `allow` on every host.
-Expected failure: over 5 s after the cut has ended, a host marks that request as unchecked.
+Fixed: over 5 s after the cut had ended, a host marked that request as unchecked.
+Expected failure: that still happens with 400 more bugs once all the hosts share one core.
 """
 
 import os
@@ -38,4 +39,7 @@ def case():
         return most
 
     assert not isolated_after_a_cut(range(1), 5)
-    expect(not isolated_after_a_cut(range(1, 401), WATCHED_SECONDS), "no connected host calls itself isolated")
+    assert not isolated_after_a_cut(range(1, 401), WATCHED_SECONDS)
+    for host in members + others:
+        host.pin(min(os.sched_getaffinity(0)))
+    expect(not isolated_after_a_cut(range(401, 801), WATCHED_SECONDS), "no connected host calls itself isolated")

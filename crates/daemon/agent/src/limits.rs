@@ -23,6 +23,15 @@ pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 /// less, for longer, did worse on overloaded machines (`journal/confirm-first.md`).
 pub const URGENT_NICENESS_DECREASE: i32 = 15;
 
+/// An engine is starved if a turn ends this long after it was due.
+pub const STARVED_AFTER: Duration = Duration::from_secs(1);
+
+/// It is also taken to be starved if its lease has less than this left. Two rounds of probes have failed by then.
+pub const STARVED_LEASE_LEFT: Duration = Duration::from_secs(2);
+
+/// A starved engine keeps its priority raised for this long, because it needs a core to raise it again.
+pub const STARVED_FOR: Duration = Duration::from_secs(30);
+
 /// A page of blocks is checked at a niceness this much higher than usual. Each checked page makes more
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate
 /// does not wait behind a catch-up. The check still gets a twenty-fourth of a core beside a busy server.
@@ -101,17 +110,20 @@ pub const UNCACHED_SENDER_INTERVAL: Duration = Duration::from_micros(500);
 /// detectors of a datacenter at once.
 pub const UNCACHED_SENDER_BURST: Duration = Duration::from_millis(250);
 
-/// A message of up to this many frames, such as a vote or a certificate, is sent at once. A longer
+/// A message of up to this many bytes, such as a vote or a certificate, is sent at once. A longer
 /// one joins the bulk queue, so that it cannot hold up the engine's other work.
-pub const IMMEDIATE_FRAMES_MAX: usize = 8;
+pub const IMMEDIATE_BYTES_MAX: usize = 11 << 10;
 
 /// The engine sends this many frames of the bulk queue, about 34 KB, before it reads again.
 pub const BULK_FRAMES_PER_TURN: usize = 24;
 
-/// The bulk queue holds this many frames, about 90 MB on the wire, or one message for all its
+/// The bulk queue holds this many bytes, about 90 MB on the wire, or one message for all its
 /// recipients if that is more. A message that does not fit is dropped, as if the network had lost
 /// it.
-pub const BULK_FRAMES_MAX: usize = 1 << 16;
+pub const BULK_BYTES_MAX: usize = 76 << 20;
+
+/// A member that has waited this long for a proof has asked other members for it too.
+pub const PROOF_STALE_AFTER: Duration = Duration::from_millis(100);
 
 /// This many datagrams, about 6 MB, may wait for room in the send buffer. Further ones are dropped.
 pub const DEFERRED_DATAGRAMS_MAX: usize = 4096;
