@@ -3,6 +3,7 @@
 A fault test may be replaced only by one that is as strict, and someone who did not write the change must check that.
 This file records every change to an existing test, scenario or checker, with that second reader's verdict.
 A change that made a test looser was either undone, or is marked here in bold with the reason for accepting it.
+The changes since the outside review of commit b254e36 are in [a file of their own](changed-tests-after-review.md).
 
 The first reading covered the history of the scenarios, both checkers, the
 crates' `tests/` and the audit, and looked for looser limits, timings, workloads, seeds and assertions.

@@ -1,0 +1,221 @@
+# Tests that were changed after the outside review
+
+This file continues [the record of changed tests](changed-tests.md) from commit b254e36. Each verdict is by someone who did not make the change, and comes from reading it unless it names a run.
+A change that stays looser is marked in bold, with the reason for accepting it. Where a reader restored a test, a later row judges that change too. Names are those of the time of reading.
+
+The seed 2,000,017,231, which the earlier record lists as kept, was later replaced by a script, because it had stopped reaching its case.
+
+## Commands, joins and the disk
+
+| Change | Verdict |
+|---|---|
+| 4de4840d: six cases and `fixed_bug.rs` go from expected failure to regression test | As strict: only the mark and the docstring change |
+| 4de4840d: `early_pages.rs` takes a number of false blocks | Stricter: the same attack and limit, and a second attack. Both fail with `prefetch.rs` reverted |
+| 4de4840d: two tests added to `link/src/tests.rs` | Stricter |
+| c5893b45: four cases go from expected failure to regression test | As strict |
+| c5893b45: `restarted` leaves `Setup` in five rigs | As strict: the field is gone from the product |
+| c5893b45: `two_polkas.rs` | The attack is as strict: the same blank machine and steps, and `lock` skips only a polka for nil, which locks nobody. The control is now a plain crash, since the file that the old control kept is gone. Not run against the old code |
+| c5893b45: sim `evidence.rs`, `has_risked_evidence` | Stricter: it demands the evidence in every case in which it did, and in more |
+| c5893b45: sim `is_whole_member` split from `is_faulty` | As strict: the same condition |
+| 19150be1: `revoked_again_from_old_disk.py` | Stricter: also expects another signature to be enforced |
+| 7050c32b: sim checks `forgot_vote` at each start; a script is added | Stricter |
+| c93e9545: `expiry.rs` makes helpers `pub` | As strict |
+| c93e9545: `rescue.md` expects `"stale":true` | Stricter |
+| d3ba1095: the simulated operator's commands expire after 3 s, and it doubles that after each expiry, up to 768 s | As strict as before: commands never expired, each must still reach the log, no wait was raised, and expiry is now exercised. But it is kinder than the real command, which has a fixed 30 s and neither doubles nor retries by itself. So the simulator cannot show the stall under a fast clock (operator-9, which `command_with_fast_clock.py` shows). This commit gave its checker no rule that an expired command stays out of the log; only `expiry.rs` checks that |
+| d3ba1095: commands are built with `draft`, `approve` and `Time::MAX` in the host, ledger, store and operator tests, the fuzzer's samples, the lab's example, `lies.rs` and `empty_rounds.rs` | As strict: a port to the new format, with the same assertions |
+| d3ba1095: `unchecked-command.patch` | As strict: the same check is removed |
+| d3ba1095: audit `chain.py` and `blocks.py` | Stricter: the exact next serial, the basis, and each approval's own statement. It does not judge expiry |
+| d3ba1095: audit `operators.py`, `serial=1000` becomes the next serial after `follow()` | Needed to stay as strict: serial 1000 would now be refused whatever the key |
+| d3ba1095: audit `joins.py`; `link.py` reads `copying` as the 15th field | As strict: ports. The position matched `Presence` at 95ba2828 |
+| d3ba1095: `status_without_witnesses.py` and `upgrade_overtaken.py` become regression tests | As strict |
+| d3ba1095: `update_restores_old_key.py` reads `identity-1.key` | As strict: the new key lives there. With the old name put back it fails on b254e36 |
+| d3ba1095: `checkpoints.md` waits with `curl`, not `get` | Stricter: `get` ends in `echo` and so always succeeded; the wait is now real, and no assertion changed |
+| d3ba1095: `rescue.md` and `two_keys.md` gain steps; `cordon command 2` | Stricter. The new lines fail on b254e36 |
+| d3ba1095: `upgrade.md` expects "no longer trips this bug" | As strict: the wording changed |
+| d3ba1095: `audit/tests.rs` gives an empty `copies`; `rig/services.py` gains helpers | As strict |
+| `a_joiner_cannot_change_its_chances_by_waiting_for_another_id` issues the token first, and its other hosts have distinct records | As strict. The joiner still gets different ids in the runs that are compared, and they must share the token's command now that ranks depend on it. |
+| The moves in `a_request_in_the_log_neither_undoes_a_move...` and `a_name_an_address_or_a_key_is_taken...` name the entry that they have seen | As strict. The refused move with another's keys names the newest entry, so it is still refused for its keys. |
+| `a_reporter_that_changes_its_key...` changes to a fresh key | As strict. The assertions are the same, and taking another host's key is now refused. |
+| The simulator's `check_draws` allows a further draw in a block that replaces a leaving member | It was looser, as it also let a draw with a fresh seed through. **It still allows one more kind of draw, and that is accepted,** since the ledger's rule changed. It now requires the ledger to count that draw as a repeat. Only the ledger's own test checks that a repeat names the same hosts. |
+| The simulator's checker requires votes for a `Lapse` | As strict. It is the rule for `Expire`, applied to a new kind of entry. |
+| Simulated joiners draw no nonce, hosts that join by command have their own addresses, and an update keeps the address | As strict. No check, limit or seed changed, but the same seed now gives another run. |
+| `unchecked-command.patch` follows the renamed code | As strict. It still removes the whole check of the approvals. |
+| The operator's unit tests have a fixed operator key | As strict. No assertion depends on the key. |
+| In `rescue.md`, `settle` must fail while a host has an override, and the override is then cleared | Stricter. It still requires all 8 hosts to be current, and now also the failure. |
+| `two_keys.md` expects the format `cordon command 3` | As strict. Only the name changed. |
+| The liars in `retired_committee_attests.py` answer the new query, and 2f+1 of them must have been asked | Stricter. Without this the case could have passed because nobody answered. |
+| `upgrade_during_new_bugs.py` requires the bugs to outlast the upgrades | Stricter. It fails on the program from before the fix. |
+| Cases went from `open_bug` to `fixed_bug`, and the fuzzer's samples and two host tests follow the new formats | As strict. Their expectations are unchanged. |
+| The audit's model follows the new formats and rules, and names the kind of a command by a constant | As strict. Each new rule of the ledger is added as a condition, each proof of randomness is verified, and no check was removed. |
+| 8ee079a5: the ledger's test of expiries refuses an approval that names all four members, where it refused one that named two | **Looser, and accepted.** The rule itself changed, since every member whose clock differs now needs an expiry of its own. The test still requires that the list is sealed, and that a member which is not named keeps the common expiry. It does not try the longest list that is allowed |
+| 8ee079a5: `check_draws` needs the ledger to count a further draw as a repeat | Stricter. It adds a condition and removes none. It takes the ledger's word for the count |
+| 8ee079a5: `overhear` and `send_again` move from `join_replayed.py` to `rig/joins.py`, and the fuzzer's sample follows a renamed field | As strict. The steps and the values are the same |
+| 2b6aed78 and 8ee079a5: once a command has expired, the simulated operator gives the f fastest clocks an expiry of their own | **Looser in workload, and accepted.** Commands get through more easily, but the real command allows for clocks too, and from its first try. No wait or check changed. Random runs do not exercise a list of more than f members, or a clock that is behind |
+| 8d2ff520: the test of the verifiable random function takes further examples from its RFC, and hostile keys | Stricter. Each old kind of assertion is still made |
+| f9365281: `FoundedFleet` takes an optional `ip` | As strict. Without it, the address is the same as before |
+
+## The committee, the simulator and the models
+
+| Change | Verdict |
+|---|---|
+| The adversary's candidates, and the liars' outbreak, are for the active build | As strict on the old seeds, which have one build, and needed for the new ones |
+| The adversary's forged command uses `draft` and `approve` | As strict. It has the same false or stolen keys, and a valid basis and expiry, so only the seals can refuse it |
+| Traitors who withhold their seals also withhold `Holds`, in the simulator and the lab | Harder |
+| The checker treats `Holds` as a claim to have replayed and synced the candidate | Stricter. A host that has said so also counts among the f after losing it, as a signer does, which the new rule needs |
+| `Leave` and `Update` no longer waive the rule that certificates grow, and only a member's lost disk does | Stricter |
+| New checks: the next committee has each confirmed candidate, a ready host enforces what earlier committees confirmed, and a running host keeps enforcing | Stricter. They skip bugs that an upgrade renames, which `renamed_bugs.rs` checks itself. The first accepts a candidate that is only written, but the check of `Holds` covers the sync |
+| `Expel` counts like `Leave` for seats and draws | As strict: it is what a second `Leave` used to be |
+| A member is held to its binding votes after losing its disk, unless its notes went too or more than f are faulty | Stricter: any lost disk used to erase them |
+| `lose_disk` with `mark_too` also takes the last vote | As strict: that is the old fault, in which nothing beside the keys survives |
+| The excuse for a failed sync is gone | Stricter |
+| A member that says that it is whole no longer counts among the f | Harder: the next disk can be lost sooner |
+| `check_archived` counts what archivists have said, and each claim is checked against the store | Stricter. One that is down or was once wiped no longer counts by default. One that lost the blocks after saying so still counts, as it did |
+| The whole log is owed by every member, archivist and eligible host, with no excuse | Stricter |
+| Evidence is owed even if every signer has lost a disk, unless no member was whole at some loss | Stricter: the old condition still applies too |
+| `is_kept` looks up evidence by signature, and not by bug | As strict, and right for a second build |
+| The simulator decodes with `Message::decode` | Stricter: the product's limits apply |
+| A start without a lost disk must not sit out | Stricter |
+| Seeds with checkpoints have one more ineligible host, which stays honest | As strict: the number of liars is the same, and without it nobody would prune. It changes the run of each such seed |
+| The pinned seed for a new archivist's pruning is replaced by a script | As strict for the race, and it now has a control. The seed had stopped reaching it |
+| `members_cannot_be_removed_faster...` gives `Expel` in place of the second `Leave` | As strict: the assertion is the same, and a new test covers the repeated `Leave` |
+| `disks.pml` gains `NOTE_KEPT` | As strict: without the flag the model is unchanged, and every old row of `checks` is still there |
+| Planted: `attestation-after-handover`, `checkpoint-before-anchor`, `new-archivist-prunes`, `ready-during-handover`, `unchecked-command`, `vote-before-recovery-query` | As strict: each plants the same bug in code that has moved |
+| Planted: `trusted-page-cache` also removes `drop_cache` | **Looser, and accepted.** The bug now takes two changes, since there are two defences. Nothing in the simulator shows that the second write of restored records is still needed |
+| The freshness tests, the fuzzer's samples and the simulator's lies use the `Progress` struct. | As strict. The values are the same. The simulator's liars never falsify the new hash, which is how committee-16 went unseen; it now has a test of its own. |
+| `a_new_member_is_not_ready_on_answers_from_before_the_handover` gained an assertion. | Stricter. Nothing was removed by that change. |
+| `many_acceptances.rs` builds its batches by hand, and has a second case. | As strict for the first case, which sends the same 512 acceptances from each traitor. Those batches are now malformed, so the second case, with well-formed ones, is what tests the pool. |
+| `rival_start.rs` also restarts a member, and requires readiness in the end. | Stricter. A host that is never ready no longer passes. |
+| `unsealed_ballot_is_costly.py` expects the bug to be fixed. | As strict. The workload and the limit are the same. |
+| The checker judges a ready host by the signatures that a quorum had saved. | Stricter. It found committee-15. |
+| The checker waives the growth of certificates only when more than f members are faulty. | Stricter. It found committee-17. |
+| Random runs end with `fall_quiet`. | Stricter. It is a further check, made after the others. |
+| `World::owes_nothing` counts an enforced signature as paid if the log has that very signature. | **Looser in form, and accepted,** since it differs only where the old check was wrong: the log did have the signature, on a staged build. What detectors are owed is unchanged. |
+| `padded_few.rs` made its traitors send heartbeats, and then made them silent again. | As strict in the end. The first change hid the delay, and was taken back. With the pacing undone, both cases are expected failures again, with the same workloads and limits. |
+| `padded_queue.rs` was an expected failure for the cost of pacing. | It is now a regression test in `padded_few.rs`, with the same workload and limit. |
+| Three planted bugs moved to `interface/freshness.rs`, and `ready-with-a-rival` is new. | As strict. Random seeds find all four. |
+| `scripts/plant-bugs` also runs the simulator's library tests. | **Looser as a measure of the random runs, and accepted.** It gives a planted bug more ways to be found, but says when only a script found it. It skips the expected failures. |
+| 2b6aed78: two regression tests in `padded_few.rs` are expected failures again | **Looser as a gate, and accepted.** Their fix caused a worse delay and was undone, so [committee-5](bug-padded-bugs.md) is open and among the known issues. The workloads, the control and the limit of 1 s are the same |
+| 2b6aed78: the expected failure in `padded_queue.rs` becomes a regression test, and another test is renamed | Stricter. The workloads, the control and the limit are the same, and the limit must now hold |
+| 2b6aed78 and f67f6d3c: a helper in `certificates.rs` becomes public, and `seeds.rs` gains three seeds | As strict, and stricter. Nothing was removed |
+
+## Readiness and gossip
+
+| Change | Verdict |
+|---|---|
+| e80a5f56 host `health.rs`: `a_host_that_hears_only_an_operator_is_isolated_until_it_hears_a_peer` became `packets_that_answer_no_probe_do_not_keep_a_host_ready` | Stricter. The old last line asserted the bug (any member's packet restores readiness). Same times (4 s ready, 6 s isolated), more senders. Recovery is now covered by `a_host_needs_the_word_of_more_than_f_members` |
+| e80a5f56 transcript `health.md`: an isolated host's plain `allow` became `isolated`; detections `busy`; override still allows | Stricter: the old line asserted outside-2 |
+| e80a5f56 transcript `health.md`: `start 5` became `start 0 1 2 3 5 7` before "ready again" | **Looser in workload, and accepted:** ready on one ordinary peer was the bug. It starts more than the f+1 members needed, but a restarted member answers no probe without a quorum, and the f+1 minimum is tested in `health.rs` |
+| e80a5f56 fuzz `samples.rs`: two more messages | Stricter |
+| e80a5f56 new simulator test `contact.rs`, bound `7000 + 1100 * members` ms | It was looser than the promise (D30: 5 s), having been fitted to the code, and bd97c1a1 left it so. It is now 5,100 ms for any number of members (outside-12) |
+| bd97c1a1 transcript `health.md`: an overridden entry on an isolated host is `isolated` | Stricter; only lines added, and one sentence of prose |
+| bd97c1a1 `contact.rs` | Two tests added, none changed |
+| d875a361 | Changes no test |
+| 4de4840d `early_pages.rs`: out of known_bugs; `catch_up(bool)` became `catch_up(Option<usize>)` | Stricter: `Some(0)` is the old attack with the same 5 s and control, and `Some(1)` is new |
+| 4de4840d `fixed_bug.rs`, and six cases `open_bug` to `fixed_bug` (network-11 among them) | As strict: only the mark and the comments |
+| 4de4840d link `tests.rs` | Two tests added. The network-11 case does not gate CI and measures no memory; these two do both |
+| 0d48a3be (network-2, 4) `hostile.rs` `is_served` through `is_served_in(.., Time::ZERO)`; fuzz and sim pass `took: ZERO` | As strict. Note that the simulator therefore never exercises the charge for reading time |
+| 0d48a3be `packets.rs`: the helper that collects answers skips discovery datagrams | **Slightly looser, and accepted:** a test that uses it would not notice a discovery query sent to the attacker. Needed by the new test; such queries are admitted in the threat model |
+| f19c51f6 (network-1) | Only new tests |
+| Simulator `contact.rs`: the bound for isolation went from 7,000 ms or more to 5,100 ms | Stricter. The old bound allowed the bug. |
+| Simulator `confirmations.rs`, `a_member_that_lost_its_disk_says_...`: waits for the seat, and later for readiness | Looser, and now restored. Waiting for the seat is right, since that is the instant that readiness used to be. But the added wait moved the power cut away from the moment at which the member says that it lacks nothing, and readiness no longer had to come within 5 s of the start. Each seed now runs with both moments, and the 5 s are back. |
+| Simulator `rotation.rs`, `no_host_is_ready_on_the_attestation_...`: picks the first hosts that were not members | As strict. It picks the same hosts whenever the old set-up assertion held, and the seed, delays and assertions are the same. It still depended on the draw in another way: if the old member kept its seat, it wiped two of four new members, which is beyond f, and failed. In that case it now wipes each of the two in a run of its own. |
+| Host `recovery_query.rs`: `a_new_member_is_not_ready_on_answers_...` became `no_answers_make_a_member_ready` | Stricter. No answers may make a member ready now, and the old last line asserted the bug. |
+| Host `recovery_query.rs`, `a_member_that_has_precommitted_the_handover_...`: not edited | Looser by the fix, and now restored. It asserted only that the member is not ready, which now holds after any answers. It now checks that a member with a loss is not whole, and has a control without the precommit. |
+| Host `recovery_query.rs` (two tests), `modules.rs`, `freshness_certificates.rs`: a step `attest` before the same assertions | As strict. The step is what the protocol now needs, and it asserts readiness itself. |
+| Host `seated()` returns a member that votes and is not ready | As strict for its callers' assertions. None of them asserts that such a member is not ready. |
+| `quiet_liars.rs`, `fleet_scans.rs` and four cases in `testing/known-bugs` became regression tests | As strict. Only the expectation changed. The tests of outside-5 and ledger-4 were seen to fail without their fixes, and to pass with them. |
+| Planted bug `ready-during-handover.patch`: a member is ready on answers alone | **Looser as a measure of the simulator, and accepted,** since this bug is wider than the old one and so easier to find. The line that the old one changed is gone. It was not run. |
+| `retired_committee_attests.py`: three of four liars must be heard, where it was all four | **Its set-up check is looser, and accepted.** Its verdict is as strict. Three are a quorum, which is all that the attack needs, and the audit may stop before it asks the fourth. |
+| `docs/protocol-vector.txt`, `present`: two bytes fewer | As strict. It follows the format. |
+| 2aeaf7f3: `rotation.rs` wipes the old and the new member in separate runs, if both sit in the new committee | **Looser in workload, and accepted.** Two of four members are more than f, so the old test demanded what is not promised. Each is still wiped, and both at once in every other draw. The seed, the delays and the assertions are the same |
+| 2aeaf7f3: `confirmations.rs` runs each seed with and without the wait for readiness | Stricter. The eight seeds are the same, the earlier power cut is back, and readiness must come within both 500 ms and the original 5 s |
+| 2d9e90a8: in `recovery_query.rs`, the member that precommitted the handover has a loss, and must not become whole | Stricter. Both old assertions remain, and the new control shows that the precommit is the cause. The member is no longer tried without a loss, where the assertion on readiness could not fail |
+| 2d9e90a8: the host tests' `World` counts pulls, can delay relays, and has `switch_on` split from `start` | As strict. The delay is zero by default, and `start` makes the same wait and assertion |
+
+## Admission of detections
+
+| Change | Verdict |
+|---|---|
+| `known_bugs/confirmation.rs` moved to `admission/{junk,silence,backlogs}.rs` | As strict. The fleets, liars, inputs, controls and the limit of 1 s are the same. Only the `should_panic` lines went. |
+| `behind_junk` split into two functions | As strict. The same steps run in the same order. |
+| `after_handover` waits for the first host's handover, and counts the bytes of candidates | Stricter. The new detection still comes 100 ms after the last host's handover, and the bytes now have a limit too. |
+| `World` counts the bytes of candidates, and its module is public | As strict. It only observes. |
+| `changed_toy` takes a number of bugs, and options | As strict. The defaults build the same service. |
+| `padded_exploit_is_late.py` became a regression test | As strict. Only its marker changed. |
+| `upgrades.rs` gained a test | Stricter. No existing test changed. |
+| 52388101: `World` counts intake's messages, and can share a few cores among replays | As strict. With no cores given, which is the default, every time is as before |
+
+## Upgrades and overrides
+
+| Change | Verdict |
+|---|---|
+| `override_ends_at_upgrade.py` becomes a regression test | Stricter. It adds a swap of names, a fix, a rollback, restarts, a second bug that must stay blocked, and the clearing of the override |
+| `activation_from_the_future.py` writes `successors` | Stricter. Its control and its first expectation are unchanged, and a false successor must now be refused too |
+| `planted/upgrade-drops-detections.patch` | As strict when it was made, but looser after a later fix (network-19), which carries the host's own input on another line: two scripts of the simulator then missed the planted bug. Restored: the patch drops both, and both scripts fail again |
+| Host, store, simulator and fuzzer tests gain `has_reads: false`, `Height(0)` and an empty `successors` | As strict. These are the values under which the code behaves as before, and no assertion changed. The simulator therefore never exercises a reported read or a successor |
+| Two more samples for the fuzzer | Stricter |
+| The audit's `blocks.py` and `services.py` read `successors` | As strict, with one more rule, which is the ledger's: they are sorted, and at most 7,900. The audit does not judge whether they are true |
+| 73f4975f: `upgrade-drops-detections.patch` drops the host's own input too | As strict as the original. The planted bug is still that an overtaken input is not replayed, and the code now has two lines that replay one. It does not show that the loss of either line alone would be found |
+
+## The sandbox
+
+| Change | Verdict |
+|---|---|
+| `building.rs`: one test added | Stricter. Nothing was removed |
+| `cases/distant_pointers.c`: `0xd8 << 56` became `0x5c << 56` | As strict. The constant aims at the slots of distant pointers, which moved when a slot's shift went from 42 to 41 bits and slots stayed below the sign bit |
+| `distant_pointers.rs`: aimed offsets are `slots << 41`, not `<< 42` | As strict. They still aim one and two slots away; `1 << 42` is among them still |
+| `evasions.rs`: `-slots << 41`, and the probe `5 << 40` | As strict. Both follow the new shift, and name the same slots as before |
+| `signatures.rs` and `variants.rs` build with `short_read_bytes = 16` | As strict for what they test: 16 was the default, and a fix changed the default. They no longer cover the default, which `reads.rs` and `testing/trials --defaults` do |
+| `common::stops` needs the guard's own replay, as well as a whole one, to report the fault | Stricter |
+| `common::outcome` lets the guard report less than a whole replay, if the request has an untolerated read | **Looser, and needed:** agent-16's fix makes the two differ. It is narrow (a subset only, and only after such a read), and it did catch a mistake in `read_back.rs` |
+| `common::outcome` blanks `depends_on_guess` | It was looser, and b535d06f restored it. Every older field was still compared, but `outcome(..) == Outcome::default()` no longer showed a plain `allow`. So 3 of the 19 benign cases of `read_back.rs` were unchecked, and the test could not see it |
+| `common::Native`: `run` split from `drive`; `lines` and `with_tail_calls` added | As strict. Older callers get the same flags and output |
+| 8007422f, `reads.rs`: `TOLERANT` also tolerates case `a`; two tests added | As strict. The new benign request is on a line of its own, and tolerance is by line |
+| 8007422f, proxy `tests.rs`: `Rig::new` calls `with_agent("/nowhere")`; two tests added | As strict. The older tests get the same command line |
+| 8007422f, `exploit_behind_one_value.py`: two more hidden routes | Stricter. The control and the first expectation stay |
+| 9da6e574: only additions (`fidelity.rs`, `overflows.rs` and their cases) | Stricter |
+| `library.c`: `strtold("1e400")` went from a case that must stop to one that must be followed | Stricter. The replay must now finish, give glibc's answer and find the overrun after it |
+| `differences.c` and `fidelity.rs`: the expected failures for `long double`, a tagged function pointer, a signal, `/proc` and `munmap` became regression cases | Stricter. Each allowed the native verdict or an unchecked one, and now requires exactly one of them. Each is still compared with a native run |
+| `fidelity.rs`: `agrees` is no longer compiled only for x86-64, and skips only its native run elsewhere | As strict on x86-64, and stricter elsewhere |
+| `files.c` and `files.rs`: a request that looks for `/etc/passwd`, `/etc/ap` or `/var/log/app.log` must be unchecked, where it had to get `ENOENT` | As strict. The old answer was the bug, since a server may have those files. The new one is asserted for five paths, and `ENOENT` is still asserted at start-up and inside the service's folder |
+| `files.rs`: the missing file moved from `/etc/app.conf` to `/etc/app/conf` | As strict. The whole old message is still required for a file in the service's folder, and the file's name for one outside it |
+| `reads.rs`: `TOLERANT` tolerates eight more cases | As strict. Tolerance is by line, and the older cases' lines are tolerated as before |
+| `glibc.c` and `glibc.rs`: four lines of calls added at the end | Stricter. Nothing was removed |
+| `exploit_behind_one_value.py` and `signature_from_a_guess.py`: from open bugs to fixed ones | Stricter. Their requests, controls and expectations are the same |
+| b535d06f: `common::outcome` returns the guard's `depends_on_guess` | Stricter. Every caller that compares an outcome now sees that field. It is not compared with a whole replay's, since only the guard computes it |
+| b535d06f: `read_back.rs` requires three marked cases to be unchecked, and every other to be clean | Stricter than it had become, but **looser than at b254e36, and accepted.** Those three were clean then. They use the bytes of an object that is gone, which a server may have reused, so a plain `allow` was wrong. They must still have no fault and hide no later bug |
+| b535d06f: `TOLERANT` in `reads.rs` tolerates four more cases, and three files of cases grow | As strict for the old cases, since tolerance is by line and no assertion changed |
+
+## The audit and the lab
+
+| Change | Verdict |
+|---|---|
+| 6e097bdc `only_checked_bytes_pass`: substring test became `passed_unchanged` | Stricter. The bytes must now be the connection's first requests, in order; any substring passed before. Only blank lines before a request may be missing, as the outside review asked. `aimed proxy --seed 717` now holds |
+| 6e097bdc record written by a thread; spoil, back_up and read_disk in threads | As strict. Times are still taken on the loop, and a failed write fails the run. Starting a process still blocks the loop (0.98 s for ten starts on saturated cores), which can only make a time look longer |
+| 4e9ecf92 lab: `log_deadline`, `lateness` shared with `deadline` | Stricter. `deadline` has the same four cases. The new check's one extra excuse (more than f faulty before ordering) is the promise's own condition. Unit tests only gained expected breaches |
+| cfbfc4fe crowded case also tolerates `log_deadline` in its control | As strict. `expect(not broken)` now covers it too |
+| 2f4ee8b6 store.py checksum; lab example `aged` | As strict. Format only |
+| adbf5c8d seats.py: `expel` replaces a second `leave` | As strict. A model of the new command, with the same limit of 2f+1 remaining members |
+| 5d9ea03d transfer: 9 became 11 hosts, of which 5 ineligible ones prune; PRUNING fleet likewise | Workload as strict (5 pruners before and after). But `pruned_safely` was left looser than the new rule: it asked the whole log only of the first committee. Restored: an eligible host that was never away may not prune |
+| d3ba1095 chain.py: serial must be exactly the next; basis checked | Stricter. Expiry is not verified by the audit (it cannot know members' clocks) |
+| d3ba1095 operators.py: old key's command has the next serial, not +1000 | Stricter in effect: +1000 would now be refused for its serial, whatever the key |
+| d3ba1095 joins.py, link.py `copying`, blocks.py, lab `aged` and operator.rs | As strict. Formats only; `copying` is the 15th field in docs/protocol.md |
+| 240d0342 front.py `fail`, patched.py `request_bytes`, suites.py `perform`, new part `stalls` | As strict (defaults unchanged); `stalls` is an addition |
+| 610215db D73: 3 s became 2.5 s; timed parts run first | Stricter (the promise is 2 s) |
+| 89f1e6c1 guides and trials in a namespace | As strict |
+| 98876589 D23/B10: subtracts every stall of the recorder during a call | It was looser: a stall early in a 12 s call excused it. Restored: only a stall that ends with the reply counts, from when the request was written |
+| 98876589 "there was no fault" fails; recorder at nice -10 | Stricter; as strict |
+| 37fb7728 B2, B11: a guard's report counts though its host then lied | **Slightly looser, and accepted:** the request was a real exploit that a guard could report, so the old test was wrong. A bug that was never shown still fails (the planted B2 breach is found) |
+| f5cdb899 D48 exempts cordon-fixtures | **Looser in words, and accepted:** that crate has only sample services and inputs (needed by `drill`); any other crate of testing/ still fails |
+| 40d99d4f D80: waits for two events instead of 3 s | Right that D80 has no deadline, but looser in that it stopped reading at the second event and could miss a duplicate. Restored (3 s more), and revocations and the webhook are now checked too |
+| `never_lifted`, `enforced_in_5s` and `commands_agree` excuse no overtaken signature and no new committee | Stricter. A signature is still owed from its build's activation, and now after the build's retirement too. An overtaken one may be met by the same bug's signature on another build, where before it was not owed at all |
+| `gaps_close` becomes `no_lapse` | Stricter. It takes the same lapses and excuses none. Its doctored record is now a gap just after a restart, which the old check allowed. All 29 doctored records of `races` are caught |
+| `revocation` loses `rolled_back` | Stricter. An excuse is removed and nothing else changes |
+| `pruned_safely` | Stricter. One more kind of breach |
+| D30 judges a small group with at most f members like a lone host | Stricter. A lone host still qualifies in every fleet that the audit runs. Such a group must now say `isolated` whether or not it is behind, which includes the old demand |
+| D73 waits up to 2 s for the log line, which must have the right `passed` | The demand for the right `passed` is stricter. The wait was looser, and its reason was wrong: the proxy writes the line to a file before it replies. The likely cause of the failure is that the request was sent before the paused agent had stopped, so that it was checked in the ordinary way. That came again in one of six runs. Restored: the line must be there at once, and the step waits until the agent has stopped |
+| D23 and B10 excuse only a stall of the recorder that ends with the reply | Stricter on stalls. **Slightly looser on connecting, and left so:** the time counts from when the request was written, so that the recorder's own delay before that is not charged to the agent. An agent that is slow to accept, with its socket's queue full, would not be charged for that wait |
+| D80 waits 3 s more, and checks a revocation and the webhook | Stricter |
+| A part of `promises` is killed after 420 s | As strict. A killed part has no verdict, which fails the run |
+| A partial run cannot clear another part's breach in the table | Stricter |
+| 38de8128: D73 waits until the paused agent has stopped, and no longer waits for the log line | Stricter. The wait only makes sure that the fault is in force before the request is sent. The limit on the reply is the same, and the line's 2 s of grace are gone |
