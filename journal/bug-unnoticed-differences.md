@@ -29,6 +29,6 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 
 A write to a read-only mapping, and an access to pages that start-up has protected, are still called clean.
 
-**Test.** `library.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox. `glibc.rs` compares 4,000 computations with `long double`. The open part has three expected failures in `fidelity.rs`.
+**Test.** `library.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox. `glibc.rs` compares 4,000 computations with `long double`. Each open difference above, except the date, has an expected failure in `fidelity.rs`.
 
 **Cost.** The requests in the table that end the replay were checked before, and are now unchecked. In a server with a crash handler, that includes a null pointer inside an interpreter that uses `setjmp`. Modules have a new format.

@@ -144,6 +144,7 @@ The seed 2,000,017,231, which the earlier record lists as kept, was later replac
 | `padded_exploit_is_late.py` became a regression test | As strict. Only its marker changed. |
 | `upgrades.rs` gained a test | Stricter. No existing test changed. |
 | 52388101: `World` counts intake's messages, and can share a few cores among replays | As strict. With no cores given, which is the default, every time is as before |
+| 8f4cb389: in `backlog_isolates_hosts.py`, the old expectation becomes an assertion, and a new expected failure follows on one core | Stricter. The old workload must now pass, with the same limits, and the harder one comes after it |
 
 ## Upgrades and overrides
 

@@ -137,4 +137,58 @@ mod known_bugs {
     fn a_write_to_a_read_only_mapping_is_not_clean() {
         agrees("/* read-only */", true);
     }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_file_cannot_be_created_in_a_missing_folder() {
+        agrees("/* create */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn chmod_fails_on_a_missing_file() {
+        agrees("/* chmod */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn close_fails_on_a_descriptor_that_was_never_opened() {
+        agrees("/* close */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_struct_may_be_passed_where_the_callee_takes_an_integer() {
+        agrees("/* struct */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_nan_has_the_sign_that_x86_64_gives_it() {
+        agrees("/* NaN */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn a_system_type_has_its_native_size() {
+        agrees("/* system type */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn the_top_bits_of_an_address_may_be_kept_in_a_variable() {
+        agrees("/* top bits */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn msync_fails_on_pages_that_are_not_mapped() {
+        agrees("/* msync */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a crash is called clean")]
+    fn a_read_of_pages_that_start_up_has_protected_is_not_clean() {
+        agrees("/* protected */", true);
+    }
 }

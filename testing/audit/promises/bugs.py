@@ -14,6 +14,7 @@ ROWS_OF = {
     "committee-5": "B7 B8 D1 D17",
     "committee-9": "B15 D45",
     "committee-11": "D3 D26",
+    "committee-19": "D3",
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",
     "ledger-4": "B9",

@@ -3,11 +3,11 @@
 use std::hash::BuildHasher;
 
 use cordon_host::{Message, committee};
-use cordon_ledger::{Phase, Time};
+use cordon_ledger::{Entry, Phase, Time};
 use rand::RngExt;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::SimRng;
+use crate::{SimRng, sandbox};
 
 /// The delay inside a datacenter.
 const NEAR: Time = Time::from_micros(250);
@@ -23,6 +23,8 @@ pub struct NetworkConditions {
     pub blind_spots: f64,
     /// Whether every ballot with a precommit is lost, so that members lock on a batch and stay locked.
     pub loses_precommits: bool,
+    /// A bug whose candidate is lost whenever one member sends it to another.
+    pub loses_candidate: Option<u32>,
 }
 
 pub(crate) struct Network {
@@ -69,6 +71,10 @@ impl Network {
                 if self.network_conditions.loses_precommits =>
             {
                 return ballot.votes.iter().any(|vote| vote.phase == Phase::Precommit);
+            }
+            Message::Committee(committee::Message::Proof(Entry::Signature(it), _)) => {
+                return self.network_conditions.loses_candidate.map(sandbox::signature)
+                    == Some(*it);
             }
             _ if self.network_conditions.blind_spots == 0.0 => return false,
             Message::Committee(committee::Message::Ballot(ballot)) => {
