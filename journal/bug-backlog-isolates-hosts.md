@@ -22,10 +22,16 @@ also held the log up for 150 s, and small checks took up to 20 s. Nothing was lo
 
 With four cores to itself, the case then showed no isolated host. On four cores that other work was also using, it still showed 1 to 11. In the two runs that named them, those were members.
 
+**A bug in the first fix.** If other traffic kept the queue over 100 ms long, a member that kept asking for two proofs got neither, since each was dropped in favour of the other.
+Now a proof is dropped only in favour of one that is then sure to be sent. A unit test shows this. The case on 48 hosts was not run again after that change.
+
 **What is left.** A member still asks for proofs faster than it can read them, and holds 15 MB or more in its sockets. The answers to its own probes wait behind those. Its requests need a window
 that traitors cannot close, which has not been tried. The same copies are a likely cause of [outside-7](bug-outbreak-behind-backlog.md).
 
-**Cost.** During a flood on the main socket, a member's turn can take twice as long. A starved or cut-off agent runs ahead of its machine's other work.
+**Cost.** During a flood on the main socket, a member's turn can take twice as long. A starved or cut-off agent runs ahead of its machine's other work, as do the workers
+that its engine starts meanwhile. Silent members can cause that on healthy hosts too, by delaying their leases: with two of seven members stopped, all three ordinary hosts that were allowed to
+raised their priority within 8 s, and one still had it raised after 40 s. A dropped proof may be one that the member has just asked for again, and it must then ask once more.
+Queueing a message scans the queue, which took about 50 µs on average while filling it with 6,900 messages. Dropping 3,450 of those in one turn took 14 ms. Both were measured in a debug build.
 
 **Tests.** `testing/known-bugs/cases/backlog_isolates_hosts.py` asserts the first case, and expects it to fail on one core. The queue and the rule for priority have unit tests in
 `crates/daemon/agent/src/net/bulk.rs` and `engine/priority.rs`.

@@ -145,6 +145,7 @@ The seed 2,000,017,231, which the earlier record lists as kept, was later replac
 | `upgrades.rs` gained a test | Stricter. No existing test changed. |
 | 52388101: `World` counts intake's messages, and can share a few cores among replays | As strict. With no cores given, which is the default, every time is as before |
 | 8f4cb389: in `backlog_isolates_hosts.py`, the old expectation becomes an assertion, and a new expected failure follows on one core | Stricter. The old workload must now pass, with the same limits, and the harder one comes after it |
+| 8f4cb389: the same change, by a second reader | Stricter. The fleet, the workload, the waits and the condition are the same, and a failed assertion fails the case. It needs four idle cores and does not gate CI. The new part has no control with one bug on one core, so it does not show that the backlog, and not the single core, is the cause. Not run |
 
 ## Upgrades and overrides
 
