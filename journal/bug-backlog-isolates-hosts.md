@@ -28,6 +28,11 @@ Now a proof is dropped only in favour of one that is then sure to be sent. A uni
 **What is left.** A member still asks for proofs faster than it can read them, and holds 15 MB or more in its sockets. The answers to its own probes wait behind those. Its requests need a window
 that traitors cannot close, which has not been tried. The same copies are a likely cause of [outside-7](bug-outbreak-behind-backlog.md).
 
+**It still shows with short inputs, and on ordinary hosts.** At 8f4cb389 the audit's `31-seats` had 22 cores to itself (`testing/audit/run fleet --hosts=72 --committee=31 --seed=700 --seconds=240 --deadlines`).
+A flood of 1,100 short exploits was followed by two rotations and a 2 s cut of the committee. The first host said `isolated` before that cut. From 6 to 12 s after it none of the 72 hosts was ready, though their logs kept pace,
+and the last was ready after 19 s. In 12 s, 666 checks were marked unchecked. The cause of this run is not proved, because the audit's relay drops what it cannot forward in time, and does not count it.
+One run with the same flood and cuts, but with no relay, rotation, liars or other load, showed no isolated host. So that command is the only known way to see it.
+
 **Cost.** During a flood on the main socket, a member's turn can take twice as long. A starved or cut-off agent runs ahead of its machine's other work, as do the workers
 that its engine starts meanwhile. Silent members can cause that on healthy hosts too, by delaying their leases: with two of seven members stopped, all three ordinary hosts that were allowed to
 raised their priority within 8 s, and one still had it raised after 40 s. A dropped proof may be one that the member has just asked for again, and it must then ask once more.

@@ -11,6 +11,7 @@ before it could help to confirm anything. And after the cut, the detectors and t
 **Fixed so far.** The first two. Senders take turns ([network-6](bug-liars-candidates-go-first.md)). Once its unconfirmed candidates would take another member 400 ms to catch up on, a member answers
 `Busy` to their senders' further ones, so the backlog waits at its submitters. In virtual time the outbreak then takes 145 ms, and not 1.6 s. That can make a backlog slower to clear.
 On real processes it still took up to 14.7 s. With a debug build on a very busy machine it took over 30 s, in both of two runs.
+At 8f4cb389, on 22 cores, the four outbreaks that followed such a backlog in the promise check's `padded` were in time. In the audit's `31-seats`, 28 outbreaks behind 1,100 short exploits took up to 4.05 s.
 
 **Tried without success.** Members asked hosts with a backlog for only 4 MB of inputs a second, and aggregators offered theirs more slowly. In virtual time that cut the candidates sent in the two seconds
 after the cut from 471 MB to 172 MB. On real processes, in one run on a busy machine, outbreaks took 9 to 25 s, so it was left out. The third cause is therefore not proved, and the copying of candidates

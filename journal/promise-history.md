@@ -273,3 +273,18 @@ The deadlines apply only while at most f members are faulty and the reporter can
 
 The misses on the idle machine are not yet explained. On the busy one, those in `races-lossy` were stalls of the audit itself, but in `31-seats` a handover and the backlog of a flood really delayed outbreaks.
 [The journal](final-audit.md#the-second-whole-run) has the details.
+
+## The check of every row before 8f4cb389
+
+At 95ba2828, 153cc392 and 55244904 the check ran in pieces, on a busy machine. It saw five rows breached: D10 in `sandbox`, D57 in `faults`, `rapid` and `liars` (outside-11),
+and D1, D17 and D31 in `padded` (outside-7 and outside-13). B9 in `padded` and B13 in `31-seats` were late while the machine stalled.
+
+These parts of `full --seed 7` had failed at b254e36. `proxy` was run again at 95ba2828. The three fleets were run at 6482e29a, all at once on eight cores, which was too few:
+the audit's own loop stood still for up to 4 s. So their deadlines could not be judged.
+
+| Part | Result |
+|---|---|
+| `proxy` | Every check held |
+| `races` | Every check of safety held, `revocation` among them. Of 268 outbreaks, ten took over 1 s to confirm, and the worst 1.7 s. Four catch-ups took up to 6.1 s |
+| `races-lossy` | `commands_agree` broke once, when `cordon status` could not read the current log and said so. The other checks of safety held. Half of the outbreaks were late, by up to 25 s |
+| `31-seats` | `progress` broke, because hosts kept calling themselves isolated after a flood ([outside-13](bug-backlog-isolates-hosts.md)). The other checks of safety held. Most outbreaks were late, by up to 15 s |
