@@ -106,6 +106,191 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The review of looking ahead](lookahead-review.md): three ways for liars to hinder it, and a failed sync that lost earlier writes.
 - [Tests that were changed](changed-tests.md): every change to an existing test, with a second reader's verdict.
 
+## Bugs
+
+An outside review of commit b254e36 gave each of its findings an id, and bugs that were found later continue those numbers. Each file says how the bug showed, its cause, its fix, its test and the fix's cost.
+See also [what the fixes cost together](cost-of-the-fixes.md), [what became of each suspicion](suspicions.md), and [the tests that the fixes changed](changed-tests-after-review.md).
+
+### Open, or partly fixed
+
+| Ids | Bug |
+|---|---|
+| agent-11, operator-24, agent-22 | [An upgrade silently ended `cordon override --entry`](bug-override-ends-at-upgrade.md) |
+| agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
+| agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
+| committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
+| committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
+| committee-19 | [A wiped member says that it is whole without the signatures of a rival certificate that it sealed](bug-forgotten-rival.md) |
+| network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
+| network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
+| network-14 | [A restarted host accepts a datagram twice if its sender's clock is ahead](bug-datagram-from-a-fast-clock.md) |
+| network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
+| network-22 | [A storm on overloaded machines sends twice the messages](bug-storm-seeks-detectors.md) |
+| operator-9 | [A command that had failed took effect later](bug-late-command.md) |
+| operator-10 | [Whoever drafted `cordon rotate` chose the committee](bug-rotate-entropy.md) |
+| operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
+| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
+| outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
+| outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
+| outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
+| outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](bug-backlog-isolates-hosts.md) |
+| outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](bug-large-exploit-is-late.md) |
+| outside-22 | [An upgrade drops a signature if the new build needs the padding that was trimmed](bug-trimmed-padding-at-upgrade.md) |
+| outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
+| sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
+| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
+| sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
+| servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
+| servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
+| servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
+| servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
+| none | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
+
+### Fixed
+
+| Ids | Bug |
+|---|---|
+| agent-1 | [Lying ordinary hosts kept correct hosts from getting a module](bug-slow-false-module.md) |
+| agent-2 | [A host that was catching up told a detector to drop an exploit](bug-stale-answer-to-detector.md) |
+| agent-3 | [An upgrade turned a harmless read into a signature](bug-overtaken-harmless-read.md) |
+| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
+| agent-5, proxy-2, agent-7, agent-13 | [Costly requests stopped a host from checking and from reporting](bug-costly-checks-stop-a-host.md) |
+| agent-6, agent-14 | [A full log pipe stopped the engine, and a costly log line delayed its exit](bug-full-log-stops-engine.md) |
+| agent-8 | [A host that was told to allow everything refused everything after a restart](bug-override-while-catching-up.md) |
+| agent-9, sandbox-10 | [The guard turned a harmless read into a signature, and hid a short one](bug-guard-reports-harmless-read.md) |
+| agent-10 | [A guard reported a request whose signature was overridden](bug-override-reports.md) |
+| agent-15 | [One idle session kept a retired build open for ever](bug-session-keeps-retired-build.md) |
+| agent-19 | [An upgrade dropped a detector's report of a faulting read](bug-overtaken-read-dropped.md) |
+| agent-20 | [A slow reload put a cleared override back](bug-reload-restores-override.md) |
+| agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
+| committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
+| committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
+| committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
+| committee-6 | [One traitor makes a member hold hundreds of megabytes](bug-fat-proofs.md) |
+| committee-7, outside-3, agent-12 | [An upgrade lifted a confirmed signature for a moment](bug-signature-lifted-by-upgrade.md) |
+| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
+| committee-9 | [During a handover, a ballot with no seal cost a member 70 ms or more](bug-costly-ballot.md) |
+| committee-10 | [After a `Leave` or an `Update`, the next certificate dropped confirmed signatures](bug-shrinking-certificate.md) |
+| committee-11 | [A host that started between rival certificates was ready with the shorter](bug-rival-certificates-at-a-start.md) |
+| committee-12 | [The stall of round 0 could come at a fleet's first block](bug-first-block-stall.md) |
+| committee-13 | [A member attested its height after it had precommitted a handover](bug-unseen-handover.md) |
+| committee-15 | [A host was ready on a later certificate, without the blocks before it](bug-later-certificate-without-blocks.md) |
+| committee-16 | [A traitor could keep a host that held a rival certificate from becoming ready](bug-attested-hash-of-ordered-rival.md) |
+| committee-17 | [Members that lost their disks in turn made a certificate without a confirmed signature](bug-seal-outlasts-recovery.md) |
+| committee-18 | [A host pruned its log on the word of a former archivist](bug-former-archivist-consents.md) |
+| ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
+| ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |
+| ledger-3 | [A lying nominee got the correct nominees voted out](bug-many-acceptances.md) |
+| ledger-4 | [A host that had missed many joins took more than 5 s to catch up](bug-many-joins.md) |
+| ledger-5 | [Some valid commands make a page that no host can fetch](bug-large-commands.md) |
+| ledger-6 | [A power cut could take a host's anchor](bug-torn-anchors.md) |
+| ledger-7 | [A member could take its seat with a term key that was never synced](bug-term-key-not-synced.md) |
+| ledger-8 | [A committee with nothing to order can go through empty rounds without end](bug-empty-rounds.md) |
+| ledger-9 | [A detection of a bug that an upgrade has fixed is saved again at every start](bug-fixed-bug-saved-again.md) |
+| ledger-10 | [A sync that the last term had asked for let a member seal a vote that was not on its disk](bug-sync-of-the-last-term.md) |
+| ledger-11 | [A restart submitted an old detection again after `cordon allow`](bug-detection-outlives-revocation.md) |
+| ledger-12 | [A nominee accepted its seat with a term key that it had failed to save](bug-term-key-save-fails.md) |
+| network-1 | [A few liars kept a host from catching up](bug-crowded-claims.md) |
+| network-2 | [One host stopped confirmation by asking members for old blocks](bug-costly-pulls.md) |
+| network-4 | [A stranger read the log, and made a host that was cut off say that it was ready](bug-stranger-reads-log.md) |
+| network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
+| network-7 | [Silent hosts delay or stop an attack that f+1 correct hosts reported](bug-silent-witnesses.md) |
+| network-8 | [One lying neighbour makes a long catch-up twelve times slower](bug-early-pages.md) |
+| network-9 | [After a handover with a backlog, a former member's new detection waits](bug-retry-debt.md) |
+| network-10 | [Two lying aggregators make an outbreak late if its replay is slow](bug-lying-aggregators.md) |
+| network-11 | [A stranger makes a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
+| network-12 | [A retired committee could make one of its members ready on an old log, with no term key](bug-old-member-made-ready.md) |
+| network-18 | [A backlog of large detections with dead witnesses is confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
+| network-19 | [An upgrade replays a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
+| network-20 | [A late tick makes a host with a backlog spin](bug-late-tick-spins.md) |
+| network-23 | [After a power cut, all members served the same hosts first, and waited behind them](bug-members-serve-the-same-callers.md) |
+| network-24 | [In a stream of outbreaks, the whole fleet pulled from the members](bug-stream-draws-pulls.md) |
+| operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](bug-upgrade-evidence.md) |
+| operator-3 | [`cordon host leave` stopped the committee for good](bug-leave-stops-committee.md) |
+| operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](bug-audit-of-short-log.md) |
+| operator-5 | [A failed `cordon audit --export` destroyed the last good export](bug-export-overwritten.md) |
+| operator-6 | [A power cut while keys were being renewed ended the fleet](bug-renewed-keys-lost.md) |
+| operator-7 | [With a cached log that the fleet had given up, `revoke` lifted the wrong signature](bug-stale-operator-cache.md) |
+| operator-8, operator-13, operator-26 | [An operator approved more than `approve --show` showed](bug-approval-hides-fields.md) |
+| operator-11, operator-14, operator-22 | [A rollback, an interrupted upgrade and an import lost or reversed decisions](bug-rollback-and-import.md) |
+| operator-17 | [An expired token admitted a host](bug-expired-token.md) |
+| operator-18 | [A host that was moved goes back to its old address](bug-moved-host-goes-back.md) |
+| operator-20 | [`cordon join` believed one lying host that a move had happened](bug-join-believes-liar.md) |
+| operator-21 | [Lying hosts, or a new name, locked an operator out](bug-operator-locked-out.md) |
+| operator-23 | [`cordon join` says that a host has joined a fleet which has never heard of it](bug-join-refounded-fleet.md) |
+| operator-25 | [The command that `cordon init` prints shows the token to every local user](bug-token-in-arguments.md) |
+| operator-27 | [A web page can read the dashboard by DNS rebinding](bug-dashboard-any-host.md) |
+| operator-28 | [`cordon events` ends with "revoked" for a signature that is in force](bug-events-out-of-order.md) |
+| operator-29 | [`cordon explain` allowed an attack that every host blocked](bug-command-lacks-certificate.md) |
+| operator-30 | [`cordon status --wait` passed an unhealthy fleet](bug-wait-passes-unhealthy-fleet.md) |
+| operator-31 | [A failed audit made the next one pass](bug-audit-forgets-changed-log.md) |
+| operator-32 | [`cordon events` fell silent when it lost the fleet](bug-events-silent-without-fleet.md) |
+| operator-33 | [`cordon init` did not sync the operator's files](bug-init-syncs-nothing.md) |
+| operator-34 | [`cordon log` showed entries that had no effect like any other](bug-log-hides-void-entries.md) |
+| operator-35 | [A command could give two hosts one address or identity](bug-command-duplicates-address.md) |
+| operator-36 | [A host that was moved behind NAT stayed at its old port](bug-moved-behind-nat.md) |
+| outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
+| outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
+| outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |
+| outside-8 | [An exploit that is padded to a few megabytes misses both deadlines](bug-padded-exploit-is-late.md) |
+| outside-10 | [`cordon status` said "can confirm" with too few hosts left to report](bug-no-witnesses-healthy.md) |
+| outside-12 | [Hosts that were cut off together with a few members stayed ready for over 5 s](bug-cut-off-with-members.md) |
+| outside-21 | [An upgrade drops the signature of an exploit that was trimmed](bug-trimming-shortens-an-overflow.md) |
+| proxy-1 | [A client could have the proxy deliver only the start of a checked request](bug-request-cut-short.md) |
+| proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](bug-proxy-evicts-the-wrong-client.md) |
+| proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](bug-watch-loses-inputs.md) |
+| proxy-7, proxy-11 | [With `--fail open`, a client could pass an exploit in spite of `block_unchecked`](bug-fail-open-at-will.md) |
+| proxy-9 | [A `--request` that did not fit the harness passed every attack in silence](bug-wrong-request-kind.md) |
+| proxy-10 | [A response with an unusual header was cut short](bug-odd-response-cut-short.md) |
+| proxy-12 | [The proxy refused a URL with a byte that is not UTF-8](bug-url-not-utf8.md) |
+| proxy-13 | [The proxy dropped an upload when the server closed its sending side](bug-half-closed-server.md) |
+| proxy-14 | [`cordon watch` missed the crashes of an AFL++ run that was resumed](bug-renamed-crash-folder.md) |
+| proxy-15 | [`auth-request.conf` blocked a request for a field that nginx had added](bug-auth-request-adds-field.md) |
+| proxy-16 | [Clients that sent tiny chunks kept others waiting for seconds](bug-tiny-chunks.md) |
+| sandbox-1 | [A struct that ended in bit-fields got a false signature](bug-bit-field-false-fault.md) |
+| sandbox-2 | [The C library gave other answers than glibc, and correct programs then faulted](bug-library-unlike-glibc.md) |
+| sandbox-3 | [A read that began just before its object could be of any length](bug-read-on-both-sides.md) |
+| sandbox-5, servers-3 | [Recursion that fits a native stack got a false signature](bug-legal-recursion.md) |
+| sandbox-6 | [Pointers and arguments that work on x86-64 Linux got false signatures](bug-native-pointers.md) |
+| sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](bug-endless-recursion-missed.md) |
+| sandbox-9 | [The host's arithmetic was outside the budget](bug-uncharged-arithmetic.md) |
+| sandbox-12 | [A request of three bytes could keep the guard busy for 17 seconds](bug-probes-cost-too-much.md) |
+| sandbox-13 | [Two imitations of a server gave correct programs false faults](bug-faults-from-imitating-a-server.md) |
+| seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
+| seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
+| servers-1 | [One command that waits hid the rest of a Redis session](bug-redis-wait-hides-session.md) |
+| servers-5 | [An exploit behind an over-read got a plain `allow`](bug-exploit-behind-a-read.md) |
+| servers-6 | [A replay could see bytes of an earlier request](bug-stack-in-scratch-memory.md) |
+| servers-7 | [A 128-bit division by zero was never confirmed](bug-wide-division.md) |
+| servers-8 | [A stack overflow was said to be in a function that never ran](bug-overflow-in-wrong-function.md) |
+| storage-1 | [After an upgrade and a rollback, hosts never guarded again and said that they were ready](bug-stale-module-load.md) |
+| storage-2 | [Disks that were lost one at a time forked the log](bug-forgotten-votes.md) |
+| storage-3 | [A failed sync and a restart left a hole that nothing showed](bug-hidden-hole-after-failed-sync.md) |
+| storage-4, operator-12 | [`cordon host leave` took the last copy of the old log](bug-leave-takes-last-copy.md) |
+| storage-5, operator-16 | [The old log rested on 3f+1 ordinary hosts](bug-old-log-on-archivists.md) |
+| storage-6 | [A padded exploit in a torn record made every start take minutes](bug-false-frame-headers.md) |
+| storage-7 | [One false offer kept a host in a state transfer for ever](bug-false-offer.md) |
+| storage-8 | [Members enrolled a module that they could not save, and a restart stopped the fleet](bug-module-only-in-memory.md) |
+| storage-9 | [The high-water mark went down](bug-high-water-went-down.md) |
+| storage-10 | [Members that lost their disks one at a time lost the evidence](bug-evidence-lost-in-turn.md) |
+| storage-11 | [Liars keep a host from copying evidence](bug-evidence-starved.md) |
+| storage-12 | [A wiped host takes a false log below its anchor](bug-false-log-below-anchor.md) |
+| storage-13 | [A host copied a false history, and said that it had the whole log](bug-false-history-archived.md) |
+| storage-14 | [A nominee that once failed to write its term key never tried again](bug-term-key-not-retried.md) |
+| storage-15 | [Intact blocks behind a damaged one were never used](bug-blocks-behind-a-hole.md) |
+| storage-16 | [One unreadable sector kept an agent from starting](bug-unreadable-sector.md) |
+| storage-17, seeds-2 | [A pruning dropped records that were saved after it was chosen](bug-pruning-dropped-later-records.md) |
+| storage-18, outside-4 | [A restart brought a revoked signature back](bug-revoked-again-after-restart.md) |
+| storage-19 | [A detection got 202 on the strength of a record that a start would drop](bug-detection-not-saved-again.md) |
+| storage-20 | [A host with an old disk mistook which signature had been revoked](bug-revocation-noted-by-name.md) |
+| storage-21 | [The retry of a failed erasure did nothing](bug-erasure-not-finished.md) |
+| none | [A damaged block cost a later detection](bug-detection-behind-a-hole.md) |
+| none | [A retired committee could make a wiped host ready on a stale log](bug-retired-committee-makes-ready.md) |
+| none | [A symbolic link in `data` let the agent overwrite its own key](bug-link-in-data.md) |
+| none | [During an activation, members could refuse each other's lists until its height ended](bug-rival-counterparts.md) |
+| none | [Liars could keep a host from copying the old log](bug-copy-of-log-held-up.md) |
+| none | [The audit saw an entry late because it was spoiling disks](bug-audit-stood-still.md) |
+
 ## Earlier results
 
 - [The history of the benchmarks](benchmark-history.md): every measurement that a newer one has replaced.

@@ -1,0 +1,45 @@
+# What the fixes after the review cost
+
+With no faults, a signature is as quick as it was at b254e36. Under load it is up to about twice as slow, and a fleet in the lab takes half as much processor time again.
+One scenario that used to hold, `thirty-bugs`, [now misses its deadlines](bug-overload-does-not-end.md).
+
+Each run had 2,000 hosts on an otherwise idle virtual machine of 32 EPYC cores, and the two commits ran in turn. The commands were `cordon bench` and `cordon lab run testing/scenarios/NAME.toml --hosts 2000`.
+A cell has the worst time to confirm and the worst time to immunity, in ms. Semicolons separate runs, and bold marks a run that broke a promise. A star marks a series in which the hypervisor kept the cores waiting for over 100 s in all.
+
+| Scenario | b254e36 | 8f4cb389 |
+|---|---|---|
+| `cordon bench` | 53, 160; 51, 138; 55, 139 | 58, 144; 67, 163\*; 54, 139 |
+| `power-cut` | 50, 141 | 64, 155 |
+| `storm-at-handover` | 116, 272 | 194, 564 |
+| `split-20-a-second` | 443, 566 | 565, 759\* |
+| `thirty-bugs` | 384, 575; 413, 603; 424, 645 | **1,150, 1,467**; **2,077, 3,109**\*; 701, 1,066 |
+| Processor seconds for each series of three | 953; 1,274; 870 | 1,428; 1,882; 1,369 |
+
+Two earlier comparisons had only some of the fixes.
+
+| Scenario | b254e36 | 57674edc |
+|---|---|---|
+| `storm` | 176, 512\* | 213, 737\* |
+| `standing-backlog` | 136, 246 | 172, 473 |
+| `split-20-a-second` | 268, 376 | 228, 372 |
+| `costly-storms` | 139, 264 | 226, 550 |
+| `storm-at-handover` | 91, 209 | 223, 637 |
+| `thirty-bugs` | 749, 1,019\*; 400, 578; 366, 567 | **2,543, 2,767**\*; 526, 755; 584, 1,070 |
+
+| Scenario | b254e36 | 6482e29a |
+|---|---|---|
+| `cordon bench` | 52, 149; 57, 137; 59, 177\* | 58, 162\*; 52, 135; 58, 146\* |
+| `thirty-bugs` | **1,427, 1,759** | **3,346, 5,061**\* |
+| `power-cut` | 56, 142 | 59, 214\* |
+| `cut-off` | 57, 136 | 57, 140 |
+| `storm-at-handover` | 131, 282 | 224, 442 |
+| `datacenter-10000-behind` | 53, 145 | 52, 143 |
+| `standing-backlog` | 227, 359\* | 321, 756\* |
+| `split-20-a-second` | 176, 610\* | 556, 824\* |
+
+`datacenter-behind` held on both of those. `power-cut-full-log` was cut short on both by the limit that we gave it.
+
+**A test that the probes disturbed.** The probes changed the simulator's random stream, and `a_whole_gap_and_then_three_rounds...` then took 904 ms, where it allows 900. The test was left alone.
+The rounds without a leader now all have round 0's timeout, and the worst of 150 fresh seeds went from 836 to 778 ms.
+
+Each bug's own file says what its fix cost in formats, messages, disk and availability.
