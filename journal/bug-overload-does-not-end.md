@@ -2,7 +2,7 @@
 
 Ids: outside-23. Open.
 
-**How it shows.** `thirty-bugs` at 2,000 hosts on one machine held at b254e36, and no longer does. Each cell has the worst time to confirm, and to immunity, in ms. Safety held in every run on 24 cores.
+**How it shows.** `thirty-bugs` at 2,000 hosts on one machine held in seven of eight runs at b254e36, and now mostly does not. Each cell has the worst time to confirm, and to immunity, in ms. Safety held in each of these runs.
 
 | Commit | 32 cores | 24 cores |
 |---|---|---|
@@ -10,7 +10,7 @@ Ids: outside-23. Open.
 | 323ea07c | Not run | 1,779, 3,127 |
 | 8f4cb389 | 1,150, 1,467; 2,077, 3,109; 701, 1,066 | 11,046, 40,667 |
 
-In the last run on 24 cores the overload outlasted the outbreaks. Some hosts never caught up, and 57 requests got no answer in 10 s. An earlier run of that commit also broke more than the two deadlines.
+In the last run on 24 cores the overload outlasted the outbreaks. Some hosts never caught up, and 57 requests got no answer in 10 s. An earlier run of that commit also broke more than the two deadlines, but which promises was not recorded.
 
 **Cause.** It is not found, but the fixes after the review brought it in. An idle host in the lab now takes 0.25% of a core, which is five cores for this fleet. Most of that is probably [its probes](bug-cut-off-with-members.md).
 Two things send more as the machine gets slower, and may keep the overload going. A host whose answers are late probes every member and then a sample of the fleet, and
