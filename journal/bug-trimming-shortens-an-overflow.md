@@ -6,7 +6,7 @@ Ids: outside-21. Fixed.
 
 **Cause.** [Trimming](bug-padded-exploit-is-late.md) kept any cut after which the same bugs tripped, so it cut the overflow itself down to 64 KiB. An upgrade replays only the trimmed input.
 
-**Fix.** A cut is kept only if every fault also reaches exactly as far as before. [Padding that only a later build needs](bug-trimmed-padding-at-upgrade.md) is still lost.
+**Fix.** A cut is kept only if every fault also reaches exactly as far as before. [Padding that only a later build needs](bug-trimmed-padding-at-upgrade.md) has a fix of its own.
 
 **Cost.** One more replay of the whole input. An exploit that is one overflow of megabytes is no longer trimmed, and [is late](bug-large-exploit-is-late.md).
 

@@ -136,6 +136,7 @@ impl Shell {
                     self.step(Input::Detected {
                         request_id: RequestId((*pause).into()),
                         detection,
+                        trimmed: None,
                         took: Time::ZERO,
                     });
                     continue;

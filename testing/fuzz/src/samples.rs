@@ -257,6 +257,10 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::Progress { nonce: 1, height: Height(1), sequence: Default::default() },
         Message::WantCommittee(Epoch(0)),
         Message::WantSealedPresence { nonce: 1, padding: [0; 32] },
+        Message::FindOriginal(Default::default()),
+        Message::HasOriginal { evidence: Default::default(), original: Default::default() },
+        Message::WantOriginal(Default::default()),
+        Message::Original(vec![1].into()),
         Message::LeaveNotice { nonce: 1 },
         Message::Unconfirmed { nonce: 1, count: 1 },
     ];

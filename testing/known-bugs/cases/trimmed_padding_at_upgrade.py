@@ -2,16 +2,16 @@
 
 Trigger: a detector reports an exploit of 300 KB. The new build has the same bug, but only for requests of over 100 KB.
 Control: the exploit is blocked before the upgrade, and still trips the new build.
-Expected failure: the upgrade calls the bug fixed, and the exploit is allowed until it is detected again.
+Before the fix: the upgrade calls the bug fixed, and the exploit is allowed until it is detected again.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import each
 from rig.services import bug, changed_toy, replay
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("outside-22", gates=True)
+@fixed_bug("outside-22", gates=True)
 def case():
     changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
     old, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)

@@ -280,9 +280,6 @@ pub const HELD_REQUESTS_MAX: usize = 256;
 pub const REPORTABLE_BYTES_MAX: usize = cordon_ledger::INPUT_BYTES_MAX;
 const _: () = assert!(cordon_host::Message::BYTES_MAX <= cordon_link::MESSAGE_BYTES_MAX);
 
-/// A larger exploit is trimmed to this size if it can be. Inputs of this size meet the deadlines.
-pub const TRIMMED_BYTES: usize = 64 << 10;
-
 /// Trimming starts no replay after this long, which leaves most of the deadline for confirmation.
 pub const TRIM_FOR: Duration = Duration::from_millis(250);
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use cordon_host::{Candidates, Record};
-use cordon_ledger::{CertificateKind, Epoch, Height, LogIndex};
+use cordon_ledger::{CertificateKind, Digest, Epoch, Height, LogIndex};
 
 use crate::disk::Disk;
 use crate::frame::{DiskFrame, FrameKey};
@@ -34,6 +34,8 @@ pub(crate) struct Index {
     /// twice, the later copy is indexed.
     pub blocks: BTreeMap<Height, IndexedBlock>,
     pub candidates: Candidates<FileSpan>,
+    /// The digest and the position of each capture, under both that digest and its trimmed input's.
+    pub originals: BTreeMap<Digest, (Digest, FileSpan)>,
 }
 
 impl Index {
@@ -44,7 +46,13 @@ impl Index {
             Some((height, epoch, (previous, _), kind)) => {
                 self.blocks.insert(height, IndexedBlock { span, epoch, previous, kind });
             }
-            None => self.candidates.add(&decode(body)?, span),
+            None => match decode(body)? {
+                Record::Original(trimmed, input) => {
+                    let digest = Digest::of_bytes(&input);
+                    self.originals.extend([trimmed, digest].map(|key| (key, (digest, span))));
+                }
+                record => self.candidates.add(&record, span),
+            },
         }
         Ok(())
     }

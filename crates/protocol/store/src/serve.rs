@@ -1,7 +1,7 @@
 //! Answers peers' queries for blocks, evidence and checkpoints.
 
 use cordon_host::transfer::{self, PER_ANSWER_MAX};
-use cordon_host::{Message, Query, gossip};
+use cordon_host::{Message, Query, Record, gossip};
 use cordon_ledger::{Block, CertificateKind, Epoch, Excerpt, Handover, Height, fill_page};
 
 use crate::disk::Disk;
@@ -21,6 +21,15 @@ impl<D: Disk> Store<D> {
             }
             Query::Evidence(height, signature) => {
                 return self.evidence(height, signature).map(Message::Evidence);
+            }
+            Query::FindOriginal(evidence) => {
+                let &(original, _) = self.index.originals.get(&evidence)?;
+                return Some(Message::HasOriginal { evidence, original });
+            }
+            Query::Original(digest) => {
+                let record = self.read(self.index.originals.get(&digest)?.1).ok()?;
+                let Record::Original(_, input) = record else { return None };
+                return Some(Message::Original(input));
             }
             Query::History { first, last } => {
                 transfer::Message::History(first, self.page(first, last)?)

@@ -263,7 +263,7 @@ impl<D: Disk> Store<D> {
 
     /// Reads one record. It fails if the record has been damaged since it was written, which is
     /// tolerable because peers have other copies.
-    fn read(&self, FileSpan { offset, bytes }: FileSpan) -> io::Result<Record> {
+    pub(crate) fn read(&self, FileSpan { offset, bytes }: FileSpan) -> io::Result<Record> {
         let mut frame = vec![0; bytes as usize];
         match offset.checked_sub(self.written) {
             Some(at) => frame.copy_from_slice(&self.unflushed[at as usize..][..bytes as usize]),

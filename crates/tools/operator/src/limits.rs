@@ -93,6 +93,12 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// 64 KiB, the replies about fill the socket's buffer.
 pub const COPIES_AT_ONCE: usize = 4;
 
+/// How many different captures behind one trimmed input an upgrade fetches. They take 64 MiB at most.
+pub const ORIGINALS_MAX: usize = 16;
+
+/// The time that a host has to send one of them, which is 4 MiB at about 30 Mbit/s.
+pub const ORIGINAL_TRANSFER_TIME: Duration = Duration::from_secs(1);
+
 /// How many random hosts, besides the members, may be asked for a module. Every host should have
 /// it.
 pub const MODULE_SOURCES: usize = 32;

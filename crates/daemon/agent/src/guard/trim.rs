@@ -3,15 +3,16 @@
 //! An input is sent whole to about fifty hosts, so one of megabytes misses the deadlines. Trimming is
 //! delta debugging (Zeller and Hildebrandt, 2002): cut out a part, and keep the cut if the faults stay
 //! the same. It stops as soon as the input is small, so as to leave as much of the original as it can.
+//! The host keeps the whole input too, for upgrades.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_ledger::BugId;
+use cordon_ledger::{BugId, TRIMMED_BYTES, TRIMMED_BYTES_MIN};
 use cordon_sandbox::Program;
 
-use crate::limits::{TRIM_FOR, TRIMMED_BYTES};
+use crate::limits::TRIM_FOR;
 
 /// Returns a shorter input that trips exactly the same faults, and how long its replay took. Returns
 /// `None` if the input is small already, or no cut was found in time.
@@ -35,8 +36,8 @@ pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)
     took.map(|took| (shortest, took))
 }
 
-/// The bug of each fault, and how far it reaches. An upgrade replays the trimmed input, and a shorter
-/// overflow would pass for fixed on a build that has only a larger buffer.
+/// The bug of each fault, and how far it reaches. A shorter overflow would pass for fixed on a build
+/// that has only a larger buffer, and the upgrade would then depend on the one host that has the whole input.
 fn faults(program: &Program, input: &[u8]) -> Option<BTreeSet<(BugId, bool, u64)>> {
     let faults = program.explain(input).ok()?.into_iter().filter(|fault| !fault.tolerated);
     Some(faults.map(|fault| (fault.bug, fault.write, fault.extent)).collect())
@@ -63,7 +64,7 @@ fn shrink(mut input: Bytes, mut trips: impl FnMut(&[u8]) -> Option<bool>) -> Byt
         let mut start = 0;
         while start < input.len() && input.len() > TRIMMED_BYTES {
             let shorter = without(&input, start, input.len().min(start + cut));
-            match trips(&shorter) {
+            match if shorter.len() < TRIMMED_BYTES_MIN { Some(false) } else { trips(&shorter) } {
                 Some(true) => input = shorter,
                 Some(false) => start += cut,
                 None => return input,
@@ -110,6 +111,14 @@ mod tests {
                 "{places:?}: {size}, {replayed}"
             );
         }
+    }
+
+    #[test]
+    fn a_trimmed_input_is_never_so_short_as_to_pass_for_whole() {
+        let mut input = vec![0; (1 << 20) + 100];
+        input[500_000] = 1;
+        let size = shrink(input.into(), |shorter| Some(shorter.contains(&1))).len();
+        assert!((TRIMMED_BYTES_MIN..=TRIMMED_BYTES).contains(&size), "{size}");
     }
 
     #[test]

@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use cordon_host::Detection;
+use cordon_ledger::TRIMMED_BYTES;
 use tokio::sync::oneshot;
 
 use crate::guard::verdict::{Reason, Replay, Verdict};
-use crate::limits::{HOLD_TIMEOUT, TRIM_FOR, TRIMMED_BYTES};
+use crate::limits::{HOLD_TIMEOUT, TRIM_FOR};
 use crate::shared::{Agent, EngineEvent};
 
 impl Agent {
@@ -54,20 +55,25 @@ impl Agent {
     ///
     /// A large request is trimmed first, in a task that goes on even if the client leaves. If other
     /// requests keep it from its turn, it is reported whole.
-    fn report(self: &Arc<Self>, mut detection: Detection, replay: &Replay) {
-        let mut took = replay.took;
+    fn report(self: &Arc<Self>, detection: Detection, replay: &Replay) {
+        let (mut trimmed, mut took) = (None, replay.took);
         if detection.input.len() <= TRIMMED_BYTES {
-            return self.post(EngineEvent::Detected(detection, took, oneshot::channel().0));
+            return self.post(EngineEvent::Detected(
+                detection,
+                trimmed,
+                took,
+                oneshot::channel().0,
+            ));
         }
         let (agent, trimming) = (self.clone(), replay.trimming());
         tokio::spawn(async move {
             let turn = tokio::time::timeout(TRIM_FOR, agent.detections.turn_for_trimming()).await;
             if let Ok(turn) = turn
-                && let Some(Some(trimmed)) = turn.run(trimming).await
+                && let Some(Some((shorter, takes))) = turn.run(trimming).await
             {
-                (detection.input, took) = trimmed;
+                (trimmed, took) = (Some(shorter), takes);
             }
-            agent.post(EngineEvent::Detected(detection, took, oneshot::channel().0));
+            agent.post(EngineEvent::Detected(detection, trimmed, took, oneshot::channel().0));
         });
     }
 }

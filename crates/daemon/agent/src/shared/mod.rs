@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use cordon_host::{CheckedPage, Detection, Input, Protocol, Reply};
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
@@ -41,8 +42,8 @@ use crate::shared::lease::SharedLease;
 /// or API request posts one event and then waits or ends, and their numbers are bounded.
 pub(crate) enum EngineEvent {
     Input(Input),
-    /// A detection, the time that its replay took, and the channel for the host's reply.
-    Detected(Detection, Duration, oneshot::Sender<Reply>),
+    /// A detection, any trimmed input, how long its replay took, and the channel for the host's reply.
+    Detected(Detection, Option<Bytes>, Duration, oneshot::Sender<Reply>),
     /// The result of a page's check, and the page for the engine to free.
     PageChecked(CheckedPage, Arc<PageCheck>),
     /// A background write of the store has finished.

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cordon_intake::Intake;
-use cordon_ledger::{BugId, Candidate, Context, Signature, SignatureState, Time};
+use cordon_ledger::{BugId, Candidate, Context, Digest, Signature, SignatureState, Time};
 
 use crate::health::is_removed;
 use crate::interface::{Action, Detection, Record, Reply, RequestId, Stage};
@@ -35,7 +35,7 @@ pub(crate) struct Detections {
     /// The open signatures for which the store has an input.
     saved: BTreeSet<Signature>,
     /// The open signatures that this host has accepted, in this run or an earlier one, each with its
-    /// first input. Intake may be submitting a peer's input instead.
+    /// first input. Intake may be submitting a trimmed input, or a peer's, instead.
     accepted: BTreeMap<Signature, Bytes>,
     /// The inputs for those of them whose detections have [`Detection::has_reads`].
     with_reads: BTreeMap<Signature, Bytes>,
@@ -57,13 +57,14 @@ impl Detections {
         Self { unsubmitted: from_disk, ..Self::default() }
     }
 
-    /// Accepts a detection or refuses it. `took` is how long the shell's replay of it took.
+    /// Accepts a detection or refuses it. `trimmed` is submitted in place of its input, if it is given, and
+    /// `took` is how long the shell's replay of what is submitted took.
     pub fn on_detected(
         &mut self,
         cx: Context,
         request_id: RequestId,
         detection: Detection,
-        took: Time,
+        (trimmed, took): (Option<Bytes>, Time),
         intake: &mut Intake,
         out: &mut Outbox,
     ) {
@@ -87,6 +88,10 @@ impl Detections {
             self.saved.extend(&needed);
             self.accept(&detection);
             out.actions.push(Action::Save(Record::Detection(cx.chain.height(), detection.clone())));
+            if let Some(trimmed) = &trimmed {
+                let original = Record::Original(Digest::of_bytes(trimmed), detection.input.clone());
+                out.actions.push(Action::Save(original));
+            }
         }
         // New submissions will say whether a sync is needed, once their aggregators answer. One that
         // is already under way may be past that point, so the input is synced at once.
@@ -97,8 +102,9 @@ impl Detections {
             out.sync(AfterSync::Reply(vec![request_id]));
         }
         out.actions.extend(new.into_iter().map(|it| Action::Reached(it, Stage::Detected)));
+        let input = trimmed.unwrap_or(detection.input);
         for signature in needed {
-            intake.on_detected(cx, signature, detection.input.clone(), took, &mut out.intake);
+            intake.on_detected(cx, signature, input.clone(), took, &mut out.intake);
         }
     }
 
@@ -119,7 +125,7 @@ impl Detections {
         needed + self.unsubmitted.len() + self.upgrades.len()
     }
 
-    /// The size of each input that is held back, or that is kept beside a peer's for the same signature.
+    /// The size of each input that is held back, or that is kept beside another for the same signature.
     fn reserved_sizes(&self, cx: Context, intake: &Intake) -> Vec<usize> {
         let is_spare = |&(&signature, own): &(&Signature, &Bytes)| {
             intake.submitted_input(signature).is_some_and(|input| input.as_ptr() != own.as_ptr())

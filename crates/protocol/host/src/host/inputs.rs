@@ -24,8 +24,9 @@ impl Host {
                 self.look_ahead();
             }
             Input::Message { from, message } => self.on_message(from, message),
-            Input::Detected { request_id, detection, took } => {
-                self.detections.on_detected(cx, request_id, detection, took, &mut self.intake, out)
+            Input::Detected { request_id, detection, trimmed, took } => {
+                let intake = &mut self.intake;
+                self.detections.on_detected(cx, request_id, detection, (trimmed, took), intake, out)
             }
             Input::Replayed { job: Job::Intake(job), bugs } => {
                 self.intake.on_replayed(cx, job, bugs.as_deref(), &mut out.intake)
@@ -178,6 +179,8 @@ impl Host {
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::WantActivity if operator => self.serve(from, Query::Activity),
             Message::WantTimes(first) if operator => self.serve(from, Query::Times(first)),
+            Message::FindOriginal(it) if operator => self.serve(from, Query::FindOriginal(it)),
+            Message::WantOriginal(it) if operator => self.serve(from, Query::Original(it)),
             Message::LeaveNotice { nonce } if operator => {
                 let count = self.detections.on_leave_notice(cx) as u64;
                 out.send(vec![from], Message::Unconfirmed { nonce, count });
@@ -187,8 +190,10 @@ impl Host {
             Message::Present { .. } | Message::Freshness(_) | Message::LeaveNotice { .. } => {}
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
+            Message::FindOriginal(_) | Message::WantOriginal(_) => {}
             // These are meant for an operator, or for the shell.
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
+            Message::HasOriginal { .. } | Message::Original(_) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Unconfirmed { .. } => {}
         }
     }

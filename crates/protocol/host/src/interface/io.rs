@@ -43,7 +43,10 @@ pub enum Input {
     Detected {
         request_id: RequestId,
         detection: Detection,
-        /// How long that replay took, from which the host estimates how long other hosts will need.
+        /// What to submit in place of the captured input, which is then kept as a [`Record::Original`].
+        /// An input that only looks trimmed is given here too, so that the host can vouch for it.
+        trimmed: Option<Bytes>,
+        /// How long the replay of what is submitted took, from which the host estimates how long other hosts will need.
         took: Time,
     },
     /// Answers [`Action::Replay`]. `bugs` is `None` if the sandbox could not be run.
@@ -176,6 +179,10 @@ pub enum Query {
     },
     /// The candidate with which the block at this height ordered the signature.
     Evidence(Height, Signature),
+    /// The digest of the capture from which the input with this digest was trimmed.
+    FindOriginal(Digest),
+    /// The capture with this digest.
+    Original(Digest),
     Module {
         digest: Digest,
         offset: u32,

@@ -93,6 +93,16 @@ pub enum Message {
         nonce: u64,
         padding: [u8; 32],
     },
+    /// An operator asks whether the receiver has the capture behind the evidence with this digest.
+    FindOriginal(Digest),
+    /// Answers `FindOriginal`. A host that has no such capture is silent.
+    HasOriginal {
+        evidence: Digest,
+        original: Digest,
+    },
+    /// An operator asks for the capture with this digest.
+    WantOriginal(Digest),
+    Original(Bytes),
 }
 
 /// A member's count of how far the committee is through its term.
@@ -162,9 +172,9 @@ impl Message {
     /// A list of empty items takes 50 times as much memory as it took on the wire. So only the
     /// kinds of message that carry a captured input may be large.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        // These bytes begin `Intake`, `Evidence`, and a `Committee` message with a signature's
-        // proof.
-        let carries_input = matches!(bytes, [1 | 7, ..] | [2, 3, 0, ..]);
+        // These bytes begin `Intake`, `Evidence`, `Original`, and a `Committee` message with a
+        // signature's proof.
+        let carries_input = matches!(bytes, [1 | 7 | 31, ..] | [2, 3, 0, ..]);
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)
@@ -181,6 +191,7 @@ impl Message {
             Self::Intake(Intake::Candidate(candidate))
             | Self::Committee(Proof(_, Candidate(candidate)))
             | Self::Evidence(candidate) => Some(&candidate.input),
+            Self::Original(input) => Some(input),
             _ => None,
         }
     }
@@ -268,7 +279,10 @@ mod tests {
             Proof::Candidate(candidate.clone()),
         );
         let submitted = Message::Intake(cordon_intake::Message::Candidate(candidate.clone()));
-        for message in [submitted, Message::Evidence(candidate), Message::Committee(proof)] {
+        let original = Message::Original(candidate.input.clone());
+        for message in
+            [submitted, original, Message::Evidence(candidate), Message::Committee(proof)]
+        {
             assert_eq!(Message::decode(&encode(&message)), Some(message));
         }
         let batches = vec![Batch([].into()); 1 << 20];

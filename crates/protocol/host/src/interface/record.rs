@@ -28,6 +28,9 @@ pub enum Record {
     TermAge(TermAge),
     /// A certificate of confirmation, so that a restart does not forget what it enforces.
     Certificate(Certificate),
+    /// An exploit as it was captured, after the digest of the trimmed input that this host submitted in its
+    /// place. It is never dropped, because any later build may need the bytes that were cut out.
+    Original(Digest, Bytes),
 }
 
 impl Record {

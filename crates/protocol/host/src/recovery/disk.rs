@@ -130,6 +130,7 @@ impl Recovery {
             Record::Lost(lost) => self.lost = lost,
             Record::TermAge(age) => self.term_age = age,
             Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
+            Record::Original(..) => {}
         }
     }
 

@@ -95,7 +95,7 @@ fn charged_bytes(message: &Message) -> usize {
             candidate.input.len() + 68 * candidate.reports.len()
         }
         Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
-        Message::Module { bytes, .. } => bytes.len(),
+        Message::Module { bytes, .. } | Message::Original(bytes) => bytes.len(),
         Message::Transfer(message) => message.bytes(),
         Message::LaterCommittee(handovers, _) => handovers.iter().map(Handover::bytes).sum(),
         _ => 0,

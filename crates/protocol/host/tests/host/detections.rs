@@ -12,7 +12,11 @@ fn detection(bug: u8) -> Detection {
 /// Hands in a detection, and lets the disk sync it. Returns all that the host does.
 fn detect(host: &mut Host, now: &mut Time, bug: u8) -> Vec<Action> {
     let (request_id, detection) = (RequestId(bug.into()), detection(bug));
-    let mut actions = step(host, *now, Input::Detected { request_id, detection, took: Time::ZERO });
+    let mut actions = step(
+        host,
+        *now,
+        Input::Detected { request_id, detection, trimmed: None, took: Time::ZERO },
+    );
     *now += Time::from_secs(1);
     actions.extend(step(host, *now, Input::Tick));
     for _ in 0..actions.iter().filter(|it| matches!(it, Action::Sync)).count() {

@@ -24,7 +24,7 @@ fn a_report_counts_again_once_its_witness_has_left_its_seat() {
     step(
         &mut host,
         Time::ZERO,
-        Input::Detected { request_id: RequestId(1), detection, took: Time::ZERO },
+        Input::Detected { request_id: RequestId(1), detection, trimmed: None, took: Time::ZERO },
     );
     // Nobody answers, so the submitter asks every ordinary host in turn.
     let now = Time::from_millis(200);

@@ -113,7 +113,7 @@ fn a_removed_host_says_so_and_takes_no_detection() {
     let actions = step(
         &mut host,
         now,
-        Input::Detected { request_id: RequestId(1), detection, took: Time::ZERO },
+        Input::Detected { request_id: RequestId(1), detection, trimmed: None, took: Time::ZERO },
     );
     assert!(actions.iter().any(|action| matches!(action, Action::Reply(_, Reply::Busy))));
 }

@@ -168,6 +168,7 @@ fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
     let (digest, mut host) =
         (Digest::of_bytes(&input), start(genesis_chain(), ordinary::<1>()[0], Epoch(0)));
     let detected = |bug| Input::Detected {
+        trimmed: None,
         took: Time::ZERO,
         request_id: RequestId(u64::from(bug)),
         detection: Detection {

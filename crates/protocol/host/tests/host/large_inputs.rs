@@ -47,7 +47,8 @@ fn submitted_size(adopted: (usize, u64), own: (usize, u64)) -> usize {
     let detection =
         Detection { build: BuildId(0), bugs, input: vec![1; own.0].into(), has_reads: false };
     let took = Time::from_millis(own.1);
-    let mut inputs = vec![Input::Detected { request_id: RequestId(1), detection, took }];
+    let mut inputs =
+        vec![Input::Detected { request_id: RequestId(1), detection, trimmed: None, took }];
     while now < Time::from_secs(2) {
         let input = inputs.pop().unwrap_or_else(|| {
             now = now.max(host.next_tick());

@@ -78,7 +78,12 @@ fn saved_detections_count_towards_the_limits_before_the_host_is_ready() {
         let mut disk = Recovery::new(genesis_chain());
         saved.iter().for_each(|it| disk.add(Record::Detection(Height(0), it.clone())));
         let mut host = Host::new(Time::ZERO, setup, disk).unwrap();
-        let input = Input::Detected { request_id: RequestId(1), detection, took: Time::ZERO };
+        let input = Input::Detected {
+            request_id: RequestId(1),
+            detection,
+            trimmed: None,
+            took: Time::ZERO,
+        };
         let actions = step(&mut host, Time::ZERO, input);
         assert!(!host.is_ready());
         actions.iter().any(|action| matches!(action, Action::Reply(_, Reply::Busy)))

@@ -16,8 +16,11 @@ fn submitter(took: Time) -> (Host, Vec<HostId>, Vec<Action>) {
         input: vec![0].into(),
         has_reads: false,
     };
-    let actions =
-        step(&mut host, Time::ZERO, Input::Detected { request_id: RequestId(1), detection, took });
+    let actions = step(
+        &mut host,
+        Time::ZERO,
+        Input::Detected { request_id: RequestId(1), detection, trimmed: None, took },
+    );
     (host, aggregators, actions)
 }
 
@@ -65,7 +68,7 @@ fn a_detection_is_synced_in_time_though_its_submission_gets_no_retry() {
         let (bugs, input) = (vec![signature(bug).bug], vec![0; 60_000].into());
         let (request_id, took) = (RequestId(bug.into()), Time::ZERO);
         let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
-        step(&mut host, Time::ZERO, Input::Detected { request_id, detection, took });
+        step(&mut host, Time::ZERO, Input::Detected { request_id, detection, trimmed: None, took });
     }
     let mut reported = 0;
     for now in (0..=400).map(Time::from_millis) {

@@ -75,18 +75,42 @@ fn an_upgrade_replays_a_hosts_own_input_though_it_was_submitting_a_peers() {
     }
     assert!(host.is_submitting());
     let detection = Detection { build: BuildId(0), bugs, input: vec![1].into(), has_reads: false };
-    step(&mut host, now, Input::Detected { request_id: RequestId(1), detection, took: now });
+    step(
+        &mut host,
+        now,
+        Input::Detected { request_id: RequestId(1), detection, trimmed: None, took: now },
+    );
 
+    assert_eq!(replayed_after_an_upgrade(&mut host, now), [1, 9]);
+}
+
+#[test]
+fn an_upgrade_replays_the_whole_input_of_a_detection_that_was_trimmed() {
+    let [me] = ordinary();
+    let (mut host, now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
+    let (bugs, trimmed) = (vec![signature(1).bug], Some(vec![2].into()));
+    let detection =
+        Detection { build: BuildId(0), bugs, input: vec![1, 2].into(), has_reads: false };
+    step(
+        &mut host,
+        now,
+        Input::Detected { request_id: RequestId(1), detection, trimmed, took: now },
+    );
+    assert_eq!(replayed_after_an_upgrade(&mut host, now), [1, 2], "outside-22");
+}
+
+/// The first byte of each input that the host replays on the new build.
+fn replayed_after_an_upgrade(host: &mut Host, now: Time) -> Vec<u8> {
     let log = upgrade(&mut genesis_chain(), 1).to_vec();
-    let mut actions = step(&mut host, now, first_blocks(members::<1>()[0], log));
-    actions.extend(step(&mut host, now, Input::Module { digest: Digest([1; 32]), loaded: true }));
+    let mut actions = step(host, now, first_blocks(members::<1>()[0], log));
+    actions.extend(step(host, now, Input::Module { digest: Digest([1; 32]), loaded: true }));
     let mut replayed = Vec::new();
     while let Some(action) = actions.pop() {
         if let Action::Replay { job: job @ Job::Upgrade(_), input, .. } = action {
             replayed.push(input[0]);
-            actions.extend(step(&mut host, now, Input::Replayed { job, bugs: Some(Vec::new()) }));
+            actions.extend(step(host, now, Input::Replayed { job, bugs: Some(Vec::new()) }));
         }
     }
     replayed.sort();
-    assert_eq!(replayed, [1, 9]);
+    replayed
 }

@@ -35,7 +35,11 @@ fn a_late_tick_does_not_make_a_host_ask_for_ticks_that_do_nothing() {
             let (bugs, input) = (vec![signature(bug).bug], input(bug, 1, 60_000));
             let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
             let request_id = RequestId(bug.into());
-            host.step(now, Input::Detected { request_id, detection, took: ms(1) }, &mut Vec::new());
+            host.step(
+                now,
+                Input::Detected { request_id, detection, trimmed: None, took: ms(1) },
+                &mut Vec::new(),
+            );
             for _ in 0..10 {
                 now += period;
                 host.step(now, Input::Tick, &mut Vec::new());

@@ -170,7 +170,7 @@ impl World {
         let ((bugs, takes), request_id) = (replay(&input), RequestId(self.serial));
         let took = self.on_a_core(takes);
         let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
-        self.post(host, Time::ZERO, Input::Detected { request_id, detection, took });
+        self.post(host, Time::ZERO, Input::Detected { request_id, detection, trimmed: None, took });
     }
 
     /// How long it is from now until work that `takes` this long is done.

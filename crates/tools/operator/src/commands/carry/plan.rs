@@ -1,5 +1,6 @@
 //! Works out which signatures a build should have, from the latest decision about each bug.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
@@ -12,6 +13,7 @@ use super::successors::{Comparison, Successors};
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::load_program;
+use crate::client::originals::{Originals, fetch_originals};
 use crate::client::session::Session;
 
 /// What a log last said about a bug. Of two decisions that are equally late, the greater wins.
@@ -79,15 +81,21 @@ pub(super) fn plan(
         *findings = Findings { revoked, ..Findings::default() };
     }
     let weak_quorum = session.chain().committee().weak_quorum();
+    let session = RefCell::new(session);
     replay(
         &mut decisions,
         &services,
         findings,
         (&new, weak_quorum, force),
         |build, signatures| {
+            let session = &mut *session.borrow_mut();
             let old = load_program(session, build)?;
             let trips = |it: Signature, input: &[u8]| old.proves(input, it.bug).unwrap_or(false);
             Ok((fetch_copies(session, signatures, trips), old))
+        },
+        |old, bug, evidence| {
+            let trips = |input: &[u8]| old.proves(input, bug).unwrap_or(false);
+            fetch_originals(&mut session.borrow_mut(), evidence, trips)
         },
     )?;
     if let Some(export) = export {
@@ -100,6 +108,7 @@ pub(super) fn plan(
             findings,
             (&new, weak_quorum, force),
             |build, signatures| Ok((export.copies(signatures), export.program(build)?)),
+            |_, _, _| Originals::default(),
         )?;
         decisions.extend(imported);
     }
@@ -127,13 +136,15 @@ fn all_decisions(services: &Services, name: &str, imported: bool) -> Vec<Decisio
     decisions
 }
 
-/// Finds each decision's successors on the `new` program. `evidence` gives one build's inputs and program.
+/// Finds each decision's successors on the `new` program. `evidence` gives one build's inputs and program,
+/// and `originals` gives the captures behind an input that trips a bug of that program.
 fn replay(
     decisions: &mut [Decision],
     services: &Services,
     findings: &mut Findings,
     (new, weak_quorum, force): (&Program, usize, bool),
     mut evidence: impl FnMut(BuildId, Vec<Signature>) -> Result<(BTreeMap<Signature, Copies>, Program)>,
+    mut originals: impl FnMut(&Program, BugId, &[u8]) -> Originals,
 ) -> Result<()> {
     let mut unknown = Vec::new();
     for decision in decisions {
@@ -160,7 +171,8 @@ fn replay(
             let key = decision.key();
             let Decision { signature, is_current, successors, .. } = decision;
             let copies = &copies[signature];
-            *successors = comparison.successors(signature.bug, copies)?;
+            let originals = |evidence: &[u8]| originals(&old, signature.bug, evidence);
+            *successors = comparison.successors(signature.bug, copies, originals)?;
             // An operator has already accepted such a doubt, in the upgrade that replaced the build.
             successors.doubt.take_if(|_| !*is_current);
             if copies.holders() < weak_quorum {

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
-use cordon_ledger::{BugId, Build};
+use cordon_ledger::{BugId, Build, may_be_trimmed};
 use cordon_sandbox::{Fault, Outcome, Program};
 
 use crate::client::copies::Copies;
+use crate::client::originals::Originals;
 
 /// The bug's names on the new build, each with an input that trips it there. If there is no name and
 /// no doubt, the bug is fixed.
@@ -28,10 +29,40 @@ pub(super) struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
+    /// The successors that the members' `copies` show. If they show none and may have been trimmed, the new
+    /// build may need the bytes that were cut out, so the `originals` of those copies decide.
+    pub fn successors(
+        &self,
+        bug: BugId,
+        copies: &Copies,
+        mut originals: impl FnMut(&[u8]) -> Originals,
+    ) -> Result<Successors> {
+        let found = self.successors_in(bug, copies)?;
+        let is_unsure = |input: &&Bytes| may_be_trimmed(input, self.old.max_request_bytes());
+        let unsure = Vec::from_iter(copies.0.keys().filter(is_unsure));
+        if !found.bugs.is_empty() || unsure.is_empty() {
+            return Ok(found);
+        }
+        // No member vouches for an original, so it has no holders.
+        let (mut all, mut has_all) = (copies.clone(), true);
+        for evidence in unsure {
+            let Originals { inputs, is_complete } = originals(evidence);
+            has_all &= is_complete;
+            inputs.into_iter().for_each(|input| _ = all.0.entry(input).or_default());
+        }
+        let mut found = self.successors_in(bug, &all)?;
+        if found.bugs.is_empty() && !has_all {
+            found.doubt.get_or_insert(
+                "its evidence may be trimmed, and the whole exploit could not be fetched",
+            );
+        }
+        Ok(found)
+    }
+
     /// A bug whose fault looks the same on the new build has that as its only successor. Otherwise its
     /// successors are among the faults that its exploit trips on the new build and not on the old. So
     /// no other bug that the exploit happens to trip is signed or revoked in its place.
-    pub fn successors(&self, bug: BugId, copies: &Copies) -> Result<Successors> {
+    fn successors_in(&self, bug: BugId, copies: &Copies) -> Result<Successors> {
         let (mut found, mut support) = (Successors::default(), BTreeMap::<BugId, usize>::new());
         let is_in_force = self.known.ordered.contains_key(&bug);
         for (input, holders) in &copies.0 {
