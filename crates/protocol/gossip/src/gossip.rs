@@ -199,6 +199,10 @@ impl Gossip {
     ) {
         self.flood.on_height(cx, &self.overlay, peer, height);
         self.certificates.note_peer_has(cx, &self.overlay, peer, sequence);
+        // A certificate omits what the log held at its height. While this host lacks those blocks, a member's
+        // older certificate may have signatures that it lacks too. The member has the blocks by now.
+        let newest = cx.confirmed.newest(cx.chain).filter(|_| cx.chain.committee().has(peer));
+        let height = newest.map_or(height, |it| it.confirmation.height.max(height));
         if height <= cx.chain.height() && sequence <= cx.sequence() {
             return;
         }

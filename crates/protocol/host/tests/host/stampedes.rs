@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use cordon_host::freshness::Message::{Ask, FreshnessCertificate};
-use cordon_host::{Host, Message};
+use cordon_host::{Host, Message, gossip};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
@@ -40,8 +40,37 @@ fn each_outbreak_of_a_stream_reaches_every_host_in_a_second_when_nearly_all_are_
     let chain = genesis(4000, HOUR);
     let dead = Vec::from_iter(chain.committee().hosts().take(10));
     let mut world = World::start(&chain, |host| !lies(&chain, host, 95) && !dead.contains(&host));
+    stream_reaches_every_host_in_a_second(&mut world);
+}
+
+/// A neighbour of each host passes on the certificates that omit what some block has, and no block.
+#[test]
+fn a_certificate_without_its_blocks_does_not_make_a_host_ignore_the_members() {
+    let chain = genesis(4000, HOUR);
+    let is_up =
+        |host: HostId| chain.committee().has(host) || host.0 < 20 || host.0.is_multiple_of(80);
+    let (mut world, mut passed_on) = (World::start(&chain, is_up), 0);
+    // With ten members down, the sweep begins before the first block is there.
+    chain.committee().hosts().take(10).for_each(|member| _ = world.hosts.remove(&member));
+    world.liars = Some(Box::new(move |world, _, _, message| {
+        if let Message::Gossip(gossip::Message::Certificate(certificate)) = &message
+            && certificate.confirmation.height > Height(0)
+            && certificate.sequence().number > passed_on
+        {
+            passed_on = certificate.sequence().number;
+            for host in world.ordinary() {
+                let mut near = world.hosts[&host].overlay().near().iter().copied();
+                let liar = near.find(|peer| !world.hosts.contains_key(peer)).unwrap();
+                world.send(liar, host, Time::ZERO, message.clone());
+            }
+        }
+    }));
+    stream_reaches_every_host_in_a_second(&mut world);
+}
+
+fn stream_reaches_every_host_in_a_second(world: &mut World) {
     let mut first_enforced = BTreeMap::new();
-    stream(&mut world, |world, now| {
+    stream(world, |world, now| {
         for bug in 1..=40 {
             let count = world.hosts.keys().filter(|&&host| world.enforces(host, bug)).count();
             if 0 < count && count < world.hosts.len() {
