@@ -20,6 +20,10 @@ With the 700 liars the outbreak now takes 100 ms.
 **What remains.** No order can tell a true input from junk without running it. 1,900 liars who all know the signature, and send inputs of 100 ms, still made an outbreak take 1.4 s, and
 more liars would cost more. They are then banned for some seconds. Members answer `Busy` to what does not fit, but the detector has had its 202 by then, and its host keeps retrying.
 
+**Tried.** The outbreak takes 695 ms with no liars, 1.08 s with 500 and 1.37 s with 1,500. A full queue pushes out the true candidates first, as they rank worst. Pushing out a random one
+gave 1.16 s with 1,500, and changed nothing with 500, 1,000 or 1,900, so it was left out. The committee runs 93 such replays in 100 ms, and any of the candidates may be the true one,
+so no order can keep the deadline against thousands. Taking the newest first would help only until the liars timed their junk.
+
 **Cost.** A host runs up to six replays for peers at once, and not two, and its queues hold 32 MiB and not 16. Neither depends on the size of the fleet. Liars can have one corroborated replay each run without a pause, before they are banned.
 
 **Test.** The tests in `crates/protocol/host/tests/host/admission/junk.rs`. What remains is in `known_bugs/crowds_of_liars.rs` beside that folder, and is expected to fail.

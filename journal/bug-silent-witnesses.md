@@ -13,7 +13,7 @@ It also sends `Seek` to the members, who introduce the detectors of one signatur
 silent, eleven of 6,000 were confirmed in 215 to 635 ms. A stalled committee no longer slows the search for witnesses.
 
 A lone detector is not the brief's case, and still depends on the search, which covers 40,000 hosts in about 18 s. So do detectors among more than a hundred liars who know the
-signature and pose as its detectors, since a member names only 128 hosts. [Forty such liars](bug-false-detectors.md) can make them late.
+signature and pose as its detectors, since a member names only 128 hosts. [Such liars](bug-false-detectors.md) can make them late.
 
 **Cost.** Four new messages. A member does one lookup and sends one datagram for each `Seek`, which a correct submitter sends at most four times a second, and only
 once a wait has run out. If all 5,000 hosts of a storm did, that would be 20,000 a second, but aggregators hold most of them back. Its memory of detectors has 32,768 notes at most, whatever the fleet's size.

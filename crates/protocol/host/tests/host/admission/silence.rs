@@ -102,3 +102,33 @@ fn two_lying_aggregators_do_not_make_an_outbreak_late() {
     assert!(with_faulty_aggregators(false) <= DEADLINE, "the control, in which they are silent");
     assert!(with_faulty_aggregators(true) <= DEADLINE, "network-10: late with lying aggregators");
 }
+
+/// The only correct hosts are the members and eleven detectors, whose inputs take 30 ms to replay. The
+/// others promise help and give none, and `posers` of them tell the members that they are detectors too.
+/// Those are `spacing` ids apart.
+pub fn among_false_detectors(posers: usize, spacing: usize) -> Time {
+    let chain = genesis(6000, HOUR);
+    let detectors = Vec::from_iter(ordinary(&chain).skip(200).step_by(540).take(11));
+    let mut world =
+        World::start(&chain, |host| chain.committee().has(host) || detectors.contains(&host));
+    world.liars = Some(Box::new(|world, liar, from, message| match message {
+        Intake(Offer(it)) => world.send(liar, from, Time::ZERO, Intake(Adopted(it))),
+        Intake(Ask(it)) => world.send(liar, from, Time::ZERO, Intake(Willing(it))),
+        _ => {}
+    }));
+    for liar in ordinary(&chain).step_by(spacing).take(posers) {
+        for to in chain.committee().hosts() {
+            world.send(liar, to, Time::ZERO, Intake(Offer(signature(1))));
+        }
+    }
+    for (variant, &host) in detectors.iter().enumerate() {
+        world.detect(host, input(1, 30, 60_000 + variant));
+    }
+    world.wait_until_confirmed(1, ms(3000))
+}
+
+#[test]
+fn liars_who_pose_as_detectors_do_not_make_an_outbreak_late() {
+    assert!(among_false_detectors(20, 1) <= DEADLINE, "the control");
+    assert!(among_false_detectors(100, 1) <= DEADLINE, "network-21: late among false detectors");
+}

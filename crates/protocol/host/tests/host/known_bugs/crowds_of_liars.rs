@@ -1,12 +1,12 @@
 //! Crowds of liars that imitate the detectors of an outbreak, although every member is correct.
 
 use cordon_host::Message::Intake;
-use cordon_host::intake::Message::{Adopted, Ask, Offer, Willing};
+use cordon_host::intake::Message::Offer;
 use cordon_host::intake::witnesses;
 use cordon_ledger::*;
 
 use super::world::*;
-use crate::admission::{DEADLINE, candidate};
+use crate::admission::{DEADLINE, among_false_detectors, candidate};
 
 /// 70% of the hosts lie. `senders` of them each send a false candidate for the signature of the coming
 /// outbreak, whose input takes 100 ms to replay, and each has eleven detectors' worth of company.
@@ -35,33 +35,10 @@ fn a_crowd_of_liars_that_corroborate_each_other_does_not_make_an_outbreak_late()
     assert!(behind_corroborated_junk(2000) <= DEADLINE, "network-6: late behind corroborated junk");
 }
 
-/// The only correct hosts are the members and eleven detectors, whose inputs take 30 ms to replay. The
-/// others promise help and give none, and `posers` of them tell the members that they are detectors too.
-fn among_false_detectors(posers: usize) -> Time {
-    let chain = genesis(6000, HOUR);
-    let ordinary = || chain.fleet().hosts().filter(|&host| !chain.committee().has(host));
-    let detectors = Vec::from_iter(ordinary().skip(200).step_by(540).take(11));
-    let mut world =
-        World::start(&chain, |host| chain.committee().has(host) || detectors.contains(&host));
-    world.liars = Some(Box::new(|world, liar, from, message| match message {
-        Intake(Offer(it)) => world.send(liar, from, Time::ZERO, Intake(Adopted(it))),
-        Intake(Ask(it)) => world.send(liar, from, Time::ZERO, Intake(Willing(it))),
-        _ => {}
-    }));
-    for liar in ordinary().take(posers) {
-        for to in chain.committee().hosts() {
-            world.send(liar, to, Time::ZERO, Intake(Offer(signature(1))));
-        }
-    }
-    for (variant, &host) in detectors.iter().enumerate() {
-        world.detect(host, input(1, 30, 60_000 + variant));
-    }
-    world.wait_until_confirmed(1, ms(3000))
-}
-
+/// A member names 128 hosts, and fewer than ten true detectors are among those that follow any one.
 #[test]
 #[should_panic(expected = "network-21: late among false detectors")]
-fn liars_who_pose_as_detectors_do_not_make_an_outbreak_late() {
-    assert!(among_false_detectors(20) <= DEADLINE, "the control");
-    assert!(among_false_detectors(100) <= DEADLINE, "network-21: late among false detectors");
+fn hundreds_of_liars_who_pose_as_detectors_do_not_make_an_outbreak_late() {
+    assert!(among_false_detectors(100, 59) <= DEADLINE, "the control");
+    assert!(among_false_detectors(400, 14) <= DEADLINE, "network-21: late among false detectors");
 }
