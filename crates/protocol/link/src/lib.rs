@@ -42,6 +42,8 @@ struct Peer {
     received: ReplayWindow,
     /// Whether a datagram has come under this key while the log gave it to the peer.
     is_enrolled: bool,
+    /// Whether a clock notice has raised `last_sent`, so that this host's clock cannot replace it.
+    is_corrected: bool,
 }
 
 /// One host's or operator's end of its links with all its peers.
@@ -61,6 +63,9 @@ pub struct Link {
     /// The same for peers that only discovery has found. Anyone can invent those, so only the
     /// latest are kept.
     provisional_floors: LruCache<(HostId, KeyPrefix), Timestamp>,
+    /// The last timestamp for each evicted peer that has sent a clock notice. There is at most one
+    /// item for each key that was ever enrolled.
+    evicted_corrections: BTreeMap<(HostId, KeyPrefix), Timestamp>,
     clock_notice: Option<(HostId, Vec<u8>)>,
     reassembler: Reassembler,
 }
@@ -88,6 +93,7 @@ impl Link {
             peers_max,
             evicted_floors: BTreeMap::new(),
             provisional_floors: LruCache::unbounded(),
+            evicted_corrections: BTreeMap::new(),
             clock_notice: None,
             reassembler: Reassembler::default(),
         }
@@ -137,10 +143,7 @@ impl Link {
         datagram: &mut [u8],
         key_of: impl FnOnce(HostId) -> Option<LinkKey>,
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
-        let (from, frame) = self.decrypt(datagram, key_of)?;
-        if let Some(peer) = self.peers.peek_mut(&from) {
-            peer.is_enrolled = true;
-        }
+        let (from, frame) = self.decrypt(datagram, true, key_of)?;
         Ok((from, self.reassembler.accept(from, frame)?))
     }
 
@@ -151,7 +154,8 @@ impl Link {
         peer: BootstrapPeer,
         datagram: &mut [u8],
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
-        let (_, frame) = self.decrypt(datagram, |id| (id == peer.id).then_some(peer.link))?;
+        let (_, frame) =
+            self.decrypt(datagram, false, |id| (id == peer.id).then_some(peer.link))?;
         Ok((peer.provisional_id, self.reassembler.accept(peer.provisional_id, frame)?))
     }
 
@@ -169,6 +173,7 @@ impl Link {
     fn decrypt<'a>(
         &mut self,
         datagram: &'a mut [u8],
+        is_enrolled: bool,
         key_of: impl FnOnce(HostId) -> Option<LinkKey>,
     ) -> Result<(HostId, &'a [u8]), Dropped> {
         let datagram = Encrypted::parse(datagram)?;
@@ -179,6 +184,7 @@ impl Link {
         let mut uncached = (!self.touch_cached(from, key)).then(|| self.derive(from, key));
         let peer = uncached.as_mut().or(self.peers.peek_mut(&from)).expect("derived or cached");
         let frame = peer.shared.decrypt(datagram)?;
+        peer.is_enrolled |= is_enrolled;
         // A clock notice is not checked for freshness, because a second copy changes nothing.
         if let [CLOCK_NOTICE, floor @ ..] = frame {
             let floor = Timestamp::from_le_bytes(floor.try_into().map_err(|_| Dropped::Malformed)?);
@@ -186,7 +192,9 @@ impl Link {
                 // Several programs may use one operator's key at once. The random step keeps them
                 // from all choosing the same timestamps.
                 peer.last_sent = floor.saturating_add(rand::random::<u16>().into());
+                peer.is_corrected = true;
             }
+            uncached.iter().for_each(|peer| self.save_correction(from, peer));
             return Err(Dropped::ClockNotice);
         }
         let freshness = peer.received.admit(timestamp.get());
@@ -209,7 +217,10 @@ impl Link {
         let enrolled = self.evicted_floors.get(&name);
         let floor = enrolled.max(self.provisional_floors.peek(&name)).unwrap_or(&self.started);
         let received = ReplayWindow::above(*floor);
-        Peer { key, shared, last_sent: 0, received, is_enrolled: enrolled.is_some() }
+        let correction = self.evicted_corrections.get(&name).copied();
+        let (last_sent, is_corrected) = (correction.unwrap_or(0), correction.is_some());
+        let is_enrolled = enrolled.is_some() || is_corrected;
+        Peer { key, shared, last_sent, received, is_enrolled, is_corrected }
     }
 
     /// Marks the peer as recently used, and returns whether it is cached with this key.
@@ -224,8 +235,17 @@ impl Link {
         self.set_peers_max(self.peers_max);
     }
 
+    /// A search for witnesses evicts most of its peers before their notices arrive. If it forgot those, a
+    /// host whose clock is behind would have every datagram to them refused.
+    fn save_correction(&mut self, id: HostId, peer: &Peer) {
+        if peer.is_corrected && peer.is_enrolled {
+            self.evicted_corrections.insert((id, prefix(peer.key)), peer.last_sent);
+        }
+    }
+
     /// Keeps an evicted peer's highest timestamp, so that its old datagrams are still refused.
     fn save_floor(&mut self, id: HostId, peer: &Peer) {
+        self.save_correction(id, peer);
         let (name, highest) = ((id, prefix(peer.key)), peer.received.highest());
         if highest == self.started {
             return;

@@ -177,6 +177,21 @@ fn a_clock_that_is_behind_costs_one_datagram() {
 }
 
 #[test]
+fn a_clock_that_is_behind_costs_one_datagram_however_often_the_peer_leaves_the_cache() {
+    let (mut sender, mut receiver) = (link(0), started_at(1, NOW * 2));
+    sender.set_peers_max(1);
+    let evict = |sender: &mut Link| sender.warm(HostId(2), key(HostId(2)).unwrap());
+    assert!(!accepts(&mut receiver, &heartbeat(&mut sender, NOW)));
+    evict(&mut sender);
+    let (_, mut notice) = receiver.take_notice().unwrap();
+    assert_eq!(sender.open(&mut notice, key), Err(Dropped::ClockNotice));
+    for _ in 0..3 {
+        assert!(accepts(&mut receiver, &heartbeat(&mut sender, NOW)), "network-26");
+        evict(&mut sender);
+    }
+}
+
+#[test]
 fn timestamps_under_a_stolen_key_do_not_shut_out_its_successor() {
     let mut receiver = link(1);
     assert!(accepts(&mut receiver, &heartbeat(&mut link(0), Time::MAX)));
