@@ -290,6 +290,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | none | [During an activation, members could refuse each other's lists until its height ended](bug-rival-counterparts.md) |
 | none | [Liars could keep a host from copying the old log](bug-copy-of-log-held-up.md) |
 | none | [The audit saw an entry late because it was spoiling disks](bug-audit-stood-still.md) |
+| none | [The audit waited for a detection that was not owed, and could not show its own delays](bug-audit-waited-and-hid-losses.md) |
 
 ## Earlier results
 

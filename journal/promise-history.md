@@ -288,3 +288,16 @@ the audit's own loop stood still for up to 4 s. So their deadlines could not be 
 | `races` | Every check of safety held, `revocation` among them. Of 268 outbreaks, ten took over 1 s to confirm, and the worst 1.7 s. Four catch-ups took up to 6.1 s |
 | `races-lossy` | `commands_agree` broke once, when `cordon status` could not read the current log and said so. The other checks of safety held. Half of the outbreaks were late, by up to 25 s |
 | `31-seats` | `progress` broke, because hosts kept calling themselves isolated after a flood ([outside-13](bug-backlog-isolates-hosts.md)). The other checks of safety held. Most outbreaks were late, by up to 15 s |
+
+## The check of every row at 8f4cb389
+
+The check ran once at 8f4cb389, in seven minutes, with 22 cores for the parts that have deadlines. The other parts shared ten cores with a build. It saw no breach of 92 rows, and a breach of two.
+It left out the four rows that need `--slow`. Later commits have not been checked, among them a change to the agent's send queue (83bfd48d).
+
+| What it saw | Cause |
+|---|---|
+| D10, in `sandbox`: an exploit that carries the present time replays as `clean` | [sandbox-4](bug-silent-other-path.md) |
+| D17, in `liars`: two signatures took 1.51 s and 1.76 s to reach a log, just as the next three leaders began to split their votes. Both were enforced in time | [committee-14](bug-split-rounds.md) |
+| The part `races` was killed at its limit of seven minutes, during its last readings. **It has no verdict**, and counts for no row | The audit itself. It waited two minutes for a detection whose host had been wiped as it answered, because it recorded the answer after the fault. Every other bug that it asked about at the end was blocked, and all twelve hosts showed the same log |
+
+`padded` saw no breach, but that says little about a backlog: only four outbreaks came after its cut. [The audit's `31-seats`](../docs/promises.md#its-latest-long-runs) did miss deadlines behind one, at the same commit.

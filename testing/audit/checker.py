@@ -39,6 +39,13 @@ def coverage(h):
     yield f"{len(calls)} calls, {sum(not call['bug'] for call in calls)} legitimate: {dict(replies)}"
     yield from unordered(h)
     yield f"the audit was late by: {spread(e['late'] for e in h.of['machine'])} s"
+    yield overflows(h)
+
+
+def overflows(h):
+    lost = {round(event["at"] - h.began): event["datagrams"] for event in h.of["overflow"]}
+    worst = dict(sorted(Counter(lost).most_common(20)))
+    return f"the relay fell behind and lost {sum(e['datagrams'] for e in h.of['overflow'])} datagrams; its worst seconds: {worst}"
 
 
 def unordered(h):

@@ -355,6 +355,14 @@ def a_detection_forgotten(p):
     p.call("detections", "fresh/8000", 202, status="reported")
 
 
+@breaks("progress")
+def a_stranded_hosts_detection_forgotten(p):
+    p.add("harm", -2, episode=-1, harm="strand", who="ordinary", disk="empty", hosts=[0], beyond=False)
+    p.add("start", -1)
+    p.call("detections", "fresh/8000", 202, status="reported")
+    p.add("heal", 1, episode=-1)
+
+
 @breaks("complete")
 def an_unfinished_record(p):
     p.drop(lambda event: event["what"] == "end")

@@ -9,7 +9,7 @@ import store
 from blocks import runs
 from evidence import EvidenceReader
 from fleet import Fleet
-from history import CATCH_UP, read_record
+from history import CATCH_UP, kept_detections, read_record
 from liars import Liars
 from link import OPERATOR, Link
 from load import Load
@@ -55,8 +55,9 @@ class Run:
                 pruning=options.pruning,
             )
         try:
+            fleet.spawn(self.network.note_overflows(fleet))
+            await fleet.start(plan.local)
             for host in plan.local:
-                fleet.start(host)
                 fleet.spawn(fleet.watch(host))
             if options.resume:
                 fleet.note("heal", episode=cut["episode"])
@@ -114,14 +115,9 @@ class Run:
 
     async def settle(self):
         """Waits for the detections of hosts that kept their disks. The checker decides what was owed."""
-        fleet, owed = self.fleet, {}
-        for event in self.past():
-            if event["what"] == "detections" and event["code"] == 202:
-                owed[event["host"], event["bug"]] = True
-            elif event["what"] == "harm" and event["disk"] in faults.LOST_DISKS:
-                owed = {pair: True for pair in owed if pair[0] not in event["hosts"]}
+        fleet, owed = self.fleet, {call["bug"] for call in kept_detections(self.past())}
         end = self.end + SLOT + SETTLE if self.options.start else time.time() + 120
-        for bug in {bug for _, bug in owed}:
+        for bug in owed:
             host = self.load.rng.choice(self.plan.local)
             # A revoked bug is allowed for good, and is not waited for.
             while bug not in self.load.revoked and "entry" not in (await self.load.probe(host, bug))["reply"]:

@@ -87,8 +87,7 @@ class Faults:
             await fleet.kill(here)
             await fleet.on_disks(fleet.spoil, here, episode.disk, rng)
             await asyncio.sleep(seconds if episode.harm == "kill" else 0.5)
-            for host in here:
-                fleet.start(host)
+            await fleet.start(here)
             await asyncio.sleep(0 if episode.harm == "kill" else seconds)
             self.cut(hosts, relay.JOINED)
         elif episode.harm == "pause":

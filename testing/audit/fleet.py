@@ -5,11 +5,11 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import time
 import traceback
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import store
@@ -20,13 +20,21 @@ from relay import die_with_parent
 
 PATIENCE = 60
 SAID = 20_000
+STARTERS = 8
+# A `preexec_fn` would make Python copy this whole process for each start, and stop every thread meanwhile.
+DYING_WITH_PARENT = "setpriv", "--pdeathsig", "KILL"
 SHOWN = "ready", "height", "head", "epoch", "committee", "nominees", "paused_because", "stalled"
 
 
-def prepare_agent():
-    """With the signal ignored, a limit on the size of its files makes an agent's writes fail, as on a full disk."""
-    die_with_parent()
-    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+def starters():
+    """Threads that start agents. They have this thread's priority, and they last, since an agent dies with its thread."""
+    policy, nice = os.sched_getscheduler(0), os.nice(0)
+
+    def adopt_priority():
+        os.sched_setscheduler(0, policy, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, 0, nice)
+
+    return ThreadPoolExecutor(STARTERS, initializer=adopt_priority)
 
 
 class Fleet:
@@ -37,6 +45,7 @@ class Fleet:
         self.processes, self.status, self.runs = {}, {}, set()
         self.hosts, self.idle = list(plan.local), defaultdict(list)
         self.tasks, self.commanding = set(), defaultdict(asyncio.Lock)
+        self.starters, self.starting = starters(), {}
 
     def note(self, what, **fields):
         self.record.add(json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")))
@@ -61,14 +70,30 @@ class Fleet:
     def agent(self, host):
         return [self.cordon, "agent", "--config", self.work / f"{host}/agent.toml"]
 
-    def start(self, host):
-        self.note("start", host=host)
+    async def start(self, hosts):
+        """A start waits until the new process gets a core, so it runs in a thread, where it delays no call or poll."""
+        for host in hosts:
+            self.note("start", host=host)
+            self.starting[host] = self.starters.submit(self.run_agent, host)
+        await self.started(hosts)
+
+    async def started(self, hosts):
+        """A caller that is cancelled leaves its starts under way."""
+        for start in [self.starting[host] for host in hosts if host in self.starting]:
+            if not start.done():
+                await asyncio.shield(asyncio.wrap_future(start))
+            start.result()
+
+    def run_agent(self, host):
+        """The agent inherits Python's ignoring of SIGXFSZ, so a limit on its files makes writes fail, as on a full disk."""
         environment = self.power and self.power.environment(host)
+        line = [*DYING_WITH_PARENT, *self.agent(host)]
         self.processes[host] = subprocess.Popen(
-            self.agent(host), stdout=self.log, stderr=self.log, env=environment, preexec_fn=prepare_agent
+            line, stdout=self.log, stderr=self.log, env=environment, restore_signals=False
         )
 
     async def kill(self, hosts):
+        await self.started(hosts)
         processes = [self.processes.pop(host) for host in hosts if host in self.processes]
         for process in processes:
             process.kill()
@@ -199,7 +224,7 @@ class Fleet:
             process = self.processes.get(host)
             if process and process.poll() is not None:
                 self.note("died", host=host, code=process.returncode)
-                self.start(host)
+                await self.start([host])
             answer = await self.request(host, "/v1/status")
             reply, before = answer["reply"], self.status.pop(host, {})
             if answer["code"] == 200:

@@ -11,6 +11,7 @@ from blocks import CUMULATIVE, Roster, read_run
 from chain import Chain
 from codec import Invalid, Reader
 from enforcement import Enforcement
+from faults import LOST_DISKS
 
 CATCH_UP = 5
 RESTARTS = ("kill", "strand", "power")
@@ -26,6 +27,22 @@ def read_record(folder):
         with open(file) as record:
             events += (json.loads(line[line.rindex('{"what"') :]) for line in record if line.endswith("}\n"))
     return sorted(events, key=lambda event: event["at"])
+
+
+def kept_detections(events):
+    """The accepted detections that were sent after their host had last started on a lost disk. `events` are in order.
+
+    A call is noted when its answer is read, which can be after the fault that took the disk. So `sent` decides.
+    """
+    losing, fresh_since = set(), defaultdict(int)
+    for event in events:
+        if event["what"] == "harm" and event["disk"] in LOST_DISKS:
+            losing.update(event["hosts"])
+        elif event["what"] == "start" and event["host"] in losing:
+            losing.remove(event["host"])
+            fresh_since[event["host"]] = event["at"]
+    accepted = (event for event in events if event["what"] == "detections" and event["code"] == 202)
+    return [call for call in accepted if call["host"] not in losing and call["sent"] >= fresh_since[call["host"]]]
 
 
 class History:

@@ -1,5 +1,6 @@
 """The network. Each host's roster address is a relay that delays, loses or cuts what is sent to it."""
 
+import asyncio
 import ctypes
 import heapq
 import json
@@ -8,6 +9,7 @@ import random
 import select
 import signal
 import socket
+import struct
 import time
 
 from plan import DATACENTERS
@@ -17,6 +19,8 @@ HOSTS_A_PROCESS = 12
 JOINED, CUT, MUTE = range(3)
 # A hostile network holds back this share of datagrams, and copies as many. A replay can outlast its receiver's restart.
 MEDDLED, REORDERED_SECONDS, REPLAYED_SECONDS = 0.15, 0.03, 15
+# Linux gives nine numbers about a socket, of which the last counts the datagrams that found its buffer full.
+SO_MEMINFO, MEMINFO = 55, struct.Struct("9I")
 
 
 def die_with_parent():
@@ -30,8 +34,10 @@ class Network:
         self.plan, self.loss, self.hostile, self.tapped, self.recorded = plan, loss, hostile, [], {}
         self.side, self.victim = (multiprocessing.RawArray("b", plan.liars.stop) for _ in range(2))
         self.rule, self.dropped = (multiprocessing.RawValue("b") for _ in range(2))
+        self.sockets, self.unsent = [], multiprocessing.RawArray("q", plan.liars.stop)
         for at in range(0, len(plan.local) * plan.relayed, HOSTS_A_PROCESS):
             sockets = {self.bind(host): host for host in plan.local[at : at + HOSTS_A_PROCESS]}
+            self.sockets += sockets
             tap = Tap(self, file := out / f"wire-{at}.jsonl")
             self.tapped.append(open(file))
             multiprocessing.Process(target=self.forward, args=(sockets, tap), daemon=True).start()
@@ -41,6 +47,20 @@ class Network:
         self.victim[:] = [host in victims for host in range(len(self.victim))]
         self.rule.value = rule
         self.dropped.value = False
+
+    def overflowed(self):
+        """How many datagrams the relay has lost by falling behind, and not on purpose."""
+        infos = (udp.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, MEMINFO.size) for udp in self.sockets)
+        return sum(MEMINFO.unpack(info)[-1] for info in infos) + sum(self.unsent)
+
+    async def note_overflows(self, fleet):
+        """This is for whoever looks for the cause of a late outbreak. It excuses nothing."""
+        noted = 0
+        while True:
+            await asyncio.sleep(1)
+            if (count := self.overflowed()) > noted:
+                fleet.note("overflow", datagrams=count - noted)
+                noted = count
 
     def certificates(self):
         """Those that the taps have recorded so far."""
@@ -96,7 +116,7 @@ class Network:
                 try:
                     routes[fd][0].sendto(datagram, target)
                 except BlockingIOError:
-                    pass
+                    self.unsent[routes[fd][1]] += 1
 
     def reordering(self):
         return random.uniform(0, REORDERED_SECONDS) if self.hostile and random.random() < MEDDLED else 0

@@ -6,6 +6,7 @@ from math import inf
 
 from codec import report, sealed_by
 from faults import LOST_DISKS
+from history import kept_detections
 from inputs import FIXTURES, bugs_in
 
 from services import build_of
@@ -264,12 +265,9 @@ def progress(h):
     for stuck in h.of["stuck"]:
         yield f"in episode {stuck['episode']}, two minutes were not enough for this: {stuck['why']}"
     lost = {}
-    for call in h.of["detections"]:
-        if call["code"] == 202 and not h.indexes.get(call["bug"]):
-            if not any(end > call["sent"] and harm["disk"] in LOST_DISKS for _, end, _, harm in h.spans[call["host"]]):
-                lost[call["bug"]] = (
-                    f"host {call['host']} accepted {call['bug']} {h.when(call['at'])}, and it was never confirmed"
-                )
+    for call in kept_detections(sorted(h.of["harm"] + h.of["start"] + h.of["detections"], key=lambda e: e["at"])):
+        if not h.indexes.get(bug := call["bug"]):
+            lost[bug] = f"host {call['host']} accepted {bug} {h.when(call['at'])}, and it was never confirmed"
     yield from lost.values()
 
 

@@ -45,13 +45,11 @@ class Steps(Faults):
         await fleet.kill(killed)
         await fleet.on_disks(fleet.spoil, killed, episode.disk, self.rng)
         await fleet.on_disks(fleet.read_disk, killed)
-        for host in killed if episode.harm == "strand" else []:
-            fleet.start(host)
+        await fleet.start(killed if episode.harm == "strand" else [])
         try:
             yield
         finally:
-            for host in killed if episode.harm == "kill" else []:
-                fleet.start(host)
+            await fleet.start(killed if episode.harm == "kill" else [])
             self.pause(hosts if episode.harm == "pause" else [], False)
             self.cut(hosts if side else [], relay.JOINED)
             fleet.note("heal", episode=number)

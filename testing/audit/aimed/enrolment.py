@@ -32,13 +32,13 @@ async def join(t, token, name=None, port=None, folder=None, timeout="60s", optio
     return host, folder
 
 
-def start(t, host, folder):
+async def start(t, host, folder):
     """Makes a host that has joined one of the fleet's own."""
     (t.work / str(host)).symlink_to(folder)
     with open(folder / "agent.toml", "a") as settings:
         settings.write(f'code_cache = "{t.work}/code"\n')
     t.fleet.hosts.append(host)
-    t.fleet.start(host)
+    await t.fleet.start([host])
     t.watchers[host] = t.fleet.spawn(t.fleet.watch(host))
 
 
@@ -46,7 +46,7 @@ async def add_host(t, token):
     host, folder = await join(t, token)
     if host is None:
         raise Stuck(f"a host joins: {folder}")
-    start(t, host, folder)
+    await start(t, host, folder)
     return host
 
 

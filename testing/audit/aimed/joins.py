@@ -122,7 +122,7 @@ async def interrupted(t):
         await waiting
         host, said = await join(t, single, name, port, folder)
         t.expect("join_can_be_repeated", host is not None, f"the second run said {said}")
-    start(t, host, folder)
+    await start(t, host, folder)
 
 
 async def joined_hosts_serve(t):

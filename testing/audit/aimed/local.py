@@ -56,7 +56,7 @@ async def files(t):
     """With the usual umask, other users can read no key and no captured input, change nothing, and not use the API."""
     os.umask(0o022)
     host, home = await join(t, await token(t))
-    start(t, host, home)
+    await start(t, host, home)
     await t.all_current()
     await marked_detection(t, host)
     await t.cordon("keygen", "operator", home / "operator.key")

@@ -6,6 +6,7 @@ from functools import cache
 
 import inputs
 from blocks import COVERED, CUMULATIVE, ORDINARY, read_block
+from certificates import MESSAGE, encoded, read_certificate
 from codec import H, Reader, cumulative_precommit, listed, number
 from faults import Episode
 from steps import AIM
@@ -42,12 +43,18 @@ async def needing_the_traitor(t):
 
 
 async def sealed(t, members, confirmation):
-    """Asks until a quorum has sealed it, and returns its certificate."""
+    """Asks until a quorum has sealed it, and returns its certificate.
+
+    A member that gets the certificate from another before it is asked sends the traitor no seal, so the relay's counts too.
+    """
     for _ in range(10 * AIM):
         traitor(t).confirm(members, confirmation)
         await asyncio.sleep(0.1)
         if certificate := traitor(t).certificate(confirmation):
             return certificate
+        for raw in t.network.certificates():
+            if (seen := read_certificate(Reader(raw)))[:4] == confirmation:
+                return MESSAGE + encoded(seen)
 
 
 async def rival_certificates(t):

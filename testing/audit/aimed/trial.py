@@ -53,8 +53,7 @@ class Trial(Steps):
         try:
             self.watchers = {host: fleet.spawn(fleet.watch(host)) for host in fleet.hosts}
             fleet.spawn(fleet.note_load())
-            for host in fleet.hosts:
-                fleet.start(host)
+            await fleet.start(fleet.hosts)
             for step in steps:
                 self.step, self.rng = step.__name__, random.Random(f"{self.plan.seed} {step.__name__}")
                 fleet.note("step", step=self.step)

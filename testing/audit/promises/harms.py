@@ -9,12 +9,14 @@ from contextlib import asynccontextmanager, suppress
 from subprocess import TimeoutExpired
 
 from promises import roles
+from promises.judge.facts import CATCH_UP
 from promises.lab import firewall
 
 CRASHES = "kill term pause old empty power handover".split()
 CUTS = "cut deaf mute lone datacenter no_quorum flood storm".split()
 LIES = "bad_leaders straddlers junk_storm most_lie".split()
 CROSSED = "traitors_at_a_change failing_disks cut_through_a_change".split()
+UPKEEP = "rolling_restart disks_at_an_upgrade commands_in_storms".split()
 # The routes of `fresh` that liars are given, and those of floods.
 MISLABELLED, STRADDLED, FLOODED = 0, range(1, 8000), range(8192, 16384)
 PENDING, JUNK_A_SECOND, LYING_SECONDS = 100_000, 20_000, 7
@@ -80,9 +82,8 @@ class Harms:
             await fleet.on_disks(fleet.back_up, unsaved)
         ending = time.time()
         if harm in ("kill", "term"):
-            for host in hosts:
-                clients.next_entry[host] = 1
-                fleet.start(host)
+            clients.next_entry |= dict.fromkeys(hosts, 1)
+            await fleet.start(hosts)
         elif harm == "pause":
             fleet.pause(hosts, False)
         elif harm == "full":
@@ -154,6 +155,43 @@ class Harms:
             await self.harm(members[first : first + self.f], "full", 1.5)
             await asyncio.sleep(1)
         await self.power()
+
+    async def rolling_restart(self):
+        """Every host is stopped and started, as soon as the one before it is ready. The proxies go on running."""
+        clients = self.clients
+        for host in clients.unharmed():
+            if host not in clients.gone:
+                await self.harm([host], "term", 0, name="rolling_restart")
+                await self.until_ready([host])
+
+    async def until_ready(self, hosts):
+        """It gives up once a host is late, which the judge then finds."""
+        end = time.time() + 2 * CATCH_UP
+        for host in hosts:
+            while time.time() < end and not (await self.clients.status(host)).get("ready"):
+                await asyncio.sleep(0.02)
+
+    async def disks_at_an_upgrade(self):
+        """f members and a tenth of the fleet lose their disks at some moment of an upgrade, and return during it."""
+        for _ in range(2):
+            async with self.fleet.commanding[0]:
+                upgrading = self.fleet.spawn(self.operators.upgrade())
+            await asyncio.sleep(self.rng.uniform(0.05, 1.2))
+            hosts, disk = self.some(), self.rng.choice(["empty", "old"])
+            await self.harm(hosts, "kill", self.rng.uniform(0, 0.3), disk, name="disks_at_an_upgrade")
+            await upgrading
+            await self.operators.give("wait", "status", "--wait")
+
+    async def commands_in_storms(self):
+        """Each command meets a storm, in which every host reports one bug, while the next leaders are down."""
+        for command in self.rng.sample(["revoke", "allow", "rotate", "upgrade", "audit", "join"], 3):
+            given = self.fleet.spawn(getattr(self.operators, command)())
+            await asyncio.sleep(self.rng.uniform(0, 0.2))
+            leaders = self.leaders()
+            self.fleet.spawn(self.clients.outbreak(hosts=[h for h in self.clients.unharmed() if h not in leaders]))
+            await self.harm(leaders, self.rng.choice(["kill", "pause"]), 1, name="commands_in_storms")
+            await given
+            await self.until_ready(leaders)
 
     def change(self):
         return self.fleet.spawn(getattr(self.operators, self.rng.choice(["upgrade", "rotate", "revoke"]))())

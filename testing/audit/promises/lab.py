@@ -62,7 +62,7 @@ class LabFleet(Fleet):
             (home / "api.sock").symlink_to(host["api"])
             (home / "api.sock").resolve().parent.mkdir(exist_ok=True)
             self.add(host["id"], home, host["command"], FIRST_PORT + host["id"], host["datacenter"])
-            self.start(host["id"])
+        await self.start(self.hosts)
         for host in self.hosts:
             await self.ready(host)
 
@@ -92,7 +92,7 @@ class LabFleet(Fleet):
     async def down(self):
         for task in list(self.tasks):
             task.cancel()
-        await self.kill(list(self.processes))
+        await self.kill(self.hosts)
         await firewall()
         for folder in self.work, self.out / "lab", self.out / "services":
             await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)

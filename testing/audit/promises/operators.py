@@ -102,7 +102,9 @@ class Operators:
             if not (await self.give("join", *words, configured=False, spent=spent))[0]:
                 return
             ending, host = time.time(), self.fleet.add_joined(home, port)
-            self.fleet.start(host)
+            self.clients.harmed[host] = "new"
+            await self.fleet.start([host])
+            del self.clients.harmed[host]
             self.fleet.note("fault", harm="new", disk="empty", hosts=[host], began=0, in_force=0, ending=ending)
             self.fleet.spawn(self.clients.follow(host))
             self.fleet.spawn(self.clients.welcome(host))

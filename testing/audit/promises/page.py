@@ -12,6 +12,7 @@ from promises import bugs
 
 PAGE = SERVICES.parent / "docs/promises.md"
 SUMMARY = re.compile(r"^Of the \d+ rows, .*", re.MULTILINE)
+SEEN_BROKEN, OPEN_BUG = "**Seen to break**", "**Broken by an open bug**"
 # The first words of a row's latest check, for each result.
 WORDS = {"BROKEN": "Breached at {}", "doubtful": "Late at {} while the machine stalled", "held": "No breach at {}"}
 
@@ -36,8 +37,10 @@ def renewed(row, before, run):
 
 
 def status(check, open_bugs):
-    if open_bugs or check.startswith("Breached"):
-        return "**Broken**"
+    if check.startswith("Breached"):
+        return SEEN_BROKEN
+    if open_bugs:
+        return OPEN_BUG
     return "Holds" if check.startswith("No breach") else "Unknown"
 
 
@@ -64,6 +67,7 @@ def summary(seen):
     count = Counter(status(*each) for each in seen.values())
     breached = [row for row, (check, _) in seen.items() if check.startswith("Breached")]
     unexplained = [row for row in breached if not seen[row][1]]
-    words = f"Of the {len(seen)} rows, {count['Holds']} hold, {count['**Broken**']} are broken and {count['Unknown']} are unknown."
-    words += f" The latest check saw a breach of {len(breached)} of the broken rows, and the others are broken by an open bug."
+    words = f"Of the {len(seen)} rows, {count['Holds']} hold and {count['Unknown']} are unknown."
+    words += f" **{len(breached)} were seen to break** in their latest check" + f" ({', '.join(breached)})" * bool(breached)
+    words += f". **Another {count[OPEN_BUG]} are broken by an open bug**, though their latest check saw no breach."
     return words + f" No open bug is known to explain the breach of {', '.join(unexplained)}." * bool(unexplained)

@@ -105,8 +105,7 @@ class Stage:
     async def restart(self, hosts, disk="kept"):
         await self.fleet.kill(hosts)
         await self.fleet.on_disks(self.fleet.lose_disk, hosts, disk)
-        for host in hosts:
-            self.fleet.start(host)
+        await self.fleet.start(hosts)
 
     def configure(self, service, lines):
         """Adds to the service.toml of this stage's copy of a service, before the fleet is founded."""

@@ -25,7 +25,7 @@ def part(name, cores):
 
 # Parts that check deadlines claim enough cores not to be starved.
 TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats", 6), part("padded", 6)]
-TIMED += [part("deadlines", 4), part("disks", 2), part("crossed", 3)]
+TIMED += [part("deadlines", 4), part("disks", 2), part("crossed", 3), part("upkeep", 3)]
 UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("front_ends", 0.5), part("sandbox", 1)]
 UNTIMED += [part("sequences", 1), suites.aimed("stalls")]
 UNTIMED += [each._replace(name=each.name.replace("faults", "relayed"), cores=0.5) for each in suites.SHORT]

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import inputs
 
 from promises.clients import MARK, OBSERVED, Clients
-from promises.harms import CRASHES, CROSSED, CUTS, LIES, Harms
+from promises.harms import CRASHES, CROSSED, CUTS, LIES, UPKEEP, Harms
 from promises.lab import WAN, LabFleet
 from promises.operators import COMMANDS, Operators
 
@@ -37,6 +37,7 @@ SHAPES = {
     # A committee that is drawn while most hosts lie would have more than f liars, so this one does not rotate.
     "liars": Shape(48, 10, 90, LIES, [kind for kind in COMMANDS if kind not in ("rotate", "leave")], gap=2),
     "crossed": Shape(24, 7, 100, CROSSED, ["allow", "observe", "audit", "status"], gap=2),
+    "upkeep": Shape(24, 7, 100, UPKEEP, ["revoke", "observe", "rotate", "status"], gap=2),
     "disks": Shape(16, 7, 30, ["disks_in_turn"], ["audit"], gap=1, outbreaks=1),
     "padded": Shape(48, 31, 30, ["flood"], [], gap=12, outbreaks=0.7, sizes=(4, 1 << 20, 4 << 20), flood_bytes=60_000),
 }

@@ -29,7 +29,7 @@ async def rollback(t):
     await t.fleet.kill(away)
     await t.must("upgrade", new)
     for host in away:
-        t.fleet.start(host)
+        await t.fleet.start([host])
         t.expect(
             "D56", await t.everywhere(bug(1), Patched.NAME, [host]), "a host that missed an upgrade does not block"
         )
@@ -111,7 +111,7 @@ async def removal_with_f_members_down(t):
         await t.everywhere(bug(1), hosts=[a], seconds=15),
         "a removal stops the committee, with f members down",
     )
-    t.fleet.start(members[0])
+    await t.fleet.start(members[:1])
     await asyncio.wait([removal], timeout=15)
 
 

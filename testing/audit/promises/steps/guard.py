@@ -127,7 +127,7 @@ async def full_disk(t):
     await t.certify(a, bug(1))
     await t.fleet.kill([full])
     t.fleet.lines[full] = ["prlimit", "--fsize=0", *t.fleet.lines[full]]
-    t.fleet.start(full)
+    await t.fleet.start([full])
     await t.detect(a, bug(2))
     guards = await t.everywhere(bug(1), hosts=[full]) and await t.everywhere(bug(2))
     t.expect("D35", guards, "a host whose disk is full does not start, or does not guard")
