@@ -39,6 +39,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - An upgrade replays only an adopted input, and not the host's own: reproduced as [network-19](bug-own-input-not-carried-over.md).
 - A detector whose clock is behind loses its first datagram to each witness, and the cache forgets the corrections: reproduced in a test of the link, and fixed, as [network-26](bug-forgotten-clock-notice.md).
 - Detectors with silent witnesses rank as junk, so a slow stream of junk holds them up: such an outbreak was not confirmed in 3 s, and takes 140 ms since [network-7](bug-silent-witnesses.md) and [network-6](bug-liars-candidates-go-first.md).
+- A sealed `Present` has no rate limit: only operators and viewers can ask for one, and its seal takes 20 µs. But any `Present` could be made to cost far more, which is [network-27](bug-costly-presence.md), and is fixed.
 - A later reading found this: when detectors search a little later, `each_outbreak_of_a_stream_reaches_every_host_in_a_second_when_nearly_all_are_down` fails, with one host 1.15 s behind the first.
   That is now reproduced without the change, and fixed, as [network-25](bug-certificate-without-its-blocks.md).
 

@@ -253,6 +253,10 @@ pub const READING_FACTOR: u32 = 3;
 pub const RESERVE_SHARES_MAX: usize = 64;
 /// One host may run this far ahead of its share, which is too little to crowd out the others.
 pub const RESERVE_SHARE_BURST: Time = Time::from_millis(60);
+/// To say how it is, a host looks at each confirmed signature that its log lacks, for about this long.
+pub const PRESENCE_COST_PER_SIGNATURE: Time = Time::from_nanos(200);
+/// With up to this many, that costs no more than a seal, and is not charged for.
+pub const PRESENCE_FREE_SIGNATURES_MAX: usize = 64;
 /// A certificate of up to this many signatures fits one datagram, so it is never held back.
 pub const SMALL_CERTIFICATE_SIGNATURES_MAX: usize = 3;
 

@@ -126,6 +126,8 @@ impl Host {
             }
             Message::TermAge(age) => self.membership.on_term_age(cx, from, age, &mut out.actions),
 
+            Message::RecoveryQuery { .. } | Message::WantSealedPresence { .. }
+                if !self.server.admits_presence_query(cx, from) => {}
             Message::RecoveryQuery { nonce } => self.answer_recovery_query(from, nonce),
             Message::WantSealedPresence { nonce, .. } if operator => {
                 self.answer_with_seal(from, nonce)
@@ -215,7 +217,9 @@ impl Host {
 
     fn on_freshness(&mut self, from: HostId, message: freshness::Message) {
         // The caller may be far behind, and this host long retired. Its height tells the caller so.
-        if let freshness::Message::Ask { nonce } = message {
+        if let freshness::Message::Ask { nonce } = message
+            && self.server.admits_presence_query(cx!(self), from)
+        {
             self.answer_recovery_query(from, nonce);
         }
         let (cx, out) = (cx!(self), &mut self.out);

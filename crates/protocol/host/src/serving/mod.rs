@@ -11,13 +11,17 @@ use cordon_gossip as gossip;
 use cordon_ledger::{Block, Context, Handover, HostId, Time};
 
 use crate::interface::{Action, Message, Query};
-use crate::limits::SMALL_CERTIFICATE_SIGNATURES_MAX;
+use crate::limits::{
+    PRESENCE_COST_PER_SIGNATURE, PRESENCE_FREE_SIGNATURES_MAX, SMALL_CERTIFICATE_SIGNATURES_MAX,
+};
 use crate::outbox::Outbox;
 use reply_limiter::ReplyRateLimiter;
 
 #[derive(Default)]
 pub(crate) struct Server {
     limiter: ReplyRateLimiter,
+    /// What a host says of itself has accounts of its own, so that a catch-up does not make it seem down.
+    presence: ReplyRateLimiter,
     /// Small proofs have accounts of their own, so that they never wait behind large ones.
     small_proofs: ReplyRateLimiter,
 }
@@ -58,6 +62,19 @@ impl Server {
             limiter.charge(cx, to, charged_bytes(&message), Time::ZERO);
             out.send(vec![to], message);
         }
+    }
+
+    /// Whether to tell `peer` how this host is. If so, the peer is charged for that.
+    pub fn admits_presence_query(&mut self, cx: Context, peer: HostId) -> bool {
+        let backlog = cx.confirmed.len();
+        if backlog <= PRESENCE_FREE_SIGNATURES_MAX {
+            return true;
+        }
+        let is_allowed = self.presence.allows(cx, peer);
+        if is_allowed {
+            self.presence.charge(cx, peer, 0, PRESENCE_COST_PER_SIGNATURE * backlog as u32);
+        }
+        is_allowed
     }
 
     /// Whether `peer` is within its rate.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use cordon_host::freshness::Message::{Ask, FreshnessCertificate};
-use cordon_host::{Host, Message, gossip};
+use cordon_host::{Action, Host, Input, Message, Protocol, gossip};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
@@ -107,4 +107,45 @@ fn a_fleet_that_has_waited_for_its_committee_is_served_within_two_seconds() {
     let served = ready + world.wait(ms(20_000), |_| waiting.borrow().is_empty());
     assert!(ready < ms(1000), "network-23: the members are ready after {ready:?}");
     assert!(served < ms(2000), "network-23: the last host is served after {served:?}");
+}
+
+/// With 4,096 signatures that are confirmed and not in the log, each answer takes a member about a millisecond.
+#[test]
+fn one_host_cannot_keep_a_member_with_a_backlog_busy_saying_how_it_is() {
+    let chain = genesis(100, HOUR);
+    let (mut world, committee) = (World::start(&chain, |_| true), chain.committee());
+    let (members, ordinary) = (Vec::from_iter(committee.hosts()), world.ordinary());
+    let mut member = world.hosts.remove(&members[0]).unwrap();
+    let now = member.context().now;
+    let mut answers = |from, message: Message, times| {
+        let mut actions = Vec::new();
+        for _ in 0..times {
+            member.step(now, Input::Message { from, message: message.clone() }, &mut actions);
+        }
+        member.step(now, Input::Tick, &mut actions);
+        let is_answer =
+            |it: &&Action| matches!(it, Action::Send { message: Message::Present { .. }, .. });
+        actions.iter().filter(is_answer).count()
+    };
+    let query = Message::RecoveryQuery { nonce: 1 };
+    assert_eq!(answers(ordinary[0], query.clone(), 1000), 1000, "the control");
+
+    let seal = key("", members[1], 0).seal(Digest::default(), &Statement::Roster);
+    let quorum = committee.gather(committee.seats().map(|seat| (seat, seal))).unwrap();
+    let (sequence, signatures) =
+        (Sequence { epoch: Epoch(0), number: 1 }, (1..=4096).map(signature).collect());
+    let confirmation = Confirmation { sequence, height: Height(0), signatures };
+    let certificate = gossip::Message::Certificate(Certificate { confirmation, quorum });
+    answers(members[1], Message::Gossip(certificate), 1);
+    let sealed = Message::WantSealedPresence { nonce: 1, padding: [0; 32] };
+    let floods = [
+        (ordinary[0], query.clone()),
+        (ordinary[1], Message::Freshness(Ask { nonce: 1 })),
+        (HostId::of_operator(0), sealed),
+    ];
+    for (from, message) in floods {
+        let count = answers(from, message, 1000);
+        assert!(count < 100, "network-27: {count} answers at one instant");
+    }
+    assert_eq!(answers(ordinary[2], query, 1), 1, "another host is still answered");
 }

@@ -53,6 +53,11 @@ impl ConfirmedSignatures {
         open.map(|(&signature, basis)| (signature, &*basis.signers))
     }
 
+    /// How many signatures [`ConfirmedSignatures::iter`] has to look at.
+    pub fn len(&self) -> usize {
+        self.unordered.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unordered.is_empty()
     }
