@@ -221,3 +221,27 @@ The seed 2,000,017,231, which the earlier record lists as kept, was later replac
 | A part of `promises` is killed after 420 s | As strict. A killed part has no verdict, which fails the run |
 | A partial run cannot clear another part's breach in the table | Stricter |
 | 38de8128: D73 waits until the paused agent has stopped, and no longer waits for the log line | Stricter. The wait only makes sure that the fault is in force before the request is sent. The limit on the reply is the same, and the line's 2 s of grace are gone |
+
+## The store, the host and the agent
+
+These rows cover the other changes, up to c3967474, to tests that `cordon-store`, `cordon-host` and `cordon-agent` had at b254e36. No test was deleted.
+
+| Change | Verdict |
+|---|---|
+| Store `damage.rs`, and host `handover.rs`, `slow_replays.rs`, `health.rs`, `hostile.rs` and `saved_records.rs`: a detection has `has_reads` and a height | As strict. The inputs, times and assertions are the same |
+| Store `runs.rs`: `revocation` goes through `signed`; three tests added | As strict, and stricter. It revokes the same entry with the same serial |
+| Host `evidence.rs`, `a_candidate_is_replaced_when_...`: its log is built along a chain | As strict. It has the same four blocks and the same assertion. A command now names the state that it was made for, which needs the chain |
+| Host `transfer.rs`: the thief's `Rotate` is built by `command` | As strict. The entropy, the forks and the assertions are the same |
+| Host `recovery_query.rs`, `a_member_that_cannot_sit_...`: the module is no longer reported as missing first | **Another state is tested, and accepted.** A member whose module is missing now votes, by design, and `modules.rs` asserts that and its `no_module`. The test keeps both assertions for the member that still cannot sit: one whose module has yet to load |
+| Host `recovery_query.rs`, `a_freshness_certificate_makes_a_member_ready_...`: `attest` replaces a certificate from another member | As strict. The heights and both assertions are the same, and a member now gathers its own certificate |
+| Host `main.rs`, `certificates.rs`, `evidence.rs`, `freshness_certificates.rs`, `hostile.rs`, `saved_records.rs` and `interface/message.rs`: modules, helpers and tests added | Stricter. Every old module is still listed |
+| Agent `guard/programs.rs`: the old test gains the field `hashes`; three tests added | As strict, and stricter. The agent's other unit tests have not changed |
+
+## Expected failures that were added late
+
+| Change | Verdict |
+|---|---|
+| 33720cd4: `forgotten_rival.rs` | Sound. Its control takes the same steps with the longer certificate, it asserts that no member counts among the f before one turns traitor, and only a later certificate without bug 2 gives the expected panic |
+| 33720cd4: the simulated network's `loses_candidate` | As strict. It is off by default, and the new arm then lets a proof through, as the last arm did. It draws no random number, so no seed changes |
+| 33720cd4: nine expected failures in `fidelity.rs`, and a protected page in their program's start-up | Sound, but they lacked a control in the sandbox. Each runs natively first, and a wrong native result is not the expected panic. But any fault gave that panic, even one of the shared start-up. A new test requires a request that meets no difference to be clean. When replayed, each of the eight false faults is on its own line |
+| 22125346: `thirty_bugs_on_shared_cores.py` | Its scenario is unchanged since b254e36, and it has a control. It was looser than its own words: it tolerated any breach of `explicit_busy`, which includes a host that dies and a detection that is lost. The breaches that the lab lists must now be unanswered requests, and some outbreak must have had a deadline. It judges one run of a load whose times vary widely, so one run that holds does not show a fix |

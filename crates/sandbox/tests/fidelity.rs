@@ -100,6 +100,12 @@ fn agrees(mark: &str, faults: bool) -> Outcome {
     outcome
 }
 
+/// The control of every case in `differences.c`, which all share its start-up.
+#[test]
+fn a_request_that_meets_no_difference_is_clean() {
+    assert_eq!(BUILDS.0.run(&[0, 0]).unwrap(), Outcome::default());
+}
+
 #[test]
 fn a_use_after_munmap_is_a_fault() {
     for mark in ["/* munmap */", "/* first page */", "/* last page */"] {

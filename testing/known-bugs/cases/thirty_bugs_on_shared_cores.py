@@ -23,8 +23,12 @@ def broken_promises(scenario):
     run = spawn("lab", "run", file, "--hosts", HOSTS, "--out", out, prefix=pinned)
     assert run.wait() in (0, 1), run.said()
     say(scenario, *run.said().splitlines()[-2:])
-    promises = json.loads((out / "result.json").read_text())["promises"]
-    return {promise for promise, held in promises.items() if not held}
+    result = json.loads((out / "result.json").read_text())
+    assert "deadline" not in result["untested"], "no outbreak had a deadline"
+    # This promise also breaks if a host dies or a detection is lost, and neither is expected.
+    refusals = result["breaches"].get("explicit_busy", {}).get("first", [])
+    assert all("got no answer" in words for words in refusals), refusals
+    return {promise for promise, held in result["promises"].items() if not held}
 
 
 @open_bug("outside-23", alone=True, seconds_max=600)
