@@ -122,6 +122,15 @@ impl FakeDisk {
         state.cache = state.durable.clone();
     }
 
+    /// A power cut that keeps all that was not synced, except for its first byte.
+    pub fn tear(&self) {
+        let state = &mut *self.state();
+        for (nth, range) in std::mem::take(&mut state.dirty).into_iter().enumerate() {
+            state.persist(range.end.min(range.start + usize::from(nth == 0))..range.end);
+        }
+        state.cache = state.durable.clone();
+    }
+
     /// Changes a byte wherever `bytes` have been written. Returns whether they were anywhere.
     pub fn rot(&self, bytes: &[u8]) -> bool {
         let state = &mut *self.state();

@@ -22,7 +22,11 @@ impl World {
         let (limit, height) = (self.now + within, self.chain().height().0 as usize);
         loop {
             let verdict = self.log()[..height].iter().try_for_each(|logged| {
-                let mut signatures = logged.installed.block.batch.signatures();
+                // A signature that was ordered again needs only its later candidate.
+                let is_latest = |&it: &Signature| {
+                    self.checker.decisions.orderings(it).all(|at| at <= logged.installed.height)
+                };
+                let mut signatures = logged.installed.block.batch.signatures().filter(is_latest);
                 signatures.try_for_each(|signature| self.is_kept(&logged.installed, signature))
             });
             if verdict.is_ok() || self.now >= limit {

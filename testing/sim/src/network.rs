@@ -11,6 +11,8 @@ use crate::{SimRng, sandbox};
 
 /// The delay inside a datacenter.
 const NEAR: Time = Time::from_micros(250);
+/// A link with a limit drops what would have to wait for longer than this.
+const LINK_QUEUE: Time = Time::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct NetworkConditions {
@@ -34,6 +36,25 @@ pub(crate) struct Network {
     pub round_trip: Time,
     pub datacenters: u8,
     pub salt: u64,
+}
+
+/// A machine's way out to the network.
+#[derive(Default)]
+pub(crate) struct Link {
+    /// `None` if there is no limit.
+    pub bytes_per_second: Option<u32>,
+    idle_from: Time,
+}
+
+impl Link {
+    /// Returns how long the message takes to leave, or `None` if the queue is full.
+    pub fn send(&mut self, now: Time, bytes: usize) -> Option<Time> {
+        let Some(rate) = self.bytes_per_second else { return Some(Time::ZERO) };
+        (self.idle_from < now + LINK_QUEUE).then(|| {
+            self.idle_from = self.idle_from.max(now) + Time::from_secs(bytes as u64) / rate;
+            self.idle_from - now
+        })
+    }
 }
 
 /// A machine, and its datacenter.

@@ -168,7 +168,7 @@ impl World {
     }
 
     fn sign(&mut self, command: Command) -> SignedCommand {
-        note!(self, "THE OPERATOR commands: {}", command.kind());
+        note!(self, "THE OPERATOR commands: {:.60}", format!("{command:?}"));
         let (mut signed, expires) = (
             self.chain().draft(command),
             self.now + LIFETIME * (1 << self.operator.expiries.min(8)),

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use cordon_host::{committee, intake};
 use cordon_ledger::{
-    BuildId, Digest, Epoch, Genesis, HostId, HostRecord, Operator, Retention, Roster, Time,
+    BuildId, Digest, Epoch, Genesis, HostId, HostRecord, Module, Operator, Retention, Roster, Time,
 };
 
 use crate::seals::{KeyName, key};
@@ -24,6 +24,8 @@ pub struct Plan {
     pub replace_after: Time,
     pub limits: (intake::Limits, committee::Limits),
     pub retention: Retention,
+    /// Whether modules are files that a host can lack, and that take time to load.
+    pub has_module_files: bool,
 }
 
 impl Plan {
@@ -41,11 +43,20 @@ impl Plan {
             replace_after: Time::from_secs(30),
             limits: Default::default(),
             retention: Retention::default(),
+            has_module_files: false,
         }
     }
 
     pub fn f(&self) -> usize {
         usize::from(self.seats / 3)
+    }
+
+    pub fn module(&self, build: BuildId) -> Module {
+        if self.has_module_files {
+            sandbox::module_with_file(build)
+        } else {
+            sandbox::module(build)
+        }
     }
 
     pub(crate) fn roster(&self) -> Roster {
@@ -63,7 +74,7 @@ impl Plan {
             replace_after: self.replace_after,
             retention: self.retention,
             datacenters: (0..self.datacenters).map(|number| format!("dc{number}")).collect(),
-            services: vec![sandbox::module(BuildId(0))],
+            services: vec![self.module(BuildId(0))],
         };
         let hosts = self.eligible + self.others;
         // Both kinds of host are spread evenly over the datacenters.

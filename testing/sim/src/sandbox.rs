@@ -1,5 +1,7 @@
 //! The fake sandbox. Its program has numbered bugs, and each input says which one it trips.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cordon_ledger::{BugId, BuildId, Chain, Digest, Module, Signature};
 
@@ -10,6 +12,17 @@ pub const FIRST_RENAMED: u32 = 900_000;
 
 pub fn module(build: BuildId) -> Module {
     Module { name: "toy".into(), digest: Digest([build.0 as u8; 32]), bytes: 3 }
+}
+
+/// A module whose digest is truly that of [`module_file`], so that hosts can fetch it.
+pub fn module_with_file(build: BuildId) -> Module {
+    Module { digest: Digest::of_bytes(&module_file(build)), ..module(build) }
+}
+
+/// Three bytes whose digest begins with the build's number, as [`build_of`] needs.
+pub fn module_file(build: BuildId) -> Bytes {
+    let mut files = (0..u16::MAX).map(|n| [&n.to_be_bytes()[..], &[0]].concat());
+    files.find(|file| build_of(Digest::of_bytes(file)) == build).expect("one in 256 is").into()
 }
 
 pub fn build_of(module: Digest) -> BuildId {
@@ -34,9 +47,19 @@ pub fn input(bug: u32, variant: u32) -> Bytes {
     [bug.to_be_bytes(), variant.to_be_bytes()].concat().into()
 }
 
+/// An input that trips two bugs. It is the only kind that has eleven bytes.
+pub fn input_for_both([first, second]: [u32; 2], variant: u32) -> Bytes {
+    [&input(first, variant), &second.to_be_bytes()[1..]].concat().into()
+}
+
 pub fn replay(input: &[u8]) -> Vec<BugId> {
-    let bug = input.first_chunk().map(|bug| u32::from_be_bytes(*bug));
-    bug.filter(|&bug| bug < FIRST_FAKE).map(|bug| signature(bug).bug).into_iter().collect()
+    let first = input.first_chunk().map(|bug| u32::from_be_bytes(*bug));
+    let second = match input.get(8..) {
+        Some(&[high, middle, low]) => Some(u32::from_be_bytes([0, high, middle, low])),
+        _ => None,
+    };
+    let bugs = first.into_iter().chain(second).filter(|&bug| bug < FIRST_FAKE);
+    Vec::from_iter(BTreeSet::from_iter(bugs.map(|bug| signature(bug).bug)))
 }
 
 /// Every build has the same bugs below [`FIRST_RENAMED`]. On a later build, an input for one of the others

@@ -18,6 +18,9 @@ pub(crate) use note;
 
 pub(crate) fn entry(entry: &Entry) -> String {
     match entry {
+        Entry::Signature(it) if it.build.0 > 0 => {
+            format!("bug {}/{}", sandbox::number(*it), it.build.0)
+        }
         Entry::Signature(signature) => format!("bug {}", sandbox::number(*signature)),
         Entry::Accept(accept) => format!("accept h{} for epoch {}", accept.host, accept.epoch),
         Entry::Replace { host, .. } => format!("replace h{host}"),

@@ -1,8 +1,8 @@
 //! What is confirmed must outlast the handover or the upgrade that overtakes it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use cordon_ledger::{Context, HostId, Signature};
+use cordon_ledger::{Context, Height, HostId, Signature};
 
 use super::{Checker, Promise, Verdict};
 use crate::sandbox;
@@ -28,7 +28,7 @@ impl Checker {
                     "certificate {sequence} has bug {bug}, which committee {epoch} was not given"
                 )
             })?;
-            self.confirmations.saved.insert(signature);
+            self.confirmations.saved.insert(signature, listed_at);
         }
         Ok(())
     }
@@ -39,7 +39,7 @@ impl Checker {
         let mut owed = std::mem::take(&mut host_state.must_enforce).into_iter();
         let lacking = owed.find(|&it| !host_state.lies && follow(cx, it).is_err());
         Promise::CaughtUp.holds(lacking.is_none(), || {
-            format!("h{host} is ready without bug {:?}", lacking.map(sandbox::number))
+            format!("h{host} is ready without bug {:?}", lacking.map(|it| sandbox::number(it.0)))
         })
     }
 
@@ -47,9 +47,9 @@ impl Checker {
     /// upgrade comes first, it must enforce the same bug on the new build, unless that renames the bug.
     pub fn check_still_enforced(&mut self, host: HostId, cx: Context) -> Verdict {
         let host_state = self.host_state(host);
-        let mut unordered = BTreeSet::new();
-        for &signature in &host_state.enforcing {
-            unordered.extend(follow(cx, signature).map_err(|()| {
+        let mut unordered = BTreeMap::new();
+        for (&signature, &since) in &host_state.enforcing {
+            unordered.extend(follow(cx, (signature, since)).map_err(|()| {
                 let (bug, height) = (sandbox::number(signature), cx.chain.height());
                 Promise::Durable.broken(format!("h{host} stopped enforcing bug {bug} at #{height}"))
             })?);
@@ -60,7 +60,11 @@ impl Checker {
 }
 
 /// The confirmed signature by which the host now blocks the same bug, or `None` if its log has taken over.
-fn follow(cx: Context, signature: Signature) -> Result<Option<Signature>, ()> {
+/// A block up to `since` does not count for the signature itself, which has been revoked and allowed since.
+fn follow(
+    cx: Context,
+    (signature, since): (Signature, Height),
+) -> Result<Option<(Signature, Height)>, ()> {
     let active = sandbox::active_signature(cx.chain, sandbox::number(signature));
     // A script that uses such a bug checks for itself what takes its place.
     if sandbox::number(signature) >= sandbox::FIRST_RENAMED && active.build > signature.build {
@@ -69,8 +73,9 @@ fn follow(cx: Context, signature: Signature) -> Result<Option<Signature>, ()> {
     let builds = signature.build.0..=active.build.0.max(signature.build.0);
     let mut same =
         builds.map(|build| Signature { build: cordon_ledger::BuildId(build), ..signature });
-    if same.clone().any(|it| cx.chain.ordered_in(it).is_some()) {
+    let since = |it| if it == signature { since } else { Height(0) };
+    if same.clone().any(|it| cx.chain.ordered_in(it) > Some(since(it))) {
         return Ok(None);
     }
-    same.find(|&it| cx.is_confirmed(it)).map(Some).ok_or(())
+    same.find(|&it| cx.is_confirmed(it)).map(|it| Some((it, since(it)))).ok_or(())
 }

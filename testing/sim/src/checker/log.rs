@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{CertificateKind, Chain, Command, Entry, HostId, Installed, Phase, Time};
+use cordon_ledger::{
+    CertificateKind, Chain, Command, Entry, Fleet, HostId, Installed, Phase, SeatHolder, Time,
+};
 
 use super::{Checker, Logged, Promise, Tally, Verdict};
 use crate::seals::{KeyName, key};
@@ -14,7 +16,9 @@ impl Checker {
         let after = self.log.get(height.0 as usize);
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
         self.host_state(host).must_have = self.saved_certificate;
-        self.confirmations.saved.retain(|&signature| self.chain.is_open(signature));
+        self.confirmations.saved.retain(|&signature, &mut listed_at| {
+            self.chain.is_open(signature) && self.chain.ordered_in(signature) <= Some(listed_at)
+        });
         self.host_state(host).must_enforce = self.confirmations.saved.clone();
         let host_state = self.host_state(host);
         host_state.enforcing.clear();
@@ -141,12 +145,15 @@ impl Checker {
                 .identities
                 .extend(identity.filter(|key| !host_state.identities.contains(key)));
         }
+        let before = self.chain.fleet().clone();
         self.chain.install(run?.remove(0));
+        self.decisions.on_block(new);
         self.membership.on_block(new, self.chain.fleet())?;
         self.check_draws(new, self.chain.draws() - draws)?;
         self.log.push(Logged { at: now, installed: new.clone() });
         self.tallies.push(Tally::default());
         if new.committee == *self.chain.committee() {
+            self.note_nominees(self.chain.draws() > draws, &before);
             if self.chain.nominees().is_empty() {
                 self.unseated = Some(BTreeSet::new());
             }
@@ -155,6 +162,18 @@ impl Checker {
         self.open_handovers.insert(new.height);
         self.check_handed_over()?;
         self.check_handover(new)
+    }
+
+    /// A draw may come before a command in its block, so the fleet as it was `before` counts too.
+    fn note_nominees(&mut self, are_new: bool, before: &Fleet) {
+        let nominees = Vec::from_iter(self.chain.nominees().iter().map(|nominee| nominee.host));
+        self.nominated.retain(|host| !are_new && nominees.contains(host));
+        let is_eligible = |&host: &HostId| {
+            [before, self.chain.fleet()]
+                .iter()
+                .any(|it| it.get(host).is_some_and(|it| it.eligible()))
+        };
+        self.nominated.extend(nominees.into_iter().filter(is_eligible));
     }
 
     /// Whether enough correct members called for it that traitors could not have done it alone.
@@ -208,7 +227,12 @@ impl Checker {
         let (old, new) = (&handover.committee, self.chain.committee());
         let hosts: BTreeSet<_> = new.hosts().collect();
         // A host that has left may still be seated, if there was nobody to take its place.
-        let eligible = |host| self.chain.fleet().get(host).is_none_or(|record| record.eligible());
+        // One that is no longer eligible may keep its seat, or take one for which it was already nominated.
+        let eligible = |seat: &SeatHolder| {
+            self.chain.fleet().get(seat.host).is_none_or(|record| record.eligible())
+                || old.members().contains(seat)
+                || self.nominated.contains(&seat.host)
+        };
         if self.unseated.is_none() {
             self.sat.clear();
         }
@@ -219,7 +243,7 @@ impl Checker {
         let sound = new.epoch() == old.epoch().next()
             && hosts.len() == 3 * self.f() + 1
             && self.sat.len() <= 4 * self.f() + 2
-            && new.hosts().all(eligible);
+            && new.members().iter().all(eligible);
         Promise::Seats.holds(sound && kept_or_failed, || format!("{old:?} handed over to {new:?}"))
     }
 }

@@ -6,8 +6,10 @@
 mod checkpoints;
 mod confirmations;
 mod crossings;
+mod leases;
 mod log;
 mod membership;
+mod revocations;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,9 +101,10 @@ struct HostState {
     must_reach: Height,
     must_have: Sequence,
     /// The unordered signatures that a quorum or an earlier committee had, when it last started.
-    must_enforce: BTreeSet<Signature>,
-    /// The signatures that it has enforced since it started, and that its log does not have.
-    enforcing: BTreeSet<Signature>,
+    /// Each is settled by a block that has it above the height that it comes with.
+    must_enforce: BTreeMap<Signature, Height>,
+    /// The signatures that it has enforced since it started, and that its log does not have, likewise.
+    enforcing: BTreeMap<Signature, Height>,
     /// The newest certificate on its disk.
     certificate: Sequence,
     list: Option<Confirmation>,
@@ -135,6 +138,7 @@ pub(crate) struct Checker {
     pub log: Vec<Logged>,
     pub certified: BTreeMap<Signature, Time>,
     pub confirmations: Confirmations,
+    pub decisions: revocations::Decisions,
     /// The newest certificate that has been on the disks of 2f+1 members.
     saved_certificate: Sequence,
     /// The bugs whose detectors were told that their detection was safe.
@@ -153,12 +157,16 @@ pub(crate) struct Checker {
     hosts: Vec<HostState>,
     /// The longest log that has been on the disks of 2f+1 members.
     pub saved: Height,
+    /// When each greater height was first on the disks of 2f+1 correct members.
+    held: Vec<(Time, Height)>,
     /// Handovers that are certified, but have never been on the disks of 2f+1 outgoing members. To a
     /// member that lacks such a block it looks unfinished, so that member must vote on it, whatever the
     /// next committee has saved.
     open_handovers: BTreeSet<Height>,
     /// Who has been replaced or has left since the last handover. `None` after a whole draw.
     unseated: Option<BTreeSet<HostId>>,
+    /// The nominees that have been eligible since they were nominated.
+    nominated: BTreeSet<HostId>,
     /// Everyone who has sat under the draw that the committee came from.
     sat: BTreeSet<HostId>,
     /// Whether a failed seat has already led to a draw in this term.
@@ -169,11 +177,13 @@ impl Checker {
     pub fn new(chain: Chain) -> Self {
         Self {
             sat: chain.committee().hosts().collect(),
+            nominated: BTreeSet::new(),
             redrawn: false,
             chain,
             log: Vec::new(),
             certified: BTreeMap::new(),
             confirmations: Confirmations::new(),
+            decisions: Default::default(),
             saved_certificate: Sequence::default(),
             owed: BTreeSet::new(),
             commands: Vec::new(),
@@ -185,6 +195,7 @@ impl Checker {
             tallies: vec![Tally::default()],
             hosts: Vec::new(),
             saved: Height(0),
+            held: Vec::new(),
             open_handovers: BTreeSet::new(),
             unseated: Some(BTreeSet::new()),
         }
@@ -252,6 +263,7 @@ impl Checker {
     /// The fleet no longer owes this host's detections, since its disk may have held the only copies.
     pub fn excuse(&mut self, host: HostId) {
         self.owed.retain(|&(detector, _)| detector != host);
+        self.decisions.promised.retain(|&(detector, ..)| detector != host);
     }
 
     /// A member is still held to its binding votes, unless the notes beside its keys are lost too, or
@@ -328,7 +340,11 @@ impl Checker {
         let mut saved =
             self.confirmations.proposed.values().filter(|it| it.list.sequence == must_have);
         let is_in_its_log = saved.any(|it| {
-            it.is_certifiable && it.list.signatures.iter().all(|&it| !cx.chain.is_open(it))
+            let is_settled = |&signature: &Signature| {
+                !cx.chain.is_open(signature)
+                    || cx.chain.ordered_in(signature) > Some(it.list.height)
+            };
+            it.is_certifiable && it.list.signatures.iter().all(is_settled)
         });
         Promise::CaughtUp.holds(lies || certificate >= must_have || is_in_its_log, || {
             format!(

@@ -160,7 +160,11 @@ impl Checker {
         }
         let host_state = &mut self.hosts[host.0 as usize];
         for block in self.log[..earlier].iter().map(|logged| &logged.installed) {
-            for signature in block.block.batch.signatures() {
+            // A signature that was ordered again needs only its later candidate.
+            let is_latest = |&it: &Signature| {
+                self.decisions.orderings(it).all(|at| at <= block.height || at >= height)
+            };
+            for signature in block.block.batch.signatures().filter(is_latest) {
                 let (bug, key) = (sandbox::number(signature), (block.height, signature));
                 let replayed = host_state.replayed.contains(&signature);
                 Promise::Verified

@@ -1,10 +1,10 @@
 //! Carries out a host's actions, once the checker has seen them.
 
-use super::{CHECK_TAKES, Event, Machine, REPLAY_TAKES, Task};
+use super::{CHECK_TAKES, Event, Machine, Task};
 use crate::network::up_to;
 use crate::trace::{self, note};
-use crate::{Verdict, World, sandbox};
-use cordon_host::{Action, Input, LoggedBlock, Message, Record, Reply, committee};
+use crate::{Verdict, World};
+use cordon_host::{Action, Input, LoggedBlock, Message, Query, Record, Reply, committee};
 use cordon_ledger::{Context, HostId, Time, encode};
 use std::rc::Rc;
 
@@ -68,7 +68,10 @@ impl World {
                 self.flush_by(at, self.now);
             }
             Action::Serve { to, query } => {
-                let message = self.machines[at].process().store.serve(query);
+                let message = match query {
+                    Query::Module { digest, .. } => self.module_chunk(at, digest),
+                    query => self.machines[at].process().store.serve(query),
+                };
                 return Ok(Some(Input::Served { to, message, took: Time::ZERO }));
             }
             Action::FindSigners { signature, height } => {
@@ -76,17 +79,14 @@ impl World {
                 let signers = block.map(|block| block.signers).unwrap_or_default();
                 return Ok(Some(Input::Signers { signature, signers }));
             }
-            Action::Replay { job, module, input, .. } => {
-                let (takes, build) =
-                    (up_to(REPLAY_TAKES, &mut self.rng), sandbox::build_of(module));
-                let task = Task::Replayed { job, build, bugs: sandbox::replay_on(build, &input) };
-                self.task(at, self.now + takes, task);
+            Action::Replay { job, module, input, .. } => self.start_replay(at, job, module, &input),
+            Action::LoadModule { module, fetched, .. } => {
+                return Ok(self.start_load(at, module.digest, fetched));
             }
-            Action::LoadModule { module, .. } => {
-                return Ok(Some(Input::Module { digest: module.digest, loaded: true }));
-            }
+            Action::UnloadModule(digest) => drop(self.machines[at].programs.loaded.remove(&digest)),
             Action::Reply(request_id, reply) => {
                 note!(self, "h{host} answers {reply:?} for bug {}", request_id.0 as u32);
+                self.checker.on_reply(host, request_id, reply)?;
                 if reply == Reply::Reported {
                     self.checker.on_reported(host, request_id.0 as u32);
                 }
@@ -94,7 +94,7 @@ impl World {
             Action::MakeTermKey(epoch) => soon(self, Task::MakeTermKey(epoch)),
             Action::EraseTermKey(key) => soon(self, Task::EraseTermKey(key)),
             Action::HighWater(height) => soon(self, Task::HighWater(height)),
-            Action::UnloadModule(_) | Action::Warm(_) | Action::Reached(..) => {}
+            Action::Warm(_) | Action::Reached(..) => {}
         }
         Ok(None)
     }
@@ -103,7 +103,9 @@ impl World {
         self.check_claim_of_history(at, &message)?;
         let Machine { host, disk, .. } = &self.machines[at];
         let news = self.checker.on_send(*host, &message, disk)?;
-        if self.checker.lies(*host) {
+        let lies = self.checker.lies(*host);
+        self.ask_operator_for_module(at, to, &message);
+        if lies {
             self.send_as_liar(at, to, message);
             return Ok(());
         }
@@ -132,10 +134,13 @@ impl World {
                     continue;
                 }
                 let ends = ((at, datacenter), (to, receiver.datacenter));
+                let Some(waits) = self.machines[at].link.send(self.now, bytes.len()) else {
+                    continue;
+                };
                 for takes in self.network.carry(ends, &message, &mut self.rng).into_iter().flatten()
                 {
                     let packet = Event::Packet { from, key_changes, to, message: message.clone() };
-                    self.schedule(self.now + takes, packet);
+                    self.schedule(self.now + waits + takes, packet);
                 }
             }
         }

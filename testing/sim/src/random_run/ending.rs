@@ -49,7 +49,10 @@ impl RandomRun {
         let is_free = |world: &World, host| world.host(host).is_none_or(|it| !it.is_submitting());
         world.expect("every host catches up, and every detector has room", RECOVERY, |world| {
             let idle = |host| world.host(host).is_none_or(|host| host.status().waiting.is_none());
+            let can_replay =
+                |host| world.host(host).is_none_or(|it| !it.status().presence.fetching);
             world.all_have(world.chain().height())
+                && (!world.plan.has_module_files || world.ordinary().into_iter().all(can_replay))
                 && world.chain().committee().hosts().all(|m| !world.is_honest(m) || idle(m))
                 && world.machines.iter().all(|machine| machine.paused_until <= world.now())
                 && (!self.is_crowded || world.ordinary().into_iter().all(|it| is_free(world, it)))

@@ -3,7 +3,7 @@
 use super::{Fault, RandomRun};
 use crate::daemon::SYNC_TAKES;
 use crate::network::up_to;
-use crate::{DiskFault, Loss, NetworkConditions, Verdict, ms};
+use crate::{DiskFault, Loss, NetworkConditions, SandboxConditions, Verdict, ms};
 use cordon_ledger::{Command, HostId};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -51,6 +51,18 @@ impl RandomRun {
             Fault::Roster => self.change_roster(victims[0]),
             Fault::Stranded => return self.strand(victims),
             Fault::Overtaken => return self.overtake(victims, some),
+            Fault::Sandbox => {
+                let mut share = || *[0.0, 0.3, 1.0].choose(rng).expect("three");
+                let (replay_failures, load_failures) = (share(), share() / 2.0);
+                let [replay_takes, load_takes] = [500, 3000].map(|most| up_to(ms(most), rng));
+                let conditions =
+                    SandboxConditions { replay_takes, load_takes, replay_failures, load_failures };
+                victims.iter().chain(&some).for_each(|&host| world.set_sandbox(host, conditions));
+            }
+            Fault::NarrowLink => {
+                let rate = *[5_000, 50_000, 1_000_000].choose(rng).expect("three");
+                victims.iter().chain(&some).for_each(|&host| world.set_link(host, Some(rate)));
+            }
             Fault::Blackout => {
                 victims = if rng.random() { world.hosts() } else { world.members() };
                 victims.retain(|&host| world.chain().fleet().get(host).is_some());
@@ -65,9 +77,10 @@ impl RandomRun {
     }
 
     fn strike(&mut self, host: HostId, fault: Fault) {
+        let loses_disk = fault == Fault::LostDisk && self.may_lose_disk(host);
         let (world, rng) = (&mut self.world, &mut self.rng);
         match fault {
-            Fault::LostDisk if world.faults_to_spare() > 0 || world.is_faulty(host) => {
+            Fault::LostDisk if loses_disk => {
                 let loss = *[Loss::Empty, Loss::Old, Loss::Corrupt].choose(rng).expect("three");
                 world.lose_disk(host, loss, rng.random());
             }
@@ -161,6 +174,12 @@ impl RandomRun {
         for host in self.world.hosts() {
             if self.kinds.contains(&Fault::FailingDisk) {
                 self.world.set_disk(host, DiskFault::None, SYNC_TAKES);
+            }
+            if self.kinds.contains(&Fault::Sandbox) {
+                self.world.set_sandbox(host, SandboxConditions::default());
+            }
+            if self.kinds.contains(&Fault::NarrowLink) {
+                self.world.set_link(host, None);
             }
             if self.kinds.contains(&Fault::Skew) {
                 self.world.set_clock(host, 100);

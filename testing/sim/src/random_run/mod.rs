@@ -6,6 +6,7 @@
 
 mod ending;
 mod faults;
+mod hardships;
 
 use cordon_host::{committee, intake};
 use cordon_ledger::{BuildId, Command, Height, HostId, Time};
@@ -13,9 +14,11 @@ use cordon_liars::{BadRelay, Junk, JunkKind, Role, TraitorKind};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use hardships::Hardships;
+
 use crate::network::up_to;
 use crate::trace::note;
-use crate::{Plan, SimRng, Tactics, Verdict, World, ms, sandbox};
+use crate::{Plan, SimRng, Tactics, Verdict, World, ms};
 
 pub const HEIGHTS: Height = Height(5);
 /// Seeds from here on have limits so small that every queue fills, and bursts that fill a block.
@@ -26,6 +29,8 @@ pub const FIRST_CHECKPOINT_SEED: u64 = 2_000_000_000;
 /// Seeds from here on repeat those of the other three ranges, with upgrades that race the outbreaks. Some
 /// inputs are large too, unless the seed is crowded.
 pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
+/// Seeds from here on repeat all those below, with the hardships and the further checks of `hardships.rs`.
+pub const FIRST_HARSH_SEED: u64 = 6_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -48,6 +53,9 @@ enum Fault {
     /// A quorum stops hearing in the middle of its handover. Hosts then restart, and can reach only
     /// that quorum.
     Overtaken,
+    /// Replays and the loads of modules are slow, or fail. Only a harsh seed has this and the next.
+    Sandbox,
+    NarrowLink,
 }
 
 const FAULTS: [Fault; 14] = [
@@ -78,6 +86,7 @@ pub struct RandomRun {
     changes: Option<SimRng>,
     /// Decides the upgrades and the large inputs, in a run that has them.
     upgrades: Option<SimRng>,
+    hardships: Option<Hardships>,
     kinds: Vec<Fault>,
     is_crowded: bool,
     bugs: u32,
@@ -87,6 +96,8 @@ pub struct RandomRun {
 
 impl RandomRun {
     pub fn new(seats: u8, seed: u64) -> Self {
+        let mut hardships = (seed >= FIRST_HARSH_SEED).then(|| Hardships::new(seed));
+        let seed = seed % FIRST_HARSH_SEED;
         let upgrades = (seed >= FIRST_UPGRADE_SEED).then(|| SimRng::seed_from_u64(seed));
         let seed = seed % FIRST_UPGRADE_SEED;
         let mut rng = SimRng::seed_from_u64(!seed ^ u64::from(seats) << 56);
@@ -114,8 +125,10 @@ impl RandomRun {
             plan.limits = small_limits(&mut rng);
         }
         let count = rng.random_range(1..=6);
-        let kinds = FAULTS.sample(&mut rng, count).copied().collect();
-        let world = World::new(plan);
+        let mut kinds = FAULTS.sample(&mut rng, count).copied().collect();
+        hardships.iter_mut().for_each(|it| it.adjust(&mut plan, &mut kinds));
+        let mut world = World::new(plan);
+        world.checks_leases = hardships.is_some();
         Self {
             world,
             faults: 0,
@@ -123,6 +136,7 @@ impl RandomRun {
             rng,
             changes: (seed % 3 == 1).then(|| SimRng::seed_from_u64(seed)),
             upgrades,
+            hardships,
             kinds,
             is_crowded,
             bugs: 0,
@@ -132,7 +146,8 @@ impl RandomRun {
     }
 
     pub fn run(&mut self) -> Verdict {
-        note!(self.world, "{:?}, with {:?}", self.world.plan, self.kinds);
+        let hardships = self.hardships.as_ref().map(|it| &it.chosen);
+        note!(self.world, "{:?}, with {:?} and {hardships:?}", self.world.plan, self.kinds);
         note!(
             self.world,
             "THE FIRST COMMITTEE: {:?}",
@@ -154,14 +169,18 @@ impl RandomRun {
         }
         self.stranded.clear();
         self.end_faults()?;
+        self.excuse_leavers();
         self.settle()?;
+        self.keep_promises()?;
         self.timed_outbreak()?;
+        self.reconnect()?;
         if self.world.chain().anchor().height > Height(0) {
             self.rejoin()?;
             self.world.expect_history(RECOVERY)?;
         }
         self.world.expect_evidence(RECOVERY)?;
-        self.fall_quiet()
+        self.fall_quiet()?;
+        self.leave_nothing_over()
     }
 
     /// Corrupts up to f eligible hosts, members first, and every host that is not eligible,
@@ -231,7 +250,8 @@ impl RandomRun {
         let (Some(rng), world) = (&mut self.upgrades, &mut self.world) else { return Ok(()) };
         let service = |world: &World| *world.chain().services().get("toy").expect("it is enrolled");
         if service(world).staged.is_none() && !world.has_commands() {
-            world.command(Command::Enrol(sandbox::module(BuildId(service(world).active.0 + 1))));
+            let module = world.plan.module(BuildId(service(world).active.0 + 1));
+            world.command(Command::Enrol(module));
             world.run_until(ms(1000), |world| !world.has_commands())?;
         }
         if let Some(build) = service(world).staged {
@@ -273,6 +293,7 @@ impl RandomRun {
         }
         let trip = self.world.plan.round_trip + ms(10);
         for _ in 0..self.rng.random_range(1..=4) {
+            self.add_hardships()?;
             let events = 10 * usize::from(self.world.plan.seats).pow(2);
             self.world.run_events(self.rng.random_range(0..events), 2 * trip)?;
             let fault = *self.kinds.choose(&mut self.rng).expect("at least one");

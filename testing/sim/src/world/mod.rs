@@ -10,7 +10,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cordon_host::Host;
-use cordon_ledger::{Chain, HostId, Roster, Time, Verifier};
+use cordon_ledger::{BuildId, Chain, HostId, Roster, Time, Verifier};
 use rand::{RngExt, SeedableRng};
 
 use crate::adversary::Adversary;
@@ -41,6 +41,10 @@ pub struct World {
     pub(crate) checker: Checker,
     pub(crate) trace: Option<Trace>,
     pub(crate) steps: u64,
+    /// Whether detectors hand their inputs to hosts that are not ready.
+    pub(crate) takes_early_detections: bool,
+    /// Whether a host that calls itself current is held to that.
+    pub(crate) checks_leases: bool,
     queue: Queue,
 }
 
@@ -78,12 +82,16 @@ impl World {
             checker: Checker::new(genesis_chain.clone()),
             trace: None,
             steps: 0,
+            takes_early_detections: false,
+            checks_leases: false,
             queue: Queue::default(),
             genesis_chain,
             rng,
             plan,
         };
         roster.hosts().iter().for_each(|record| world.add_host(record.datacenter()));
+        let first = world.plan.module(BuildId(0)).digest;
+        world.machines.iter_mut().for_each(|machine| _ = machine.programs.files.insert(first));
         world
     }
 

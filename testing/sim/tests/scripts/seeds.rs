@@ -1,10 +1,10 @@
-//! Sweeps of random seeds in each of the four ranges.
+//! Sweeps of random seeds in each of the ranges.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use cordon_sim::random_run::{
-    FIRST_CHECKPOINT_SEED, FIRST_CROWDED_SEED, FIRST_UPGRADE_SEED, RandomRun,
+    FIRST_CHECKPOINT_SEED, FIRST_CROWDED_SEED, FIRST_HARSH_SEED, FIRST_UPGRADE_SEED, RandomRun,
 };
 use cordon_sim::sweep::sweep;
 
@@ -48,6 +48,20 @@ fn no_seed_breaks_a_promise_where_upgrades_race_the_outbreaks() {
 }
 
 #[test]
+fn no_seed_breaks_a_promise_under_hardships() {
+    for range in (0..FIRST_HARSH_SEED).step_by(FIRST_CROWDED_SEED as usize) {
+        for (seats, seeds) in [(4, 40), (7, 4)] {
+            let first = FIRST_HARSH_SEED + range;
+            let totals = sweep(seats, first..first + seeds);
+            assert!(
+                totals.failures.is_empty(),
+                "cargo run --profile sim -p cordon-sim --\n{totals}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
         let (mut random_run, lines) = (RandomRun::new(4, seed), Rc::new(RefCell::new(Vec::new())));
@@ -56,7 +70,7 @@ fn a_seed_replays_exactly() {
         random_run.run().unwrap();
         lines.take()
     };
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_HARSH_SEED..FIRST_HARSH_SEED + 5) {
         assert!(trace(seed) == trace(seed) && trace(seed) != trace(seed + 1), "seed {seed}");
     }
 }

@@ -1,0 +1,129 @@
+//! What is owed and what is forbidden once a signature can be revoked, allowed and ordered again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cordon_host::{Detection, Reply, RequestId};
+use cordon_ledger::{
+    BuildId, Chain, Command, Context, Height, HostId, Installed, LogIndex, Signature,
+    SignatureState,
+};
+
+use super::{Checker, Promise, Verdict};
+use crate::sandbox;
+
+#[derive(Default)]
+pub(crate) struct Decisions {
+    /// Each signature's state after each block that changed it.
+    changes: BTreeMap<Signature, Vec<(Height, SignatureState)>>,
+    entries: BTreeMap<LogIndex, Signature>,
+    pub ever_revoked: BTreeSet<Signature>,
+    /// The detections that await an answer, each with the height of its host's log when it came.
+    asked: BTreeMap<RequestId, (Height, Vec<Signature>)>,
+    /// The signatures that these hosts have promised to have ordered above these heights.
+    pub promised: BTreeSet<(HostId, Signature, Height)>,
+}
+
+impl Decisions {
+    pub(super) fn on_block(&mut self, new: &Installed) {
+        for (index, _, entry) in new.block.batch.hashed(new.previous) {
+            let state = |signature| self.state_at(signature, new.height);
+            let change = match (entry.signature(), entry.command().map(|it| &it.command)) {
+                (Some(signature), _) if state(signature) == SignatureState::Open => {
+                    self.entries.insert(index, signature);
+                    (signature, SignatureState::Ordered(index))
+                }
+                (_, Some(Command::Revoke(index))) => {
+                    self.ever_revoked.insert(self.entries[index]);
+                    (self.entries[index], SignatureState::Revoked)
+                }
+                (_, Some(Command::Allow(index))) => (self.entries[index], SignatureState::Open),
+                _ => continue,
+            };
+            self.changes.entry(change.0).or_default().push((new.height, change.1));
+        }
+    }
+
+    /// The state on a build that is live at that height.
+    fn state_at(&self, signature: Signature, height: Height) -> SignatureState {
+        let mut changes = self.changes.get(&signature).into_iter().flatten();
+        changes.rfind(|change| change.0 <= height).map_or(SignatureState::Open, |change| change.1)
+    }
+
+    /// The heights of the blocks that have ordered the signature.
+    pub fn orderings(&self, signature: Signature) -> impl Iterator<Item = Height> {
+        let changes = self.changes.get(&signature).into_iter().flatten();
+        changes.filter(|it| matches!(it.1, SignatureState::Ordered(_))).map(|it| it.0)
+    }
+
+    /// Whether a block above `height` has the signature, or the log has its bug on a later build.
+    fn is_kept(&self, chain: &Chain, signature: Signature, height: Height) -> bool {
+        let active = sandbox::active_signature(chain, 0).build;
+        let mut later = (signature.build.0..active.0).map(|build| BuildId(build + 1));
+        self.orderings(signature).any(|at| at > height)
+            || later.any(|build| self.changes.contains_key(&Signature { build, ..signature }))
+    }
+}
+
+impl Checker {
+    pub fn on_detected(&mut self, host: HostId, request_id: RequestId, detection: &Detection) {
+        let asked = (self.height_of(host), detection.signatures().collect());
+        self.decisions.asked.insert(request_id, asked);
+    }
+
+    /// A detector drops its input on any answer but `Busy`, so the answer must be true of the host's log.
+    pub fn on_reply(&mut self, host: HostId, request_id: RequestId, reply: Reply) -> Verdict {
+        let asked = self.decisions.asked.remove(&request_id).filter(|_| !self.lies(host));
+        let Some((height, signatures)) = asked else { return Ok(()) };
+        let state = |signature| self.decisions.state_at(signature, height);
+        let open =
+            Vec::from_iter(signatures.iter().filter(|&&it| state(it) == SignatureState::Open));
+        let are_confirmed = open.iter().all(|&&it| self.is_certifiable_at(it, height));
+        let is_true = match reply {
+            Reply::Busy => true,
+            Reply::Reported => {
+                self.decisions.promised.extend(open.into_iter().map(|&it| (host, it, height)));
+                true
+            }
+            Reply::Covered(None) => are_confirmed && !open.is_empty(),
+            Reply::Covered(Some(index)) => {
+                are_confirmed
+                    && signatures.iter().any(|&it| state(it) == SignatureState::Ordered(index))
+            }
+            Reply::Revoked => signatures.iter().all(|&it| state(it) == SignatureState::Revoked),
+        };
+        Promise::Verified.holds(is_true, || {
+            format!("h{host} answers {reply:?} at #{height} for bug {}", request_id.0 as u32)
+        })
+    }
+
+    /// Whether there can be a certificate for the signature that a log of this height has not settled.
+    pub(super) fn is_certifiable_at(&self, signature: Signature, height: Height) -> bool {
+        self.confirmations.certifiable.get(&signature).is_some_and(|&(_, listed_at)| {
+            !self.decisions.orderings(signature).any(|at| listed_at < at && at <= height)
+        })
+    }
+
+    /// The first signature that a detector was promised, and that the log has not ordered since.
+    pub fn broken_promise(&self) -> Option<(HostId, Signature, Height)> {
+        let mut promised = self.decisions.promised.iter().copied();
+        promised
+            .find(|&(_, signature, height)| !self.decisions.is_kept(&self.chain, signature, height))
+    }
+
+    /// A host must agree with the log on each signature that was ever revoked, and may enforce an
+    /// allowed one only on a new certificate.
+    pub fn check_revoked(&self, host: HostId, cx: Context) -> Verdict {
+        let height = cx.chain.height();
+        self.decisions.ever_revoked.iter().try_for_each(|&signature| {
+            let (state, bug) = (cx.chain.signature_state(signature), sandbox::number(signature));
+            let is_true = state == SignatureState::NoSuchBuild
+                || state == self.decisions.state_at(signature, height);
+            Promise::OneLog.holds(is_true, || format!("h{host} has bug {bug} as {state:?}"))?;
+            let may_enforce =
+                state == SignatureState::Open && self.is_certifiable_at(signature, height);
+            Promise::Certified.holds(may_enforce || !cx.is_confirmed(signature), || {
+                format!("h{host} enforces bug {bug} at #{height}, after its revocation")
+            })
+        })
+    }
+}

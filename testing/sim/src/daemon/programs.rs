@@ -1,0 +1,123 @@
+//! Loads modules, serves their files and runs replays, each of which may be slow or fail.
+//!
+//! Unless the plan gives modules files, every module loads at once and no replay needs one.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cordon_host::{Input, Job, Message};
+use cordon_ledger::{Digest, HostId, Time};
+use rand::RngExt;
+
+use super::Task;
+use crate::network::up_to;
+use crate::trace::note;
+use crate::{Promise, Verdict, World, ms, sandbox};
+
+/// How well a machine's sandbox works.
+#[derive(Clone, Copy, Debug)]
+pub struct SandboxConditions {
+    /// The longest that a replay takes, and the longest that the load of a module does.
+    pub replay_takes: Time,
+    pub load_takes: Time,
+    /// The share of replays that cannot be run, and of loads that fail.
+    pub replay_failures: f64,
+    pub load_failures: f64,
+}
+
+impl Default for SandboxConditions {
+    fn default() -> Self {
+        Self { replay_takes: ms(2), load_takes: ms(20), replay_failures: 0.0, load_failures: 0.0 }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Programs {
+    pub conditions: SandboxConditions,
+    /// The modules on the disk.
+    pub files: BTreeSet<Digest>,
+    /// The modules that the running process has loaded.
+    pub loaded: BTreeSet<Digest>,
+}
+
+impl World {
+    pub(crate) fn has_loaded(&self, at: usize, module: Digest) -> bool {
+        !self.plan.has_module_files || self.machines[at].programs.loaded.contains(&module)
+    }
+
+    fn fails(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.random_bool(share)
+    }
+
+    pub(super) fn start_replay(&mut self, at: usize, job: Job, module: Digest, input: &[u8]) {
+        let conditions = self.machines[at].programs.conditions;
+        let (takes, build) =
+            (up_to(conditions.replay_takes, &mut self.rng), sandbox::build_of(module));
+        if !self.has_loaded(at, module) || self.fails(conditions.replay_failures) {
+            note!(self, "h{} cannot replay on build {}", self.machines[at].host, build.0);
+            return self.post(at, takes, Input::Replayed { job, bugs: None });
+        }
+        let task = Task::Replayed { job, build, bugs: sandbox::replay_on(build, input) };
+        self.task(at, self.now + takes, task);
+    }
+
+    /// Returns the answer, if it comes at once.
+    pub(super) fn start_load(
+        &mut self,
+        at: usize,
+        digest: Digest,
+        fetched: Option<Bytes>,
+    ) -> Option<Input> {
+        if !self.plan.has_module_files {
+            return Some(Input::Module { digest, loaded: true });
+        }
+        let takes = up_to(self.machines[at].programs.conditions.load_takes, &mut self.rng);
+        self.task(at, self.now + takes, Task::Load { digest, fetched });
+        None
+    }
+
+    pub(super) fn load(&mut self, at: usize, digest: Digest, fetched: Option<Bytes>) -> Verdict {
+        let (host, build) = (self.machines[at].host, sandbox::build_of(digest).0);
+        let fails = self.fails(self.machines[at].programs.conditions.load_failures);
+        let programs = &mut self.machines[at].programs;
+        if let Some(bytes) = fetched {
+            Promise::Verified.holds(Digest::of_bytes(&bytes) == digest, || {
+                format!("h{host} loads a false module for build {build}")
+            })?;
+            programs.files.insert(digest);
+        }
+        let loaded = !fails && programs.files.contains(&digest);
+        programs.loaded.extend(loaded.then_some(digest));
+        note!(self, "h{host} loads build {build}: {loaded}");
+        self.step(at, Input::Module { digest, loaded })
+    }
+
+    pub(super) fn module_chunk(&self, at: usize, digest: Digest) -> Option<Message> {
+        self.machines[at].programs.files.contains(&digest).then(|| chunk(digest))
+    }
+
+    /// The operator's tool serves the module that it asks the members to enrol.
+    pub(super) fn ask_operator_for_module(&mut self, at: usize, to: &[HostId], message: &Message) {
+        let from = HostId::of_operator(0);
+        if let &Message::WantModule { digest, .. } = message
+            && to.contains(&from)
+            && self.has_commands()
+        {
+            self.post(at, self.plan.round_trip, Input::Message { from, message: chunk(digest) });
+        }
+    }
+
+    /// A host that calls itself ready must be able to replay requests on the active build.
+    pub(super) fn check_can_guard(&self, at: usize) -> Verdict {
+        let process = self.machines[at].process.as_ref().filter(|_| self.plan.has_module_files);
+        let Some(host) = process.map(|it| it.protocol.host()) else { return Ok(()) };
+        let build = sandbox::active_signature(host.chain(), 0).build;
+        let module = host.chain().services().build(build).expect("it is active").module.digest;
+        let is_true = self.has_loaded(at, module) || host.not_ready_because().is_some();
+        Promise::CaughtUp.holds(is_true, || format!("h{} is ready without its module", host.id()))
+    }
+}
+
+fn chunk(digest: Digest) -> Message {
+    Message::Module { digest, offset: 0, bytes: sandbox::module_file(sandbox::build_of(digest)) }
+}
