@@ -67,9 +67,13 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - The checker's excuses that are gone: a member that says it has recovered is believed; the whole log is always owed; archivists are judged by what they have said; a failed sync excuses nothing;
   certificates must grow unless more than f members are faulty; a ready host is judged by its signatures; and every run must end with no host stalled, lost, copying or submitting.
 - Two fresh seeds with upgrades failed through a fault of the checker. It looked for a confirmed signature only on builds up to the active one, and the log had it on the staged build.
-- Those excuses that are left: evidence is not owed if a disk was lost while no member said that it was whole, and bans are not checked at the end.
-- What random runs still do not try: revocations, a second change of the roster, detections on a host that is not ready, more than f+1 ordinary liars, slow replays, modules that fail to load, limits on a link,
-  and the 5 s for a reconnected host. They do now upgrade, and have inputs of 64 KiB.
+- The seeds from 6,000,000,000 try what the others do not: revocations, many changes of the roster, detections on a host that is not ready, inputs with two bugs, liars among most of the fleet,
+  slow and failing replays, modules that must be fetched and fail to load, limits on a link's rate, and the 5 s for a reconnected host. They found [seeds-4](bug-survey-after-power-cut.md).
+- Every run now checks each answer to a detector against the log. Those seeds also check that a host which calls itself current has what 2f+1 correct members had 5 s before.
+- The excuses that are left: evidence is not owed if every correct signer has lost a disk and one disk went while no member said that it was whole. Bans are checked only in a run with no liar and no new keys.
+  A host that is told to leave is excused its detections, since the operator's tool, which waits for them, is not simulated.
+- What random runs still do not try: discovery, so at most f of the first members get new keys or leave; more than f lost disks in one run among many liars; `Expel` and `Retire`; a key that cannot be written;
+  modules of more than one chunk; and the limit on the size of a message.
 
 ## Storage
 

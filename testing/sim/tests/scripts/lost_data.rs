@@ -211,3 +211,29 @@ fn a_damaged_revocation_does_not_cost_a_later_detection_of_that_bug() -> Verdict
     }
     Ok(())
 }
+
+/// A power cut can tear the store of every member, and none of them has then lost anything.
+#[test]
+fn a_committee_resumes_after_a_power_cut_while_most_ordinary_hosts_are_silent() -> Verdict {
+    let mut torn_committees = 0;
+    for seed in 0..10 {
+        let mut world = fleet(Plan { others: 12, round_trip: ms(2), ..Plan::new(4, seed) })?;
+        let (ordinary, members) = (world.ordinary(), world.members());
+        ordinary[4..].iter().for_each(|&host| world.crash(host));
+        members.iter().for_each(|&host| world.set_disk(host, DiskFault::None, ms(200)));
+        for bug in 1..=20 {
+            world.detect_padded(ordinary[0], bug, 1000);
+            world.run_for(ms(30))?;
+        }
+        for &host in &members {
+            world.cut_power_and_tear(host);
+            world.set_disk(host, DiskFault::None, ms(4));
+            world.start(host)?;
+        }
+        let is_torn = |&&host: &&HostId| presence(&world, host).lost;
+        torn_committees += u32::from(members.iter().filter(is_torn).count() > 1);
+        world.expect("the log goes on", ms(10_000), World::owes_nothing)?;
+    }
+    assert!(torn_committees >= 2, "{torn_committees}");
+    Ok(())
+}

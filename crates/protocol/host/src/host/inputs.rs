@@ -203,7 +203,9 @@ impl Host {
     /// A host answers even before its own recovery query has ended, so that a committee that
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
-        let presence = self.status().presence;
+        let mut presence = self.status().presence;
+        // Members count losses to decide on a survey, which a power cut must not bring about.
+        presence.lost &= to.as_operator().is_some() || self.startup.query.has_certain_loss();
         self.out.send(vec![to], Message::Present { nonce, presence });
     }
 

@@ -85,6 +85,8 @@ pub(crate) struct RecoveryQuery {
     may_have_voted_through: Height,
     /// Whether the host has evidence that its disk lost something, and has not yet recovered.
     lost: bool,
+    /// Whether that evidence is of a block or a vote. Damage alone is not, since a power cut leaves it too.
+    has_forgotten: bool,
     /// Whether the host will vote again where it has forgotten a vote, because more than f members have.
     has_given_up_vote: bool,
 }
@@ -92,6 +94,7 @@ pub(crate) struct RecoveryQuery {
 /// What the host learns.
 impl RecoveryQuery {
     pub fn new(cx: Context, rng: &mut StdRng, past: EarlierRuns) -> Self {
+        let has_forgotten = past.forgotten_vote.is_some() || cx.chain.height() < past.high_water;
         Self {
             run: rng.random(),
             answers: Answers::new(rng.random()),
@@ -103,7 +106,8 @@ impl RecoveryQuery {
             knowledge: Knowledge::Unsure,
             progress: RecoveryProgress::Started,
             may_have_voted_through: Height(0),
-            lost: past.lost || past.forgotten_vote.is_some() || cx.chain.height() < past.high_water,
+            lost: past.lost || has_forgotten,
+            has_forgotten,
             has_given_up_vote: false,
             past,
         }
@@ -135,6 +139,11 @@ impl RecoveryQuery {
 
     pub fn is_lost(&self) -> bool {
         self.lost
+    }
+
+    /// Whether the host has lost what it had synced, so that it counts towards a survey.
+    pub fn has_certain_loss(&self) -> bool {
+        self.lost && self.has_forgotten
     }
 
     /// Whether the disk has lost a binding vote on the next block.
@@ -230,6 +239,7 @@ impl RecoveryQuery {
     /// The log has this host's seal on a block that its disk has no vote for.
     pub fn on_forgotten_seal(&mut self) {
         self.lost |= !self.is_sure();
+        self.has_forgotten |= !self.is_sure();
     }
 
     /// The log has grown. `succession` says what the new blocks did to this host's seat.
@@ -364,7 +374,7 @@ impl RecoveryQuery {
         if self.has_needed_log() {
             self.search.end_survey();
         } else {
-            self.search.count_losses(cx, &self.answers, self.lost);
+            self.search.count_losses(cx, &self.answers, self.has_certain_loss());
         }
         let height = cx.chain.height();
         height >= self.past.high_water
