@@ -134,7 +134,7 @@ impl Hardships {
                 self.spare_hosts -= 1;
                 world.command_eligibility(host, false);
             }
-            2 if self.spare_hosts > 0 => {
+            2 if self.spare_hosts > 0 && self.may_remove(world) => {
                 self.spare_hosts -= 1;
                 self.leavers.push(host);
                 world.spare_leavers();
@@ -145,6 +145,14 @@ impl Hardships {
                 world.command_rekey(host);
             }
         }
+    }
+
+    /// The operator's tool removes one host at a time, and only while a quorum has all the evidence.
+    fn may_remove(&self, world: &World) -> bool {
+        let says_so = |&it: &HostId| !world.is_honest(it) || world.is_whole_member(it);
+        !world.has_commands()
+            && self.leavers.iter().all(|&host| world.chain().fleet().get(host).is_none())
+            && world.members().into_iter().filter(says_so).count() > 2 * world.plan.f()
     }
 
     /// Has a host detect a bug that was revoked once, or else one of the first `bugs`.
