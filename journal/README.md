@@ -259,6 +259,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |
+| seeds-5 | [An archivist asked without end for evidence that was no longer its share](bug-archivist-asks-for-ever.md) |
 | servers-1 | [One command that waits hid the rest of a Redis session](bug-redis-wait-hides-session.md) |
 | servers-5 | [An exploit behind an over-read got a plain `allow`](bug-exploit-behind-a-read.md) |
 | servers-6 | [A replay could see bytes of an earlier request](bug-stack-in-scratch-memory.md) |

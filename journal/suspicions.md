@@ -68,7 +68,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
   certificates must grow unless more than f members are faulty; a ready host is judged by its signatures; and every run must end with no host stalled, lost, copying or submitting.
 - Two fresh seeds with upgrades failed through a fault of the checker. It looked for a confirmed signature only on builds up to the active one, and the log had it on the staged build.
 - The seeds from 6,000,000,000 try what the others do not: revocations, many changes of the roster, detections on a host that is not ready, inputs with two bugs, liars among most of the fleet,
-  slow and failing replays, modules that must be fetched and fail to load, limits on a link's rate, and the 5 s for a reconnected host. They found [seeds-4](bug-survey-after-power-cut.md).
+  slow and failing replays, modules that must be fetched and fail to load, limits on a link's rate, and the 5 s for a reconnected host. They found [seeds-4](bug-survey-after-power-cut.md) and [seeds-5](bug-archivist-asks-for-ever.md).
 - Every run now checks each answer to a detector against the log. Those seeds also check that a host which calls itself current has what 2f+1 correct members had 5 s before.
 - The excuses that are left: evidence is not owed if every correct signer has lost a disk and one disk went while no member said that it was whole. Bans are checked only in a run with no liar and no new keys.
   A host that is told to leave is excused its detections, since the operator's tool, which waits for them, is not simulated.

@@ -103,6 +103,10 @@ impl EvidenceCopier {
             || installed.block.batch.command().and_then(Command::leaver).is_some();
         if may_have_left && cx.chain.fleet().changes() > 0 && cx.chain.archivists().contains(&cx.me)
         {
+            // Its share may also have passed to another, and then no host would answer it.
+            if !cx.chain.committee().has(cx.me) {
+                self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
+            }
             self.want_own(cx);
         }
         let all = installed.block.batch.signatures();
