@@ -4,6 +4,7 @@
 //! could find two requests in one read, and parse a run of bytes that the guard never saw together.
 
 use std::future::pending;
+use std::pin::pin;
 
 use futures_util::FutureExt;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt};
@@ -15,7 +16,7 @@ use crate::framing::Request;
 use crate::http::{AfterResponse, ResponseScanner};
 use crate::limits;
 use crate::listener::{Accepted, Socket, client_closes, wait_for_guard};
-use crate::proxy::{Proxy, pass_all_replies, pass_replies};
+use crate::proxy::{Proxy, pass_all_replies, pass_replies, pass_replies_and_close};
 use crate::refusal::Refusal;
 use crate::upstream::Upstream;
 
@@ -99,9 +100,11 @@ async fn exchange(
     let mut scanner = method.map(ResponseScanner::new).unwrap_or_default();
     let mut is_sent = false;
     let send = async {
-        is_sent = server.to.send(request.raw.contents()).await.is_ok();
-        drop(request);
-        client_closes(&client.from, slot).await;
+        let sending = async {
+            is_sent = server.to.send(request.raw.contents()).await.is_ok();
+            drop(request);
+        };
+        tokio::join!(sending, client_closes(&client.from, slot));
         // A server that is slow to answer must learn that the client has gone.
         if !client.from.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
             server.to.shutdown().await;
@@ -143,10 +146,11 @@ async fn tunnel(client: &mut Socket, server: &mut Upstream, slot: &ConnectionSlo
     let send = async {
         server.to.copy_unchecked(&mut client.from).await;
         server.to.shutdown().await;
-        pending().await
     };
+    let replies = pass_replies_and_close(&mut server.from, &mut client.to, slot);
+    let (mut send, mut replies) = (pin!(send), pin!(replies));
     tokio::select! {
-        never = send => never,
-        () = pass_all_replies(&mut server.from, &mut client.to, slot) => {}
+        () = &mut send => { replies.await; }
+        has_ended = &mut replies => if has_ended { send.await },
     }
 }

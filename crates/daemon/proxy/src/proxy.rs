@@ -83,3 +83,14 @@ pub(crate) async fn pass_all_replies(
 ) {
     pass_replies(from_server, to_client, slot, |piece| (piece.len(), None::<()>)).await;
 }
+
+/// Like [`pass_all_replies`], but passes the server's close on too, and returns whether it did. A
+/// server that has closed only its sending side must still get what the client sends.
+pub(crate) async fn pass_replies_and_close(
+    from_server: &mut (impl AsyncBufRead + Unpin),
+    to_client: &mut (impl AsyncWrite + Unpin),
+    slot: &ConnectionSlot,
+) -> bool {
+    pass_all_replies(from_server, to_client, slot).await;
+    matches!(from_server.fill_buf().await, Ok([])) && to_client.shutdown().await.is_ok()
+}

@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, sink};
+use tokio::io::{AsyncBufReadExt, sink};
 use tokio::time::timeout;
 
 use crate::connections::ConnectionSlot;
 use crate::framing::{Framing, Request};
 use crate::limits;
 use crate::listener::{Accepted, Reader, wait_for_guard};
-use crate::proxy::{Proxy, pass_all_replies};
+use crate::proxy::{Proxy, pass_replies_and_close};
 use crate::refusal::Refusal;
 use crate::session::Session;
 use crate::upstream::Sender;
@@ -44,15 +44,10 @@ impl Proxy {
             server.to.shutdown().await;
             outcome
         };
-        // This gives whether the server's replies have come to their end, and the client has been told.
-        let replies = async {
-            pass_all_replies(&mut server.from, &mut client.to, slot).await;
-            matches!(server.from.fill_buf().await, Ok([])) && client.to.shutdown().await.is_ok()
-        };
+        let replies = pass_replies_and_close(&mut server.from, &mut client.to, slot);
         let (mut requests, mut replies) = (pin!(requests), pin!(replies));
         let outcome = tokio::select! {
             outcome = &mut requests => outcome,
-            // A server that has closed only its sending side still gets what the client sends.
             has_ended = &mut replies => return if has_ended { requests.await } else { Ok(()) },
         };
         // The replies to the requests that were allowed still go out.

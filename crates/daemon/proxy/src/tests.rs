@@ -110,15 +110,17 @@ async fn an_early_response_does_not_cut_the_request_short() {
 #[tokio::test]
 async fn the_server_s_connection_stays_open_during_a_response_that_is_not_strictly_http() {
     let (rig, request) = (Rig::new("--request http").await, b"GET / HTTP/1.1\r\n\r\n");
-    let (mut client, mut server) = rig.begin(request, false).await;
-    server.read_exact(&mut request.clone()).await.unwrap();
-    for piece in [&b"HTTP/1.1 200 OK\r\nX-Size(bytes): 2\r\n\r\n"[..], b"o", b"k"] {
-        server.write_all(piece).await.unwrap();
-        client.read_exact(&mut piece.to_vec()).await.unwrap();
+    for field in ["X-Size(bytes): 2", "Content-Length: 2, 2"] {
+        let (mut client, mut server) = rig.begin(request, false).await;
+        server.read_exact(&mut request.clone()).await.unwrap();
+        for piece in [format!("HTTP/1.1 200 OK\r\n{field}\r\n\r\n").as_bytes(), b"o", b"k"] {
+            server.write_all(piece).await.unwrap();
+            client.read_exact(&mut piece.to_vec()).await.unwrap();
+        }
+        assert_eq!(server.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+        drop(client);
+        assert_eq!(bytes_received(&mut server).await, 0);
     }
-    assert_eq!(server.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
-    drop(client);
-    assert_eq!(bytes_received(&mut server).await, 0);
 }
 
 #[tokio::test]
@@ -229,4 +231,45 @@ async fn a_client_that_sends_tiny_chunks_or_blank_lines_gets_short_turns() {
         turns(crate::framing::Framing::Http.read(&mut from, &mut to, &slot, 1 << 20)).await > 20
     );
     assert!(turns(crate::exchange::request_begins(&mut &[b'\n'; 5000][..])).await > 20);
+}
+
+#[tokio::test]
+async fn a_server_that_closes_only_its_side_of_a_tunnel_still_gets_the_rest_of_an_upload() {
+    let (rig, request) = (Rig::new("--request http").await, b"CONNECT a:1 HTTP/1.1\r\n\r\n");
+    let (mut client, mut server) = rig.begin(request, false).await;
+    let response = b"HTTP/1.1 200 OK\r\n\r\n";
+    server.write_all(response).await.unwrap();
+    server.shutdown().await.unwrap();
+    assert_eq!(bytes_received(&mut client).await, response.len());
+    client.write_all(b"more").await.unwrap();
+    client.shutdown().await.unwrap();
+    assert_eq!(bytes_received(&mut server).await, request.len() + 4);
+}
+
+#[tokio::test]
+async fn the_request_after_a_response_with_an_unusual_head_is_served() {
+    let heads = [
+        "HTTP/1.1 200 OK\r\nX-Size(bytes): 2\r\nContent-Length: 2\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nX-Long: one\r\n two\r\nContent-Length : 2\r\n\r\n",
+        "HTTP/1.1 200 OK\nContent-Length: 2\n\n",
+    ];
+    let (rig, request) = (Rig::new("--request http").await, b"POST / HTTP/1.1\r\n\r\n");
+    for response in heads.map(|head| format!("{head}ok").into_bytes()) {
+        let (mut client, mut server) = rig.begin(request, false).await;
+        server.write_all(&response).await.unwrap();
+        client.read_exact(&mut response.clone()).await.unwrap();
+        client.write_all(request).await.unwrap();
+        client.shutdown().await.unwrap();
+        assert_eq!(bytes_received(&mut server).await, 2 * request.len());
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_has_gone_gives_up_its_slot_though_the_server_has_yet_to_read_its_request() {
+    let (rig, request) = (Rig::new("--request http --max-connections 1").await, large_post());
+    let (client, mut server) = rig.begin(&request, false).await;
+    drop(client);
+    let newcomer = rig.begin(b"GET / HTTP/1.1\r\n\r\n", false);
+    tokio::time::timeout(std::time::Duration::from_secs(120), newcomer).await.unwrap();
+    assert_eq!(bytes_received(&mut server).await, request.len());
 }

@@ -1,4 +1,7 @@
 //! Follows a server's response as it passes, to learn when the next request may be sent.
+//!
+//! A response's head is read as leniently as clients read it. A client that finds the end of a
+//! response goes on to its next request, which is lost unless the proxy has found that end too.
 
 use super::Delimiter;
 use super::head::{Fields, Method, room_for_headers};
@@ -11,7 +14,7 @@ pub enum AfterResponse {
     Close,
     /// The server has switched to another protocol, such as WebSocket.
     Tunnel,
-    /// The response is not strictly HTTP, so its end cannot be found.
+    /// The response is not HTTP, or its end is in doubt.
     Unknown,
 }
 
@@ -48,18 +51,20 @@ impl ResponseScanner {
     }
 
     fn advance(&mut self, input: &[u8]) -> Option<usize> {
-        let taken = self.delimiter.advance(input).ok()?.bytes;
-        if self.after.is_none() {
-            self.head.extend_from_slice(taken);
-            if self.head.len() > limits::HEAD_BYTES_MAX {
-                return None;
-            }
-            if self.delimiter == Delimiter::Done {
-                (self.delimiter, self.after) = interpret(&self.head, self.method)?;
-                self.head = Vec::new();
-            }
+        if self.after.is_some() {
+            return Some(self.delimiter.advance(input).ok()?.bytes.len());
         }
-        Some(taken.len())
+        let line = input.split_inclusive(|&byte| byte == b'\n').next()?;
+        self.head.extend_from_slice(line);
+        let is_other_protocol = line.ends_with(b"\n") && !self.head.starts_with(b"HTTP/");
+        if self.head.len() > limits::HEAD_BYTES_MAX || is_other_protocol {
+            return None;
+        }
+        if self.head.ends_with(b"\n\r\n") || self.head.ends_with(b"\n\n") {
+            (self.delimiter, self.after) = interpret(&self.head, self.method)?;
+            self.head = Vec::new();
+        }
+        Some(line.len())
     }
 }
 
@@ -68,7 +73,13 @@ fn interpret(head: &[u8], method: Method) -> Option<(Delimiter, Option<AfterResp
     use AfterResponse::{Close, KeepAlive, Tunnel};
     let mut headers = room_for_headers(head);
     let mut response = httparse::Response::new(&mut headers);
-    response.parse(head).ok()?;
+    httparse::ParserConfig::default()
+        .allow_multiple_spaces_in_response_status_delimiters(true)
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .allow_spaces_after_header_name_in_responses(true)
+        .ignore_invalid_headers_in_responses(true)
+        .parse_response(&mut response, head)
+        .ok()?;
     let fields = Fields { headers: response.headers, is_http_11: response.version == Some(1) };
     let stays_open = !fields.lists("connection", "close")
         && (fields.is_http_11 || fields.lists("connection", "keep-alive"));
