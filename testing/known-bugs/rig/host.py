@@ -1,5 +1,6 @@
 """One agent: its process, its folders and its API."""
 
+import fcntl
 import http.client
 import json
 import os
@@ -107,6 +108,14 @@ class Host:
         self.config.write_text("\n".join(changed + kept) + "\n")
         self.start()
         wait_for(self.is_ready)
+
+    def hold_up_module(self, service):
+        """Makes this host's compilation of the service in that folder wait, until the returned file is closed."""
+        cache = self.home / "own-code"
+        self.restart(code_cache=str(cache))
+        lock = open(cache / next((service / "build").glob("*.module")).with_suffix(".lock").name, "w")
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        return lock
 
     def pin(self, core):
         for thread in os.listdir(f"/proc/{self.pid}/task"):

@@ -5,7 +5,7 @@
 //! an input that it has seen, so this command saves no position, and reads the whole feed at each
 //! start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -16,8 +16,8 @@ use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::Deserialize;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::time::{sleep, sleep_until};
 
 use crate::client::{Client, ServiceName};
 use crate::limits;
@@ -56,39 +56,78 @@ impl Watch {
             None => Box::new(EveLog::open(&path, self.port).with_context(advice)?),
         };
         // The feed is read even while the agent is away, because a log may be rotated meanwhile.
-        let (room, (queue, mut waiting)) =
+        let (room, (queue, waiting)) =
             (Semaphore::new(limits::FEED_QUEUE_BYTES_MAX), mpsc::unbounded_channel());
-        let read = async {
-            let mut is_full = false;
-            loop {
-                let Some((source, input)) = feed.next().with_context(advice)? else {
-                    is_full = false;
-                    sleep(limits::FEED_POLL_EVERY).await;
-                    continue;
-                };
-                let bytes = input.len() + limits::FEED_INPUT_OVERHEAD_BYTES;
-                if room.available_permits() < bytes && !std::mem::replace(&mut is_full, true) {
-                    tracing::warn!("too many inputs wait for the agent; a rotation may lose some");
-                }
-                queue
-                    .send((source, Bytes::from(input), room.acquire_many(bytes as u32).await?))
-                    .ok();
-            }
+        let reading = async {
+            let error = read(&mut *feed, &room, queue).await.context(advice());
+            tracing::error!("{error:#}; exiting once the inputs that were read are submitted");
+            error
         };
-        let submit = async {
-            while let Some((source, input, _room)) = waiting.recv().await {
-                // A detection cannot be recomputed, so it is held until the agent has taken it.
-                loop {
-                    match self.agent.detect(&self.service, input.clone()).await {
-                        Some(status) => break tracing::info!(source, status, "submitted"),
-                        None => sleep(limits::DETECTION_RETRY_AFTER).await,
-                    }
+        Err(tokio::join!(reading, submit(&self.agent, &self.service, waiting)).0)
+    }
+}
+
+/// An input that has been read, and that the agent has yet to take.
+struct Waiting<'a> {
+    source: String,
+    input: Bytes,
+    _room: SemaphorePermit<'a>,
+}
+
+/// Moves inputs from the feed to the queue, until the feed cannot be read.
+async fn read<'a>(
+    feed: &mut dyn Feed,
+    room: &'a Semaphore,
+    queue: mpsc::UnboundedSender<Waiting<'a>>,
+) -> anyhow::Error {
+    let mut is_full = false;
+    loop {
+        let (source, input) = match feed.next() {
+            Ok(Some(found)) => found,
+            Ok(None) => {
+                is_full = false;
+                sleep(limits::FEED_POLL_EVERY).await;
+                continue;
+            }
+            Err(error) => return error.into(),
+        };
+        let bytes = input.len() + limits::FEED_INPUT_OVERHEAD_BYTES;
+        if room.available_permits() < bytes && !std::mem::replace(&mut is_full, true) {
+            tracing::warn!("too many inputs wait for the agent; a rotation may lose some");
+        }
+        let _room = room.acquire_many(bytes as u32).await.expect("it is never closed");
+        queue.send(Waiting { source, input: input.into(), _room }).ok();
+    }
+}
+
+/// Submits each input until the agent has taken it, since a detection cannot be recomputed.
+///
+/// An input that is refused waits apart. A host that is not ready refuses every harmless or covered
+/// input for as long as that lasts, but it still takes a new exploit.
+async fn submit(
+    agent: &Client,
+    service: &ServiceName,
+    mut new: mpsc::UnboundedReceiver<Waiting<'_>>,
+) {
+    let (mut refused, mut retry_at) = (VecDeque::new(), Instant::now());
+    loop {
+        let next = tokio::select! {
+            biased;
+            () = sleep_until(retry_at.into()), if !refused.is_empty() => {
+                refused.pop_front().expect("it is not empty")
+            }
+            Some(next) = new.recv() => next,
+            else => return,
+        };
+        let Waiting { source, input, .. } = &next;
+        match agent.detect(service, input.clone()).await {
+            Some(status) => tracing::info!(source, status, "submitted"),
+            None => {
+                refused.push_back(next);
+                if retry_at <= Instant::now() {
+                    retry_at = Instant::now() + limits::DETECTION_RETRY_AFTER;
                 }
             }
-        };
-        tokio::select! {
-            failed = read => failed,
-            () = submit => Ok(()),
         }
     }
 }
