@@ -47,7 +47,7 @@ paths:
                     type: boolean
                     description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked`, and otherwise `allow`, which should be treated as no verdict
                   reason:
-                    enum: [too_large, busy, over_budget, undecided, faulting_read, unknown_bytes, isolated]
+                    enum: [too_large, busy, over_budget, sandbox_failed, undecided, faulting_read, unknown_bytes, isolated]
                     description: Why the request is unchecked. See "Unchecked requests" in signatures.md
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }

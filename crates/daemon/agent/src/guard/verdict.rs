@@ -39,6 +39,8 @@ pub(crate) enum Reason {
     NotReplayed,
     /// The replay could not be finished.
     OverBudget,
+    /// The machine could not give the replay the memory, the thread or the file that it needed.
+    SandboxFailed,
     /// The request trips a fault that the guard would report, and the committee has not decided.
     Undecided,
     /// The request makes a faulting read that is not tolerated and has no signature.
@@ -62,8 +64,8 @@ pub(crate) enum Verdict {
         block: bool,
         reason: Reason,
     },
-    /// This host cannot give a verdict now: it may not know every signature yet, or its sandbox
-    /// has failed. In both cases the client should ask again.
+    /// This host cannot give a verdict now: it may not know every signature yet, or it lacks the
+    /// service's module. In both cases the client should ask again.
     CatchingUp,
     UnknownService,
     /// The guard does not have the earlier messages of this session.
