@@ -211,8 +211,9 @@ components:
             required: [status, error]
             properties:
               status:
-                enum: [bad_request, unknown_service, unknown_session, no_sessions, too_large, not_an_exploit, revoked, damaged, bad_override]
+                enum: [bad_request, unknown_service, unknown_session, no_sessions, wrong_kind, too_large, not_an_exploit, revoked, damaged, bad_override]
               error: { type: string, description: What went wrong and what to do about it }
+              observe_only: { const: true, description: "A check did not fit its service, but an override or observe-only mode lets every request to that service pass" }
     Later:
       description: The host is busy or catching up, so send the call again later. A host that is catching up still blocks requests that match the signatures it has
       headers:

@@ -49,6 +49,8 @@ pub(crate) enum Verdict {
     Allow,
     Block,
     Unchecked(Unchecked),
+    /// The request could not be checked, but the guard blocks nothing of this service.
+    Excused(Unchecked),
 }
 
 /// Why a request could not be checked. The name of a variant is its label in the log and the metrics.
@@ -80,21 +82,23 @@ struct Reply {
     verdict: String,
     unchecked: bool,
     status: String,
+    observe_only: bool,
 }
 
 impl Reply {
     fn verdict(&self) -> Verdict {
-        match (self.verdict.as_str(), self.status.as_str()) {
-            ("block", _) => Verdict::Block,
-            ("allow", _) if !self.unchecked => Verdict::Allow,
-            (_, "catching_up") => Verdict::Unchecked(Unchecked::CatchingUp),
-            (_, "unknown_service") => Verdict::Unchecked(Unchecked::UnknownService),
-            (_, "unknown_session") => Verdict::Unchecked(Unchecked::NoHistory),
-            (_, "no_sessions") => Verdict::Unchecked(Unchecked::NoSessions),
-            (_, "wrong_kind") => Verdict::Unchecked(Unchecked::WrongKind),
+        let reason = match (self.verdict.as_str(), self.status.as_str()) {
+            ("block", _) => return Verdict::Block,
+            ("allow", _) if !self.unchecked => return Verdict::Allow,
+            (_, "catching_up") => Unchecked::CatchingUp,
+            (_, "unknown_service") => Unchecked::UnknownService,
+            (_, "unknown_session") => Unchecked::NoHistory,
+            (_, "no_sessions") => Unchecked::NoSessions,
+            (_, "wrong_kind") => Unchecked::WrongKind,
             // This includes the agent's "allow, unchecked", which `--fail` may still refuse.
-            _ => Verdict::Unchecked(Unchecked::NoVerdict),
-        }
+            _ => Unchecked::NoVerdict,
+        };
+        if self.observe_only { Verdict::Excused(reason) } else { Verdict::Unchecked(reason) }
     }
 }
 

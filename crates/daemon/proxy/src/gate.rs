@@ -98,8 +98,8 @@ impl Gate {
                 }
                 Err(Refusal::Blocked)
             }
-            Verdict::Unchecked(reason) => {
-                let passed = self.fail == FailMode::Open;
+            verdict @ (Verdict::Unchecked(reason) | Verdict::Excused(reason)) => {
+                let passed = self.fail == FailMode::Open || verdict == Verdict::Excused(reason);
                 self.metrics.on_unchecked(reason, passed);
                 if self.may_log() {
                     tracing::warn!(service, %client, reason = <&str>::from(reason), passed, "unchecked");

@@ -111,9 +111,11 @@ pub(super) fn catching_up() -> Response {
 }
 
 fn unknown_service(service: &str) -> Response {
-    let advice =
-        format!("no service named `{service}` is enrolled; /v1/status lists those that are");
-    refuse(StatusCode::NOT_FOUND, "unknown_service", &advice)
+    refuse(StatusCode::NOT_FOUND, "unknown_service", &not_enrolled(service))
+}
+
+pub(super) fn not_enrolled(service: &str) -> String {
+    format!("no service named `{service}` is enrolled; /v1/status lists those that are")
 }
 
 pub(super) fn wrong_method(allowed: &'static str) -> Response {
