@@ -319,6 +319,24 @@ fn a_costly_check_delays_no_detection_and_leaves_no_backlog() {
 }
 
 #[test]
+fn checks_that_wait_for_a_worker_keep_no_other_client_out() {
+    let fleet = Fleet::with(NO_BUDGET);
+    let mut again = fleet.restart_with("api_threads", "1");
+    let _endless = fleet.send("POST /v1/services/store/check", ENDLESS);
+    eventually(|| fleet.check(&over_read(0)) == unchecked("busy"));
+    // The API may now have 20 connections.
+    let limit = ["--nofile=80", "--pid", &again.id().to_string()];
+    assert!(Command::new("prlimit").args(limit).status().unwrap().success());
+    eventually(|| {
+        let since = Instant::now();
+        let _waiting = [(); 30].map(|()| fleet.send("POST /v1/services/store/check", &[]));
+        let policy = receive(fleet.send("GET /v1/services/store/unchecked", &[]));
+        policy.contains("not_replayed") && since.elapsed() < Duration::from_secs(1)
+    });
+    again.kill().and_then(|()| again.wait()).unwrap();
+}
+
+#[test]
 fn a_costly_sample_delays_neither_a_detection_nor_a_check() {
     let fleet = Fleet::with(NO_BUDGET);
     let mut again = fleet.restart_with("detect", "1.0");

@@ -14,6 +14,7 @@ mod views;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cordon_ledger::LogIndex;
 use hyper::body::Incoming;
@@ -49,8 +50,10 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     loop {
         while connections.try_join_next().is_some() {}
         while connections.len() >= connections_max() {
+            agent.api_is_full.store(true, Relaxed);
             connections.join_next().await;
         }
+        agent.api_is_full.store(false, Relaxed);
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
                 let keep_alive_max = connections_max() * KEEP_ALIVE_THIRDS / 3;
@@ -86,7 +89,7 @@ fn connections_max() -> usize {
 async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: bool) {
     let caller = Caller(&stream);
     let service = hyper::service::service_fn(|request| async {
-        Ok::<_, Infallible>(route(&agent, caller, request).await)
+        Ok::<_, Infallible>(route(&agent, caller, keep_alive, request).await)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.auto_date_header(false).half_close(true).keep_alive(keep_alive);
@@ -98,16 +101,21 @@ async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: boo
     }
 }
 
-async fn route(agent: &Arc<Agent>, caller: Caller<'_>, request: Request<Incoming>) -> Response {
+async fn route(
+    agent: &Arc<Agent>,
+    caller: Caller<'_>,
+    keep_alive: bool,
+    request: Request<Incoming>,
+) -> Response {
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
     let query = head.uri.query().unwrap_or("");
     match (&head.method, path.as_slice()) {
         (&Method::POST, ["v1", "services", service, "check"]) => {
-            Check { agent, caller, service, query }.request(body).await
+            Check { agent, caller, keep_alive, service, query }.request(body).await
         }
         (&Method::POST, ["v1", "services", service, "sessions", id]) => {
-            Check { agent, caller, service, query }.message(id, body).await
+            Check { agent, caller, keep_alive, service, query }.message(id, body).await
         }
         (&Method::GET, ["v1", "services", service, "unchecked"]) => {
             checked(service, agent.skip(service, Reason::NotReplayed).verdict, false)

@@ -12,7 +12,7 @@ pub mod lease;
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -63,6 +63,8 @@ pub(crate) struct Agent {
     /// Where checks are replayed, by the size of their input.
     pub small_checks: Lane,
     pub large_checks: Lane,
+    /// Whether the API has as many connections as it may, so that further clients wait.
+    pub api_is_full: AtomicBool,
     pub sessions: Sessions,
     pub detections: DetectionQueue,
     pub programs: Programs,
