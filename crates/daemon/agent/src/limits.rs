@@ -290,6 +290,10 @@ pub const TRIM_FOR: Duration = Duration::from_millis(250);
 /// This many detections may wait for their first replay. A further one is answered as busy.
 pub const DETECTIONS_WAITING_MAX: usize = 64;
 
+/// This many bytes of replayed detections may wait for the engine, each counting as at least
+/// [`cordon_ledger::TRIMMED_BYTES`]. A further one is answered as busy, or is not reported if it is the guard's.
+pub const POSTED_DETECTION_BYTES_MAX: usize = 256 << 20;
+
 /// A detection is answered only once it is synced or confirmed. If that takes longer than this, the
 /// detector is told that the host is busy, and keeps its input.
 pub const DETECTION_TIMEOUT: Duration = Duration::from_secs(5);

@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use cordon_host::Detection;
 use cordon_ledger::TRIMMED_BYTES;
-use tokio::sync::oneshot;
 
 use crate::guard::verdict::{Reason, Replay, Verdict};
 use crate::limits::{HOLD_TIMEOUT, TRIM_FOR};
-use crate::shared::{Agent, EngineEvent};
+use crate::shared::Agent;
 
 impl Agent {
     /// Reports the request's first undecided bug, and returns the verdict once the committee has
@@ -58,12 +57,7 @@ impl Agent {
     fn report(self: &Arc<Self>, detection: Detection, replay: &Replay) {
         let (mut trimmed, mut took) = (None, replay.took);
         if detection.input.len() <= TRIMMED_BYTES {
-            return self.post(EngineEvent::Detected(
-                detection,
-                trimmed,
-                took,
-                oneshot::channel().0,
-            ));
+            return drop(self.post_detection(detection, trimmed, took));
         }
         let (agent, trimming) = (self.clone(), replay.trimming());
         tokio::spawn(async move {
@@ -73,7 +67,7 @@ impl Agent {
             {
                 (trimmed, took) = (Some(shorter), takes);
             }
-            agent.post(EngineEvent::Detected(detection, trimmed, took, oneshot::channel().0));
+            drop(agent.post_detection(detection, trimmed, took));
         });
     }
 }

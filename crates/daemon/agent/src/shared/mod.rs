@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_host::{CheckedPage, Detection, Input, Protocol, Reply};
+use cordon_ledger::TRIMMED_BYTES;
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
 use tokio::sync::{Semaphore, oneshot};
@@ -32,14 +33,15 @@ use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
 use crate::guard::sessions::Sessions;
+use crate::limits::POSTED_DETECTION_BYTES_MAX;
 use crate::locks::lock_mutex;
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
 use crate::shared::lease::SharedLease;
 
-/// What other threads hand to the engine. The queue needs no limit of its own: each background job
-/// or API request posts one event and then waits or ends, and their numbers are bounded.
+/// What other threads hand to the engine. Only detections need a limit, which
+/// [`Agent::post_detection`] applies. Each other event ends a job that the engine began, or is the operator's doing.
 pub(crate) enum EngineEvent {
     Input(Input),
     /// A detection, any trimmed input, how long its replay took, and the channel for the host's reply.
@@ -91,6 +93,26 @@ impl Agent {
     pub fn post(&self, event: EngineEvent) {
         lock_mutex(&self.events).push_back(event);
         self.waker.wake().expect("an eventfd can always be written");
+    }
+
+    /// Hands a detection to the engine, and returns the channel for the host's reply. If too many
+    /// wait already, as they do while the engine is stuck, the channel closes with no reply.
+    pub fn post_detection(
+        &self,
+        detection: Detection,
+        trimmed: Option<Bytes>,
+        took: Duration,
+    ) -> oneshot::Receiver<Reply> {
+        let bytes = |event: &EngineEvent| match event {
+            EngineEvent::Detected(detection, ..) => detection.input.len().max(TRIMMED_BYTES),
+            _ => 0,
+        };
+        let waiting: usize = lock_mutex(&self.events).iter().map(bytes).sum();
+        let (sender, reply) = oneshot::channel();
+        if waiting < POSTED_DETECTION_BYTES_MAX {
+            self.post(EngineEvent::Detected(detection, trimmed, took, sender));
+        }
+        reply
     }
 
     /// Whether the guard may allow requests: the host has become ready, and has not been removed.
