@@ -79,6 +79,8 @@ pub(crate) struct RecoveryQuery {
     /// kept apart because a traitor may name the lowest height together with a certificate of
     /// confirmation that it never gives out.
     attested: BTreeMap<HostId, FreshnessCertificate>,
+    /// When the host asked for the newest of those that it has reached, if that was recently.
+    attested_at: Option<Time>,
 
     knowledge: Knowledge,
     progress: RecoveryProgress,
@@ -103,6 +105,7 @@ impl RecoveryQuery {
             search: LogSearch::new(cx.now),
             asked: BTreeSet::new(),
             attested: BTreeMap::new(),
+            attested_at: None,
             knowledge: Knowledge::Unsure,
             progress: RecoveryProgress::Started,
             may_have_voted_through: Height(0),
@@ -135,6 +138,10 @@ impl RecoveryQuery {
 
     pub fn has_needed_log(&self) -> bool {
         self.progress == RecoveryProgress::HasNeededLog
+    }
+
+    pub fn attested_at(&self) -> Option<Time> {
+        self.attested_at
     }
 
     pub fn is_lost(&self) -> bool {
@@ -324,6 +331,8 @@ impl RecoveryQuery {
         // certificate needs term keys, which correct members erase.
         if self.is_sure() && attested {
             self.progress = RecoveryProgress::HasNeededLog;
+            let reached = self.attested.values().filter(|it| it.is_reached(cx));
+            self.attested_at = reached.filter_map(|it| self.schedule.asked_at(&it.nonces)).max();
         }
         // The member prevotes nil in round 0 of the heights at which it may have voted before. Even
         // a fleet's first start counts, since a restored disk looks the same. Unless the member is
@@ -473,7 +482,9 @@ impl RecoveryQuery {
         // A member gathers its own, which takes one round trip, and any 2f others that it can reach.
         let to = if is_seated(cx) { vec![cx.me] } else { self.schedule.next_members(cx) };
         self.asked.extend(&to);
-        out.push(Action::send(to, freshness::Message::Ask { nonce: self.answers.call() }));
+        let nonce = self.answers.call();
+        self.schedule.on_ask(cx.now, nonce);
+        out.push(Action::send(to, freshness::Message::Ask { nonce }));
     }
 
     pub fn next_tick(&self, cx: Context) -> Option<Time> {

@@ -1,14 +1,14 @@
 //! Whom a recovery query asks, and when. None of this bears on safety.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use cordon_ledger::{Context, Digest, HostId, Shuffle, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::limits::{
-    CALL_AFTER_HANDOVER, CALL_DOUBLINGS_MAX, CALL_WAIT, FRESHNESS_WAIT_MAX, IMMEDIATE_CALLS_MAX,
-    MEMBERS_PER_CALL, ORDINARY_PER_CALL, SURVEY_PER_CALL,
+    CALL_AFTER_HANDOVER, CALL_DOUBLINGS_MAX, CALL_WAIT, CONTACT_LASTS, FRESHNESS_WAIT_MAX,
+    IMMEDIATE_CALLS_MAX, MEMBERS_PER_CALL, ORDINARY_PER_CALL, SURVEY_PER_CALL,
 };
 
 /// How much of the fleet a call goes to, besides the members.
@@ -31,15 +31,27 @@ pub(crate) struct QuerySchedule {
     order: Digest,
     /// The position in that order of the next host to be asked.
     cursor: u32,
+    /// The time and the nonce of each recent request for a freshness certificate.
+    asks: VecDeque<(Time, u64)>,
 }
 
 impl QuerySchedule {
     pub fn new(now: Time, order: Digest) -> Self {
-        Self { due: now, waits: 0, immediate_calls: 0, order, cursor: 0 }
+        Self { due: now, waits: 0, immediate_calls: 0, order, cursor: 0, asks: VecDeque::new() }
     }
 
     pub fn on_handover(&mut self, now: Time) {
         (self.due, self.waits) = (self.due.min(now + CALL_AFTER_HANDOVER), 0);
+    }
+
+    pub fn on_ask(&mut self, now: Time, nonce: u64) {
+        self.asks.retain(|&(at, _)| now < at + CONTACT_LASTS);
+        self.asks.push_back((now, nonce));
+    }
+
+    /// When the latest request with one of these nonces was sent. An old one is forgotten.
+    pub fn asked_at(&self, nonces: &[u64]) -> Option<Time> {
+        self.asks.iter().rfind(|(_, nonce)| nonces.contains(nonce)).map(|&(at, _)| at)
     }
 
     pub fn has_widened_fully(&self) -> bool {

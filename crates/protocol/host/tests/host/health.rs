@@ -129,3 +129,55 @@ fn a_host_needs_the_module_of_an_active_build_and_not_of_a_staged_one() {
         assert_eq!(host.not_ready_because(), None);
     }
 }
+
+#[test]
+fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
+    let chain = genesis_chain_of(5, 1, Arc::new(Ed25519));
+    let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
+    let (mut host, mut now) = (start(chain.clone(), me, Epoch(0)), Time::ZERO);
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    step(&mut host, now, attestation(&chain, from, nonce));
+    let mut running = (host, now);
+    probed(&mut running, 8, |_| Some(0));
+    assert_eq!(running.0.not_ready_because(), None);
+    probed(&mut running, 8, |host| (host == me).then_some(0));
+    assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
+}
+
+fn attestation(chain: &Chain, from: HostId, nonce: u64) -> Input {
+    let certificate = freshness_certificate(chain, nonce, [0; 3]);
+    freshness_message(from, freshness::Message::FreshnessCertificate(certificate))
+}
+
+/// A traitor may hold the certificate back, and so may a socket while the process is stopped.
+#[test]
+fn a_freshness_certificate_counts_from_when_it_was_asked_for() {
+    for (delay, left) in [(0, 5), (2, 3), (60, 0)] {
+        let (mut host, mut now) =
+            (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+        let (from, nonce) = let_it_ask(&mut host, &mut now);
+        now += Time::from_secs(delay);
+        step(&mut host, now, attestation(&genesis_chain(), from, nonce));
+        assert_eq!(host.lease().connected_until.saturating_sub(now), Time::from_secs(left));
+        let mut running = (host, now);
+        probed(&mut running, 2, |_| Some(0));
+        assert_eq!(running.0.not_ready_because(), None);
+    }
+}
+
+#[test]
+fn a_host_that_is_slow_to_load_its_module_is_then_ready_only_if_it_is_still_in_touch() {
+    for (answer, expected) in [(Some(0), None), (None, Some(NotReady::Isolated))] {
+        let (setup, recovery) =
+            (setup(ordinary::<1>()[0], Epoch(0)), Recovery::new(genesis_chain()));
+        let (mut host, mut now) = (Host::new(Time::ZERO, setup, recovery).unwrap(), Time::ZERO);
+        let (from, nonce) = let_it_ask(&mut host, &mut now);
+        step(&mut host, now, attestation(&genesis_chain(), from, nonce));
+        let mut running = (host, now);
+        probed(&mut running, 20, |_| answer);
+        let (mut host, now) = running;
+        assert_eq!(host.not_ready_because(), Some(NotReady::CatchingUp));
+        step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+        assert_eq!(host.not_ready_because(), expected);
+    }
+}
