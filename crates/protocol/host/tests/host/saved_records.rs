@@ -154,3 +154,31 @@ fn a_detection_that_was_ordered_is_not_submitted_again_after_a_revocation_is_lif
     assert_eq!(submitting(Height(3)), 1, "the control, a new attack");
     assert_eq!(submitting(Height(0)), 0);
 }
+
+/// The disk has lost block 1. Block 2 orders a signature, so the start drops the certificate that confirmed it.
+#[test]
+fn a_host_that_drops_a_certificate_for_a_block_beyond_a_gap_is_not_ready_without_that_block() {
+    let (mut chain, mut copy) = (genesis_chain(), genesis_chain());
+    let confirmed = super::certificates::certificate(&chain, 1, &[1]);
+    let blocks = [9, 1].map(|bug| certify(&mut chain, &[Entry::Signature(signature(bug))]));
+    let newer = super::certificates::certificate(&chain, 2, &[2]);
+    let install = |block| copy.install(copy.certify(&[block]).unwrap().remove(0));
+    let [_, second] = blocks.clone().map(install);
+    let mut disk = Recovery::new(genesis_chain());
+    disk.add(Record::Certificate(confirmed));
+    disk.add(Record::Block(LoggedBlock::new(&second, 0)));
+    disk.add(Record::Certificate(newer));
+
+    let (mut now, [member]) = (Time::ZERO, members());
+    let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+    step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+    assert!(!host.context().is_confirmed(signature(1)));
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    let certificate = freshness_certificate(&chain, nonce, [2; 3]);
+    let message = freshness::Message::FreshnessCertificate(certificate);
+    step(&mut host, now, freshness_message(from, message));
+    step(&mut host, now, first_blocks(member, blocks[..1].to_vec()));
+    assert!(!host.is_ready());
+    step(&mut host, now, first_blocks(member, blocks.to_vec()));
+    assert!(host.is_ready() && !host.chain().is_open(signature(1)));
+}
