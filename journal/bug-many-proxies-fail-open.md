@@ -2,7 +2,7 @@
 
 Ids: agent-25. Fixed.
 
-**How it showed.** Costly requests came through five proxies of one host. A confirmed exploit then passed a sixth, which had `--fail open`.
+**How it showed.** Two bursts of costly requests came through five proxies of one host. A confirmed exploit then passed a sixth, which had `--fail open`.
 
 **Cause.** Each proxy may open 320 connections, and the API serves 768. Checks that waited 1 s for a worker held them all, so the call for [the service's policy](bug-fail-open-at-will.md) was not accepted within its second, and the proxy took the agent to be down.
 

@@ -2,7 +2,7 @@
 
 Ids: agent-26. Fixed.
 
-**How it showed.** A write to the key folder hung. Large requests that tripped an undecided fault then stayed in memory, SIZE.
+**How it showed.** A write to the key folder hung. Large requests that tripped an undecided fault then stayed in memory: 2,070 MiB after 500 of them.
 
 **Cause.** A held request handed its input to the engine and gave its permit back after 1 s, whether or not the engine had taken the input. A detection did the same after 5 s.
 

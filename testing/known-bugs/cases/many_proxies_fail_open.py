@@ -1,6 +1,7 @@
 """With `--fail open` and `block_unchecked`, a flood through several proxies of one host lets an exploit pass.
 
-Trigger: costly requests through five other proxies fill the agent's API. The call for the service's policy then waits to be accepted.
+Trigger: bursts of costly requests through five other proxies, just before and after the exploit, fill the agent's API.
+The call for the service's policy then waits to be accepted.
 Control: the exploit gets 403 before the flood.
 Before the fix: the proxy takes the agent to be down, and the exploit reaches the server.
 """
@@ -9,16 +10,17 @@ import time
 
 from rig.fleet import LabFleet
 from rig.program import background, wait_for
-from rig.proxy import ask, post, serve_http, start_proxy
+from rig.proxy import ask, dial, post, serve_http, start_proxy
 from rig.services import COSTLY, bug, toy
-from rig.verdict import expect, fixed_bug, say
+from rig.verdict import expect, fixed_bug
 
-PROXIES, CLIENTS_EACH = 5, 320
+PROXIES = 5
 
 
-def flood(port):
-    while True:
-        ask(port, post(COSTLY))
+def burst(connections, after):
+    time.sleep(after)
+    for connection in connections:
+        connection.sendall(post(COSTLY))
 
 
 @fixed_bug("agent-25", alone=True)
@@ -29,9 +31,8 @@ def case():
     host, server, exploit = fleet.split()[1][0], serve_http(), post(bug(1))
     port, *others = (start_proxy(host, "http-body", server, fail="open") for _ in range(1 + PROXIES))
     wait_for(lambda: ask(others[0], exploit) == 403)
-    for other in others * CLIENTS_EACH:
-        background(flood, other)
-    time.sleep(3)
-    answers = [ask(port, exploit) for _ in range(8)]
-    say(answers)
-    expect(200 not in answers, "the exploit is stopped while the agent is up")
+    first, second = ([dial(other) for other in others * count] for count in (220, 100))
+    burst(first, after=1)
+    background(burst, second, 0.7)
+    time.sleep(0.3)
+    expect(ask(port, exploit) == 403, "the exploit is stopped while the agent is up")

@@ -27,7 +27,7 @@ def case():
     fleet.confirm(SHALLOW)
     host = fleet.split()[1][0]
     port = start_proxy(host, "http-body", serve_http(), fail="open")
-    assert host.check(DEEP).get("entry") and ask(port, post(DEEP)) == 403
+    wait_for(lambda: host.check(DEEP).get("entry") and ask(port, post(DEEP)) == 403)
     limit = int(host.memory_megabytes("VmData") + 700) << 20
     resource.prlimit(host.pid, resource.RLIMIT_DATA, (limit, limit))
     wait_for(lambda: host.check(SHALLOW).get("entry") and ask(port, post(HARMLESS)) == 200)

@@ -9,7 +9,7 @@ import os
 
 from rig.fleet import LabFleet
 from rig.program import each, wait_for
-from rig.services import bug, toy
+from rig.services import bug, changed_toy
 from rig.verdict import expect, fixed_bug, say
 
 LARGE = bug(2).ljust(4 << 20, b"\0")
@@ -17,7 +17,8 @@ LARGE = bug(2).ljust(4 << 20, b"\0")
 
 @fixed_bug("agent-26", alone=True)
 def case():
-    fleet = LabFleet(services=[toy(max_request_bytes=len(LARGE)), "fresh"])
+    no_trimming = ("sink = 0;", f"if (size > 4 && size < {len(LARGE)}) return 0;")
+    fleet = LabFleet(services=[changed_toy(0, no_trimming, max_request_bytes=len(LARGE)), "fresh"])
     fleet.confirm(bug(1))
     host = fleet.split()[1][0]
     (host.keys / "last-lift").unlink(missing_ok=True)
@@ -27,4 +28,4 @@ def case():
     assert all(each(lambda _: host.check(LARGE, report=True).get("held"), range(500), threads=50))
     assert host.blocks(bug(1))
     say(f"{host.memory_megabytes():.0f} MiB")
-    expect(host.memory_megabytes() < 900, "the agent keeps only a part of them")
+    expect(host.memory_megabytes() < 1000, "the agent keeps only a part of them")

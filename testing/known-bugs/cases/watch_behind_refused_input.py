@@ -13,7 +13,7 @@ from rig.verdict import eventually, expect, fixed_bug
 
 @fixed_bug("proxy-17", gates=True)
 def case():
-    fleet, second = LabFleet(), toy()
+    fleet, second = LabFleet(services=[toy(bugs=8)]), toy(name="other", bugs=8)
     (member, *_), (host, *_) = fleet.split()
     fleet.confirm(bug(1))
     _compiling = host.hold_up_module(second)
@@ -25,7 +25,7 @@ def case():
     crashes = WORK / "crashes"
     crashes.mkdir()
     (crashes / "crash-1").write_bytes(bug(1))
-    watcher = spawn("watch", "fresh", "--crashes", crashes, "--api", host.api)
+    watcher = spawn("watch", "toy", "--crashes", crashes, "--api", host.api)
     wait_for(lambda: "429" in watcher.said())
     (crashes / "crash-2").write_bytes(bug(3))
     expect(eventually(lambda: member.blocks(bug(3))), "the crash behind a refused input is confirmed")

@@ -132,8 +132,10 @@ fn a_host_needs_the_module_of_an_active_build_and_not_of_a_staged_one() {
 
 #[test]
 fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
-    let chain = genesis_chain_of(5, 1, Arc::new(Ed25519));
-    let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
+    let mut chain = genesis_chain_of(6, 1, Arc::new(Ed25519));
+    let others = Vec::from_iter(chain.fleet().hosts().filter(|&it| !chain.committee().has(it)));
+    let (me, leave) = (others[0], command(&chain, Command::Leave(others[1]), Time::MAX));
+    certify(&mut chain, &[leave]);
     let (mut host, mut now) = (start(chain.clone(), me, Epoch(0)), Time::ZERO);
     let (from, nonce) = let_it_ask(&mut host, &mut now);
     step(&mut host, now, attestation(&chain, from, nonce));
