@@ -9,8 +9,9 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A start waits for every live module, even a staged one: fixed with [storage-8](bug-module-only-in-memory.md).
 - A member votes to enrol a module that it could not save: fixed as [storage-8](bug-module-only-in-memory.md).
 - Two reloads at once put an old override back: reproduced as [agent-20](bug-reload-restores-override.md).
-- A revoked over-read hides a confirmed bug: such a request is now unchecked if the second attempt trips that bug, since [servers-5](bug-exploit-behind-a-read.md). One that needs a particular value is [sandbox-7](bug-exploit-behind-one-value.md). This was read, and not run again.
-- An empty message in a long session replays 16 MiB on an API thread with no permit: it cannot now, because `read_body` takes the turn before it reads anything, and API threads run no replay. This was read, and not run.
+- A revoked over-read hides a confirmed bug: such a request is now unchecked if the second attempt trips that bug, since [servers-5](bug-exploit-behind-a-read.md). One that needs a particular value is [sandbox-7](bug-exploit-behind-one-value.md). `exploit_behind_revoked_read.py` was run again, and holds.
+- An empty message in a long session replays 16 MiB on an API thread with no permit: it cannot now, because `read_body` takes the turn before it reads anything, and API threads run no replay. With one API thread, `/v1/status` took at most 32 ms while such a message was replayed for 10 s.
+- A later reading found this: `/v1/status` and `/metrics` wait for the protocol's lock on an API thread. So while a write to the key folder hangs, one such call stops the checks on that thread, and the proxy's `--fail` decides. Read, and not run.
 
 ## The proxy
 
@@ -57,7 +58,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 ## The ledger
 
 - A host that starts from a snapshot keeps a detection that was ordered and revoked: reproduced as [ledger-11](bug-detection-outlives-revocation.md).
-- A block after a gap makes a start forget a saved certificate: it still does, but the host allows nothing until it is ready, and by then its log has that block. This was read, and not run.
+- A block after a gap makes a start forget a saved certificate: it still does, but the host allows nothing until it is ready, and by then its log has that block. `a_host_that_drops_a_certificate_for_a_block_beyond_a_gap_is_not_ready_without_that_block` shows both.
 - A `Join` or `Update` command can give two hosts one identity: the ledger now refuses such a command.
 - A sync from before a handover is taken by the next member for its own: reproduced as [ledger-10](bug-sync-of-the-last-term.md).
 
