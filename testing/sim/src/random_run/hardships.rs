@@ -1,6 +1,6 @@
 //! What the seeds from [`super::FIRST_HARSH_SEED`] add to a run. Each seed has some of the hardships.
 
-use cordon_ledger::{Command, HostId, Signature, SignatureState, Time};
+use cordon_ledger::{Command, HostId, SignatureState, Time};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -155,19 +155,29 @@ impl Hardships {
             && world.members().into_iter().filter(says_so).count() > 2 * world.plan.f()
     }
 
-    /// Has a host detect a bug that was revoked once, or else one of the first `bugs`.
-    fn detect_again(&mut self, world: &mut World, bugs: u32) {
+    /// Has a host detect a bug that was revoked once, or else one of the first `bugs`. Some such hosts
+    /// are cut off and then lose power, so that only their disks have the input.
+    fn detect_again(&mut self, world: &mut World, bugs: u32) -> Verdict {
         let revoked = world.checker.decisions.ever_revoked.iter().copied();
         let revoked = Vec::from_iter(revoked.map(sandbox::number));
         let any = self.rng.random_range(1..=bugs);
         let bug = revoked.choose(&mut self.rng).copied().filter(|_| self.rng.random_ratio(3, 4));
         let host = *world.hosts().choose(&mut self.rng).expect("a fleet has hosts");
-        let bug = bug.unwrap_or(any);
+        let (bug, is_alone) = (bug.unwrap_or(any), self.rng.random_ratio(1, 6));
+        if is_alone {
+            world.isolate(&[host]);
+        }
         if self.has(Hardship::TwoBugs) && bug != bugs && self.rng.random() {
             world.detect_both(host, [bugs, bug]);
         } else {
             world.detect(host, bug);
         }
+        if !is_alone {
+            return Ok(());
+        }
+        world.run_for(up_to(ms(1000), &mut self.rng))?;
+        world.cut_power(host);
+        world.start(host)
     }
 }
 
@@ -191,7 +201,7 @@ impl RandomRun {
         world.takes_early_detections = hardships.has(Hardship::EarlyDetections);
         for _ in 0..hardships.rng.random_range(0..3) {
             self.bugs += u32::from(hardships.rng.random_ratio(1, 3));
-            hardships.detect_again(world, self.bugs);
+            hardships.detect_again(world, self.bugs)?;
         }
         Ok(())
     }
@@ -220,12 +230,11 @@ impl RandomRun {
     pub(super) fn keep_promises(&mut self) -> Verdict {
         let (Some(_), world) = (&self.hardships, &mut self.world) else { return Ok(()) };
         world.run_until(RECOVERY, |world| world.checker.broken_promise().is_none())?;
-        let Some((host, Signature { build, bug }, height)) = world.checker.broken_promise() else {
-            return Ok(());
-        };
-        let bug = sandbox::number(Signature { build, bug });
-        let what = format!("bug {bug} of build {}, which h{host} took at #{height}", build.0);
-        world.expect(&what, Time::ZERO, |_| false)
+        world.checker.broken_promise().map_or(Ok(()), |(host, signature, height)| {
+            let bug = sandbox::number(signature);
+            let how = format!("h{host} took bug {bug} at #{height}, and no later block has it");
+            Err(Promise::Progress.broken(how))
+        })
     }
 
     /// A host is cut off while the log grows, and must have caught up 5 s after it is reconnected.
