@@ -109,7 +109,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 ## Bugs
 
 An outside review of commit b254e36 gave each of its findings an id, and bugs that were found later continue those numbers. Each file says how the bug showed, its cause, its fix, its test and the fix's cost.
-See also [what the fixes cost together](cost-of-the-fixes.md), [what became of each suspicion](suspicions.md), and [the tests that the fixes changed](changed-tests-after-review.md).
+See also [what the fixes cost together](cost-of-the-fixes.md), [what became of each suspicion](suspicions.md), [the first reproductions, run again](first-reproductions.md), and [the tests that the fixes changed](changed-tests-after-review.md).
 
 ### Open, or partly fixed
 
