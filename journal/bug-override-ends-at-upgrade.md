@@ -1,6 +1,6 @@
 # An upgrade silently ended `cordon override --entry`
 
-Ids: agent-11, operator-24. Fixed. Ids: agent-22. Open.
+Ids: agent-11, operator-24, agent-22. Fixed.
 
 **How it showed.** After an upgrade the host blocked the request under a new entry, while its status still showed the override of the old one.
 
@@ -15,5 +15,6 @@ Matching the override to the same bug name on earlier builds was tried first, an
 
 **Cost.** The format of `Activate` and of the state changes. Each upgrade adds a few bytes to both for each signature that it carries.
 
-**What stays open (agent-22).** A command must fit a page, so an upgrade links at most 7,900 signatures. Overrides of any others still end. The command warns of that, and the host then blocks as the others do.
-A fix would spread the links over several commands, and has not been tried. [`override_beyond_the_links.py`](../testing/known-bugs/cases/override_beyond_the_links.py) is expected to fail.
+**More than 7,900 signatures (agent-22).** A command must fit a page, so overrides of any further signatures still ended. The upgrade now sends those links ahead, in commands of their own.
+They have no effect until the activation, whose approver checks the whole list. This costs a new kind of command, and one more approval for each 7,900 signatures.
+[`override_beyond_the_links.py`](../testing/known-bugs/cases/override_beyond_the_links.py) and `successors_that_were_sent_ahead_count_only_once_the_build_is_active` test it.

@@ -66,6 +66,11 @@ def read_applicant(r):
     return Applicant(token, moving, name, *keys, address, r.number())
 
 
+def read_successors(r):
+    """A build, `carried_through` or `kept`, and the successors."""
+    return r.number(), r.number(), tuple(r.listed(lambda: (r.number(), r.number())))
+
+
 def udp_address(address):
     return socket.inet_ntoa(address[0]), address[1]
 
@@ -73,7 +78,7 @@ def udp_address(address):
 # Each command's name and the reader of its argument, in the order of their numbers.
 COMMANDS = [
     ("enrol", read_module),
-    ("activate", lambda r: (r.number(), r.number(), tuple(r.listed(lambda: (r.number(), r.number()))))),
+    ("activate", read_successors),
     ("retire", Reader.text),
     ("observe", lambda r: (r.text(), r.byte())),
     ("revoke", Reader.number),
@@ -87,6 +92,7 @@ COMMANDS = [
     ("operator", lambda r: (r.text(), read_operator(r) if r.byte() else None)),
     ("threshold", Reader.byte),
     ("expel", Reader.number),
+    ("successors", read_successors),
 ]
 
 

@@ -17,7 +17,7 @@ class Services(Copyable):
     def __init__(self, names):
         self.names, self.active, self.staged = list(names), {name: build for build, name in enumerate(names)}, {}
         self.activated, self.retired, self.changed = dict.fromkeys(range(len(names)), 0), {}, {}
-        self.enforced, self.revoked, self.signatures = {}, {}, {}
+        self.enforced, self.revoked, self.signatures, self.successors = {}, {}, {}, {}
 
     def apply(self, index, kind, argument):
         """Returns whether the entry takes effect."""
@@ -25,6 +25,8 @@ class Services(Copyable):
             return self.enrol(index, argument)
         if kind == "activate":
             return self.activate(index, *argument)
+        if kind == "successors":
+            return self.add_successors(*argument)
         if kind == "retire":
             builds = [live.pop(argument) for live in (self.active, self.staged) if argument in live]
             self.retired |= dict.fromkeys(builds, index)
@@ -54,11 +56,19 @@ class Services(Copyable):
             self.active[name], self.activated[build] = build, index
         return True
 
-    def activate(self, index, build, carried_through, successors):
-        if len(successors) > 7900 or list(successors) != sorted(successors):
+    def add_successors(self, build, kept, added):
+        earlier = self.successors.get(build, ())
+        whole = earlier[:kept] + added
+        if build not in self.staged.values() or kept > len(earlier) or len(added) > 7900 or list(whole) != sorted(whole):
             return False
+        self.successors[build] = whole
+        return True
+
+    def activate(self, index, build, carried_through, successors):
         name = self.names[build]
         if self.staged.get(name) != build or self.changed.get(self.active[name], 0) > carried_through:
+            return False
+        if not self.add_successors(build, len(self.successors.get(build, ())), successors):
             return False
         self.retired[self.active[name]], self.activated[build] = index, index
         self.active[name] = self.staged.pop(name)

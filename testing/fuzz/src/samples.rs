@@ -64,6 +64,7 @@ fn entries() -> Vec<Entry> {
             carried_through: LogIndex(9),
             successors: Vec::new(),
         },
+        Command::Successors { build: BuildId(1), kept: 0, successors: Vec::new() },
         Command::Observe { service: "toy".into(), only: true },
         Command::Revoke(LogIndex(1)),
         Command::Allow(LogIndex(1)),

@@ -1,8 +1,8 @@
-"""An upgrade ends `cordon override --entry` for the signatures beyond the 7,900 that it can link.
+"""An upgrade ends `cordon override --entry` for the signatures beyond the 7,900 that one command can link.
 
 Trigger: an upgrade of a service with 8,000 signatures, all of which one host has overridden.
-Control: the upgrade succeeds and warns, and the host still allows 7,900 of the requests.
-Once fixed: it allows them all.
+Control: the upgrade succeeds, and the host still allows 7,900 of the requests.
+Before the fix: it blocks the rest.
 """
 
 import time
@@ -10,12 +10,12 @@ import time
 from rig.fleet import FoundedFleet
 from rig.program import each, summary, wait_for
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 BUGS, LINKED = 8000, 7900
 
 
-@open_bug("agent-22", alone=True)
+@fixed_bug("agent-22", alone=True)
 def case():
     old, new = each(lambda version: toy(version, bugs=BUGS), [0, 1])
     fleet = FoundedFleet(service=old)
@@ -34,7 +34,7 @@ def case():
     host.restart()
     assert allowed() == BUGS
     done = fleet.attempt("upgrade", new, timeout=400)
-    assert done.returncode == 0 and "override --entry" in done.stderr, summary(done)
+    assert done.returncode == 0, summary(done)
     fleet.settle()
     assert (count := allowed()) >= LINKED
     expect(count == BUGS, "every override lasts until it is cleared")

@@ -59,7 +59,7 @@ pub const OPERATORS_MAX: usize = 255;
 /// takes 116 bytes and a name.
 pub const COMMAND_JOINS_MAX: usize = 256;
 
-/// The most successors that one activation can name. Each takes at most eight bytes in a log of under
+/// The most successors that one command can name. Each takes at most eight bytes in a log of under
 /// 2^28 entries, so the command is no larger than a page.
 pub const SUCCESSORS_MAX: usize = 7900;
 

@@ -16,7 +16,8 @@ pub enum Command {
     Enrol(Module),
     /// Makes a staged build the active one. The command is refused if any signature of the active
     /// build was ordered, revoked or allowed after `carried_through`, so that an upgrade cannot
-    /// miss a signature. `successors` is sorted, and lets a host's local override follow its signature.
+    /// miss a signature. `successors` let a host's local override follow its signature. They are
+    /// added to those that [`Command::Successors`] has given the build, and the whole list is sorted.
     Activate { build: BuildId, carried_through: LogIndex, successors: Vec<Successor> },
     /// Removes a service, with its active and staged builds.
     Retire { service: String },
@@ -47,6 +48,9 @@ pub enum Command {
     Threshold(u8),
     /// Removes a host at once, even a member. Until its seat is filled, it counts among the f.
     Expel(HostId),
+    /// Gives a staged build the successors for which its activation has no room. They replace all but
+    /// the first `kept` of those that it has, and have no effect until it is activated.
+    Successors { build: BuildId, kept: u64, successors: Vec<Successor> },
 }
 
 /// Says that the signature at `entry` was carried over from the one at `from`, of an earlier build.

@@ -36,8 +36,8 @@ pub struct Build {
     pub changed_at: LogIndex,
     /// Whether guards have ever used this build. One that was only staged may have old decisions.
     pub was_active: bool,
-    /// Where its signatures were carried over from, as its activation said.
-    successors: Arc<Vec<Successor>>,
+    /// Where its signatures were carried over from, as its activation and any commands before that said.
+    pub successors: Arc<Vec<Successor>>,
 }
 
 impl Build {
@@ -180,7 +180,7 @@ impl Services {
     /// The entry at `index`, and all from which upgrades have carried its signature over.
     pub fn lineage(&self, index: LogIndex) -> BTreeSet<LogIndex> {
         let mut lineage = BTreeSet::from([index]);
-        for Build { successors, .. } in self.builds.iter().rev() {
+        for Build { successors, .. } in self.builds.iter().rev().filter(|it| it.was_active) {
             for entry in lineage.clone() {
                 let start = successors.partition_point(|it| it.entry < entry);
                 let own = successors[start..].iter().take_while(|it| it.entry == entry);
@@ -218,6 +218,12 @@ impl Services {
         })
     }
 
+    /// The service whose staged build this is.
+    fn staging(&self, build: BuildId) -> Result<&Service, Rejection> {
+        let service = self.by_name.values().find(|service| service.staged == Some(build));
+        service.ok_or(Rejection::Inadmissible("that build is not staged"))
+    }
+
     /// Checks the condition of a command that concerns services. Any other command passes.
     pub(crate) fn check(&self, command: &Command) -> Result<(), Rejection> {
         let refuse = |why| Err(Rejection::Inadmissible(why));
@@ -231,15 +237,16 @@ impl Services {
             {
                 refuse("that build is already staged")
             }
-            Command::Activate { successors, .. }
-                if successors.len() > SUCCESSORS_MAX || !successors.is_sorted() =>
-            {
-                refuse("its successors are too many, or out of order")
+            Command::Successors { build, kept, successors } => {
+                self.staging(*build)?;
+                let earlier = self.builds[build.0 as usize].successors.get(..*kept as usize);
+                earlier.map_or(refuse("that build has too few successors"), |it| {
+                    check_successors(it, successors)
+                })
             }
-            Command::Activate { build, carried_through, .. } => {
-                let Some(service) = self.by_name.values().find(|s| s.staged == Some(*build)) else {
-                    return refuse("that build is not staged");
-                };
+            Command::Activate { build, carried_through, successors } => {
+                let service = self.staging(*build)?;
+                check_successors(&self.builds[build.0 as usize].successors, successors)?;
                 if self.builds[service.active.0 as usize].changed_at > *carried_through {
                     return refuse(
                         "the active build's signatures have changed; run the upgrade again",
@@ -271,8 +278,14 @@ impl Services {
                 {
                     (service.active, service.staged) = (*build, None);
                     let build = &mut self.builds[build.0 as usize];
-                    (build.was_active, build.successors) = (true, successors.clone().into());
+                    build.was_active = true;
+                    Arc::make_mut(&mut build.successors).extend(successors);
                 }
+            }
+            Command::Successors { build, kept, successors } => {
+                let all = Arc::make_mut(&mut self.builds[build.0 as usize].successors);
+                all.truncate(*kept as usize);
+                all.extend(successors);
             }
             Command::Retire { service } => drop(self.by_name.remove(service)),
             Command::Observe { service, only } => {
@@ -294,5 +307,13 @@ impl Services {
             }
             _ => {}
         }
+    }
+}
+
+fn check_successors(earlier: &[Successor], added: &[Successor]) -> Result<(), Rejection> {
+    if added.len() <= SUCCESSORS_MAX && earlier.last().into_iter().chain(added).is_sorted() {
+        Ok(())
+    } else {
+        Err(Rejection::Inadmissible("its successors are too many, or out of order"))
     }
 }

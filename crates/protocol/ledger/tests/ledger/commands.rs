@@ -82,3 +82,32 @@ fn a_later_expiry_is_sealed_and_holds_only_for_the_members_that_it_names() {
         [naming(&[2]), naming(&[0, 1, 2, 3]), changed].map(|it| chain.admits(&entry(it)).is_ok());
     assert_eq!(verdicts, [true, false, false]);
 }
+
+#[test]
+fn successors_that_were_sent_ahead_count_only_once_the_build_is_active() {
+    let (mut chain, build) = (chain(4, 1, 20, 0), BuildId(1));
+    let links = |pairs: &[(u64, u64)]| {
+        let link = |&(entry, from)| Successor { entry: LogIndex(entry), from: LogIndex(from) };
+        Vec::from_iter(pairs.iter().map(link))
+    };
+    let ahead = |kept, pairs| Command::Successors { build, kept, successors: links(pairs) };
+    let activate =
+        |pairs| Command::Activate { build, carried_through: LogIndex(0), successors: links(pairs) };
+    let give = |chain: &mut Chain, next| {
+        let entry = command(chain, OPERATOR, next);
+        chain.admits(&entry).map(|()| append(chain, &[entry])).is_ok()
+    };
+    let follows =
+        |chain: &Chain| [11, 12, 13].map(|it| chain.services().lineage(LogIndex(it)).len() > 1);
+    assert!(!give(&mut chain, ahead(0, &[])), "the build is not staged");
+    let module = Module { name: "toy".into(), digest: Digest([1; 32]), bytes: 1 };
+    assert!(give(&mut chain, Command::Enrol(module)));
+    assert!(give(&mut chain, ahead(0, &[(11, 1), (12, 2)])));
+    assert_eq!(follows(&chain), [false; 3]);
+    for bad in [ahead(3, &[]), ahead(2, &[(11, 5)]), activate(&[(11, 5)])] {
+        assert!(!give(&mut chain, bad));
+    }
+    assert!(give(&mut chain, ahead(1, &[])) && give(&mut chain, activate(&[(13, 3)])));
+    assert_eq!(follows(&chain), [true, false, true]);
+    assert!(!give(&mut chain, ahead(0, &[])), "the build is active");
+}

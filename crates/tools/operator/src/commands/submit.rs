@@ -102,7 +102,14 @@ pub(crate) fn submit_with_module(
 ) -> Result<LogIndex> {
     let acts_on = |session: &Session| {
         let enrolled = if let Command::Enrol(module) = &command { &module.name[..] } else { "" };
-        (session.chain().subject(&command), session.chain().services().get(enrolled).copied())
+        let services = session.chain().services();
+        let successors = match command {
+            Command::Activate { build, .. } | Command::Successors { build, .. } => {
+                services.build(build).map(|it| it.successors.clone())
+            }
+            _ => None,
+        };
+        (session.chain().subject(&command), services.get(enrolled).copied(), successors)
     };
     let (fleet, subject) = (session.chain().fleet().id(), acts_on(session));
     for _ in 0..limits::COMMAND_ATTEMPTS_MAX {

@@ -1,7 +1,7 @@
 //! `cordon approve --show`. Operators approve a command on the strength of this text, so it shows
 //! every field, and what the command would change.
 
-use cordon_ledger::{Command, HostRecord, Subject};
+use cordon_ledger::{BuildId, Command, HostRecord, Subject, Successor};
 
 use crate::client::session::Session;
 use crate::commands::operators::describe_operator;
@@ -33,15 +33,11 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
     match (command, chain.subject(command)) {
         (Command::Enrol(module), _) => vec![("bytes", module.bytes.to_string())],
         (Command::Activate { build, carried_through, successors }, _) => {
-            let digest = chain.services().build(*build).map(|it| it.module.digest.to_string());
             let carried = format!("the signatures up to entry {carried_through}");
-            let successors = successors
-                .iter()
-                .map(|it| ("successor", format!("entry {} of entry {}", it.entry, it.from)));
-            [("build", digest.unwrap_or_default()), ("carries", carried)]
-                .into_iter()
-                .chain(successors)
-                .collect()
+            build_fields(session, *build, ("carries", carried), successors)
+        }
+        (Command::Successors { build, kept, successors }, _) => {
+            build_fields(session, *build, ("keeps", format!("{kept} successors")), successors)
         }
         (_, Subject::Signature(signature)) => {
             let service = session.history().service_name(signature.build).unwrap_or_default();
@@ -75,6 +71,21 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
         (_, Subject::Operator(old)) => vec![("replaces", describe_operator(old))],
         _ => Vec::new(),
     }
+}
+
+fn build_fields(
+    session: &Session,
+    build: BuildId,
+    field: (&'static str, String),
+    successors: &[Successor],
+) -> Fields {
+    let digest = session.chain().services().build(build).map(|it| it.module.digest.to_string());
+    let successor =
+        |it: &Successor| ("successor", format!("entry {} of entry {}", it.entry, it.from));
+    [("build", digest.unwrap_or_default()), field]
+        .into_iter()
+        .chain(successors.iter().map(successor))
+        .collect()
 }
 
 fn record_fields(session: &Session, record: &HostRecord) -> Fields {

@@ -109,6 +109,13 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
         Command::Activate { build, .. } => {
             format!("the staged build of {}", service_name(session, *build))
         }
+        Command::Successors { build, successors, .. } => {
+            format!(
+                "{} for the staged build of {}",
+                successors.len(),
+                service_name(session, *build)
+            )
+        }
         Command::Retire { service } => service.clone(),
         Command::Observe { service, only } => {
             format!("{service} {}", if *only { "on" } else { "off" })

@@ -91,7 +91,7 @@ fn activate(
         plan.report
     );
     apply(session, build, &plan)?;
-    let successors = successors(session, build, &plan);
+    let successors = send_ahead(session, build, &successors(session, build, &plan))?;
     submit_command(session, Command::Activate { build, carried_through, successors })?;
     Ok(plan.report)
 }
@@ -104,14 +104,30 @@ fn successors(session: &Session, build: BuildId, plan: &Plan) -> Vec<Successor> 
     };
     let mut successors = Vec::from_iter(plan.origins.iter().filter_map(successor));
     successors.sort();
-    if let Some(first) = successors.get(SUCCESSORS_MAX) {
-        eprintln!(
-            "warning: no `cordon override --entry` will follow its signature to entry {} or later",
-            first.entry
-        );
-        successors.truncate(SUCCESSORS_MAX);
-    }
     successors
+}
+
+/// The successors that earlier commands have given the staged `build`.
+fn sent_ahead(session: &Session, build: BuildId) -> &[Successor] {
+    session.chain().services().build(build).map_or(&[], |it| &it.successors)
+}
+
+/// Puts the start of `wanted` in the log until the rest fits an activation, and returns that rest.
+/// This also replaces any successors of an earlier attempt that no longer hold.
+fn send_ahead(
+    session: &mut Session,
+    build: BuildId,
+    wanted: &[Successor],
+) -> Result<Vec<Successor>> {
+    loop {
+        let sent = sent_ahead(session, build);
+        let kept = sent.iter().zip(wanted).take_while(|(a, b)| a == b).count();
+        let successors = Vec::from_iter(wanted[kept..].iter().copied().take(SUCCESSORS_MAX));
+        if kept == sent.len() && kept + successors.len() == wanted.len() {
+            return Ok(successors);
+        }
+        submit_command(session, Command::Successors { build, kept: kept as u64, successors })?;
+    }
 }
 
 /// Repeats the upgrade's work on the staged `build`, for an operator who is asked to approve its
@@ -127,7 +143,7 @@ pub(crate) fn check_activation(
         "that build lacks signatures or revocations of the active one; run `cordon upgrade` again"
     );
     ensure!(
-        claimed == successors(session, build, &plan),
+        [sent_ahead(session, build), claimed].concat() == successors(session, build, &plan),
         "that activation misstates where its signatures come from; run `cordon upgrade` again"
     );
     Ok(plan.report)
