@@ -1,6 +1,6 @@
 # Whoever drafted `cordon rotate` chose the committee
 
-Ids: operator-10. Partly fixed.
+Ids: operator-10. Fixed.
 
 **How it showed.** With a threshold of two, the holder of one key tried values of the command's randomness offline. Another operator approved it, and the thief's
 4 hosts of 20 got all four seats.
@@ -16,7 +16,8 @@ Mixing in the seals would have left the choice to the last approver, since a key
 
 **Cost.** The formats of an approval and of the state change. Such an approval has 80 more bytes, and every host checks one more proof for it.
 
-**Still open.** The outcome depends on who approves, and the thief knows its own part. So it can compute the outcome for each set of honest approvals that it has seen, and submit the best or none.
-It needs no part in the draft. If two of three operators approve a rotation, a traitor on the committee that has the third key can choose among four committees. `cordon log` shows whose approvals were used.
-In general m honest approvals give it fewer than 2^(m+1) outcomes, where it once had any number. `a_thief_who_sees_an_approved_rotation_cannot_change_its_outcome` shows this, and is expected to fail.
-A threshold signature would give one outcome for every set of approvers, but needs a key that the operators generate together. That was not tried.
+**Choosing the approvers.** That left the outcome depending on who approves. If two of three operators had approved, a traitor on the committee that had the third key could put its own approval in place of one
+or beside them, and so choose among four committees. The function's input now names all the approvers, so a draft has one outcome. `a_thief_who_sees_an_approved_rotation_cannot_change_its_outcome` tests this.
+The cost is that the drafter chooses the approvers, with `--with`, and must draft again if one of them is away.
+
+**What remains is a veto.** The last approver can compute the outcome before it approves, and may refuse. That is so in any scheme in which it may refuse at all. A thief with a copy of its key cannot stop the true owner from approving.

@@ -155,8 +155,8 @@ class Chain:
         good = {n for n, statement, seal in seals if n in keys and sealed_by(keys[n], seal, self.roster.fleet, statement)}
         if len(good) < self.registry.needed or serial != self.serial + 1:
             raise Invalid("a command is unsealed or stale")
-        fleet = self.roster.fleet
-        parts = [vrf.output(keys[n], H("cordon random input", fleet, data), proof) for n, data, proof in proofs]
+        fleet, approvers = self.roster.fleet, listed([bytes([n]) for n, _, _ in seals])
+        parts = [vrf.output(keys[n], H("cordon random input", fleet, data, approvers), proof) for n, data, proof in proofs]
         if len(parts) != len(seals) * (kind == "rotate" or kind == "token" and argument[-1]):
             raise Invalid("a command lacks an approver's randomness, or has some that it does not need")
         randomness = H("cordon randomness", listed(parts))

@@ -21,7 +21,7 @@ def is_approved(fleet, draft, raised_by, successors=()):
     _, start = reader.spanned(
         lambda: (reader.take(32), reader.number(), reader.take(32), reader.number(), reader.number())
     )
-    body = start + number(reader.number() + raised_by) + listed(successors) + listed([]) + sized(b"")
+    body = start + number(reader.number() + raised_by) + listed(successors) + listed([]) + sized(b"") + listed([])
     (WORK / "changed").write_bytes(name + b"\n" + digest(body) + body)
     done = fleet.attempt("approve", WORK / "changed", by="bob")
     say(summary(done))

@@ -173,10 +173,18 @@ impl World {
             self.chain().draft(command),
             self.now + LIFETIME * (1 << self.operator.expiries.min(8)),
         );
+        let approvers = Vec::from_iter(self.operator_keys().into_iter().map(|it| it.0));
         for (number, name) in self.operator_keys() {
             let (fleet, member_expiries) =
                 (self.chain().fleet().id(), self.member_expiries(expires));
-            signed.approve_with_expiries(fleet, number, &key(name), expires, member_expiries);
+            signed.approve_with_expiries(
+                fleet,
+                number,
+                &key(name),
+                expires,
+                member_expiries,
+                &approvers,
+            );
         }
         self.checker.commands.push(signed.clone());
         signed

@@ -239,8 +239,10 @@ impl World {
             return Entry::Accept(Box::new(self.accept(liar, nominee.host)));
         }
         let mut signed = self.chain().draft(Command::Rotate { entropy: Digest::default() });
-        for (number, name) in self.stolen_keys().unwrap_or(vec![(0, KeyName::Identity(liar, 0))]) {
-            signed.approve(self.chain().fleet().id(), number, &key(name), Time::MAX);
+        let keys = self.stolen_keys().unwrap_or(vec![(0, KeyName::Identity(liar, 0))]);
+        let (fleet, all) = (self.chain().fleet().id(), Vec::from_iter(keys.iter().map(|it| it.0)));
+        for (number, name) in keys {
+            signed.approve_with_expiries(fleet, number, &key(name), Time::MAX, Vec::new(), &all);
         }
         Entry::Command(Box::new(signed))
     }

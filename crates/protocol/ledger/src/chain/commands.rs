@@ -57,7 +57,7 @@ impl Chain {
         }
         // Every host checks the seals, so even a captured committee cannot forge a command.
         if operators.are_enough(signed.approvals.iter().map(|it| it.operator))
-            && self.has_genuine_approvals(signed)
+            && self.has_genuine_approvals(signed, &signed.approvers())
         {
             Ok(())
         } else {
@@ -65,9 +65,10 @@ impl Chain {
         }
     }
 
-    /// Whether each approval is well formed, and was given with a present operator's key.
-    pub fn has_genuine_approvals(&self, signed: &SignedCommand) -> bool {
-        let (fleet, input) = (self.fleet.id(), signed.random_input(self.fleet.id()));
+    /// Whether each approval is well formed, and was given with a present operator's key. Any
+    /// randomness must have been made for these `approvers`.
+    pub fn has_genuine_approvals(&self, signed: &SignedCommand, approvers: &[u8]) -> bool {
+        let (fleet, input) = (self.fleet.id(), signed.random_input(self.fleet.id(), approvers));
         let claim = |approval: &Approval| {
             let key = self.fleet.operators().get(approval.operator)?.key?;
             let has_its_part = match (input, approval.randomness) {

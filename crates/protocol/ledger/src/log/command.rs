@@ -126,6 +126,11 @@ impl SignedCommand {
         self.approvals.iter().map(|it| it.expires_for(member)).min().unwrap_or_default()
     }
 
+    /// The numbers of the operators who have approved.
+    pub fn approvers(&self) -> Vec<u8> {
+        self.approvals.iter().map(|it| it.operator).collect()
+    }
+
     /// The hash of all the approvers' parts. The drafter cannot predict another operator's part, and
     /// the last approver has no choice of its own.
     pub fn randomness(&self) -> Digest {

@@ -86,18 +86,21 @@ impl SignedCommand {
         Statement::Command { serial, basis, expires, member_expiries, command }.digest(fleet)
     }
 
-    /// The input of each operator's part of the randomness. It holds nothing that an approver chooses.
-    pub(crate) fn random_input(&self, fleet: Digest) -> Option<Digest> {
-        let input = (fleet, self.serial, self.basis, &self.command);
+    /// The input of each operator's part of the randomness. It names all the `approvers`, so a part
+    /// is of no use with any others, and nobody can choose an outcome by choosing among approvals.
+    pub(crate) fn random_input(&self, fleet: Digest, approvers: &[u8]) -> Option<Digest> {
+        let input = (fleet, self.serial, self.basis, &self.command, approvers);
         self.command.needs_randomness().then(|| Digest::of("cordon random input", &input))
     }
 
-    /// Adds an operator's approval, in place of any earlier one by the same operator.
+    /// Adds an operator's approval, in place of any earlier one by the same operator. If the command
+    /// needs randomness, this must be its only approval.
     pub fn approve(&mut self, fleet: Digest, operator: u8, key: &SecretKey, expires: Time) {
-        self.approve_with_expiries(fleet, operator, key, expires, Vec::new());
+        self.approve_with_expiries(fleet, operator, key, expires, Vec::new(), &[operator]);
     }
 
-    /// Like [`Self::approve`], with [`Approval::member_expiries`].
+    /// Like [`Self::approve`], with [`Approval::member_expiries`]. If the command needs randomness, the
+    /// approval is valid only once exactly the `approvers` have given theirs. They are in ascending order.
     pub fn approve_with_expiries(
         &mut self,
         fleet: Digest,
@@ -105,8 +108,9 @@ impl SignedCommand {
         key: &SecretKey,
         expires: Time,
         member_expiries: Vec<(HostId, Time)>,
+        approvers: &[u8],
     ) {
-        let randomness = self.random_input(fleet).map(|input| key.prove(&input.0));
+        let randomness = self.random_input(fleet, approvers).map(|input| key.prove(&input.0));
         let mut approval =
             Approval { operator, expires, member_expiries, randomness, seal: Seal::default() };
         approval.seal = key.seal_digest(self.sealed_digest(fleet, &approval));

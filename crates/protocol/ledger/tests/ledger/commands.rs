@@ -70,7 +70,14 @@ fn a_later_expiry_is_sealed_and_holds_only_for_the_members_that_it_names() {
     let naming = |hosts: &[u32]| {
         let (mut signed, clocks) =
             (chain.draft(observe()), hosts.iter().map(|&it| (HostId(it), late)));
-        signed.approve_with_expiries(chain.fleet().id(), 0, &key(OPERATOR), soon, clocks.collect());
+        signed.approve_with_expiries(
+            chain.fleet().id(),
+            0,
+            &key(OPERATOR),
+            soon,
+            clocks.collect(),
+            &[0],
+        );
         signed
     };
     let entry = |signed| Entry::Command(Box::new(signed));

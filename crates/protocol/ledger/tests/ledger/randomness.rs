@@ -22,9 +22,23 @@ fn three_operators() -> Chain {
 fn approved(chain: &Chain, command: Command, by: [u8; 2], expires: Time) -> SignedCommand {
     let mut signed = chain.draft(command);
     for number in by {
-        signed.approve(chain.fleet().id(), number, &key(KEYS[usize::from(number)]), expires);
+        let (fleet, key) = (chain.fleet().id(), key(KEYS[usize::from(number)]));
+        let approvers = [by[0].min(by[1]), by[0].max(by[1])];
+        signed.approve_with_expiries(fleet, number, &key, expires, Vec::new(), &approvers);
     }
     signed
+}
+
+/// The approvers' numbers are public, so the outcome must depend on their secret keys as well.
+#[test]
+fn neither_approver_can_compute_the_outcome_without_the_other_s_key() {
+    let (chain, stranger) = (three_operators(), key(HostId(5)));
+    let (fleet, genuine) = (chain.fleet().id(), approved(&chain, ROTATE, [0, 1], Time::MAX));
+    for number in [0, 1] {
+        let mut guess = genuine.clone();
+        guess.approve_with_expiries(fleet, number, &stranger, Time::MAX, Vec::new(), &[0, 1]);
+        assert_ne!(guess.randomness(), genuine.randomness());
+    }
 }
 
 fn after(chain: &Chain, signed: SignedCommand) -> Chain {
@@ -81,28 +95,20 @@ fn the_drafter_of_a_token_does_not_decide_how_its_hosts_are_ranked() {
     assert_ne!(seats([0, 1]), seats([0, 2]));
 }
 
-mod known_bugs {
-    use super::*;
-
-    /// Operators 0 and 1 approve a rotation. A traitor on the committee sees it, and has key 2.
-    #[test]
-    #[should_panic(expected = "operator-10: the thief chooses among several committees")]
-    fn a_thief_who_sees_an_approved_rotation_cannot_change_its_outcome() {
-        let chain = three_operators();
-        let honest = approved(&chain, ROTATE, [0, 1], Time::MAX);
-        let outcomes = |thief: HostId| {
-            let with_approvals = |kept: &[u8]| {
-                let mut signed = honest.clone();
-                signed.approvals.retain(|it| kept.contains(&it.operator));
-                signed.approve(chain.fleet().id(), 2, &key(thief), Time::MAX);
-                chain.admits(&Entry::Command(Box::new(signed.clone()))).ok().map(|()| signed)
-            };
-            let rivals = [&[0][..], &[1], &[0, 1]].into_iter().filter_map(with_approvals);
-            let all = rivals.chain([honest.clone()]).map(|it| after(&chain, it));
-            let all = all.map(|it| Vec::from_iter(it.nominees().iter().map(|it| it.host)));
-            std::collections::BTreeSet::from_iter(all).len()
-        };
-        assert_eq!(outcomes(HostId(5)), 1, "the control, in which no key is stolen");
-        assert_eq!(outcomes(KEYS[2]), 1, "operator-10: the thief chooses among several committees");
+/// Operators 0 and 1 approve a rotation. A traitor on the committee sees it, and has key 2.
+#[test]
+fn a_thief_who_sees_an_approved_rotation_cannot_change_its_outcome() {
+    let chain = three_operators();
+    let (fleet, honest) = (chain.fleet().id(), approved(&chain, ROTATE, [0, 1], Time::MAX));
+    let is_admitted =
+        |it: &SignedCommand| chain.admits(&Entry::Command(Box::new(it.clone()))).is_ok();
+    assert!(is_admitted(&honest) && is_admitted(&approved(&chain, ROTATE, [0, 2], Time::MAX)));
+    for kept in [&[0][..], &[1], &[0, 1]] {
+        for named in [[kept, &[2]].concat(), vec![0, 1]] {
+            let mut rival = honest.clone();
+            rival.approvals.retain(|it| kept.contains(&it.operator));
+            rival.approve_with_expiries(fleet, 2, &key(KEYS[2]), Time::MAX, Vec::new(), &named);
+            assert!(!is_admitted(&rival), "the thief chooses among several committees");
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use crate::commands::approvers::Approvers;
 use crate::commands::hosts::HostChanges;
 use crate::commands::operators::NamedOperator;
 use crate::commands::tokens::TokenOptions;
@@ -190,7 +191,7 @@ pub enum WriteSubcommand {
         options: FleetOptions,
     },
     /// Draw a new committee now
-    Rotate(FleetOptions),
+    Rotate(WithFleetOptions<Approvers>),
     /// Make, list and withdraw the tokens with which hosts join
     #[command(subcommand)]
     Token(Token),

@@ -23,7 +23,9 @@ use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::removal::{give_safely, submit_safely};
 use crate::commands::services::{enrol, import};
-use crate::commands::submit::{AwaitsApproval, PendingCommand, approve, rotate, submit_command};
+use crate::commands::submit::{
+    AwaitsApproval, PendingCommand, approve, rotate_with, submit_command, submit_with_approvers,
+};
 use crate::commands::tokens::{draft_token, find_token, list_tokens, token_id};
 use crate::file::{self, Format};
 use crate::founding::init;
@@ -152,7 +154,9 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             ensure!(imported.doubtful == 0, "{} of the entries above were not imported", imported.doubtful);
             Ok(())
         }
-        WriteSubcommand::Rotate(options) => options.saved(rotate),
+        WriteSubcommand::Rotate(WithFleetOptions { args, options }) => {
+ options.saved(|session| rotate_with(session, &args))
+}
         WriteSubcommand::Host(command) => host(command),
         WriteSubcommand::Token(command) => token(command),
         WriteSubcommand::Operator(command) => operator(command),
@@ -224,8 +228,8 @@ fn token(command: Token) -> Result<()> {
     match command {
         Token::Create(WithFleetOptions { args, options }) => {
             let mut session = options.connect()?;
-            let (token, command) = draft_token(&session, args)?;
-            let outcome = submit_command(&mut session, command);
+            let (token, command) = draft_token(&session, &args)?;
+            let outcome = submit_with_approvers(&mut session, command, &args.approvers);
             // The token's secret is saved nowhere, so it is also printed if the command awaits
             // approval.
             if outcome.as_ref().err().is_none_or(|error| error.is::<AwaitsApproval>()) {

@@ -262,7 +262,7 @@ mod tests {
         let dates = [today, today, traitor, fast].map(|it| (Time::from_secs(it), Instant::now()));
         session.read_clocks(&(0..4).map(HostId).zip(dates).collect());
         let mut signed = session.chain().draft(Command::Retire { service: "toy".into() });
-        session.approve(&mut signed, Duration::from_secs(30)).unwrap();
+        session.approve(&mut signed, &[], Duration::from_secs(30)).unwrap();
         for (host, date) in [(0, today), (1, today), (3, fast)] {
             let left = signed.expires_for(HostId(host)).as_secs() - date;
             assert!((30..3600).contains(&left), "host {host} may vote for {left} s");

@@ -140,19 +140,29 @@ impl Session {
         Ok(date.saturating_add(at.elapsed()))
     }
 
-    /// Adds this operator's approval to a command. It lasts for `lifetime`.
-    pub(crate) fn approve(&self, signed: &mut SignedCommand, lifetime: Duration) -> Result<()> {
-        let fleet = self.chain().fleet();
-        let may_seal = |&number: &u8| fleet.operators().get(number) == Some(self.secret.operator());
-        let number = self
-            .own_number()
+    /// The number under which this operator seals commands.
+    pub(crate) fn signer(&self) -> Result<u8> {
+        let operators = self.chain().fleet().operators();
+        let may_seal = |&number: &u8| operators.get(number) == Some(self.secret.operator());
+        self.own_number()
             .filter(may_seal)
-            .context("this is a viewer's key; commands need an operator's")?;
+            .context("this is a viewer's key; commands need an operator's")
+    }
+
+    /// Adds this operator's approval to a command. It lasts for `lifetime`. `approvers` matter only
+    /// if the command needs randomness.
+    pub(crate) fn approve(
+        &self,
+        signed: &mut SignedCommand,
+        approvers: &[u8],
+        lifetime: Duration,
+    ) -> Result<()> {
+        let (fleet, number) = (self.chain().fleet(), self.signer()?);
         let expires = self.date()?.saturating_add(lifetime);
         let left = expires.saturating_sub(self.members_date.map_or(expires, |it| it.0));
         let own = self.other_dates.iter().map(|&(host, date)| (host, date.saturating_add(left)));
         let key = self.secret.signing();
-        signed.approve_with_expiries(fleet.id(), number, &key, expires, own.collect());
+        signed.approve_with_expiries(fleet.id(), number, &key, expires, own.collect(), approvers);
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //! so upgrades, imports and drills (`drill`) hand exploits to ordinary hosts as detections
 //! (`exploits`).
 
+pub mod approvers;
 pub mod carry;
 pub mod drill;
 pub mod exploits;

@@ -18,6 +18,7 @@ use cordon_ledger::{
 use serde::{Deserialize, Serialize};
 
 use crate::client::session::Session;
+use crate::commands::approvers::{Approvers, names};
 use crate::file::Format;
 use crate::limits;
 
@@ -28,10 +29,12 @@ pub(crate) struct PendingCommand {
     pub signed: SignedCommand,
     /// The module that an enrolment names. It is empty for any other command.
     module: Bytes,
+    /// The operators who must approve it, if it needs randomness. Otherwise there are none.
+    pub approvers: Vec<u8>,
 }
 
 impl Format for PendingCommand {
-    const NAME: &str = "cordon command 3";
+    const NAME: &str = "cordon command 4";
 }
 
 impl PendingCommand {
@@ -39,7 +42,8 @@ impl PendingCommand {
     pub fn id(&self) -> String {
         let SignedCommand { serial, basis, command, .. } = &self.signed;
         hex::encode(
-            &Digest::of("cordon draft", &(self.fleet, serial, basis, command)).0[..ID_BYTES],
+            &Digest::of("cordon draft", &(self.fleet, serial, basis, command, &self.approvers)).0
+                [..ID_BYTES],
         )
     }
 
@@ -59,8 +63,24 @@ impl PendingCommand {
             "that command is for another fleet; use that fleet's --config"
         );
         ensure!(
-            session.chain().has_genuine_approvals(&pending.signed),
+            session.chain().has_genuine_approvals(&pending.signed, &pending.approvers),
             "{} has an approval that is forged, or whose key has been replaced; do not approve it",
+            path.display()
+        );
+        // A drafter who had not approved could see the outcome first, and then draft another.
+        let (given, needed) =
+            (pending.signed.approvers(), session.chain().fleet().operators().needed());
+        let is_well_formed = if pending.signed.command.needs_randomness() {
+            pending.approvers.len() == usize::from(needed)
+                && pending.approvers.is_sorted_by(|a, b| a < b)
+                && !given.is_empty()
+                && given.iter().all(|it| pending.approvers.contains(it))
+        } else {
+            pending.approvers.is_empty()
+        };
+        ensure!(
+            is_well_formed,
+            "{} has the wrong approvers; make the command again",
             path.display()
         );
         Ok(pending)
@@ -80,11 +100,12 @@ const ID_BYTES: usize = 16;
 #[derive(Debug, thiserror::Error)]
 #[error(
     "not in force yet: the command has {have} of the {need} seals that it needs. \
-     Have another operator run `cordon approve {}`", path.display()
+     Have {who} run `cordon approve {}`", path.display()
 )]
 pub(crate) struct AwaitsApproval {
     have: usize,
     need: u8,
+    who: String,
     path: PathBuf,
 }
 
@@ -99,6 +120,24 @@ pub(crate) fn submit_with_module(
     session: &mut Session,
     command: Command,
     module: Bytes,
+) -> Result<LogIndex> {
+    submit(session, command, module, &Approvers::default())
+}
+
+/// Like [`submit_command`], for a command that may need randomness.
+pub(crate) fn submit_with_approvers(
+    session: &mut Session,
+    command: Command,
+    approvers: &Approvers,
+) -> Result<LogIndex> {
+    submit(session, command, Bytes::new(), approvers)
+}
+
+fn submit(
+    session: &mut Session,
+    command: Command,
+    module: Bytes,
+    approvers: &Approvers,
 ) -> Result<LogIndex> {
     let acts_on = |session: &Session| {
         let enrolled = if let Command::Enrol(module) = &command { &module.name[..] } else { "" };
@@ -118,7 +157,8 @@ pub(crate) fn submit_with_module(
             "another operator has just changed what this command acts on; see `cordon log`"
         );
         let signed = session.chain().draft(command.clone());
-        let pending = PendingCommand { fleet, signed, module: module.clone() };
+        let approvers = approvers.of(session, &command)?;
+        let pending = PendingCommand { fleet, signed, module: module.clone(), approvers };
         let path = PathBuf::from(format!("{}-{}.command", command.kind(), pending.id()));
         if let Some(index) = seal_and_submit(session, pending, &path)? {
             return Ok(index);
@@ -146,19 +186,30 @@ fn seal_and_submit(
 ) -> Result<Option<LogIndex>> {
     let chosen = session.config().command_lifetime.unwrap_or_default();
     let at_least = |default| chosen.clamp(default, limits::COMMAND_LIFETIME_MAX);
-    session.approve(&mut pending.signed, at_least(limits::DRAFT_LIFETIME))?;
+    ensure!(
+        pending.approvers.is_empty() || pending.approvers.contains(&session.signer()?),
+        "only {} can approve that command; have it made again, with your name after --with",
+        names(session.chain().fleet().operators(), &pending.approvers)
+    );
+    session.approve(&mut pending.signed, &pending.approvers, at_least(limits::DRAFT_LIFETIME))?;
     pending.check(session)?;
     ensure!(session.date()? < pending.signed.expires(), "that command has expired; make it again");
     let have = pending.signed.approvals.len();
     let need = session.chain().fleet().operators().needed();
     if have < need.into() {
         pending.save(path)?;
-        bail!(AwaitsApproval { have, need, path: path.to_owned() });
+        let mut awaited = pending.approvers.clone();
+        awaited.retain(|it| !pending.signed.approvers().contains(it));
+        let who = match &awaited[..] {
+            [] => "another operator".to_owned(),
+            awaited => names(session.chain().fleet().operators(), awaited),
+        };
+        bail!(AwaitsApproval { have, need, who, path: path.to_owned() });
     }
     // No host ever sees the long-lived approval that was made above.
     let lifetime =
         if pending.module.is_empty() { limits::COMMAND_TIMEOUT } else { limits::ENROL_TIMEOUT };
-    session.approve(&mut pending.signed, at_least(lifetime))?;
+    session.approve(&mut pending.signed, &pending.approvers, at_least(lifetime))?;
     submit_sealed(session, &pending, at_least(lifetime))
 }
 
@@ -213,5 +264,9 @@ fn serve_module(session: &mut Session, to: HostId, message: &Message, module: &B
 /// Has a new committee drawn, and returns once the draw is saved. The handover follows later, when
 /// the nominees have accepted.
 pub fn rotate(session: &mut Session) -> Result<LogIndex> {
-    submit_command(session, Command::Rotate { entropy: Digest(rand::random()) })
+    rotate_with(session, &Approvers::default())
+}
+
+pub(crate) fn rotate_with(session: &mut Session, approvers: &Approvers) -> Result<LogIndex> {
+    submit_with_approvers(session, Command::Rotate { entropy: Digest(rand::random()) }, approvers)
 }

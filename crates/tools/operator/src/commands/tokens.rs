@@ -10,6 +10,7 @@ use cordon_ledger::{Command, Fleet, PublicKey, Time, Token};
 use serde::Serialize;
 
 use crate::client::session::Session;
+use crate::commands::approvers::Approvers;
 use crate::join::token::{JoinToken, Trust};
 use crate::limits;
 
@@ -28,11 +29,14 @@ pub struct TokenOptions {
     /// members
     #[arg(long)]
     eligible: bool,
+    #[command(flatten)]
+    pub(crate) approvers: Approvers,
 }
 
 /// Makes a token, and the command that must be in the log before the token works.
-pub(crate) fn draft_token(session: &Session, terms: TokenOptions) -> Result<(JoinToken, Command)> {
-    let TokenOptions { datacenter, uses, expires, eligible } = terms;
+pub(crate) fn draft_token(session: &Session, terms: &TokenOptions) -> Result<(JoinToken, Command)> {
+    let TokenOptions { uses, expires, eligible, .. } = *terms;
+    let datacenter = terms.datacenter.clone();
     ensure!(
         !expires.is_zero() && expires <= limits::TOKEN_LIFETIME_MAX,
         "--expires must be above 0, and 100 years at most"

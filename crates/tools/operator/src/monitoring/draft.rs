@@ -4,6 +4,7 @@
 use cordon_ledger::{BuildId, Command, HostRecord, Subject, Successor};
 
 use crate::client::session::Session;
+use crate::commands::approvers::names;
 use crate::commands::operators::describe_operator;
 use crate::commands::submit::PendingCommand;
 use crate::commands::tokens::date;
@@ -14,6 +15,8 @@ type Fields = Vec<(&'static str, String)>;
 pub(crate) fn describe_draft(session: &Session, pending: &PendingCommand) -> String {
     let (signed, command) = (&pending.signed, &pending.signed.command);
     let mut fields = command_fields(session, command);
+    let approvers = names(session.chain().fleet().operators(), &pending.approvers);
+    fields.extend((!approvers.is_empty()).then_some(("approvers", approvers)));
     fields.extend([
         ("approved by", session.chain().fleet().operators().signers(signed).join(", ")),
         ("expires", date(signed.expires())),
