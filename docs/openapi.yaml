@@ -264,6 +264,7 @@ components:
         host: { type: integer }
         name: { type: string, description: "Absent until the host's own log has the entry that enrols it" }
         address: { type: string, description: "The UDP address that the host's own log gives it. Absent unless that log has it enrolled" }
+        record_changed_at: { type: integer, description: "The last entry of that log which changed the host's keys, address or eligibility, or 0" }
         ready: { type: boolean, description: Whether this host can be relied on to block what the fleet blocks }
         not_ready_because:
           enum: [catching_up, removed, no_module, isolated, no_committee]

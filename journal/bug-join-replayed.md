@@ -1,6 +1,6 @@
 # A stranger replayed a request to join
 
-Ids: operator-15. Partly fixed.
+Ids: operator-15. Fixed.
 
 **How it showed.** With no key and no token, a stranger moved a host back to an address that it had left, and enrolled a removed host with its old keys.
 
@@ -13,5 +13,9 @@ The entry comes from the host's own log or from the token. A number that other h
 
 **Cost.** The formats of a request and of a token change. A host whose log and token are both older than the last change of its record needs a new token to move.
 
-**Still open.** A join or a move that was interrupted can be granted until the host's record changes or the token ends. That is so even after `cordon join` has succeeded with the old address, since that run writes nothing to the log.
-[`interrupted_move.py`](../testing/known-bugs/cases/interrupted_move.py) shows this, and is expected to fail. An expiry in each request would shorten the time, and was not tried.
+**An abandoned move.** A move that was interrupted could still be granted after `cordon join` had succeeded with the old address, since that run wrote nothing to the log.
+The host now saves each request before it sends it. The next run names the abandoned ones, and succeeds only once its own log shows a later change of the record, which makes them void.
+[`interrupted_move.py`](../testing/known-bugs/cases/interrupted_move.py) and `a_host_that_stays_where_it_is_can_make_an_abandoned_move_void` test this.
+That run needs a live token and spends a use, even if the earlier request was refused. A request and `/v1/status` each gain a field.
+
+**What is not a bug.** Until a `cordon join` has succeeded, an interrupted one may still take effect while its token is live. No host can tell a stranger's copy from a datagram that was delayed.

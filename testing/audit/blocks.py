@@ -12,7 +12,7 @@ ORDINARY, CUMULATIVE, COVERED = range(3)
 RECORD_BYTES = 116
 
 Host = namedtuple("Host", "identity link first_term address datacenter eligible")
-Applicant = namedtuple("Applicant", "token moving name identity link first_term address seen")
+Applicant = namedtuple("Applicant", "token moving name identity link first_term address seen supersedes")
 Block = namedtuple("Block", "kind batch round signers seals")
 
 
@@ -63,7 +63,7 @@ def read_applicant(r):
     """`moving` is empty for a new host, and otherwise holds the host's id. The audit uses only IPv4 addresses."""
     token, moving, name = r.take(32), (r.number(),) if r.byte() else (), r.text()
     keys, address = (r.take(32), r.take(32), r.take(32)), (r.take(16 if r.number() else 4), r.number())
-    return Applicant(token, moving, name, *keys, address, r.number())
+    return Applicant(token, moving, name, *keys, address, r.number(), r.number() if r.byte() else None)
 
 
 def read_successors(r):

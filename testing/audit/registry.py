@@ -33,7 +33,9 @@ class Registry(Copyable):
 
     def join(self, index, applicant):
         token, (moving,) = self.tokens.get(applicant.token), applicant.moving or [None]
-        if not token or applicant in token.granted or any(h.address == applicant.address for h in self.hosts.values()):
+        may_stay = applicant.supersedes is not None and applicant.supersedes >= self.changed_at.get(moving, 0)
+        others = [host for n, host in self.hosts.items() if not (may_stay and n == moving)]
+        if not token or applicant in token.granted or any(host.address == applicant.address for host in others):
             return False
         same_identity = next((n for n, host in self.hosts.items() if host.identity == applicant.identity), None)
         if not self.named(applicant.name) == same_identity == moving:

@@ -51,7 +51,7 @@ def request(t, token, identity, name, port, moving=None, token_key=None):
     key = SigningKey(base64.urlsafe_b64decode(token.split(".")[1] + "==")[4:36])
     applicant = bytes(key.verify_key) + (b"\0" if moving is None else b"\1" + number(moving)) + sized(name.encode())
     applicant += identity.key + identity.link + bytes(identity.as_term().verify_key)
-    applicant += b"\0" + bytes([127, 0, 0, 1]) + number(port) + number(t.rng.getrandbits(60))
+    applicant += b"\0" + bytes([127, 0, 0, 1]) + number(port) + number(t.rng.getrandbits(60)) + b"\0"
     message = H("cordon statement", t.plan.roster.fleet, b"\x08" + applicant)
     return b"\6" + applicant + (token_key or key).sign(message).signature + identity.signing.sign(message).signature
 

@@ -29,7 +29,6 @@ ROWS_OF = {
     "network-22": "B7",
     "operator-4": "D37 D60 D61",
     "operator-9": "D49",
-    "operator-15": "D65",
     "operator-19": "D46 D66",
     "operator-20": "D65",
     "operator-21": "D69",

@@ -44,6 +44,7 @@ pub fn join() -> Join {
         first_term: identity,
         address,
         seen: LogIndex(0),
+        supersedes: None,
     };
     Join { applicant, seals: [SEAL; 2] }
 }

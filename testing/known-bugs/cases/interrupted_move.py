@@ -2,15 +2,15 @@
 
 Trigger: `cordon join` with a new address is interrupted, and a stranger has seen its query. The token is live.
 Control: `cordon join` with the old address then succeeds, and the host is at that address.
-Expected failure: the stranger sends the query again, and the host is moved to an address that it does not use.
+Before the fix: the stranger sends the query again, and the host is moved to an address that it does not use.
 """
 
 from rig.fleet import FoundedFleet
 from rig.joins import overhear, send_again
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 
-@open_bug("operator-15")
+@fixed_bug("operator-15")
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home", "--uses", 10).strip()

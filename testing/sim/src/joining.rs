@@ -50,6 +50,7 @@ impl World {
             first_term: identity.public(),
             address: SocketAddr::from(([127, 0, 0, 2], 1 + number as u16)),
             seen: LogIndex(0),
+            supersedes: None,
         };
         let fleet = self.chain().fleet().id();
         let join = Join::new(applicant, fleet, &key(KeyName::Token(token)), &identity);

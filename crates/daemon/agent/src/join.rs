@@ -55,7 +55,8 @@ pub fn catch_up(config: &Config, timeout: Duration) -> Result<bool> {
 pub struct OwnRecord {
     /// The last entry of that log.
     pub height: LogIndex,
-    address: Option<SocketAddr>,
+    pub address: Option<SocketAddr>,
+    pub record_changed_at: LogIndex,
     not_ready_because: Option<String>,
 }
 
@@ -88,6 +89,7 @@ impl OwnRecord {
             may_stop(last.insert(Self {
                 height: host.chain().last().0,
                 address: host.chain().fleet().get(host.id()).map(|it| it.address()),
+                record_changed_at: host.chain().fleet().changed_at(host.id()),
                 not_ready_because: (!host.has_current_log()).then(|| "catching_up".into()),
             }))
         })?;

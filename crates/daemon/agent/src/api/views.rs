@@ -25,6 +25,8 @@ pub(crate) struct StatusView {
     /// The address that the host's own log gives it.
     #[serde(skip_serializing_if = "Option::is_none")]
     address: Option<SocketAddr>,
+    /// The last entry that changed the host's record, or 0.
+    record_changed_at: LogIndex,
     ready: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     not_ready_because: Option<NotReady>,
@@ -99,6 +101,7 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
         host: host.id(),
         name: chain.fleet().name(host.id()).map(Into::into),
         address: chain.fleet().get(host.id()).map(|record| record.address()),
+        record_changed_at: chain.fleet().changed_at(host.id()),
         ready: status.not_ready.is_none(),
         not_ready_because: status.not_ready,
         height: chain.last().0,

@@ -123,6 +123,7 @@ fn an_expired_token_admits_nobody_though_the_log_still_has_it() {
         first_term: newcomer.public(),
         address: ([127, 0, 0, 2], 2).into(),
         seen: LogIndex(0),
+        supersedes: None,
     };
     let join = Entry::Join(Box::new(Join::new(applicant, chain.fleet().id(), &token, &newcomer)));
     assert!(reaction(EARLY, &log, &join, Vec::new()).0);

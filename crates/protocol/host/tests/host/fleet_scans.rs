@@ -33,6 +33,7 @@ fn catch_up(founders: u32) -> Time {
             first_term: identity,
             address,
             seen: LogIndex(0),
+            supersedes: None,
         };
         Entry::Join(Box::new(Join::new(applicant, fleet, &secret, &own)))
     };
@@ -84,6 +85,7 @@ fn cost(has_nominees: bool) -> Time {
             first_term: key(n),
             address: ([127, 0, 0, 2], n as u16).into(),
             seen: LogIndex(0),
+            supersedes: None,
         };
         Entry::Join(Box::new(Join { applicant, seals: Default::default() }))
     };

@@ -20,13 +20,14 @@ fn require(holds: bool, otherwise: &'static str) -> Verdict {
 }
 
 impl Fleet {
-    /// The host that is already enrolled with the name, identity and address that `join` asks for.
+    /// The host that is already enrolled with the name, identity and address that `join` asks for,
+    /// once the requests that `join` supersedes are void.
     pub fn granted(&self, join: &Join) -> Option<HostId> {
         let applicant = &join.applicant;
         self.named(&applicant.name).filter(|&host| {
             self.get(host).is_some_and(|record| {
                 record.identity() == applicant.identity && record.address() == applicant.address
-            })
+            }) && applicant.supersedes.is_none_or(|seen| seen < self.changed_at(host))
         })
     }
 
@@ -56,8 +57,9 @@ impl Fleet {
                 "a fleet has 255 datacenters at most",
             )?;
         }
+        let may_stay = |host| Some(host) == applicant.host && self.granted(join).is_none();
         require(
-            self.holders(Key::Address(applicant.address)).next().is_none(),
+            self.holders(Key::Address(applicant.address)).all(may_stay),
             "an enrolled host has that address; if it is gone, run `cordon host leave` for it",
         )?;
         require(

@@ -218,7 +218,7 @@ impl Fleet {
     }
 
     /// The last entry that changed the record of an enrolled host, or 0 if none has.
-    pub(crate) fn changed_at(&self, host: HostId) -> LogIndex {
+    pub fn changed_at(&self, host: HostId) -> LogIndex {
         self.state.former.range(all_of(host)).next_back().map_or(LogIndex(0), |(key, _)| key.1)
     }
 

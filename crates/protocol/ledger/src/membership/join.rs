@@ -35,6 +35,9 @@ pub struct Applicant {
     /// For a move, an entry that the host knew the log to have. The request is void once the host's
     /// record has changed at a later entry, so nobody can undo that change by repeating it.
     pub seen: LogIndex,
+    /// For a move, the latest `seen` of the host's abandoned requests for other addresses. The record
+    /// must change at a later entry, which makes those void, even if the address stays as it is.
+    pub supersedes: Option<LogIndex>,
 }
 
 impl Applicant {

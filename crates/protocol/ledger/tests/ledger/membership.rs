@@ -31,6 +31,7 @@ pub fn applicant(number: u16) -> Applicant {
         first_term: identity,
         address: ([127, 0, 0, 2], 1 + number).into(),
         seen: LogIndex(0),
+        supersedes: None,
     }
 }
 
@@ -199,4 +200,25 @@ fn a_name_an_address_or_a_key_is_taken_only_while_an_enrolled_host_has_it() {
         give(&mut chain, Command::Leave(host));
         assert!(is_free(&chain, has_address(3)) && is_free(&chain, has_name));
     }
+}
+
+#[test]
+fn a_host_that_stays_where_it_is_can_make_an_abandoned_move_void() {
+    let mut chain = chain(4, 1, 20, 0);
+    issue(&mut chain, "0", 9);
+    append(&mut chain, &[join(applicant(0))]);
+    let stay = |seen, supersedes: Option<u64>| {
+        let (host, supersedes) = (Some(HostId(20)), supersedes.map(LogIndex));
+        join(Applicant { host, seen: LogIndex(seen), supersedes, ..applicant(0) })
+    };
+    assert!(chain.admits(&move_to(1, 2)).is_ok());
+    assert!(
+        chain.admits(&stay(2, None)).is_err(),
+        "a mere check must not spend a use of the token"
+    );
+    assert!(chain.admits(&stay(2, Some(2))).is_ok());
+    append(&mut chain, &[stay(2, Some(2))]);
+    assert_eq!(chain.fleet().get(HostId(20)).unwrap().address(), applicant(0).address);
+    assert!(chain.admits(&move_to(1, 2)).is_err());
+    assert!(chain.admits(&stay(3, Some(2))).is_err(), "nothing is left to make void");
 }

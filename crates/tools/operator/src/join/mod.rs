@@ -6,6 +6,7 @@
 //! new address.
 
 mod application;
+mod moves;
 pub mod token;
 
 use std::fs::{self, File};
@@ -13,7 +14,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cordon_agent::setup::{Secret, module_path};
 use cordon_agent::{Config, KeyFolder, OwnRecord, peers};
 use cordon_ledger::{
@@ -52,6 +53,14 @@ pub struct Options {
     /// How long to try [default: 2m, or 30m for a fleet that is being founded]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
+}
+
+/// The fields of an [`Applicant`] that only a host which has joined before fills in.
+#[derive(Clone, Copy)]
+struct Move {
+    host: HostId,
+    seen: LogIndex,
+    supersedes: Option<LogIndex>,
 }
 
 /// Returns the text to print.
@@ -153,19 +162,26 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
     Ok(host)
 }
 
-/// Returns once the host's own log is current, and gives it the address that was asked for.
+/// Returns once the host's own log is current, and gives it the address that was asked for. No
+/// earlier request can move the host after that.
 fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId) -> Result<()> {
     let (keys, deadline) = (KeyFolder::at(&config.keys), options.deadline(token));
     let (mut peer, listen) =
         (options.peer(token, &keys, 0)?, options.listen.unwrap_or(options.address));
     let seen = OwnRecord::follow(config, listen, Duration::ZERO, |_| true)?.height.max(token.seen);
-    let mut application =
-        Application::new(options.request(token, &keys, Some((host, seen)))?, deadline);
-    let has_moved = |record: &OwnRecord| record.is_at(options.address);
+    let supersedes = moves::begin(&config.keys, options.address, seen)?;
+    let request = options.request(token, &keys, Some(Move { host, seen, supersedes }))?;
+    let mut application = Application::new(request, deadline);
+    let has_moved = |record: &OwnRecord| {
+        record.is_at(options.address) && supersedes.is_none_or(|it| it < record.record_changed_at)
+    };
     loop {
-        let grant = application.submit(&mut peer, false)?;
+        let grant = application.submit(&mut peer, false).map_err(|error| match supersedes {
+            Some(_) => anyhow!("{error:#}. An earlier run asked for another address, and it takes a live token to cancel that"),
+            None => error,
+        })?;
         if has_moved(&OwnRecord::follow(config, listen, catch_up_timeout(deadline), has_moved)?) {
-            return Ok(());
+            return moves::finish(&config.keys);
         }
         ensure!(
             Instant::now() < deadline,
@@ -190,23 +206,18 @@ impl Options {
         Instant::now() + self.timeout.unwrap_or(default).min(limits::JOIN_TIMEOUT_MAX)
     }
 
-    fn request(
-        &self,
-        token: &JoinToken,
-        keys: &KeyFolder,
-        moving: Option<(HostId, LogIndex)>,
-    ) -> Result<Join> {
-        let (host, seen) = moving.unzip();
+    fn request(&self, token: &JoinToken, keys: &KeyFolder, moving: Option<Move>) -> Result<Join> {
         let card = keys.public_keys()?;
         let applicant = Applicant {
             token: token.key().public(),
-            host,
+            host: moving.map(|it| it.host),
             name: self.name.clone(),
             identity: PublicKey(card.identity),
             link: card.link,
             first_term: PublicKey(card.first_term),
             address: self.address,
-            seen: seen.unwrap_or_default(),
+            seen: moving.map(|it| it.seen).unwrap_or_default(),
+            supersedes: moving.and_then(|it| it.supersedes),
         };
         Ok(Join::new(applicant, token.trust.scope(), &token.key(), &keys.identity()?.signing()))
     }

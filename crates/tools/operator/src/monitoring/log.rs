@@ -191,6 +191,7 @@ mod tests {
             first_term: key,
             address: ([127, 0, 0, 99], 1).into(),
             seen: LogIndex(0),
+            supersedes: None,
         };
         let join = Entry::Join(Box::new(Join { applicant, seals: Default::default() }));
         append(vec![Entry::Expire { epoch: Epoch(0), token: key }, join], Command::Withdraw(key));
