@@ -21,10 +21,10 @@ use crate::commands::carry::report::Report;
 use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
-use crate::commands::removal::{give_safely, submit_safely};
+use crate::commands::removal::{approve_safely, submit_safely};
 use crate::commands::services::{enrol, import};
 use crate::commands::submit::{
-    AwaitsApproval, PendingCommand, approve, rotate_with, submit_command, submit_with_approvers,
+    AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
 };
 use crate::commands::tokens::{draft_token, find_token, list_tokens, token_id};
 use crate::file::{self, Format};
@@ -172,8 +172,7 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
                 if let Some(report) = review(session, &pending)? {
                     ensure!(force || report.own.doubtful.is_empty(), "these entries are in doubt:\n{report}To approve the build anyway, add --force");
                 }
-                let approved = pending.signed.command.clone();
-                give_safely(session, &approved, force, |session| approve(session, pending, &file))
+                approve_safely(session, pending, &file, force)
             })
         }
     }

@@ -5,6 +5,7 @@
 //! f liars cannot withhold that many, and of the 2f that stay, f are correct.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -12,25 +13,35 @@ use cordon_host::{Message, Presence};
 use cordon_ledger::{Chain, Command, HostId, LogIndex};
 
 use crate::client::session::Session;
-use crate::commands::submit::submit_command;
+use crate::commands::submit::{PendingCommand, approve, submit_checked};
 use crate::limits;
 
+/// Puts `command` in the log, and returns its entry once any host that it removes may be switched
+/// off. With `force`, this waits only for a leaving member's seat to be filled.
 pub(crate) fn submit_safely(
     session: &mut Session,
     command: Command,
     force: bool,
 ) -> Result<LogIndex> {
-    give_safely(session, &command, force, |session| submit_command(session, command.clone()))
+    let index = submit_checked(session, command.clone(), |it| wait_before(it, &command, force))?;
+    wait_after(session, &command, force).map(|()| index)
 }
 
-/// Has `give` put `command` in the log, and returns its entry once any host that it removes may be
-/// switched off. With `force`, this waits only for a leaving member's seat to be filled.
-pub(crate) fn give_safely(
+/// Like [`submit_safely`], for another operator's draft. Any other command makes that void, so one
+/// check is enough.
+pub(crate) fn approve_safely(
     session: &mut Session,
-    command: &Command,
+    pending: PendingCommand,
+    path: &Path,
     force: bool,
-    give: impl FnOnce(&mut Session) -> Result<LogIndex>,
 ) -> Result<LogIndex> {
+    let command = pending.signed.command.clone();
+    wait_before(session, &command, force)?;
+    let index = approve(session, pending, path)?;
+    wait_after(session, &command, force).map(|()| index)
+}
+
+fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<()> {
     let silenced = silenced_member(session.chain(), command);
     if !force && (command.leaver().is_some() || silenced.is_some()) {
         await_whole_members(session, silenced, "the command was not given")?;
@@ -38,14 +49,17 @@ pub(crate) fn give_safely(
     if let (&Command::Leave(host), false) = (command, force) {
         await_detections(session, host)?;
     }
-    let index = give(session)?;
+    Ok(())
+}
+
+fn wait_after(session: &mut Session, command: &Command, force: bool) -> Result<()> {
     if let Some(host) = command.leaver() {
         await_departure(session, host)?;
         if !force {
             await_whole_members(session, None, "the host has left, but keep its disk")?;
         }
     }
-    Ok(index)
+    Ok(())
 }
 
 /// The member whose vote may be lost as soon as `command` is in the log.

@@ -121,7 +121,7 @@ pub(crate) fn submit_with_module(
     command: Command,
     module: Bytes,
 ) -> Result<LogIndex> {
-    submit(session, command, module, &Approvers::default())
+    submit(session, command, module, &Approvers::default(), |_| Ok(()))
 }
 
 /// Like [`submit_command`], for a command that may need randomness.
@@ -130,7 +130,16 @@ pub(crate) fn submit_with_approvers(
     command: Command,
     approvers: &Approvers,
 ) -> Result<LogIndex> {
-    submit(session, command, Bytes::new(), approvers)
+    submit(session, command, Bytes::new(), approvers, |_| Ok(()))
+}
+
+/// Like [`submit_command`], but `check` must pass first, and again after any other command.
+pub(crate) fn submit_checked(
+    session: &mut Session,
+    command: Command,
+    check: impl Fn(&mut Session) -> Result<()>,
+) -> Result<LogIndex> {
+    submit(session, command, Bytes::new(), &Approvers::default(), check)
 }
 
 fn submit(
@@ -138,6 +147,7 @@ fn submit(
     command: Command,
     module: Bytes,
     approvers: &Approvers,
+    check: impl Fn(&mut Session) -> Result<()>,
 ) -> Result<LogIndex> {
     let acts_on = |session: &Session| {
         let enrolled = if let Command::Enrol(module) = &command { &module.name[..] } else { "" };
@@ -152,10 +162,17 @@ fn submit(
     };
     let (fleet, subject) = (session.chain().fleet().id(), acts_on(session));
     for _ in 0..limits::COMMAND_ATTEMPTS_MAX {
+        let serial = session.chain().serial();
+        if acts_on(session) == subject {
+            check(session)?;
+        }
         ensure!(
             acts_on(session) == subject,
-            "another operator has just changed what this command acts on; see `cordon log`"
+            "what this command acts on has just been changed; see `cordon log`"
         );
+        if session.chain().serial() != serial {
+            continue;
+        }
         let signed = session.chain().draft(command.clone());
         let approvers = approvers.of(session, &command)?;
         let pending = PendingCommand { fleet, signed, module: module.clone(), approvers };
