@@ -26,6 +26,9 @@ pub(crate) enum Reached {
     Quorum,
 }
 
+/// The time since 1970 that each host gave, and when its answer came.
+type Clocks = BTreeMap<HostId, (Time, Instant)>;
+
 impl Session {
     /// Catches up, and tries for up to `patience` to reach a quorum. Fails if no host replies or the
     /// operator's key is not accepted. See [`Self::ensure_current`] for a quorum.
@@ -121,6 +124,7 @@ impl Session {
         self.save_cache();
         if reached == Reached::Quorum {
             self.save_peers();
+            self.await_other_clocks(nonce, &mut clocks);
             self.read_clocks(&clocks);
             self.peer.forget_reported_numbers();
         }
@@ -128,17 +132,34 @@ impl Session {
         reached
     }
 
-    /// Takes the time from the member with the (f+1)th latest clock. Of 2f+1 answers or more, that
-    /// lies between two correct members' clocks. One of those may be far ahead, so the members that are
-    /// behind this time need expiries of their own, like those that are ahead of it.
-    fn read_clocks(&mut self, clocks: &BTreeMap<HostId, (Time, Instant)>) {
+    /// The time by each member's clock that has been read, latest first.
+    fn dates(&self, clocks: &Clocks) -> Vec<(Time, HostId)> {
         let date =
             |host| clocks.get(&host).map(|(date, at)| (date.saturating_add(at.elapsed()), host));
         let mut dates: Vec<_> = self.members().into_iter().filter_map(date).collect();
         dates.sort_by(|a, b| b.cmp(a));
-        let Some(&(date, _)) = dates.get(self.chain().committee().weak_quorum() - 1) else {
-            return;
-        };
+        dates
+    }
+
+    /// If the first 2f+1 clocks disagree, waits for the rest. Otherwise f traitors and one wrong clock
+    /// would be the majority.
+    fn await_other_clocks(&mut self, nonce: u64, clocks: &mut Clocks) {
+        let (dates, until) = (self.dates(clocks), Instant::now() + self.reply_timeout());
+        let disagree = dates.iter().any(|it| dates[0].0 - it.0 > limits::CLOCK_ERROR_IGNORED);
+        while disagree
+            && self.members().iter().any(|member| !clocks.contains_key(member))
+            && let Some((host, answer)) = self.next_presence(nonce, until)
+        {
+            clocks.insert(host, (Time::from_secs(answer.date_seconds), Instant::now()));
+        }
+    }
+
+    /// Takes the time from the median clock, or the earlier of two. Of 2f+1 answers or more, that lies
+    /// between two correct members' clocks. Members that differ from it get expiries of their own. It
+    /// holds for all other hosts, which may be members by the time of the vote.
+    fn read_clocks(&mut self, clocks: &Clocks) {
+        let mut dates = self.dates(clocks);
+        let Some(&(date, _)) = dates.get(dates.len() / 2) else { return };
         self.members_date = Some((date, Instant::now()));
         dates.retain(|(theirs, _)| theirs.abs_diff(date) > limits::CLOCK_ERROR_IGNORED);
         self.other_dates = dates.into_iter().map(|(theirs, host)| (host, theirs)).collect();
@@ -263,7 +284,8 @@ mod tests {
         session.read_clocks(&(0..4).map(HostId).zip(dates).collect());
         let mut signed = session.chain().draft(Command::Retire { service: "toy".into() });
         session.approve(&mut signed, &[], Duration::from_secs(30)).unwrap();
-        for (host, date) in [(0, today), (1, today), (3, fast)] {
+        // Host 7 may have a seat after a handover.
+        for (host, date) in [(0, today), (1, today), (3, fast), (7, today)] {
             let left = signed.expires_for(HostId(host)).as_secs() - date;
             assert!((30..3600).contains(&left), "host {host} may vote for {left} s");
         }

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use cordon_agent::{peers, wall_clock};
+use cordon_agent::peers;
 use cordon_ledger::{Command, Fleet, PublicKey, Time, Token};
 use serde::Serialize;
 
@@ -48,7 +48,7 @@ pub(crate) fn draft_token(session: &Session, terms: &TokenOptions) -> Result<(Jo
         seeds: session.config().seeds.clone(),
         seen: session.chain().last().0,
     };
-    let (key, expires) = (token.key().public(), wall_clock() + expires);
+    let (key, expires) = (token.key().public(), session.date()?.saturating_add(expires));
     Ok((token, Command::Token(Token { key, datacenter, uses, expires, eligible })))
 }
 
