@@ -86,7 +86,7 @@ class FoundedFleet(Fleet):
         words = ["--operator", "alice", "--dir", self.folder, "--listen", f"{self.ip}:7399", "--committee", committee]
         words += ["--round-trip", "20ms", "--replace-after", "1h", "--datacenter", f"home={hosts}"]
         init = spawn("init", *words, "--service", self.service, *flags)
-        token = founding_token(init, self.folder)
+        self.founding_token = token = founding_token(init, self.folder)
         for done in each(lambda number: self.join(token, number), range(hosts), hosts):
             assert done.returncode == 0, summary(done)
         for number in range(hosts):

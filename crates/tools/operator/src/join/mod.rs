@@ -152,6 +152,15 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
             is_unchanged && roster.name(host).is_some_and(|name| name == options.name),
             "this host was founded with another name or address; to move it, use a token from `cordon token create`"
         );
+        // No host may be running yet, so this cannot wait for a current log.
+        if config.data.exists() {
+            let listen = options.listen.unwrap_or(options.address);
+            ensure!(
+                OwnRecord::follow(&config, listen, Duration::ZERO, |_| true)?.address
+                    == Some(options.address),
+                "this host has been removed or moved since the founding; use a token from `cordon token create`"
+            );
+        }
         return Ok(host);
     }
     move_host(options, token, &config, host)?;
