@@ -1,6 +1,7 @@
 //! `cordon override`: makes one host's guard allow what the log blocks. It needs no other host, so
 //! it works while the committee is down.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -29,6 +30,14 @@ pub struct Override {
 impl Override {
     pub fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
+        // Two commands at once would otherwise each save the file without the other's change.
+        let lock = File::open(&config.keys).and_then(|folder| folder.lock().map(|()| folder));
+        let _lock = lock.with_context(|| {
+            format!(
+                "cannot lock {}; run this as root or as the agent's user",
+                config.keys.display()
+            )
+        })?;
         let mut overrides =
             if self.clear { Overrides::default() } else { Overrides::load(&config)? };
         overrides.entries.extend(self.entry.into_iter().map(LogIndex));
