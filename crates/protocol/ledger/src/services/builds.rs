@@ -228,8 +228,10 @@ impl Services {
     pub(crate) fn check(&self, command: &Command) -> Result<(), Rejection> {
         let refuse = |why| Err(Rejection::Inadmissible(why));
         match command {
-            Command::Enrol(module) if module.bytes > MODULE_BYTES_MAX || module.name.len() > 64 => {
-                refuse("the module is over 64 MiB, or its name over 64 bytes")
+            Command::Enrol(module)
+                if module.bytes > MODULE_BYTES_MAX || !is_service_name(&module.name) =>
+            {
+                refuse("the module is over 64 MiB, or its name is not one that a service can have")
             }
             // The active build's module may be staged again, to carry revocations over from elsewhere.
             Command::Enrol(module)
@@ -316,4 +318,11 @@ fn check_successors(earlier: &[Successor], added: &[Successor]) -> Result<(), Re
     } else {
         Err(Rejection::Inadmissible("its successors are too many, or out of order"))
     }
+}
+
+/// The rule of `cordon service build`. It is checked here too, since a command can be made by hand,
+/// and the name is shown on terminals.
+fn is_service_name(name: &str) -> bool {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    is_plain && (1..=64).contains(&name.len()) && !name.starts_with('.')
 }

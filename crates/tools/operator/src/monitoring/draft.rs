@@ -23,8 +23,8 @@ pub(crate) fn describe_draft(session: &Session, pending: &PendingCommand) -> Str
         ("serial", signed.serial.to_string()),
         ("id", pending.id()),
     ]);
-    // The drafter chose some of the names, and could hide lines with a terminal's control codes.
-    let printable = |line: String| line.replace(char::is_control, "?") + "\n";
+    // The drafter chose some of the names, and could hide or reorder text with special characters.
+    let printable = |line: String| line.replace(|it| !matches!(it, ' '..='~'), "?") + "\n";
     let summary = format!("{} {}", command.kind(), describe_command(session, command));
     let lines = fields.iter().map(|(name, value)| format!("  {name:12} {value}"));
     [summary].into_iter().chain(lines).map(printable).collect()
