@@ -98,7 +98,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - `cordon log` shows a command that had no effect like any other: reproduced as [operator-34](bug-log-hides-void-entries.md).
 - `approve --show` prints escape codes from a crafted file: the fix of operator-8 ended this. But the same file could reverse the text, and get its escape codes into the log: reproduced as [operator-42](bug-crafted-draft.md).
 - `init` does not sync its files: reproduced as [operator-33](bug-init-syncs-nothing.md).
-- The Ansible role upgrades all forks at once, and a package upgrade restarts no proxy: not tried. From reading, both are still so. The guide says to upgrade in batches of at most f members.
+- The Ansible role upgrades all forks at once, and a package upgrade restarts no proxy: reproduced as [operator-44](bug-role-restarts-every-agent.md) and [operator-45](bug-package-leaves-old-proxy.md).
 - `events` says nothing while no host answers: reproduced as [operator-32](bug-events-silent-without-fleet.md).
 
 ## Limits that the documents admitted

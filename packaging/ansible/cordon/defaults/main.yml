@@ -9,3 +9,7 @@ cordon_address: "{{ ansible_facts.default_ipv4.address }}:7400"
 
 # Where to serve metrics for Prometheus, such as "0.0.0.0:9740". Nowhere, if empty.
 cordon_metrics: ""
+
+# How many hosts a play may restart at once, for a new package or setting. Any host may be on the
+# committee, so this must be at most f, which is 10 by default. Give the play a `serial` no greater.
+cordon_restarts_at_once: 1

@@ -4,6 +4,21 @@
     dest: /var/cache/cordon.deb
     mode: "0644"
 
+- name: Find out whether a running agent will be restarted
+  ansible.builtin.shell:
+    cmd: |
+      [ -S /run/cordon/api.sock ] || exit 0
+      [ "$(dpkg-deb --field /var/cache/cordon.deb Version)" = "$(dpkg-query --show --showformat '${Version}' cordon)" ] || echo package
+      [ "$(sed -n 's/^metrics = "\(.*\)"$/\1/p' /var/lib/cordon/agent.toml)" = {{ cordon_metrics | quote }} ] || echo metrics
+  register: cordon_restart
+  changed_when: false
+
+- name: Refuse to restart so many agents that the committee could lose its quorum
+  ansible.builtin.fail:
+    msg: "This would restart running agents. Give the play `serial: {{ cordon_restarts_at_once }}`, or raise cordon_restarts_at_once."
+  when: cordon_restart.stdout | default('') != '' and ansible_play_batch | length > cordon_restarts_at_once | int
+  any_errors_fatal: true
+
 - name: Install the package
   ansible.builtin.apt:
     deb: /var/cache/cordon.deb
@@ -48,3 +63,18 @@
     name: cordon
     enabled: true
     state: started
+
+- name: Restart the agent now, if a setting has changed
+  ansible.builtin.meta: flush_handlers
+
+# If it does not come back, the play ends here, and the remaining hosts are left as they are.
+- name: Wait until the restarted agent is ready
+  ansible.builtin.uri:
+    url: http://localhost/v1/status
+    unix_socket: /run/cordon/api.sock
+  register: cordon_status
+  until: cordon_status.json.ready | default(false)
+  retries: 120
+  delay: 1
+  when: cordon_restart.stdout | default('') != ''
+  any_errors_fatal: true
