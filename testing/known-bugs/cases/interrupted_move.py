@@ -1,12 +1,13 @@
 """A stranger completes a move that its host has abandoned.
 
 Trigger: `cordon join` with a new address is interrupted, and a stranger has seen its query. The token is live.
-Control: `cordon join` with the old address then succeeds, and the host is at that address.
+Control: `cordon join` with the old address then succeeds, and the host is at that address. With no such run, a replay works.
 Before the fix: the stranger sends the query again, and the host is moved to an address that it does not use.
 """
 
 from rig.fleet import FoundedFleet
 from rig.joins import overhear, send_again
+from rig.program import wait_for
 from rig.verdict import expect, fixed_bug, never
 
 
@@ -28,3 +29,11 @@ def case():
     assert fleet.join(token, 8).returncode == 0 and address() == old
     send_again(fleet, query)
     expect(never(lambda: address() != old), "a host stays at the address that its last `cordon join` gave")
+
+    fleet.stop()
+    query = overhear(fleet, token, 8, "127.9.9.9:7500")
+    for host in fleet.hosts:
+        host.start()
+    fleet.settle()
+    send_again(fleet, query)
+    wait_for(lambda: address() != old)
