@@ -62,6 +62,9 @@ impl PendingCommand {
             pending.fleet == session.chain().fleet().id(),
             "that command is for another fleet; use that fleet's --config"
         );
+        if let Some(index) = entry_of(session, &pending.signed) {
+            bail!("that command has taken effect already, as entry {index}");
+        }
         ensure!(
             session.chain().has_genuine_approvals(&pending.signed, &pending.approvers),
             "{} has an approval that is forged, or whose key has been replaced; do not approve it",
@@ -256,12 +259,16 @@ fn submit_sealed(
             .poll_log_with(|session, from, message| serve_module(session, from, &message, module));
     }
     session.save_peers();
-    // The log may have the same command with other approvals.
+    Ok(entry_of(session, signed))
+}
+
+/// The entry at which the command took effect, if it has. It may have other approvals there.
+fn entry_of(session: &Session, signed: &SignedCommand) -> Option<LogIndex> {
     let is_ours = |it: &SignedCommand| (it.basis, &it.command) == (signed.basis, &signed.command);
     let index = session.history().applied.get(&signed.serial).copied();
-    Ok(index.filter(|&at| {
+    index.filter(|&at| {
         session.history().entry(at).and_then(|it| it.1.command()).is_some_and(is_ours)
-    }))
+    })
 }
 
 /// Answers a member's request for a chunk of the module that is being enrolled, or for their hashes.
