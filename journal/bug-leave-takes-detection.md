@@ -14,6 +14,11 @@ is confirmed, so no detection slips in between. `--now` and `--force` skip the w
 **Cost.** Two new messages, and a round trip for each removal, or three timeouts for a dead host. A compromised host can make a plain `leave` fail after 90 s, so use `--now` after a break-in.
 For 120 s after a notice, the host's detectors can get 429 where they would get 202. Their inputs are still submitted.
 
-**What stays open (agent-18).** A host that is down or out of the operator's reach cannot be asked. No fix is possible: its disk has the only copy, a dead host must be removable,
-and a removed host must not be heard, since it may be compromised. The command warns, and another host can be started on that disk, as [the guide](../docs/operating.md#hosts-and-keys) says.
+**What stays open (agent-18).** A host that is down or out of the operator's reach cannot be asked. No fix can save the detection: the host could reach nobody, so its disk has the only copy, a dead host must be removable,
+and a removed host must not be heard, since it may be compromised.
+
+Only the answer could change. A host could always answer 429 until the signature is confirmed, as it does after a notice. That was not built, because it saves nothing: the detector runs on the same machine, and is removed with it.
+It would also take the 202 from every host that is cut off, and from all hosts while the committee is paused, although they keep the input and get it confirmed later.
+
+The command warns, and another host can be started on that disk, as [the guide](../docs/operating.md#hosts-and-keys) says.
 `silent_leaver_keeps_detection.py` is expected to fail, and its control tries that remedy.
