@@ -2,7 +2,7 @@
 
 Ids: agent-27. Fixed.
 
-**How it showed.** A fleet with four seats had shrunk to five hosts, and the one without a seat heard from nobody. It said `no_committee` and not `isolated`, so its guard would have gone on giving a plain `allow`.
+**How it showed.** In a fleet of two hosts and one seat, the host without it heard from nobody. Every larger fleet has at least two ordinary hosts. It said `no_committee` and not `isolated`, so its guard would have gone on giving a plain `allow`.
 
 **Cause.** A host that cannot reach the committee probes a sample of the ordinary hosts. That sample can include the host itself, and its own answer was two thirds of it.
 

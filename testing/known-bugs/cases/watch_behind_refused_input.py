@@ -17,7 +17,7 @@ def case():
     (member, *_), (host, *_) = fleet.split()
     fleet.confirm(bug(1))
     _compiling = host.hold_up_module(second)
-    fleet.command("enrol", second)
+    spawn("enrol", second, "--config", fleet.config)  # It waits for every host to have the module.
     wait_for(lambda: host.status().get("not_ready_because") == "no_module")
     wait_for(lambda: host.detect(bug(2))[0] == 202)
     wait_for(lambda: member.blocks(bug(2)))

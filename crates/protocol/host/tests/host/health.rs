@@ -132,10 +132,11 @@ fn a_host_needs_the_module_of_an_active_build_and_not_of_a_staged_one() {
 
 #[test]
 fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
-    let mut chain = genesis_chain_of(6, 1, Arc::new(Ed25519));
-    let others = Vec::from_iter(chain.fleet().hosts().filter(|&it| !chain.committee().has(it)));
-    let (me, leave) = (others[0], command(&chain, Command::Leave(others[1]), Time::MAX));
-    certify(&mut chain, &[leave]);
+    let usual = genesis_chain();
+    let genesis = Genesis { committee: 1, ..usual.fleet().genesis().clone() };
+    let hosts = [0, 1].map(|id| *usual.fleet().get(HostId(id)).unwrap());
+    let chain = Chain::new(Arc::new(Roster::draft(genesis, &hosts).unwrap()), Arc::new(Ed25519));
+    let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
     let (mut host, mut now) = (start(chain.clone(), me, Epoch(0)), Time::ZERO);
     let (from, nonce) = let_it_ask(&mut host, &mut now);
     step(&mut host, now, attestation(&chain, from, nonce));
@@ -147,7 +148,8 @@ fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
 }
 
 fn attestation(chain: &Chain, from: HostId, nonce: u64) -> Input {
-    let certificate = freshness_certificate(chain, nonce, [0; 3]);
+    let mut certificate = freshness_certificate(chain, nonce, [0; 3]);
+    certificate.progress.truncate(chain.committee().quorum());
     freshness_message(from, freshness::Message::FreshnessCertificate(certificate))
 }
 
