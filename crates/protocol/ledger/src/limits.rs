@@ -39,6 +39,10 @@ pub const CONFIRMATION_SIGNATURES_MAX: usize = 8192;
 /// a different peer. A chunk fits in the 32 shards of one erasure-coded group.
 pub const STATE_CHUNK_BYTES: usize = 44_000;
 
+/// The state has this much of the head of each block that ordered a signature. Another block with the
+/// same prefix takes 2^128 hashes to find, and whole heads would make the state much larger.
+pub(crate) const HEAD_PREFIX_BYTES: usize = 16;
+
 /// The most seats on a committee. It is the greatest 3f+1 that fits the 128-bit bitmap of a
 /// quorum's signers.
 pub const SEATS_MAX: usize = 127;

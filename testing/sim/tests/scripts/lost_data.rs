@@ -1,7 +1,7 @@
 //! Disks that fail one at a time, and damage that gathers unseen until the next start.
 
 use cordon_host::Presence;
-use cordon_ledger::{Command, LogIndex};
+use cordon_ledger::{Command, LogIndex, Retention};
 use cordon_sim::{DiskFault, Loss};
 
 use super::*;
@@ -178,6 +178,27 @@ fn a_wiped_member_looks_whole_only_once_it_has_the_evidence_again() -> Verdict {
         world.cut_power(member);
         world.start(member)?;
         assert!(world.evidence(member, 1).is_some(), "h{member} lacks the evidence");
+        world.expect("it is back", PATIENCE, |world| looks_whole(world, member))?;
+    }
+    Ok(())
+}
+
+/// A wiped member starts from a checkpoint, and has its evidence long before the blocks that lead to it.
+#[test]
+fn a_wiped_member_looks_whole_only_once_it_has_the_old_blocks_again() -> Verdict {
+    let retention = Retention { checkpoint_every: 4, history_bytes: 2000 };
+    let mut world = fleet(Plan { retention, ..Plan::new(4, 12) })?;
+    (0..12).try_for_each(|_| rotate(&mut world))?;
+    world.run_for(ms(5000))?;
+    for member in world.members() {
+        for host in world.ordinary().into_iter().chain([member]) {
+            world.lose_disk(host, Loss::Empty, false);
+        }
+        world.start_all()?;
+        world.expect("it recovers", PATIENCE, |world| looks_whole(world, member))?;
+        world.cut_power(member);
+        world.start(member)?;
+        assert!(world.has_whole_log(member), "h{member} lacks old blocks");
         world.expect("it is back", PATIENCE, |world| looks_whole(world, member))?;
     }
     Ok(())

@@ -2,7 +2,8 @@
 //! one. The `recovery` module says how they are used.
 
 use cordon_ledger::{
-    Chain, Context, Digest, Epoch, Height, Quorum, Seal, Sequence, Signature, Statement,
+    Certificate, Chain, Context, Digest, Epoch, Height, Quorum, Seal, Sequence, Signature,
+    Statement,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,14 +30,19 @@ impl Progress {
     }
 
     /// Whether this host has all that a member of the sitting committee had at this point. A later
-    /// certificate includes every rival of an earlier one, less what the log had ordered by its height.
+    /// certificate includes every rival of an earlier one.
+    ///
+    /// Any certificate leaves out what the log had ordered by its height. The host needs those blocks
+    /// too, even if the member had yet to install them.
     pub(crate) fn is_reached(&self, cx: Context) -> bool {
         let has_the_same = || self.unordered.is_none_or(|it| it == hash_unordered(cx, self.height));
-        let has_a_later = cx.confirmed.newest(cx.chain).is_some_and(|newest| {
-            self.number < newest.sequence().number
-                && newest.confirmation.height <= cx.chain.height()
-        });
-        self.is_counted_up_to(cx) && (has_a_later || has_the_same())
+        let stands_in = |newest: &Certificate| {
+            newest.confirmation.height <= cx.chain.height()
+                && (self.number < newest.sequence().number || has_the_same())
+        };
+        let needs_none = self.number == 0 && self.unordered.is_none();
+        self.is_counted_up_to(cx)
+            && (needs_none || cx.confirmed.newest(cx.chain).is_some_and(stands_in))
     }
 
     /// Whether this host has as many blocks and certificates, whatever its newest certificate holds.

@@ -178,17 +178,17 @@ impl Startup {
     }
 
     /// Draws conclusions from the answers so far, and sends the questions that are due.
+    /// `candidates_missing` is given only if the host may lack nothing else.
     pub fn advance(
         &mut self,
         cx: Context,
         membership: &Membership,
-        candidates_missing: usize,
+        candidates_missing: Option<u64>,
         rng: &mut StdRng,
         out: &mut Outbox,
     ) {
         let next = membership.keys().next_succession(cx);
-        let missing = membership.has_begun_term(cx).then_some(candidates_missing as u64);
-        self.query.advance(cx, next, missing, rng, &mut out.actions);
+        self.query.advance(cx, next, candidates_missing, rng, &mut out.actions);
         self.collector.advance(cx, &mut out.actions);
         self.stored_blocks.advance(cx, &mut out.actions);
         // Evidence of a loss must outlast a restart that comes before the host has recovered.

@@ -273,7 +273,7 @@ impl RecoveryQuery {
     }
 
     /// Draws conclusions, and sends the calls that are due. `next` is what the handover that is
-    /// under way will mean for this host. `candidates_missing` is known once it has begun its term.
+    /// under way will mean for this host. `candidates_missing` is given only if it may lack nothing else.
     pub fn advance(
         &mut self,
         cx: Context,

@@ -187,6 +187,27 @@ fn a_later_certificate_stands_in_for_an_attested_one_only_with_the_blocks_that_i
     assert!(host.is_ready());
 }
 
+/// A member may take a certificate before the block that it follows. What it attests then says nothing
+/// of the signatures in that block, although a quorum had them in an earlier certificate.
+#[test]
+fn an_attested_certificate_counts_only_with_the_blocks_that_it_follows() {
+    let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    // The other two are a traitor and a member that had yet to hear of the first bug.
+    let progress =
+        [freshness::Progress { number: 2, ..progress_with(&[2]) }, progress_at(0), progress_at(0)];
+    let attested = freshness_certificate_for(&genesis_chain(), nonce, progress);
+    let message = freshness::Message::FreshnessCertificate(attested);
+    step(&mut host, now, freshness_message(from, message));
+
+    let mut chain = genesis_chain();
+    let block = certify(&mut chain, &[Entry::Signature(signature(1))]);
+    give(&mut host, now, from, certificate(&chain, 2, &[2]));
+    assert!(!host.is_ready(), "it would allow the first bug");
+    step(&mut host, now, first_blocks(from, vec![block]));
+    assert!(host.is_ready());
+}
+
 /// Once the log has every signature of two rivals, no certificate follows them. A traitor that attested
 /// one rival's hash, at an earlier height, would keep the holders of the other from ever being ready.
 #[test]

@@ -166,6 +166,9 @@ impl Chain {
         let bytes = encode(&installed.block.batch).len() + 64 * self.committee().quorum();
         self.checkpoints.log_bytes += bytes as u64;
         installed.successor = self.hand_over();
+        if self.certifiers.last_height() == Some(self.height) {
+            self.certifiers.set_last_head(installed.seats().head(certified.hash));
+        }
         if installed.successor.is_some() || self.fleet.changes() != changes {
             self.archivists.fill(&self.fleet, &self.rotation.committee);
         }

@@ -57,7 +57,8 @@ impl UnprovedCheckpoint {
             }
             let (blocks, seals) = excerpt.unpack(self.chain.fleet().id())?;
             let committee = excerpt.seats.committee.digest();
-            if !blocks.iter().all(|block| self.agrees_with(block, committee)) {
+            let is_logged = blocks.last().is_some_and(|cover| self.is_in_the_log(cover));
+            if !is_logged || !blocks.iter().all(|block| self.agrees_with(block, committee)) {
                 return Err(Rejection::FalseCheckpoint);
             }
             proved.extend(blocks);
@@ -68,6 +69,13 @@ impl UnprovedCheckpoint {
         }
         proved.iter().for_each(|block| drop(self.owed.remove(&block.height)));
         Ok(proved)
+    }
+
+    /// Whether `block` is the log's own, and so is every block that it covers. Its seals do not show
+    /// that, since its committee's keys may have leaked, and the host is going to save it.
+    fn is_in_the_log(&self, block: &Installed) -> bool {
+        let (_, hash) = block.block.batch.after(block.previous);
+        self.chain.certifiers.has_head(block.height, block.seats().head(hash))
     }
 
     /// Whether `block` holds each signature that the state says it does, and `committee` sat then.

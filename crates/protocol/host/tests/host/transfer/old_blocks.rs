@@ -1,7 +1,5 @@
 //! A host that has started from a checkpoint copies the blocks before it.
 
-use cordon_host::Record;
-
 use super::*;
 
 /// Answers `host`'s next request for old blocks from `source`, with at most `count` of them.
