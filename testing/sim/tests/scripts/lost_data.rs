@@ -183,6 +183,22 @@ fn a_wiped_member_looks_whole_only_once_it_has_the_evidence_again() -> Verdict {
     Ok(())
 }
 
+/// The log is idle after the handover, so the member has neither voted nor seen a block of its own term.
+#[test]
+fn a_member_that_is_wiped_before_its_first_block_knows_that_it_has_lost_data() -> Verdict {
+    let mut world = fleet(Plan::new(4, 13))?;
+    outbreak(&mut world, 1)?;
+    let founders = world.members();
+    rotate(&mut world)?;
+    world.run_for(ms(5000))?;
+    let member = world.members().into_iter().find(|it| !founders.contains(it)).expect("one is new");
+    world.lose_disk(member, Loss::Empty, false);
+    world.start(member)?;
+    world.expect("it recovers", PATIENCE, |world| looks_whole(world, member))?;
+    assert!(world.evidence(member, 1).is_some(), "h{member} lacks the evidence");
+    Ok(())
+}
+
 /// A wiped member starts from a checkpoint, and has its evidence long before the blocks that lead to it.
 #[test]
 fn a_wiped_member_looks_whole_only_once_it_has_the_old_blocks_again() -> Verdict {

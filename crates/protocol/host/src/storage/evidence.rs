@@ -41,6 +41,8 @@ pub(crate) struct EvidenceCopier {
     replaying: VecDeque<(HostId, Height, Candidate)>,
     due: Time,
     asked_at: Time,
+    /// Nothing is asked for before this time, while a catch-up has its turn.
+    gives_way_until: Time,
     /// Copying does not give way to another catch-up before this time.
     gives_way_from: Time,
 }
@@ -88,6 +90,7 @@ impl EvidenceCopier {
         self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
         if seated {
             self.want(cx, cx.chain.services().ever_ordered());
+            self.gives_way_until = Time::ZERO;
         }
         self.due = cx.now + EVIDENCE_START_AFTER;
     }
@@ -120,7 +123,7 @@ impl EvidenceCopier {
     /// more than checking the blocks, and only the blocks have a deadline.
     pub fn give_way_to_catch_up(&mut self, now: Time) {
         if self.missing.len() > EVIDENCE_WINDOW && self.gives_way_from <= now {
-            self.due = self.due.max(now + EVIDENCE_AFTER_CATCH_UP);
+            self.gives_way_until = now + EVIDENCE_AFTER_CATCH_UP;
             self.gives_way_from = now + EVIDENCE_GIVES_WAY_EVERY;
         }
     }
@@ -269,7 +272,7 @@ impl EvidenceCopier {
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        (!self.missing.is_empty()).then_some(self.due)
+        (!self.missing.is_empty()).then_some(self.due.max(self.gives_way_until))
     }
 }
 
