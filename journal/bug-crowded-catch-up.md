@@ -1,6 +1,6 @@
 # Hosts that share a core take far more than 5 s to catch up on 10,000 signatures
 
-Ids: outside-9, crowded-1. Open.
+Ids: outside-9. Fixed. Ids: crowded-1. Open.
 
 **How it shows.** 83 hosts on one core missed 10,000 signatures and a handover. The slowest took 25.4 and 22.6 s in two runs. With 1,992 hosts on 24 idle cores,
 the lab's `datacenter-10000-behind` took 13.6 s, and an outbreak in `power-cut-full-log` took 2.5 s.
@@ -10,7 +10,12 @@ which began 0.3 s after the first page: in a fleet of 131, each host is a replic
 
 **What is fixed.** A host with no seat that lacks much evidence now leaves it until 5 s after the first page. That delays those copies by as much.
 `copying_much_evidence_waits_until_a_catch_up_has_had_its_five_seconds`, among the host's tests, shows it.
-The slowest host then took 7.2 s, in one run. Two runs before it, on the same busy machine, had taken 38.4 and 14.9 s. The lab's two scenarios have not been run again.
+The slowest host then took 7.2 s, in one run. Two runs before it, on the same busy machine, had taken 38.4 and 14.9 s.
+
+That fix did not work across a handover, because each new term set the wait back to 1 s. In a profile of one more run, replays of evidence began about 2.3 s after the network healed, and the median host took 5 s.
+A new term now leaves the wait alone, unless it gives the host a seat. `a_new_term_does_not_cut_that_wait_short` shows it. In the only two runs since, the slowest host took 4.0 and 4.7 s, so the margin is thin.
+
+**What is open.** The lab's two scenarios have not been run again. The copying that follows a catch-up still has no congestion control, and a host that restarts begins to copy after 1 s.
 
 **The fix to try.** Slow the copying down when answers come late. A cumulative seal also need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.

@@ -1,8 +1,8 @@
-"""Hosts that share a core take far more than 5 s to catch up on 10,000 signatures.
+"""Hosts that share a core took far more than 5 s to catch up on 10,000 signatures.
 
 Trigger: 83 hosts on one core, as in the runs of 40,000, miss those signatures and a handover, and come back together.
 Control: if they miss 100 signatures and a handover, all catch up within 5 s.
-Expected failure: the slowest does not.
+Before the fix, the slowest did not.
 """
 
 import os
@@ -12,7 +12,7 @@ from rig.fleet import LabFleet
 from rig.network import cut, heal
 from rig.program import each, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
 def confirm_many(fleet, away, numbers):
@@ -42,7 +42,7 @@ def seconds_to_catch_up(fleet, away, numbers):
     return last - began
 
 
-@open_bug("outside-9", alone=True, needs=["nftables"])
+@fixed_bug("outside-9", alone=True, needs=["nftables"])
 def case():
     core, *other_cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, other_cores)
