@@ -255,6 +255,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](bug-endless-recursion-missed.md) |
 | sandbox-9 | [The host's arithmetic was outside the budget](bug-uncharged-arithmetic.md) |
 | sandbox-12 | [A request of three bytes could keep the guard busy for 17 seconds](bug-probes-cost-too-much.md) |
+| sandbox-14 | [Writes to start-up's memory escaped the limit on the guard's further replays](bug-probes-restore-start-up.md) |
 | sandbox-13 | [Two imitations of a server gave correct programs false faults](bug-faults-from-imitating-a-server.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |

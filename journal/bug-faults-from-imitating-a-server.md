@@ -12,8 +12,8 @@ A format with numbered arguments and a capital L in its text, such as `%1$s: Log
 **Cause.** Any shift or mask that took the top bits of a known address gave zeros, so that a test such as `!(at >> 47)` would hold. The same number read from memory kept its bits.
 What was left of a mapping went on the free list of its size class, whose blocks can be larger than that. `printf` took any L for a `long double`.
 
-**Fix.** The top bits are zeros only if they are at once compared with a constant. Unmapped memory is not reused. `printf` looks for an L only inside a conversion.
+**Fix.** The top bits are zeros only if they are at once compared with a constant. Unmapped memory is not reused. `printf` knows a `long double` by the argument that was passed.
 
 **Test.** `split` and `hash` in `machine.c`, and two lines of `library.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox.
 
-**Cost.** A program that keeps an address's top bits in a variable, and then requires them to be zero, faults as it did before. Modules have a new format.
+**Cost.** A request that keeps an address's top bits in a variable [is unchecked](bug-unnoticed-differences.md). Modules have a new format.

@@ -8,9 +8,13 @@ Ids: sandbox-4. Partly fixed.
 
 **Fix.** The guard's replay starts at the host's present time. The distance between two stack variables is now their real one. `fnmatch` and `printf` [were completed](bug-library-unlike-glibc.md). `tmpfile`, `raise` and that `longjmp` end the replay as unchecked.
 
-**Still open.** Replays that confirm a bug keep the fixed date, because all hosts must agree. So an exploit that needs the present date cannot get a signature by itself; the remedy is to carry a checked time with the evidence. That has not been built, because it is not yet known to be safe.
-If any time is accepted, a liar can choose a date on which a correct program faults, such as one after 2038. If each host checks the time against its own clock, a liar can choose one at the edge, so that correct hosts disagree and take each other for liars.
+The replays that confirm a bug kept the fixed date, so an exploit that needs the present one could get no signature, and `cordon service replay` called it clean. Such an exploit is now reported with its time in a header, and every host replays it at that time (`crates/sandbox/src/evidence.rs`).
+No host compares that time with its own clock, so correct hosts cannot disagree. A liar may choose any date up to 2038, but can only show a fault that a server really has on that date. The guard replays at the present time, so that signature blocks no request that is clean today.
 
-**Test.** `the_guard_blocks_a_variant_that_carries_the_present_time` in `crates/sandbox/tests/clock.rs`, and the library's and the machine's cases in `fidelity.rs`. The open part is an expected failure in `clock.rs`: `an_exploit_that_needs_the_present_time_can_be_confirmed`.
+**Still open.** That argument fails if start-up reads the calendar, as nginx's and Redis's do. Start-up runs once, in 2023, so the program would see a leap of years. A table with a row for each day since start-up would overflow for every request, and that fault would be confirmed.
+So a date counts for nothing in such a program. Its exploit is blocked if the bug has a signature, and is otherwise unchecked, as `replay` now says. Running start-up again for each date would be sound, but takes up to ten seconds, and any liar could make every member pay that.
 
-**Cost.** A guard's verdict can depend on its host's clock. It replays a faulting request that read the clock once more at the fixed date, and reports only what that finds. A program sees its calendar leap from 2023 to the present between start-up and a request.
+**Test.** `crates/sandbox/tests/clock.rs`, `testing/known-bugs/cases/exploit_needs_the_date.py`, and the library's and the machine's cases in `fidelity.rs`. The open part is an expected failure in `clock.rs`.
+
+**Cost.** A guard's verdict can depend on its host's clock. A faulting request that read the clock is replayed up to twice more, and a detector's input once more. Dated evidence is 24 bytes longer than its request, and must still fit `max_request_bytes`.
+A harmless read that occurs only on some dates can now be confirmed by a detector, as any other can. A program sees its calendar leap from 2023 to the present between start-up and a request.

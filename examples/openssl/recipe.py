@@ -14,6 +14,8 @@ SETTINGS = {
     "session": True,
     # The guard may report long reads, so that their variants are blocked even by a proxy that fails open.
     "short_read_bytes": 16,
+    # Start-up looks for openssl.cnf there. The native server is given an empty one.
+    "unlisted": ["/usr/local/ssl"],
     "include": ["openssl/include"],
 }
 REQUEST = "session"

@@ -12,6 +12,8 @@ SETTINGS = {
     "short_read_bytes": 0,
     # Redis's work grows with what it returns, and a command such as INFO returns hundreds of times its own size.
     "budget": {"steps": 100_000_000, "steps_per_byte": 2048},
+    # Start-up reads the kernel's settings only to warn of them, and finds no saved data.
+    "unlisted": ["/proc", "/sys", "/appendonlydir", "/dump.rdb"],
     "include": [f"redis/{folder}" for folder in "src deps/hiredis deps/lua/src deps/hdr_histogram".split()],
 }
 REQUEST = "session"

@@ -44,8 +44,8 @@ struct {
     u32 has_copy;
     /* Whether the stack has been deep enough that a server's may have overflowed. See depth.h. */
     u32 may_overflow;
-    /* Whether the program has read the calendar clock. */
-    u32 has_read_time;
+    /* Who has read the calendar clock: a bit for the request, and one for start-up. */
+    u32 time_readers;
     /* A bit for each signal that has a handler. */
     u32 handled_signals;
     /* The functions that call setjmp and have not returned. */
@@ -57,7 +57,7 @@ struct {
     char output[OUTPUT_BYTES];
 } cordon_state;
 
-extern const u32 cordon_thorough, cordon_poisons, cordon_callees, cordon_read_only_slots, cordon_static_slots;
+extern const u32 cordon_thorough, cordon_poisons, cordon_maps_pages, cordon_callees, cordon_read_only_slots, cordon_static_slots;
 void cordon_construct(void);
 void cordon_initialize(void);
 void cordon_main(const uint8_t *data, size_t size);
@@ -106,7 +106,9 @@ static INLINE struct object *object_of(u64 pointer) { return field_of(pointer, 0
 static INLINE u32 size_of(u64 pointer) { return *(u32 *)field_of(pointer, offsetof(struct object, size)); }
 static INLINE void *address_of(u64 pointer) { return (void *)(u64)(u32)pointer; }
 static INLINE u64 tag(u64 slot, u64 address) { return slot << SLOT_SHIFT | BIAS | address; }
-static INLINE int writable(u64 pointer) { return pointer >= (u64)cordon_read_only_slots << SLOT_SHIFT; }
+static INLINE int writable(u64 pointer) {
+    return pointer >= (u64)cordon_read_only_slots << SLOT_SHIFT && !(cordon_maps_pages && object_of(pointer)->label & READ_ONLY);
+}
 static INLINE u64 least(u64 a, u64 b) { return a < b ? a : b; }
 static INLINE int fits(u64 offset, u64 size, u64 room) { return offset < room && size <= room - offset; }
 
@@ -137,7 +139,7 @@ static INLINE void *add_object(u32 address, u64 size, u32 label) {
 #include "checks/x87.h"
 
 int cordon_is_starting(void) { return !request; }
-long cordon_start_time(void) { return cordon_state.has_read_time = 1, start_time; }
+long cordon_start_time(void) { return cordon_state.time_readers |= request ? 1 : 2, start_time; }
 
 void cordon_set_handled(int signal, int is_handled) {
     if (signal < 32) cordon_state.handled_signals = (cordon_state.handled_signals & ~(1u << signal)) | is_handled << signal;
@@ -167,7 +169,8 @@ void cordon_start(void) {
     heap_floor = cordon_state.heap_top + REQUEST_ROOM + 16;
     rezeroed_bytes = spare_slots = 0, next_grant = RECURSION_GRANT_BYTES;
     cordon_state = (typeof(cordon_state)){
-        .heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow, .handled_signals = cordon_state.handled_signals};
+        .heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow, .handled_signals = cordon_state.handled_signals,
+        .time_readers = cordon_state.time_readers};
 }
 
 /* Runs one request, which the host has written after the blocks of start-up. */

@@ -52,21 +52,36 @@ fn replay(dir: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
     let program = Program::load(&crate::build(dir)?.path, code.path())?;
     for file in files {
         let request = fs::read(file).map_err(Error::file(file))?;
-        let (verdict, faults, note) = match program.run(&request) {
-            Ok(outcome) if !outcome.bugs.is_empty() => ("fault", program.explain(&request)?, None),
-            Ok(outcome) if outcome.over_budget => {
-                ("over_budget", Vec::new(), Some(program.why_unfinished(&request)?))
-            }
-            Ok(_) => ("clean", program.explain(&request)?, None),
-            Err(error @ Error::TooLarge { .. }) => {
-                ("over_budget", Vec::new(), Some(error.to_string()))
-            }
-            Err(error) => return Err(error.into()),
-        };
+        let (verdict, faults, note) = judge(&program, &request)?;
         let line = Line { file: file.to_string_lossy(), verdict, faults, note };
         writeln!(std::io::stdout(), "{}", serde_json::to_string(&line)?)?;
     }
     Ok(())
+}
+
+/// Returns a request's verdict, its faults, and a note for a request that has no verdict of its own.
+fn judge(
+    program: &Program,
+    request: &[u8],
+) -> Result<(&'static str, Vec<Fault>, Option<String>), Error> {
+    let unchecked = |note| Ok(("over_budget", Vec::new(), Some(note)));
+    let outcome = match program.detect(request) {
+        Err(error @ Error::TooLarge { .. }) => return unchecked(error.to_string()),
+        outcome => outcome?,
+    };
+    let evidence = outcome.evidence(request);
+    let evidence = evidence.as_deref().unwrap_or(request);
+    if !outcome.bugs.is_empty() {
+        Ok(("fault", program.explain(evidence)?, None))
+    } else if outcome.over_budget {
+        unchecked(program.why_unfinished(evidence)?)
+    } else if !program.screen(request)?.bugs.is_empty() {
+        unchecked(
+            "it trips a fault only at the present date, which other hosts cannot confirm".into(),
+        )
+    } else {
+        Ok(("clean", program.explain(evidence)?, None))
+    }
 }
 
 fn new(dir: &Path) -> anyhow::Result<()> {

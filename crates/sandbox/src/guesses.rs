@@ -22,6 +22,14 @@ enum Freed {
     MayBeReused,
 }
 
+/// Whether the probes may take equal traces to mean that one unknown byte is discarded.
+#[derive(PartialEq)]
+enum Trace {
+    Trusted,
+    /// All the byte's values are tried. The trace decides only if that would cost too much.
+    LastResort,
+}
+
 pub struct Guesses<'a> {
     pub runner: &'a Runner,
     pub classifier: &'a Classifier<'a>,
@@ -38,7 +46,7 @@ impl Guesses<'_> {
         if first.end.unknown_bytes == 0 && !first.violations.iter().any(Violation::is_read) {
             return Ok(true);
         }
-        self.always(Freed::MayBeReused, |run| {
+        self.always(Freed::MayBeReused, Trace::Trusted, |run| {
             let is_same = run.steps == first.steps || run.end.unknown_bytes == 0;
             let is_tolerated = run.violations.iter().all(|it| self.classifier.tolerates(it));
             (run.finished && is_same && is_tolerated).then_some(run.end)
@@ -63,7 +71,9 @@ impl Guesses<'_> {
         }
         // Trying each bug by itself could take a thousand rounds, and the guard reports only one.
         while !reportable.is_empty()
-            && !self.always(Freed::KeepsItsBytes, |run| self.trips_all(run, reportable))?
+            && !self.always(Freed::KeepsItsBytes, Trace::LastResort, |run| {
+                self.trips_all(run, reportable)
+            })?
         {
             reportable.truncate(usize::from(reportable.len() > 1));
         }
@@ -73,7 +83,7 @@ impl Guesses<'_> {
     /// Returns the names of all the bugs that the probes trip.
     pub fn suspects(&self) -> Result<BTreeSet<BugId>, Error> {
         let mut names = BTreeSet::new();
-        self.always(Freed::MayBeReused, |run| {
+        self.always(Freed::MayBeReused, Trace::Trusted, |run| {
             let real = run.violations.iter().filter(|it| !self.classifier.tolerates(it));
             names.extend(real.flat_map(|it| self.classifier.names(it)));
             Some(run.end)
@@ -99,6 +109,7 @@ impl Guesses<'_> {
     fn always(
         &self,
         freed: Freed,
+        trace: Trace,
         mut reaches: impl FnMut(&Run) -> Option<Progress>,
     ) -> Result<bool, Error> {
         let Some(goal) = reaches(self.first) else { return Ok(false) };
@@ -118,7 +129,8 @@ impl Guesses<'_> {
             };
             is_discarded &= other.trace == goal.trace || other.unknown_bytes == 0;
         }
-        if is_discarded || checks_left > FAILED_CHECKS_MIN / 256 {
+        let is_settled = is_discarded && (trace == Trace::Trusted || goal.unknown_bytes != 1);
+        if is_settled || checks_left > FAILED_CHECKS_MIN / 256 {
             return Ok(is_discarded);
         }
         let steps = self.conditions.steps / (256 / PROBE_BUDGETS) as i64;
@@ -126,9 +138,11 @@ impl Guesses<'_> {
             let run = probe(filler, steps)?;
             // The limit on steps alone bounds nothing: recursion earns more, and memory is slow to touch.
             let cost = run.steps + run.used_bytes as u64 / BYTES_PER_STEP as u64;
-            if reaches(&run).is_none_or(|other| other.unknown_bytes > 1) || cost > 2 * steps as u64
-            {
+            let reached = reaches(&run);
+            if reached.is_none() && !run.is_out_of_steps() {
                 return Ok(false);
+            } else if reached.is_none_or(|it| it.unknown_bytes > 1) || cost > 2 * steps as u64 {
+                return Ok(is_discarded);
             }
         }
         Ok(true)

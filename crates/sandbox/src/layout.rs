@@ -109,7 +109,9 @@ pub mod label {
     pub const CONSTANT_SIZE: u32 = 1 << 27;
     /// The variable is an `alloca` or a variable-length array. Only a block can have the flag above.
     pub const DYNAMIC: u32 = CONSTANT_SIZE;
-    pub const SITE_MASK: u32 = CONSTANT_SIZE - 1;
+    /// The block is a mapping, some of whose pages can be read but not written.
+    pub const READ_ONLY: u32 = 1 << 26;
+    pub const SITE_MASK: u32 = READ_ONLY - 1;
 }
 
 /// Each check is passed the site of its access (0 inside the C library), combined with these flags.
@@ -118,6 +120,8 @@ pub mod access {
     /// The access is made by a helper such as `memcpy`, so a fault is attributed to its caller.
     pub const IN_HELPER: u32 = 2;
     pub const LOADS_POINTER: u32 = 4;
+    /// The access is an atomic update, which reads what it then writes.
+    pub const UPDATE: u32 = WRITE | LOADS_POINTER;
     /// The access is to a range, which the runtime shortens by itself. It needs no scratch memory.
     pub const RANGE: u32 = 8;
     /// The access is made by a function that the source exempts from AddressSanitizer.
@@ -128,6 +132,17 @@ pub mod access {
     /// The access is a call through a pointer, and so neither a read nor a write.
     pub const CALL: u32 = 64;
     pub const SITE_SHIFT: u32 = 7;
+}
+
+/// The kinds of variadic argument. See `instrument/variadic.rs`.
+pub mod argument {
+    pub const INTEGER_KIND: u32 = 1;
+    pub const REAL_KIND: u32 = 2;
+    pub const LONG_REAL_KIND: u32 = 4;
+    pub const STRUCT_KIND: u32 = 8;
+    /// The next argument is a hidden one, with the kinds of those after it.
+    pub const MORE_KINDS: u32 = 15;
+    pub const KIND_BITS: u32 = 4;
 }
 
 /// The codes that the runtime passes to `cordon_misuse`, for faults that are not memory accesses.
@@ -141,7 +156,7 @@ pub mod misuse {
 /// Returns the compiler flags that define these constants, and the limits, for the C runtime.
 pub fn defines() -> Vec<String> {
     use crate::limits::*;
-    use {access::*, label::*, misuse::*};
+    use {access::*, argument::*, label::*, misuse::*};
     macro_rules! define {
         ($suffix:literal: $($name:ident)*) => {
             [$(format!("-D{}={}{}", stringify!($name), $name, $suffix)),*]
@@ -158,7 +173,8 @@ pub fn defines() -> Vec<String> {
     );
     let narrow = define!("u":
         DEAD HUGE_BLOCK REQUEST NAME_FINAL CONSTANT_SIZE SITE_MASK WRITE IN_HELPER RANGE SITE_SHIFT
-        CALL BAD_FREE OVERLAP STACK_OVERFLOW DIVISION DYNAMIC
+        CALL BAD_FREE OVERLAP STACK_OVERFLOW DIVISION DYNAMIC READ_ONLY
+        INTEGER_KIND REAL_KIND LONG_REAL_KIND STRUCT_KIND MORE_KINDS KIND_BITS
     );
     wide.into_iter().chain(narrow).collect()
 }

@@ -24,6 +24,7 @@ mod bug;
 mod build;
 pub mod cli;
 mod error;
+mod evidence;
 mod guesses;
 mod instrument;
 mod layout;

@@ -64,8 +64,11 @@ pub const INLINED_FRAME_BYTES_MAX: u64 = 64;
 
 // ---- Time ----
 
-/// The calendar time of start-up, and of every replay on which hosts must agree: 14 November 2023.
+/// The calendar time of start-up, and of evidence that is not dated: 14 November 2023.
 pub const FIXED_TIME_SECONDS: u64 = 1_700_000_000;
+/// The times that evidence can carry (see `evidence.rs`). They end in January 2038, so that a liar cannot
+/// fill the log with the faults of programs that keep a time in 32 bits.
+pub const EVIDENCE_DATES: std::ops::Range<u64> = FIXED_TIME_SECONDS..1 << 31;
 
 // ---- The heap ----
 

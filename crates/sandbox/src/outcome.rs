@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::bug::{BugId, Classifier};
+use crate::evidence;
 use crate::module::Manifest;
 use crate::replay::{Run, Violation};
 
@@ -12,7 +13,7 @@ pub struct Outcome {
     pub bugs: Vec<BugId>,
     /// The bugs that the guard may report without a detector, in the order in which they were
     /// tripped. These are all of `bugs` except the reads that the service has not asked for, and
-    /// the faults that depend on the present date or on a guess.
+    /// the faults that depend on a guess, or on a date that evidence cannot carry.
     pub reportable: Vec<BugId>,
     /// For each fault, its bug and then the names that the bug could have in other variants. A
     /// signature for any of these blocks the request.
@@ -27,6 +28,8 @@ pub struct Outcome {
     /// The replay could not be finished. That alone is never an exploit, but any `bugs` that were
     /// found before it stopped still count.
     pub over_budget: bool,
+    /// The time that the request's [evidence](Self::evidence) must carry, if any.
+    pub date: Option<u64>,
 }
 
 impl Outcome {
@@ -46,6 +49,16 @@ impl Outcome {
             aliases: distinct(real().map(|violation| classifier.names(violation))),
             ..Outcome::faultless(run)
         }
+    }
+
+    /// Returns what to report for the request, if that is not the request itself.
+    pub fn evidence(&self, request: &[u8]) -> Option<Vec<u8>> {
+        self.date.map(|time| evidence::dated(request, time))
+    }
+
+    /// Returns the size of what to report for a request of this size.
+    pub fn evidence_bytes(&self, request_bytes: usize) -> usize {
+        request_bytes + self.date.map_or(0, |_| evidence::HEADER_BYTES)
     }
 
     /// Returns the bugs whose signatures block the request. A bug `is_decided` if its signature is

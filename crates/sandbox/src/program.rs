@@ -8,8 +8,9 @@ use std::time::UNIX_EPOCH;
 
 use crate::Error;
 use crate::bug::{BugId, Classifier, Fault};
+use crate::evidence;
 use crate::guesses::Guesses;
-use crate::limits::{FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
+use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
 use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation};
@@ -110,15 +111,62 @@ impl Program {
         Ok(None)
     }
 
-    /// Runs a request in the thorough copy, from the state that start-up left. Every host gets the
-    /// same outcome, unless its own machine fails, which is an error.
+    /// Runs a request, or dated evidence, in the thorough copy, from the state that start-up left.
+    /// Every host gets the same outcome, unless its own machine fails, which is an error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
+        self.outcome(&self.replay(input)?)
+    }
+
+    /// Like [`Program::run`], for a detector's input. If that trips further bugs at the present time,
+    /// the outcome is that of its dated [evidence](Outcome::evidence).
+    pub fn detect(&self, input: &[u8]) -> Result<Outcome, Error> {
+        fits(input.len(), self.manifest.max_request_bytes)?;
         let run = self.replay(input)?;
+        let undated = self.outcome(&run)?;
+        let may_differ =
+            evidence::looks_dated(input) || (run.has_read_time && !run.start_up_read_time);
+        let Some(time) = self.date(input, &run, present()).filter(|_| may_differ) else {
+            return Ok(undated);
+        };
+        let dated = Outcome { date: Some(time), ..self.run(&evidence::dated(input, time))? };
+        Ok(if dated.bugs.iter().all(|bug| undated.bugs.contains(bug)) { undated } else { dated })
+    }
+
+    /// Returns the date for a request's evidence that is nearest to `time`, if there is room for one.
+    fn date(&self, request: &[u8], run: &Run, time: u64) -> Option<u64> {
+        let is_valid = EVIDENCE_DATES.contains(&time) && !run.start_up_read_time;
+        let fits = request.len() + evidence::HEADER_BYTES <= self.manifest.max_request_bytes;
+        fits.then_some(if is_valid { time } else { FIXED_TIME_SECONDS })
+    }
+
+    fn outcome(&self, run: &Run) -> Result<Outcome, Error> {
         match run.violations.is_empty() {
-            true => Ok(Outcome::faultless(&run)),
-            false => Ok(Outcome::classified(&run, &self.classifier()?, &self.manifest)),
+            true => Ok(Outcome::faultless(run)),
+            false => Ok(Outcome::classified(run, &self.classifier()?, &self.manifest)),
         }
+    }
+
+    /// Decides whether a request's evidence needs a date. A fault that other hosts would not find even
+    /// so must not be reported, or they would take this host for a liar.
+    fn date_or_withhold(
+        &self,
+        request: &[u8],
+        (run, time): (&Run, u64),
+        outcome: &mut Outcome,
+    ) -> Result<(), Error> {
+        if outcome.reportable.is_empty() || !(run.has_read_time || evidence::looks_dated(request)) {
+            return Ok(());
+        }
+        let mut agreed = self.outcome(&self.replay(request)?)?.bugs;
+        if !outcome.reportable.iter().all(|bug| agreed.contains(bug))
+            && let Some(date) = self.date(request, run, time)
+            && (date == time || evidence::looks_dated(request))
+        {
+            (agreed, outcome.date) = (self.run(&evidence::dated(request, date))?.bugs, Some(date));
+        }
+        outcome.reportable.retain(|bug| agreed.contains(bug));
+        Ok(())
     }
 
     /// Returns whether a request trips `bug`. Following a runaway loop to its end can take a tenth
@@ -126,8 +174,7 @@ impl Program {
     /// stops after a few failed checks, which usually finds the bug.
     pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
-        let conditions = self.conditions(input.len(), FIXED_TIME_SECONDS)?;
-        let start = self.runner.attempt(input, conditions, Attempt::Brief)?;
+        let start = self.replay_evidence(input, Attempt::Brief)?;
         let found =
             Outcome::classified(&start, &self.classifier()?, &self.manifest).bugs.contains(&bug);
         Ok(found || (start.checks_left == 0 && self.run(input)?.bugs.contains(&bug)))
@@ -158,12 +205,7 @@ impl Program {
         }
         let classifier = self.classifier()?;
         let mut outcome = Outcome::classified(&run, &classifier, &self.manifest);
-        // Other hosts check a report at the fixed time. A fault that they would not find must not be
-        // reported, or they would take this host for a liar.
-        if run.has_read_time && !outcome.reportable.is_empty() {
-            let agreed = Outcome::classified(&self.replay(request)?, &classifier, &self.manifest);
-            outcome.reportable.retain(|bug| agreed.bugs.contains(bug));
-        }
+        self.date_or_withhold(request, (&run, time), &mut outcome)?;
         let (runner, classifier) = (&self.runner, &classifier);
         let guesses = Guesses { runner, classifier, request, conditions, first: &run };
         guesses.withhold_faults(&mut outcome.reportable, self.manifest.short_read_bytes)?;
@@ -218,7 +260,13 @@ impl Program {
     }
 
     fn replay(&self, input: &[u8]) -> Result<Run, Error> {
-        self.runner.run(input, self.conditions(input.len(), FIXED_TIME_SECONDS)?)
+        self.replay_evidence(input, Attempt::First)
+    }
+
+    fn replay_evidence(&self, input: &[u8], attempt: Attempt) -> Result<Run, Error> {
+        evidence::replay(input, |request, time| {
+            self.runner.attempt(request, self.conditions(request.len(), time)?, attempt)
+        })
     }
 
     pub(crate) fn conditions(&self, size: usize, time: u64) -> Result<Conditions, Error> {

@@ -5,7 +5,7 @@ mod common;
 use std::sync::{Arc, LazyLock};
 use std::time::UNIX_EPOCH;
 
-use cordon_sandbox::Program;
+use cordon_sandbox::{Outcome, Program};
 
 /// A request is a time and a name. It is refused unless its time is within a day of the present,
 /// or is 0. Each message of a session costs enough for the interpreter to be used.
@@ -26,6 +26,23 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
 
 static PROGRAM: LazyLock<Arc<Program>> =
     LazyLock::new(|| Arc::new(common::load(common::folder(SOURCE, &[]).path())));
+
+/// The same program, whose start-up reads the clock. A request of one byte is correct for a year after that.
+static STARTED: LazyLock<Program> = LazyLock::new(|| {
+    let start_up = "static long started; static volatile char days[366];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVM";
+    let source = SOURCE.replace("int LLVM", start_up);
+    let source = source.replace(
+        "if (size < 8) return 0",
+        "if (size < 8) return days[(time(0) - started) / 86400]++",
+    );
+    common::load(common::folder(&source, &[]).path())
+});
+
+fn dated(request: &[u8], time: u64) -> Vec<u8> {
+    Outcome { date: Some(time), ..Outcome::default() }.evidence(request).unwrap()
+}
 
 fn attack(time: u64) -> Vec<u8> {
     [&time.to_le_bytes()[..], &[b'x'; 500]].concat()
@@ -48,9 +65,50 @@ fn the_guard_blocks_a_variant_that_carries_the_present_time() {
 
 #[test]
 fn a_fault_that_other_hosts_would_not_find_is_unchecked_and_not_reported() {
-    assert_eq!(PROGRAM.screen(&attack(0)).unwrap().reportable.len(), 1);
-    let outcome = PROGRAM.screen(&attack(present())).unwrap();
+    assert_eq!(STARTED.screen(&attack(0)).unwrap().reportable.len(), 1);
+    let outcome = STARTED.screen(&attack(present())).unwrap();
     assert!(outcome.reportable.is_empty() && outcome.unreported_read(|_| false).is_some());
+}
+
+#[test]
+fn an_exploit_that_needs_the_present_time_can_be_confirmed() {
+    let undated = PROGRAM.screen(&attack(0)).unwrap();
+    assert!(undated.date.is_none() && PROGRAM.detect(&attack(0)).unwrap().date.is_none());
+    let (request, bug) = (attack(present()), undated.reportable[0]);
+    assert!(!PROGRAM.proves(&request, bug).unwrap());
+    for outcome in [PROGRAM.screen(&request).unwrap(), PROGRAM.detect(&request).unwrap()] {
+        assert_eq!(outcome.reportable, [bug]);
+        let evidence = outcome.evidence(&request).unwrap();
+        assert!(PROGRAM.proves(&evidence, bug).unwrap());
+        assert_eq!(PROGRAM.detect(&evidence).unwrap().bugs, [bug]);
+    }
+}
+
+#[test]
+fn no_date_proves_a_fault_after_2038_or_one_that_comes_of_the_leap_since_start_up() {
+    let [last, late] = [(1 << 31) - 1, 1 << 31].map(|time| dated(&attack(time), time));
+    assert_eq!(PROGRAM.run(&last).unwrap().bugs.len(), 1);
+    assert_eq!(PROGRAM.run(&late).unwrap(), Outcome::default());
+
+    let outcome = STARTED.screen(b"x").unwrap();
+    assert!(outcome.reportable.is_empty() && outcome.date.is_none());
+    assert!(!STARTED.proves(&dated(b"x", present()), outcome.bugs[0]).unwrap());
+    assert_eq!(STARTED.detect(b"x").unwrap(), Outcome::default());
+}
+
+#[test]
+fn an_exploit_that_looks_like_dated_evidence_is_checked_and_confirmed_as_it_is() {
+    let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        volatile char name[32];
+        return name[size] = 1;
+    }";
+    let (program, request) = (common::load_with(source, &[], ""), dated(&[b'x'; 20], present()));
+    assert_eq!(program.run(&request).unwrap(), Outcome::default());
+    for outcome in [program.screen(&request).unwrap(), program.detect(&request).unwrap()] {
+        assert!(
+            program.proves(&outcome.evidence(&request).unwrap(), outcome.reportable[0]).unwrap()
+        );
+    }
 }
 
 mod known_bugs {
@@ -58,10 +116,10 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "sandbox-4: an exploit that needs the present time")]
-    fn an_exploit_that_needs_the_present_time_can_be_confirmed() {
-        let bug = PROGRAM.screen(&attack(present())).unwrap().bugs[0];
-        assert!(PROGRAM.proves(&attack(0), bug).unwrap());
-        let is_proved = PROGRAM.proves(&attack(present()), bug).unwrap();
+    fn an_exploit_that_needs_the_present_time_can_be_confirmed_if_start_up_reads_the_clock() {
+        let bug = STARTED.screen(&attack(present())).unwrap().bugs[0];
+        assert!(STARTED.proves(&attack(0), bug).unwrap());
+        let is_proved = STARTED.proves(&dated(&attack(present()), present()), bug).unwrap();
         assert!(is_proved, "sandbox-4: an exploit that needs the present time is not confirmed");
     }
 }

@@ -52,6 +52,11 @@ fn a_library_call_has_the_effects_of_glibcs_or_ends_the_replay() {
 }
 
 #[test]
+fn a_system_call_has_the_result_of_linuxs_or_ends_the_replay() {
+    check_cases(include_str!("cases/fidelity/system.c"), Native::with_sanitizer);
+}
+
+#[test]
 fn pointers_arguments_and_jumps_work_as_on_x86_64_or_end_the_replay() {
     check_cases(include_str!("cases/fidelity/machine.c"), Native::with_sanitizer);
 }
@@ -123,78 +128,19 @@ fn a_handler_that_cannot_recover_hides_no_fault() {
     assert_eq!(agrees("/* crash handler */", true).bugs.len(), 1);
 }
 
+#[test]
+fn an_access_that_a_pages_protection_forbids_is_unchecked() {
+    for mark in ["/* read-only */", "/* protected */"] {
+        assert!(agrees(mark, true).over_budget, "{mark}");
+    }
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
     #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn start_up_may_rely_on_the_systems_files() {
-        agrees("/* start-up */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn variadic_arguments_may_be_read_in_another_order() {
-        agrees("/* order */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a crash is called clean")]
-    fn a_write_to_a_read_only_mapping_is_not_clean() {
-        agrees("/* read-only */", true);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_file_cannot_be_created_in_a_missing_folder() {
-        agrees("/* create */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn chmod_fails_on_a_missing_file() {
-        agrees("/* chmod */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn close_fails_on_a_descriptor_that_was_never_opened() {
-        agrees("/* close */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_struct_may_be_passed_where_the_callee_takes_an_integer() {
-        agrees("/* struct */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_nan_has_the_sign_that_x86_64_gives_it() {
-        agrees("/* NaN */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn a_system_type_has_its_native_size() {
-        agrees("/* system type */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn the_top_bits_of_an_address_may_be_kept_in_a_variable() {
+    fn the_top_bytes_of_a_pointer_may_be_read_from_memory() {
         agrees("/* top bits */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn msync_fails_on_pages_that_are_not_mapped() {
-        agrees("/* msync */", false);
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-2: a crash is called clean")]
-    fn a_read_of_pages_that_start_up_has_protected_is_not_clean() {
-        agrees("/* protected */", true);
     }
 }

@@ -21,6 +21,7 @@ fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_check
     let files = paths.map(|path| format!("'/etc/app/{path}' = 'conf'")).join(", ");
     for offsets in ["", "#define _FILE_OFFSET_BITS 64\n"] {
         let dir = service(include_str!("cases/files.c"), &files);
+        common::configure(dir.path(), "\nunlisted = ['/etc/passwd', '/etc/ap', '/srv/logs']");
         let harness = fs::read_to_string(dir.path().join("harness.c")).unwrap();
         fs::write(dir.path().join("harness.c"), format!("{offsets}{harness}")).unwrap();
         let program = common::load(dir.path());
@@ -29,6 +30,7 @@ fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_check
             assert_eq!(faults, [0, 1], "{}", letter as char);
         }
         assert!((0..5).all(|path| program.run(&[b'?', path]).unwrap().over_budget));
+        assert!(program.run(b"!-").unwrap().over_budget);
     }
 }
 
@@ -44,9 +46,29 @@ fn a_changed_file_changes_the_module_and_a_missing_one_is_named() {
     assert_ne!(build(dir.path()).unwrap().digest, before);
 
     let refusal = |files| build(service(source, files).path()).unwrap_err().to_string();
-    assert!(refusal("").contains("not in `files`: /etc/app/conf"));
+    assert!(refusal("").contains("not in `files`: /etc/app"));
     let in_own_folder = refusal("'/etc/app/other' = 'conf'");
     assert!(in_own_folder.contains("not in `files`: /etc/app/conf\n    no settings\n    exit()"));
     assert!(refusal("'/etc/app/conf' = 'absent'").contains("absent"));
     assert!(refusal("'/etc/../app.conf' = 'conf'").contains("not a plain path"));
+}
+
+#[test]
+fn start_up_may_use_no_path_that_the_service_does_not_describe() {
+    let calls = [
+        r#"fopen("/proc/self/status", "r")"#,
+        r#"fopen("/no/such/folder/log", "a")"#,
+        r#"opendir("/etc")"#,
+        r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#,
+        r#"chdir("/no/such/folder")"#,
+    ];
+    for call in calls {
+        let source = format!(
+            "#include <dirent.h>\n#include <glob.h>\n#include <unistd.h>
+            int LLVMFuzzerInitialize(int *count, char ***words) {{ return {call}, 0; }}
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{ return 0; }}"
+        );
+        let refusal = build(service(&source, "'/etc/app/conf' = 'conf'").path()).unwrap_err();
+        assert!(refusal.to_string().contains("Add it to `files`, or to `unlisted`"), "{refusal}");
+    }
 }

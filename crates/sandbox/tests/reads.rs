@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
-    let mut benign = b"mlwcsaeEWTMFqAGHKU".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsaeEWTMFqAGHKUSY".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -106,6 +106,20 @@ fn a_request_that_is_costly_in_few_steps_is_not_replayed_with_every_value() {
 }
 
 #[test]
+fn a_request_that_spoils_much_of_start_ups_memory_is_not_replayed_with_every_value() {
+    let source = "static volatile char *table, sink;
+        int LLVMFuzzerInitialize(int *count, char ***words) { return table = calloc(1, 16 << 20), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            sink = ((volatile char *)calloc(1, 8))[8] == '!';
+            for (long at = 0; at < *data << 20; at += 1024) table[at] = 1;
+            return 0;
+        }";
+    let program = common::load_with(source, &[&[0]], "");
+    let outcomes = [1, 16].map(|megabytes| program.screen(&[megabytes]).unwrap());
+    assert_eq!(outcomes.map(|it| it.depends_on_guess), [false, true]);
+}
+
+#[test]
 fn a_read_whose_value_cannot_matter_leaves_a_request_checked() {
     for letter in *b"qZ" {
         assert_eq!(TOLERANT.screen(&request(letter, 0, 8)).unwrap(), Outcome::default());
@@ -130,6 +144,22 @@ fn a_bug_behind_one_value_of_a_read_that_is_not_tolerated_is_suspected() {
     assert!(!suspects_the_overflow(b'e', 256));
 }
 
+#[test]
+fn a_bug_behind_a_sum_a_shift_or_an_atomic_update_is_not_taken_for_a_clean_request() {
+    for letter in *b"ASU" {
+        let outcome = TOLERANT.screen(&request(letter, 0, 400)).unwrap();
+        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
+    }
+}
+
+#[test]
+fn a_fault_that_arithmetic_on_one_guessed_byte_causes_is_not_reported() {
+    for letter in *b"By" {
+        let outcome = PROGRAM.screen(&request(letter, 0, 0)).unwrap();
+        assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty(), "{}", letter as char);
+    }
+}
+
 mod known_bugs {
     use super::*;
 
@@ -140,28 +170,21 @@ mod known_bugs {
         assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
     }
 
+    /// This program and the next test for one value by 64-bit arithmetic alone, so the probes all have
+    /// the same trace.
     #[test]
     #[should_panic(expected = "sandbox-7: the request is called clean")]
-    fn a_bug_behind_a_tolerated_atomic_update_is_not_taken_for_a_clean_request() {
-        let outcome = TOLERANT.screen(&request(b'U', 0, 400)).unwrap();
-        assert!(outcome != Outcome::default(), "sandbox-7: the request is called clean");
-    }
-
-    /// This program and the next test for one value by arithmetic alone, so the probes all have the
-    /// same trace.
-    #[test]
-    #[should_panic(expected = "sandbox-7: the request is called clean")]
-    fn a_bug_behind_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {
+    fn a_bug_behind_wide_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {
         assert!(TOLERANT.screen(&request(b'e', 0x21, 400)).unwrap().depends_on_guess);
-        let outcome = TOLERANT.screen(&request(b'A', 0, 400)).unwrap();
+        let outcome = TOLERANT.screen(&request(b'Y', 0, 400)).unwrap();
         assert!(outcome != Outcome::default(), "sandbox-7: the request is called clean");
     }
 
     #[test]
     #[should_panic(expected = "agent-16: the fault is reported")]
-    fn a_fault_that_arithmetic_on_the_guess_causes_is_not_reported() {
+    fn a_fault_that_wide_arithmetic_on_several_guessed_bytes_causes_is_not_reported() {
         assert!(PROGRAM.screen(&request(b'D', 0, 0)).unwrap().reportable.is_empty());
-        let outcome = PROGRAM.screen(&request(b'B', 0, 0)).unwrap();
+        let outcome = PROGRAM.screen(&request(b'z', 0, 0)).unwrap();
         assert!(outcome.reportable.is_empty(), "agent-16: the fault is reported");
     }
 }

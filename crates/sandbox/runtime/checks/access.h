@@ -54,6 +54,31 @@ INLINE void cordon_check_callee(void *function, u32 access) {
     cordon_exit();
 }
 
+/* Called when a function is called as one of another type. See `Structs` in instrument/syntax.rs. */
+INLINE void cordon_check_structs(u64 passed, u64 taken) {
+    if (passed != taken) cordon_diverge("a call through a cast that turns a struct into another kind of value");
+}
+
+/* The engine gives every NaN the same bits. x86-64 passes on an operand that is a NaN, and otherwise
+ * makes a negative one. */
+#define RESULT(Real, Bits, quiet) \
+    INLINE Real cordon_##Real##_result(Real result, Real a, Real b) { \
+        if (LIKELY(result == result)) return result; \
+        Bits bits = a != a ? __builtin_bit_cast(Bits, a) : b != b ? __builtin_bit_cast(Bits, b) : -(quiet); \
+        return __builtin_bit_cast(Real, bits | (quiet)); \
+    }
+RESULT(float, u32, 1u << 22)
+RESULT(double, u64, 1ull << 51)
+
+INLINE double cordon_float_to_double(float x) {
+    u64 bits = __builtin_bit_cast(u32, x);
+    return LIKELY(x == x) ? x : __builtin_bit_cast(double, bits >> 31 << 63 | 0xfffull << 51 | bits << 29);
+}
+INLINE float cordon_double_to_float(double x) {
+    u64 bits = __builtin_bit_cast(u64, x);
+    return LIKELY(x == x) ? (float)x : __builtin_bit_cast(float, (u32)(bits >> 63 << 31 | 0x1ff << 22 | (bits >> 29 & 0x3fffff)));
+}
+
 INLINE void cordon_divide(_Bool traps, u32 access) {
     if (!LIKELY(!traps)) cordon_misuse(DIVISION, access >> SITE_SHIFT);
 }

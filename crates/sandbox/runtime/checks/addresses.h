@@ -38,6 +38,12 @@ INLINE void cordon_copy_low_bytes(u64 number) {
     if (is_address(number) && number >> 48) cordon_diverge("dropping the top bits of a pointer");
 }
 
+/* Called when the program takes the top bits of a number that may be an address, and relies on them. */
+INLINE void cordon_look_at_top_bits(u64 number) {
+    if (LIKELY(!(has_heap_address(number) || has_stack_address(number))) || !(number >> NATIVE_ADDRESS_BITS)) return;
+    if (is_address(number) && number - object_of(number)->start <= size_of(number)) cordon_diverge("looking at the top bits of a pointer");
+}
+
 /* Returns an address as it must look to a test of its top bits. */
 INLINE u64 cordon_native_bits(u64 number) { return is_address(number) ? number % (1ull << NATIVE_ADDRESS_BITS) : number; }
 
@@ -93,6 +99,7 @@ static __attribute__((noinline, cold)) void rule_out_short_offset(u32 start, u64
 static INLINE void rule_out_native_pointer(u64 provenance, u64 sum, u64 size) {
     if (provenance >> SLOT_SHIFT == FRAME_SLOT) cordon_diverge("reading its own stack frames");
     struct object *own = object_of(provenance);
+    if (own->label & READ_ONLY && fits(sum - own->start, size, own->size)) cordon_diverge("writing to a mapping that has read-only pages");
     if (is_address(provenance)) rule_out_short_offset(own->start, own->size, own->label, sum - own->start, size);
 }
 

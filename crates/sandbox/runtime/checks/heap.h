@@ -148,6 +148,19 @@ int cordon_unmap(void *start, size_t size) {
     return *link_of(object) = link, 1;
 }
 
+/* An access that the protection forbids ends the replay. It is not a fault, since a program that
+ * protects pages may also handle the signal. */
+int cordon_protect(void *start, size_t size, int may_read, int may_write) {
+    struct object *object = object_of((u64)start);
+    int is_whole = (u64)start == object->start && size >= cordon_usable(start);
+    if (may_read && !may_write && !is_heap_slot((u64)start >> SLOT_SHIFT)) return !writable((u64)start);
+    if (!may_read && !cordon_poisons) return 0;
+    if (!may_read || has_protected_pages) has_protected_pages = 1, cordon_poison(start, size, !may_read);
+    if (may_read && !may_write) object->label |= READ_ONLY;
+    else if (is_whole && object->label & READ_ONLY) object->label &= ~READ_ONLY;
+    return 1;
+}
+
 /* Reallocates a block. It always gets a new slot, because it always moves under AddressSanitizer.
  * It keeps its label, so that the number of times that a buffer has grown does not change the name
  * of its bug. */

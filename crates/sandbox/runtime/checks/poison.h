@@ -7,6 +7,9 @@
  * scanned. */
 static uint8_t may_have_shadow[4096];
 
+/* Pages that cannot be accessed are poisoned too. See cordon_protect. */
+static int has_protected_pages;
+
 static INLINE uint8_t *shadow_of(u64 pointer) { return (uint8_t *)SHADOW_START + (u32)pointer / 8; }
 static INLINE int has_shadow(u64 pointer) {
     return cordon_poisons && may_have_shadow[(pointer >> SLOT_SHIFT) % sizeof may_have_shadow];
@@ -48,6 +51,7 @@ static INLINE void forget_poison(struct object *object) {
 /* Reports an access to poisoned memory as an overrun, as though the object ended where the poison
  * begins. */
 static void *report_poison(u64 pointer, u64 size, u32 access) {
+    if (has_protected_pages) cordon_diverge("an access to pages that may be protected");
     struct object *object = object_of(pointer);
     u64 edge = pointer + unpoisoned(pointer, size);
     while (edge > object->start && edge + 256 > pointer && is_poisoned(edge - 1)) edge--;

@@ -9,6 +9,14 @@
 
 /* Any number would do but 0 and 1, which programs treat specially. */
 enum { PROCESS_ID = 4242 };
+/* The user and the group that the server runs as. */
+enum { OWN_ID = 1 };
+
+/* Defines a function that need not match the headers' declaration, since a call of any type reaches
+ * its function. */
+#define DEFINE(name, ...) long stands_for_##name(__VA_ARGS__) __asm__(#name); long stands_for_##name(__VA_ARGS__)
+/* Ends a request that makes a call which only start-up may. */
+#define cordon_require_start_up() (cordon_is_starting() ? (void)0 : cordon_unsupported())
 
 void *cordon_allocate(size_t size, size_t alignment);
 void *cordon_allocate_zeroed(size_t size);
@@ -24,6 +32,8 @@ void cordon_poison(const volatile void *start, size_t size, int poison);
 void cordon_copy_unchecked(void *to, const void *from, size_t size);
 /* Ends the lifetime of some pages of a block. Returns 0 if the sandbox cannot. */
 int cordon_unmap(void *start, size_t size);
+/* Sets the protection of some pages of an object. Returns 0 if the sandbox cannot. */
+int cordon_protect(void *start, size_t size, int may_read, int may_write);
 size_t cordon_usable(const void *block);
 /* Returns the number of bytes from here to the last that has a value, in the object or in the
  * out-of-bounds store. */
@@ -71,6 +81,11 @@ char *__cordon_print_long_double(long double value, int letter, long precision, 
 /* With `keeps_odd`, an inexact result gets an odd mantissa, so that it may safely be rounded again. */
 long double __cordon_parse_long_double(const char *text, char **end, int keeps_odd);
 
+/* Returns 0 if a user and a group are each the server's own, or -1 for "unchanged". Otherwise it ends the
+ * replay, since the result would depend on the server's privileges. */
+int __cordon_require_own(unsigned user, unsigned group);
+/* Passes over a variadic argument of any kind, and ends the replay if that is a long double. */
+void __cordon_skip_argument(__builtin_va_list list);
 /* Ends the replay if the program has chosen a UTF-8 locale and this text is not ASCII. */
 void __cordon_require_ascii(const char *text);
 /* Returns how far a number's binary exponent is from 0. The host's work grows with that. */

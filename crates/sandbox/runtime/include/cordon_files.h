@@ -7,21 +7,33 @@
  * table. */
 extern const struct listed { const char *path, *bytes; size_t size; } __cordon_listed[];
 
+/* The `unlisted` of service.toml, ended by a null entry. */
+extern const char *const __cordon_unlisted[];
+
 enum { PATH_BYTES = 4096 };
 
-/* An open file. One with no bytes is like /dev/null, unless it `is_random` or `is_zero`. If it is a regular file,
- * its size is that of what has been written to it. */
+/* An open file. One with no bytes is like /dev/null, unless it `is_random` or `is_zero`. One that
+ * `is_unknown` cannot be read, and one that `is_shut` cannot be written. All the descriptions of a file
+ * that is being written share its size and mode, which are in `written`. */
 struct description {
     const char *bytes;
     size_t size, position, inode;
-    int flags, type, is_random, is_zero;
+    int flags, mode, is_random, is_zero, is_unknown, is_shut;
+    struct description *written;
 };
 
 /* Writes the absolute form of a path, which is empty for the root, and returns 0 if it fits. */
 int __cordon_resolve(const char *path, char absolute[PATH_BYTES]);
-int __cordon_open(const char *path, int flags);
+/* These return 0, or set errno and return -1. The second creates the file if its flags say so. */
+int __cordon_find(const char *path, struct description *file);
+int __cordon_find_to_write(const char *path, int flags, unsigned mode, struct description **file);
+/* Ends the replay unless `files` has all that is in a folder, which is given in its absolute form. */
+void __cordon_require_described(const char *folder);
+int __cordon_open(const char *path, int flags, unsigned mode);
+/* Returns a new descriptor for a copy of this description. */
+int __cordon_install(struct description file, int flags);
 int __cordon_close(int descriptor);
-int __cordon_is_closed(int descriptor);
+/* Returns null, and sets errno, if the descriptor is not open. */
 struct description *__cordon_described(int descriptor);
 long __cordon_seek(struct description *file, long offset, int whence);
 /* Copies as much of a range as the file has, and returns the number of bytes copied. */

@@ -37,16 +37,29 @@ int gettimeofday(struct timeval *to, void *zone) {
 int getrusage(__rusage_who_t who, struct rusage *to) { return *to = (struct rusage){read_clock(CLOCK_PROCESS_CPUTIME_ID)}, 0; }
 
 /* No alarm ever goes off, but a program may ask how long the last one has left. */
+static unsigned long alarm_due;
+
 unsigned alarm(unsigned seconds) {
-    static unsigned long due;
-    long left = due - passed_microseconds;
-    due = seconds ? passed_microseconds + seconds * (long)MILLION : 0;
+    long left = alarm_due - passed_microseconds;
+    alarm_due = seconds ? passed_microseconds + seconds * (long)MILLION : 0;
     return left > 0 ? (left + MILLION - 1) / MILLION : 0;
 }
 
-unsigned sleep(unsigned seconds) { return passed_microseconds += seconds * (long)MILLION, 0; }
-int usleep(useconds_t microseconds) { return passed_microseconds += microseconds, 0; }
+int setitimer(__itimer_which_t which, const struct itimerval *times, struct itimerval *old) {
+    long wait = times->it_value.tv_sec * MILLION + times->it_value.tv_usec;
+    if (old || which != ITIMER_REAL || wait < 0 || times->it_value.tv_usec >= (unsigned long)MILLION) cordon_unsupported();
+    return alarm_due = wait ? passed_microseconds + wait : 0, 0;
+}
+
+static int pass(unsigned long microseconds) {
+    passed_microseconds += microseconds;
+    if (alarm_due && alarm_due <= passed_microseconds) cordon_diverge("sleeping until an alarm goes off");
+    return 0;
+}
+
+unsigned sleep(unsigned seconds) { return pass(seconds * (long)MILLION); }
+int usleep(useconds_t microseconds) { return pass(microseconds); }
 int nanosleep(const struct timespec *wait, struct timespec *left) {
     if (wait->tv_sec < 0 || wait->tv_nsec >= 1000ul * MILLION) return errno = EINVAL, -1;
-    return passed_microseconds += wait->tv_sec * MILLION + (wait->tv_nsec + 999) / 1000, 0;
+    return pass(wait->tv_sec * MILLION + (wait->tv_nsec + 999) / 1000);
 }

@@ -155,12 +155,16 @@ size_t __cordon_exponent(double value) {
 
 /* These wrap the host's functions, which it also supplies under a second name. A remainder takes
  * time for each bit between its operands, and a sine for each bit of a large angle. */
-#define UNARY_AS(Real, name, can_underflow) \
+#define SIGNED_AS(Real, name, can_underflow, makes_positive) \
     Real cordon_math_##name(Real); \
     Real name(Real x) { \
         cordon_spend(8 + __cordon_exponent(x) / 4); \
-        return with_errno(cordon_math_##name(x), x, 0, can_underflow); \
+        Real result = with_errno(cordon_math_##name(x), x, 0, can_underflow); \
+        return makes_positive && isnan(result) && !isnan(x) ? NAN : result; \
     }
+/* For an argument outside their domain, most of glibc's functions return a negative NaN. */
+#define UNARY_AS(...) SIGNED_AS(__VA_ARGS__, 0)
+#define POSITIVE_AS(...) SIGNED_AS(__VA_ARGS__, 1)
 #define BINARY_AS(Real, name, can_underflow) \
     Real cordon_math_##name(Real, Real); \
     Real name(Real x, Real y) { \
@@ -168,11 +172,11 @@ size_t __cordon_exponent(double value) {
         return with_errno(cordon_math_##name(x, y), x, y, can_underflow); \
     }
 #define MAY_FAIL(ARITY, name, can_underflow) ARITY##_AS(double, name, can_underflow) ARITY##_AS(float, name##f, can_underflow)
-MAY_FAIL(UNARY, acos, 0) MAY_FAIL(UNARY, asin, 0) MAY_FAIL(UNARY, acosh, 0) MAY_FAIL(UNARY, atanh, 0)
+MAY_FAIL(POSITIVE, acos, 0) MAY_FAIL(POSITIVE, asin, 0) MAY_FAIL(UNARY, acosh, 0) MAY_FAIL(UNARY, atanh, 0)
 MAY_FAIL(UNARY, cos, 0) MAY_FAIL(UNARY, sin, 0) MAY_FAIL(UNARY, tan, 0) MAY_FAIL(UNARY, cosh, 0) MAY_FAIL(UNARY, sinh, 0)
 MAY_FAIL(UNARY, exp, 1) MAY_FAIL(UNARY, exp2, 1) MAY_FAIL(UNARY, exp10, 1) MAY_FAIL(UNARY, expm1, 0)
-MAY_FAIL(UNARY, log, 0) MAY_FAIL(UNARY, log2, 0) MAY_FAIL(UNARY, log10, 0) MAY_FAIL(UNARY, log1p, 0)
-MAY_FAIL(UNARY, lgamma, 0) MAY_FAIL(UNARY, tgamma, 1)
+MAY_FAIL(UNARY, log, 0) MAY_FAIL(UNARY, log2, 0) MAY_FAIL(POSITIVE, log10, 0) MAY_FAIL(UNARY, log1p, 0)
+MAY_FAIL(UNARY, lgamma, 0) MAY_FAIL(POSITIVE, tgamma, 1)
 MAY_FAIL(BINARY, pow, x != 0) MAY_FAIL(BINARY, fmod, 0) MAY_FAIL(BINARY, remainder, 0) MAY_FAIL(BINARY, hypot, 0)
 
 void sincos(double x, double *sine, double *cosine) { *sine = sin(x), *cosine = cos(x); }

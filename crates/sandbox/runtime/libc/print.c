@@ -107,18 +107,15 @@ static long position(const char **format) {
 }
 
 /* Returns the bits of an argument. Each fills 8 bytes, unless it is a long double. */
-static unsigned long argument(struct arguments *arguments, long position) {
-    if (!position) return va_arg(arguments->rest, unsigned long);
+static unsigned long next_argument(va_list list, int is_real) {
+    return is_real ? __builtin_bit_cast(unsigned long, va_arg(list, double)) : va_arg(list, unsigned long);
+}
+static unsigned long argument(struct arguments *arguments, long position, int is_real) {
+    if (!position) return next_argument(arguments->rest, is_real);
     va_list list;
     va_copy(list, arguments->first);
-    while (--position) va_arg(list, unsigned long);
-    return va_arg(list, unsigned long);
-}
-
-static int has_numbered_long_double(const char *format) {
-    while ((format = strchr(format, '$')))
-        if (*(format += strspn(format, "$*.0123456789-+ #'")) == 'L') return 1;
-    return 0;
+    while (--position) __cordon_skip_argument(list);
+    return next_argument(list, is_real);
 }
 
 static long double long_argument(struct arguments *arguments, long position) {
@@ -127,7 +124,7 @@ static long double long_argument(struct arguments *arguments, long position) {
 }
 
 static long count(const char **format, struct arguments *arguments) {
-    if (**format == '*') return ++*format, (int)argument(arguments, position(format));
+    if (**format == '*') return ++*format, (int)argument(arguments, position(format), 0);
     return isdigit(**format) ? strtol(*format, (char **)format, 10) : 0;
 }
 
@@ -181,15 +178,15 @@ static int print(char *to, size_t size, FILE *stream, const char *format, va_lis
         put(&out, format, percent - format);
         if (*percent++ != '%') break;
         long number = position(&percent);
-        if (number && has_numbered_long_double(percent)) cordon_diverge("printf with numbered arguments and a long double");
         format = read_style(percent, &style, &arguments);
         char letter = *format++;
+        int is_real = (letter | 32) == 'a' || (unsigned)(letter | 32) - 'e' < 3;
         if (!letter) works = 0, errno = EINVAL;
         else if (style.width > INT_MAX || style.precision > INT_MAX) works = 0, errno = EOVERFLOW;
         else if (letter == '%') put(&out, "%", 1);
         else if (letter == 'm' && !style.alternate) string(&out, &style, strerror(error));
-        else if (style.extended && strchr("fFeEgGaA", letter)) long_real(&out, &style, letter, long_argument(&arguments, number));
-        else works = convert(&out, &style, letter, argument(&arguments, number));
+        else if (style.extended && is_real) long_real(&out, &style, letter, long_argument(&arguments, number));
+        else works = convert(&out, &style, letter, argument(&arguments, number, is_real));
     }
     if (size) to[out.length < out.room ? out.length : out.room] = 0;
     return !works ? -1 : out.length > INT_MAX ? errno = EOVERFLOW, -1 : out.length;

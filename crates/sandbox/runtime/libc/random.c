@@ -1,6 +1,7 @@
 /* Pseudo-random numbers. A seed gives the sequence that it does in glibc. What a server would take
  * from the kernel is the same in every replay. */
 #include <cordon_files.h>
+#include <errno.h>
 #include <stdlib.h>
 
 /* An additive lagged Fibonacci generator. */
@@ -49,5 +50,5 @@ uint32_t arc4random(void) {
     uint32_t value;
     return __cordon_entropy(&value, sizeof value), value;
 }
-long getrandom(void *to, size_t n, unsigned flags) { return __cordon_entropy(to, n), n; }
-int getentropy(void *to, size_t n) { return __cordon_entropy(to, n), 0; }
+long getrandom(void *to, size_t n, unsigned flags) { return flags > 5 ? errno = EINVAL, -1 : (__cordon_entropy(to, n), n); }
+int getentropy(void *to, size_t n) { return n > 256 ? errno = EIO, -1 : (__cordon_entropy(to, n), 0); }

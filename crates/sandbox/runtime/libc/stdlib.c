@@ -1,9 +1,8 @@
 /* Memory and sorting. */
-#include <cordon_files.h>
+#include <cordon.h>
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/mman.h>
 
 static size_t product(size_t count, size_t size) {
     return (count | size) >> 32 && size && count > SIZE_MAX / size ? SIZE_MAX : count * size;
@@ -32,43 +31,6 @@ void *realloc(void *block, size_t size) {
 }
 void *reallocarray(void *block, size_t count, size_t size) { return realloc(block, product(count, size)); }
 
-static size_t whole_pages(size_t size) { return size > SIZE_MAX - 4095 ? SIZE_MAX : (size + 4095) & -4096; }
-
-/* Zeroes pages of an earlier mapping. */
-static void *zero_pages(void *start, size_t size) {
-    if (whole_pages(size) > cordon_room(start)) cordon_diverge("replacing pages that have no memory here");
-    return memset(start, 0, whole_pages(size));
-}
-
-int mprotect(void *start, size_t size, int protection) {
-    if (protection & PROT_EXEC) cordon_diverge("executable memory");
-    if (!(protection & PROT_WRITE) && !cordon_is_starting()) cordon_diverge("protecting pages");
-    return 0;
-}
-
-void *mmap(void *hint, size_t size, int protection, int flags, int file, off_t offset) {
-    struct description *mapped = flags & MAP_ANONYMOUS ? 0 : __cordon_described(file);
-    if (!size || offset % 4096) return errno = EINVAL, MAP_FAILED;
-    if (mapped && !mapped->bytes && !mapped->is_zero) cordon_diverge("mmap of a file that is not in `files`");
-    if (protection & PROT_EXEC) cordon_diverge("executable memory");
-    if (!protection && !cordon_is_starting()) cordon_diverge("protecting pages");
-    if (flags & MAP_FIXED_NOREPLACE) cordon_diverge("MAP_FIXED_NOREPLACE");
-    void *block = flags & MAP_FIXED ? zero_pages(hint, size) : or_no_memory(cordon_allocate(whole_pages(size), 4096));
-    if (!block) return MAP_FAILED;
-    if (!(flags & MAP_FIXED)) memset(block, 0, cordon_room(block));
-    if (mapped && mapped->bytes) __cordon_copy(mapped, block, whole_pages(size), offset);
-    return block;
-}
-int munmap(void *start, size_t size) {
-    if (!size || (uintptr_t)start % 4096) return errno = EINVAL, -1;
-    if (start && !cordon_unmap(start, whole_pages(size)) && !cordon_is_starting()) cordon_diverge("munmap of this part of a mapping");
-    return 0;
-}
-int madvise(void *start, size_t size, int advice) {
-    if ((uintptr_t)start % 4096) return errno = EINVAL, -1;
-    if (advice == MADV_DONTNEED) zero_pages(start, size);
-    return 0;
-}
 size_t malloc_usable_size(void *block) { return cordon_usable(block); }
 void __asan_poison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 1); }
 void __asan_unpoison_memory_region(const volatile void *start, size_t size) { cordon_poison(start, size, 0); }

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 
 enum { EOF = -1 };
 
@@ -27,17 +28,26 @@ static FILE *attach(FILE *stream, struct description *file, int descriptor) {
 }
 
 static FILE *open_as(FILE *stream, const char *path, const char *mode) {
+    if (!*mode || !strchr("rwa", *mode)) return errno = EINVAL, NULL;
     int access = strchr(mode, '+') ? O_RDWR : *mode == 'r' ? O_RDONLY : O_WRONLY;
     if (*mode == 'w' && strchr(mode, 'x')) access |= O_EXCL;
     if (strchr(mode, 'e')) access |= O_CLOEXEC;
-    int descriptor = __cordon_open(path, access | (*mode == 'r' ? 0 : *mode == 'a' ? O_CREAT | O_APPEND : O_CREAT));
-    return descriptor < 0 ? 0 : attach(stream, __cordon_described(descriptor), descriptor);
+    int descriptor = __cordon_open(path, access | (*mode == 'r' ? 0 : *mode == 'a' ? O_CREAT | O_APPEND : O_CREAT | O_TRUNC), 0666);
+    if (descriptor < 0) return 0;
+    if (*mode == 'a' && !strchr(mode, '+')) __cordon_seek(__cordon_described(descriptor), 0, SEEK_END);
+    return attach(stream, __cordon_described(descriptor), descriptor);
 }
 
 FILE *fopen(const char *path, const char *mode) { return open_as(0, path, mode); }
-FILE *freopen(const char *path, const char *mode, FILE *stream) { return path ? open_as(stream, path, mode) : stream; }
+FILE *freopen(const char *path, const char *mode, FILE *stream) {
+    if (!path || stream->descriptor < 0) cordon_unsupported();
+    return __cordon_close(stream->descriptor), open_as(stream, path, mode);
+}
 FILE *fdopen(int descriptor, const char *mode) {
-    return descriptor < 0 ? (errno = EBADF, NULL) : attach(0, __cordon_described(descriptor), descriptor);
+    struct description *file = __cordon_described(descriptor);
+    int access = strchr(mode, '+') ? O_RDWR : *mode == 'r' ? O_RDONLY : O_WRONLY;
+    if (file && (file->flags & O_ACCMODE) != O_RDWR && (file->flags & O_ACCMODE) != access) return errno = EINVAL, NULL;
+    return file ? attach(0, file, descriptor) : 0;
 }
 
 FILE *fmemopen(void *bytes, size_t size, const char *mode) {
@@ -84,14 +94,14 @@ void __cordon_pad(void *opaque, int byte, size_t size) {
 int fclose(FILE *stream) {
     if (stream->text) stream->text = cordon_resize(stream->text, stream->size + 1);
     flush(stream);
-    if (stream->descriptor >= 0) __cordon_close(stream->descriptor);
+    int result = stream->descriptor < 0 ? 0 : __cordon_close(stream->descriptor);
     if (stream != standard && stream != standard + 1 && stream != standard + 2) cordon_release(stream);
-    return 0;
+    return result;
 }
 
 const char *__cordon_peek(void *stream, size_t *size) {
     struct description *file = ((FILE *)stream)->file;
-    if (((FILE *)stream)->has_pushed || (file && !file->bytes && (file->size || file->is_random || file->is_zero))) cordon_diverge("scanf of that stream");
+    if (((FILE *)stream)->has_pushed || (file && !file->bytes && (file->written || file->is_unknown || file->is_random || file->is_zero))) cordon_diverge("scanf of that stream");
     *size = file && file->position < file->size ? file->size - file->position : 0;
     return *size ? file->bytes + file->position : "";
 }
@@ -105,8 +115,8 @@ void __cordon_take(void *opaque, size_t size, int has_ended) {
 /* Reading fails on a folder, and on a stream that is only for writing. */
 static int cannot_read(FILE *stream) {
     struct description *file = stream->file;
-    if (!file || (file->type != S_IFDIR && (file->flags & O_ACCMODE) != O_WRONLY)) return 0;
-    return errno = file->type == S_IFDIR ? EISDIR : EBADF, stream->failed = 1;
+    if (!file || (!S_ISDIR(file->mode) && (file->flags & O_ACCMODE) != O_WRONLY)) return 0;
+    return errno = S_ISDIR(file->mode) ? EISDIR : EBADF, stream->failed = 1;
 }
 
 static int next(FILE *stream) {

@@ -1,15 +1,13 @@
-/* The system calls with which a server sets itself up and sends its replies. Any call that is defined
- * nowhere ends the replay when it is reached: see instrument/system.rs. */
-#include <cordon_files.h>
+/* The system calls with which a server sets itself up. Any call that is defined nowhere
+ * ends the replay when it is reached: see instrument/system.rs. */
+#include <cordon.h>
 #include <arpa/inet.h>
 #include <errno.h>
-#include <fcntl.h>
 #include <grp.h>
 #include <pwd.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
-#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
@@ -17,30 +15,33 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-/* These need not match the headers' declarations, since a call of any type reaches its function. */
-#define DEFINE(name, ...) long stands_for_##name(__VA_ARGS__) __asm__(#name); long stands_for_##name(__VA_ARGS__)
 #define GIVES(value, name) DEFINE(name, void) { return value; }
 #define SUCCEEDS(name) GIVES(0, name)
 
-/* ---- Settings that nothing here depends on ---- */
-
-SUCCEEDS(setuid) SUCCEEDS(seteuid) SUCCEEDS(setreuid) SUCCEEDS(setresuid) SUCCEEDS(initgroups)
-SUCCEEDS(setgid) SUCCEEDS(setegid) SUCCEEDS(setregid) SUCCEEDS(setresgid) SUCCEEDS(setgroups)
-SUCCEEDS(setpgid) SUCCEEDS(setpriority) SUCCEEDS(getpriority) SUCCEEDS(nice) SUCCEEDS(sched_setaffinity)
-SUCCEEDS(getgroups) SUCCEEDS(sigaltstack) SUCCEEDS(setitimer) SUCCEEDS(timerfd_settime)
-SUCCEEDS(mlock) SUCCEEDS(munlock) SUCCEEDS(mlockall) SUCCEEDS(msync)
-SUCCEEDS(posix_fadvise) SUCCEEDS(posix_fadvise64) SUCCEEDS(flock) SUCCEEDS(fdatasync)
-SUCCEEDS(chmod) SUCCEEDS(chown) SUCCEEDS(fchmod) SUCCEEDS(fchown) SUCCEEDS(utimes)
-SUCCEEDS(epoll_ctl)
-GIVES(1, getppid) GIVES(PROCESS_ID, gettid) GIVES(PROCESS_ID, getpgrp) GIVES(PROCESS_ID, setsid)
-GIVES(1, getgid) GIVES(1, getegid)
+GIVES(1, getppid) GIVES(PROCESS_ID, gettid) GIVES(PROCESS_ID, getpgrp)
+GIVES(OWN_ID, getgid) GIVES(OWN_ID, getegid) GIVES(0, getgroups)
 GIVES(1, get_nprocs) GIVES(65536, getdtablesize)
 
-DEFINE(umask, int mask) {
-    static int current = 022;
-    int old = current;
-    return current = mask & 0777, old;
+/* ---- Settings. A server's succeed, or it would not have started, and no call can read them back ---- */
+
+#define SETTING(value, name) DEFINE(name, void) { return cordon_require_start_up(), value; }
+SETTING(0, initgroups) SETTING(0, setgroups) SETTING(0, setpgid) SETTING(PROCESS_ID, setsid)
+SETTING(0, setpriority) SETTING(0, sched_setaffinity) SETTING(0, mlockall)
+
+/* These would have to return the earlier setting. */
+DEFINE(sigaltstack, void *stack, void *old) { return old ? cordon_unsupported() : cordon_require_start_up(), 0; }
+DEFINE(timerfd_settime, int timer, int flags, void *times, void *old) { return old ? cordon_unsupported() : cordon_require_start_up(), 0; }
+
+int __cordon_require_own(unsigned user, unsigned group) {
+    if ((user != OWN_ID && user != -1) || (group != OWN_ID && group != -1)) cordon_diverge("changing to another user or group");
+    return 0;
 }
+#define SETS_IDS(kind) \
+    DEFINE(set##kind, int id) { return __cordon_require_own(id, id); } \
+    DEFINE(sete##kind, int id) { return __cordon_require_own(id, id); } \
+    DEFINE(setre##kind, int real, int effective) { return __cordon_require_own(real, effective); } \
+    DEFINE(setres##kind, int real, int effective, int saved) { return __cordon_require_own(real, effective), __cordon_require_own(saved, saved); }
+SETS_IDS(uid) SETS_IDS(gid)
 
 DEFINE(prctl, int option) {
     int only_sets = option == PR_SET_NAME || option == PR_SET_DUMPABLE || option == PR_SET_KEEPCAPS
@@ -49,15 +50,31 @@ DEFINE(prctl, int option) {
     return 0;
 }
 
-/* ---- Locks, which one thread never has to wait for ---- */
+/* ---- Threads. One that start-up makes has not yet had its turn when a request runs ---- */
 
-SUCCEEDS(pthread_attr_init) SUCCEEDS(pthread_attr_destroy) SUCCEEDS(pthread_attr_setstacksize)
-SUCCEEDS(pthread_attr_setdetachstate) SUCCEEDS(pthread_detach) SUCCEEDS(pthread_setname_np)
-SUCCEEDS(pthread_setcancelstate) SUCCEEDS(pthread_setcanceltype) SUCCEEDS(pthread_atfork)
+DEFINE(pthread_create, unsigned long *thread) {
+    static unsigned long count = 1;
+    return cordon_require_start_up(), *thread = ++count, 0;
+}
+SUCCEEDS(pthread_attr_destroy) SUCCEEDS(pthread_attr_setdetachstate) SUCCEEDS(pthread_detach) SUCCEEDS(pthread_atfork)
 SUCCEEDS(pthread_cond_init) SUCCEEDS(pthread_cond_destroy) SUCCEEDS(pthread_cond_signal)
 SUCCEEDS(pthread_cond_broadcast) SUCCEEDS(pthread_spin_init) SUCCEEDS(pthread_spin_destroy)
 SUCCEEDS(pthread_spin_lock) SUCCEEDS(pthread_spin_unlock) SUCCEEDS(sem_init) SUCCEEDS(sem_destroy) SUCCEEDS(sem_post)
-DEFINE(pthread_attr_getstacksize, void *attributes, size_t *size) { return *size = 8 << 20, 0; }
+DEFINE(pthread_setname_np, long thread, const char *name) { return strlen(name) > 15 ? ERANGE : 0; }
+
+/* Of a thread's attributes, only the size of its stack can be read back. */
+DEFINE(pthread_attr_init, size_t *attributes) { return *attributes = 8 << 20, 0; }
+DEFINE(pthread_attr_setstacksize, size_t *attributes, size_t size) { return size < 16384 ? EINVAL : (*attributes = size, 0); }
+DEFINE(pthread_attr_getstacksize, size_t *attributes, size_t *size) { return *size = *attributes, 0; }
+
+#define SWITCH(name) \
+    DEFINE(name, unsigned new, int *old) { \
+        static int current; \
+        if (new > 1) return EINVAL; \
+        if (old) *old = current; \
+        return current = new, 0; \
+    }
+SWITCH(pthread_setcancelstate) SWITCH(pthread_setcanceltype)
 
 /* ---- The server's identity and environment ---- */
 
@@ -69,7 +86,10 @@ char *optarg, *tzname[2] = {"UTC", "UTC"};
 int optind = 1, opterr = 1, optopt, daylight;
 const struct in6_addr in6addr_any = IN6ADDR_ANY_INIT, in6addr_loopback = IN6ADDR_LOOPBACK_INIT;
 
-int gethostname(char *to, size_t room) { return strncpy(to, "localhost", room), 0; }
+int gethostname(char *to, size_t room) {
+    memcpy(to, "localhost", room < 10 ? room : 10);
+    return room < 10 ? errno = ENAMETOOLONG, -1 : 0;
+}
 int uname(struct utsname *to) { return *to = (struct utsname){"Linux", "localhost", "6.1.0", "#1", "x86_64"}, 0; }
 
 /* The limits that the program has set. */
@@ -82,11 +102,11 @@ DEFINE(getrlimit, unsigned resource, rlim_t to[2]) {
 }
 DEFINE(setrlimit, unsigned resource, const rlim_t from[2]) {
     if (resource >= RLIM_NLIMITS || from[0] > from[1]) return errno = EINVAL, -1;
+    /* Nothing here enforces a limit, and a request might rely on that. */
+    if (!cordon_is_starting()) cordon_diverge("setting a limit during a request");
     if (resource == RLIMIT_STACK && from[0] > 8 << 20) cordon_diverge("a stack of more than 8 MB");
     return limits[resource] = (typeof(*limits)){1, from[0], from[1]}, 0;
 }
-DEFINE(getrlimit64, int resource, rlim_t to[2]) { return stands_for_getrlimit(resource, to); }
-DEFINE(setrlimit64, int resource, const rlim_t from[2]) { return stands_for_setrlimit(resource, from); }
 
 unsigned long getauxval(unsigned long type) {
     if (type != AT_PAGESZ && type != AT_SECURE) cordon_unsupported();
@@ -94,8 +114,8 @@ unsigned long getauxval(unsigned long type) {
 }
 
 /* Portable programs use `syscall` for calls that are newer than their C library. */
-DEFINE(syscall, long number, void *to, size_t size) {
-    if (number == SYS_getrandom) return getrandom(to, size, 0);
+DEFINE(syscall, long number, void *to, size_t size, unsigned flags) {
+    if (number == SYS_getrandom) return getrandom(to, size, flags);
     if (number != SYS_gettid) cordon_unsupported();
     return stands_for_gettid();
 }
@@ -117,72 +137,15 @@ long sysconf(int name) {
     }
 }
 
-/* Every user and group that start-up asks for exists, and is the one that the server runs as. The
- * sandbox cannot know whether one that a request names does. */
-static struct passwd user = {"service", "x", 1, 1, "", "/", "/bin/false"};
-static struct group group = {"service", "x", 1, no_words};
+/* Every name that start-up asks for is that of the server's own user or group. The sandbox cannot know
+ * whether any other exists. */
+static struct passwd user = {"service", "x", OWN_ID, OWN_ID, "", "/", "/bin/false"};
+static struct group group = {"service", "x", OWN_ID, no_words};
 static void *account(void *own, int is_own) {
-    if (!is_own && !cordon_is_starting()) cordon_diverge("looking up a user or a group");
+    if (!is_own) cordon_diverge("looking up a user or a group");
     return own;
 }
-struct passwd *getpwnam(const char *name) { return account(&user, 0); }
-struct passwd *getpwuid(uid_t id) { return account(&user, id == 1); }
-struct group *getgrnam(const char *name) { return account(&group, 0); }
-struct group *getgrgid(gid_t id) { return account(&group, id == 1); }
-
-/* ---- Sockets. Each is like /dev/null, and both of its ends are on the loopback address ---- */
-
-/* These calls succeed only during start-up, when a server makes sockets and threads for later use.
- * The sockets stay silent and the threads never run. A request that makes one expects a response,
- * which the sandbox cannot give. */
-#define AT_START_UP(value, name, ...) \
-    DEFINE(name, __VA_ARGS__) { if (!cordon_is_starting()) cordon_unsupported(); return value; }
-
-static int new_socket(void) { return open("/dev/null", O_RDWR); }
-static int new_pair(int ends[2]) { return ends[0] = new_socket(), ends[1] = new_socket(), 0; }
-AT_START_UP(new_socket(), socket, void)
-AT_START_UP(new_socket(), eventfd, void)
-AT_START_UP(new_socket(), signalfd, void)
-AT_START_UP(new_socket(), timerfd_create, void)
-AT_START_UP(new_socket(), epoll_create, void)
-AT_START_UP(new_socket(), epoll_create1, void)
-AT_START_UP(new_pair(ends), socketpair, int family, int type, int protocol, int ends[2])
-AT_START_UP(new_pair(ends), pipe, int ends[2])
-AT_START_UP(new_pair(ends), pipe2, int ends[2])
-AT_START_UP(0, bind, void)
-AT_START_UP(0, listen, void)
-AT_START_UP(0, epoll_wait, void)
-AT_START_UP((*thread = 2, 0), pthread_create, unsigned long *thread)
-
-DEFINE(getsockname, int socket, void *to, socklen_t *room) {
-    struct sockaddr_in address = {AF_INET, htons(40000), {htonl(INADDR_LOOPBACK)}};
-    memcpy(to, &address, *room < sizeof address ? *room : sizeof address);
-    return *room = sizeof address, 0;
-}
-DEFINE(getpeername, int socket, void *to, socklen_t *room) { return stands_for_getsockname(socket, to, room); }
-int getsockopt(int socket, int level, int option, void *to, socklen_t *room) {
-    int is_buffer = option == SO_SNDBUF || option == SO_RCVBUF;
-    if (level != SOL_SOCKET || *room < sizeof(int) || !(is_buffer || option == SO_ERROR || option == SO_TYPE)) cordon_unsupported();
-    *(int *)to = is_buffer ? 212992 : option == SO_TYPE ? SOCK_STREAM : 0;
-    return *room = sizeof(int), 0;
-}
-int ioctl(int descriptor, unsigned long request, ...) {
-    if (request == TIOCGWINSZ || request == TCGETS) return errno = ENOTTY, -1;
-    if (request != FIONBIO && request != FIOASYNC && request != FIOCLEX) cordon_unsupported();
-    return 0;
-}
-
-static long on_socket(int socket) { return __cordon_is_closed(socket) ? errno = EBADF, -1 : 0; }
-DEFINE(setsockopt, int socket) { return on_socket(socket); }
-DEFINE(shutdown, int socket) { return on_socket(socket); }
-DEFINE(send, int socket, const void *from, size_t size) { return on_socket(socket) ? -1 : (cordon_read(from, size), size); }
-DEFINE(sendto, int socket, const void *from, size_t size) { return stands_for_send(socket, from, size); }
-DEFINE(sendfile, int socket, int file, long *offset, size_t size) { return offset && (*offset += size), size; }
-DEFINE(sendfile64, int socket, int file, long *offset, size_t size) { return stands_for_sendfile(socket, file, offset, size); }
-ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
-    size_t total = 0;
-    if (on_socket(socket)) return -1;
-    for (size_t part = 0; part < message->msg_iovlen; part++)
-        total += stands_for_send(socket, message->msg_iov[part].iov_base, message->msg_iov[part].iov_len);
-    return total;
-}
+struct passwd *getpwnam(const char *name) { return user.pw_name = strdup(name), account(&user, cordon_is_starting()); }
+struct passwd *getpwuid(uid_t id) { return account(&user, id == OWN_ID); }
+struct group *getgrnam(const char *name) { return group.gr_name = strdup(name), account(&group, cordon_is_starting()); }
+struct group *getgrgid(gid_t id) { return account(&group, id == OWN_ID); }

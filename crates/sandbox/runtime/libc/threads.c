@@ -4,11 +4,15 @@
 #include <pthread.h>
 
 int pthread_mutexattr_init(pthread_mutexattr_t *attributes) { return attributes->__align = PTHREAD_MUTEX_DEFAULT, 0; }
-int pthread_mutexattr_settype(pthread_mutexattr_t *attributes, int type) { return attributes->__align = type, 0; }
+int pthread_mutexattr_settype(pthread_mutexattr_t *attributes, int type) {
+    return (unsigned)type > PTHREAD_MUTEX_ADAPTIVE_NP ? EINVAL : (attributes->__align = type, 0);
+}
 
 int pthread_mutex_init(pthread_mutex_t *mutex, const pthread_mutexattr_t *attributes) {
     return mutex->__data.__count = 0, mutex->__data.__kind = attributes ? attributes->__align : PTHREAD_MUTEX_DEFAULT, 0;
 }
+
+int pthread_mutex_destroy(pthread_mutex_t *mutex) { return mutex->__data.__count ? EBUSY : 0; }
 
 int pthread_mutex_lock(pthread_mutex_t *mutex) {
     if (mutex->__data.__count && mutex->__data.__kind == PTHREAD_MUTEX_ERRORCHECK) return EDEADLK;

@@ -31,6 +31,10 @@ pub struct Config {
     /// contents.
     #[serde(default)]
     pub files: BTreeMap<String, String>,
+    /// Files and folders that `files` does not describe. Start-up finds nothing there, and the program
+    /// may create files there.
+    #[serde(default)]
+    pub unlisted: Vec<String>,
     /// Whether an input is all that a client has sent so far on one connection.
     #[serde(default)]
     pub session: bool,

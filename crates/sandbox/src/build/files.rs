@@ -10,7 +10,7 @@ use crate::limits::FILES_BYTES_MAX;
 /// `NAME_MAX` on Linux.
 const NAME_BYTES_MAX: usize = 255;
 
-/// Returns the C source that defines `__cordon_listed`, which `cordon_files.h` declares.
+/// Returns the C source that defines `__cordon_listed` and `__cordon_unlisted`, which `cordon_files.h` declares.
 pub fn table(service: &Path, config: &Config) -> Result<String, Error> {
     let refuse = |problem| Error::Config { path: service.join("service.toml"), problem };
     let mut files = Vec::new();
@@ -28,8 +28,15 @@ pub fn table(service: &Path, config: &Config) -> Result<String, Error> {
         format!("{{{}, {}, {}}},\n", literal(path.as_bytes()), literal(bytes), bytes.len())
     });
     let rows: String = rows.collect();
+    let mut unlisted = String::new();
+    for name in &config.unlisted {
+        let path = absolute(name)
+            .ok_or_else(|| refuse(format!("{name:?} in `unlisted` is not a plain path")))?;
+        unlisted += &(literal(path.as_bytes()) + ", ");
+    }
     Ok(format!(
-        "#include <cordon_files.h>\nconst struct listed __cordon_listed[] = {{\n{rows}{{0}}}};\n"
+        "#include <cordon_files.h>\nconst struct listed __cordon_listed[] = {{\n{rows}{{0}}}};\n\
+         const char *const __cordon_unlisted[] = {{{unlisted}0}};\n"
     ))
 }
 

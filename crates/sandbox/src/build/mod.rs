@@ -20,10 +20,9 @@ pub use config::Config;
 
 use crate::Error;
 use crate::bug::Classifier;
+use crate::evidence;
 use crate::instrument::{Instrumented, instrument};
-use crate::limits::{
-    BENIGN_STEPS_MAX, BUDGET_HEADROOM, FIXED_TIME_SECONDS, STEPS_MIN, STEPS_PER_BYTE_MIN,
-};
+use crate::limits::{BENIGN_STEPS_MAX, BUDGET_HEADROOM, STEPS_MIN, STEPS_PER_BYTE_MIN};
 use crate::module::{Budget, Executable, FORMAT, Manifest, Module};
 use crate::replay::{Conditions, Run, Runner};
 use crate::sites::Sites;
@@ -174,9 +173,10 @@ fn replay_benign(
 ) -> Result<Vec<Run>, Error> {
     let mut runs = Vec::new();
     for Benign { path, bytes } in benign {
-        let steps =
-            config.budget.map_or(BENIGN_STEPS_MAX, |budget| budget.for_request(bytes.len()));
-        let run = runner.run(bytes, Conditions { steps, time: FIXED_TIME_SECONDS })?;
+        let run = evidence::replay(bytes, |request, time| {
+            let steps = config.budget.map_or(BENIGN_STEPS_MAX, |it| it.for_request(request.len()));
+            runner.run(request, Conditions { steps, time })
+        })?;
         if !run.finished && !run.has_diverged() {
             let why = run.why_it_ended(sites);
             let problem = format!("cannot be replayed to its end, so fix or remove it: {why}");

@@ -30,7 +30,14 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
     "libc/regex.c" "libc/search.c" "libc/files.c" "libc/folders.c" "libc/streams.c"
+    "libc/arguments.c" "libc/names.c" "libc/pages.c" "libc/sockets.c"
 );
+
+/// The system's headers that lay out a type differently unless they see `__x86_64__`. The service
+/// itself must not see that macro, or it would choose code that only that processor can run.
+const X86_64_HEADERS: &str = "bits/typesizes.h bits/struct_stat.h bits/struct_mutex.h \
+    bits/struct_rwlock.h bits/pthreadtypes-arch.h bits/ipctypes.h bits/fcntl.h bits/fenv.h \
+    bits/sigcontext.h sys/ucontext.h asm/bitsperlong.h linux/eventpoll.h";
 
 const TARGET: &str = "--target=wasm64-unknown-unknown -mbulk-memory -mnontrapping-fptoint";
 
@@ -58,7 +65,15 @@ pub struct Toolchain<'a> {
 impl<'a> Toolchain<'a> {
     pub fn new(progress: Progress<'a>) -> Result<Self, Error> {
         let work = tempfile::tempdir().map_err(Error::file(&std::env::temp_dir()))?;
-        for (name, text) in RUNTIME {
+        let wrappers = X86_64_HEADERS.split_whitespace().map(|name| {
+            let text = format!(
+                "#pragma push_macro(\"__x86_64__\")\n#undef __x86_64__\n#define __x86_64__ 1\n\
+                 #include_next <{name}>\n#pragma pop_macro(\"__x86_64__\")\n"
+            );
+            (format!("include/{name}"), text)
+        });
+        let runtime = RUNTIME.iter().map(|(name, text)| (name.to_string(), text.to_string()));
+        for (name, text) in runtime.chain(wrappers) {
             let path = work.path().join(name);
             let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
             folder.and_then(|()| std::fs::write(&path, text)).map_err(Error::file(&path))?;

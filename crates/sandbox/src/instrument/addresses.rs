@@ -49,6 +49,14 @@ pub fn tests_top_bits(text: &str) -> Option<&str> {
     tests.then_some(number)
 }
 
+/// Returns whether an instruction that [`tests_top_bits`] may be meant for an address. Tests of the
+/// sign, and comparisons with the limits of a type, are not.
+pub fn may_mean_an_address(text: &str) -> bool {
+    let constant = text.rsplit(' ').next().and_then(|it| it.parse::<i64>().ok());
+    constant
+        .is_some_and(|it| it != 63 && it != i64::MIN && (it <= 1 << 57 || text.starts_with("and ")))
+}
+
 /// If an instruction compares a 64-bit number with a constant, returns that number.
 pub fn compared_with_a_constant(text: &str) -> Option<&str> {
     let [number, constant] = operands(text.strip_prefix("icmp ")?.split_once(' ')?.1, "i64 ")?;

@@ -7,13 +7,16 @@
 //! To imitate that, a function pointer here is `FIRST_CALLEE` plus the offset of a row in a table.
 //! The rows are sorted by type, so one comparison tells whether a call has its callee's type. If it
 //! has not, the caller stores its arguments in a block of memory that stands for the registers, and
-//! the row's *adapter* loads them as the callee's own types.
+//! the row's *adapter* loads them as the callee's own types. If the two disagree on which arguments
+//! are structs, the replay ends.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::link::Linked;
-use super::syntax::{Call, Function, Operand};
+use super::syntax::{Call, Function, Operand, Structs};
 use super::text::names;
+use super::variadic;
+use crate::layout::argument::INTEGER_KIND;
 use crate::layout::{CALLEE_BYTES, FIRST_CALLEE};
 
 const TABLE: &str = "@cordon.callees";
@@ -27,15 +30,22 @@ const REGISTERS_MIN: usize = 8;
 struct Shape {
     ty: String,
     arguments: Vec<String>,
+    structs: Structs,
+    /// See [`variadic::kinds`].
+    kinds: Vec<u32>,
 }
 
+/// A function's type as LLVM writes it, and which of its parameters are structs.
+type FunctionType = (String, Structs);
+
 impl Shape {
-    fn of(call: &Call) -> Shape {
+    fn of(caller: &Function, call: &Call) -> Shape {
         let arguments =
             call.arguments.iter().enumerate().map(|(index, argument)| {
                 passed_as(call, index).unwrap_or(&argument.ty).to_string()
             });
-        Shape { ty: call.ty.clone(), arguments: arguments.collect() }
+        let kinds = variadic::kinds(caller, call);
+        Shape { ty: call.ty.clone(), arguments: arguments.collect(), structs: call.structs, kinds }
     }
 
     fn returns(&self) -> &str {
@@ -44,24 +54,24 @@ impl Shape {
 
     /// Returns the call's type in the form that [`function_type`] gives, so that the two can be
     /// compared.
-    fn function_type(&self) -> String {
-        match self.ty.ends_with("...)") {
-            true => self.ty.clone(),
-            false => format!("{} ({})", self.ty, self.arguments.join(", ")),
+    fn function_type(&self) -> FunctionType {
+        match variadic::fixed_parameters(&self.ty) {
+            Some(fixed) => (self.ty.clone(), Structs(self.structs.0 & Structs::mask(fixed))),
+            None => (format!("{} ({})", self.ty, self.arguments.join(", ")), self.structs),
         }
     }
 }
 
-fn function_type(function: &Function) -> String {
+fn function_type(function: &Function) -> FunctionType {
     let parameters: Vec<_> = function.parameters.iter().map(|it| it.ty.as_str()).collect();
-    format!("{} ({})", function.returns, parameters.join(", "))
+    (format!("{} ({})", function.returns, parameters.join(", ")), function.structs)
 }
 
 /// Returns the type as which a variadic argument must be passed, if that is not its own. On x86-64
 /// each fills at least 8 bytes, so a callee that takes an `int` for a `long`, or the reverse, still
 /// finds the arguments after it. `va_arg` also expects a 128-bit number to be aligned as a vector.
 pub fn passed_as(call: &Call, index: usize) -> Option<&'static str> {
-    call.ty.strip_suffix("...)").filter(|fixed| index >= fixed.matches(',').count())?;
+    variadic::fixed_parameters(&call.ty).filter(|fixed| index >= *fixed)?;
     match call.arguments[index].ty.as_str() {
         "i8" | "i16" | "i32" | "float" => Some("i64"),
         "i128" | "fp128" => Some("<2 x i64>"),
@@ -72,7 +82,7 @@ pub fn passed_as(call: &Call, index: usize) -> Option<&'static str> {
 pub struct Callees<'a> {
     linked: &'a Linked,
     /// The functions in the table, grouped by type.
-    by_type: BTreeMap<String, Vec<&'a Function>>,
+    by_type: BTreeMap<FunctionType, Vec<&'a Function>>,
     rows: HashMap<&'a str, u64>,
     /// A number for each shape of call that goes through the table.
     shapes: BTreeMap<Shape, usize>,
@@ -82,15 +92,16 @@ impl<'a> Callees<'a> {
     pub fn new(linked: &'a Linked) -> Self {
         let (mut taken, mut shapes) = (BTreeSet::new(), BTreeSet::new());
         let mut take = |text: &'a str| taken.extend(names(text).map(|(_, name)| name));
-        for instruction in linked.functions.values().flat_map(|function| &function.body) {
+        let body = |function: &'a Function| function.body.iter().map(move |it| (function, it));
+        for (caller, instruction) in linked.functions.values().flat_map(body) {
             let Some(call) = instruction.call() else {
                 take(&instruction.text);
                 continue;
             };
             call.arguments.iter().for_each(|argument| take(&argument.value));
-            if !is_plain(linked, call) {
+            if !is_plain(linked, caller, call) {
                 take(&call.callee);
-                shapes.insert(Shape::of(call));
+                shapes.insert(Shape::of(caller, call));
             }
         }
         linked.globals.values().for_each(|global| take(&global.value));
@@ -120,15 +131,15 @@ impl<'a> Callees<'a> {
 
     /// Returns the name and return type of the function to call instead, if the call goes through
     /// the table. That function takes the original callee as an extra first argument.
-    pub fn dispatcher(&self, call: &Call) -> Option<(String, String)> {
-        let shape = (!is_plain(self.linked, call)).then(|| Shape::of(call))?;
+    pub fn dispatcher(&self, caller: &Function, call: &Call) -> Option<(String, String)> {
+        let shape = (!is_plain(self.linked, caller, call)).then(|| Shape::of(caller, call))?;
         Some((format!("@cordon.call.{}", self.shapes[&shape]), shape.returns().to_string()))
     }
 
     /// Returns an argument to add to a call that has no variadic ones. A wrapper of `open` or `fcntl`
     /// takes one whether it was passed or not, and on x86-64 finds whatever was in a register.
     pub fn spare_argument(&self, call: &Call) -> Option<Operand> {
-        let fixed = call.ty.strip_suffix("...)")?.matches(',').count();
+        let fixed = variadic::fixed_parameters(&call.ty)?;
         let mut body = self.linked.functions.get(&call.callee)?.body.iter();
         let takes_one = body.any(|it| it.text.contains("%argp.next"));
         let junk = || Operand { ty: "i64".to_string(), value: "8".to_string() };
@@ -151,7 +162,7 @@ impl<'a> Callees<'a> {
             format!("{TABLE} = internal constant [{count} x [2 x ptr]] [{rows}], align 16"),
             format!("{REGISTERS} = internal global {} zeroinitializer, align 16", registers.ty()),
         ];
-        for (number, (ty, functions)) in self.by_type.iter().enumerate() {
+        for (number, ((ty, _), functions)) in self.by_type.iter().enumerate() {
             items.push(registers.adapter(number, ty, functions[0]));
         }
         for (shape, number) in &self.shapes {
@@ -165,8 +176,9 @@ impl<'a> Callees<'a> {
     fn dispatch(&self, shape: &Shape, number: usize) -> String {
         let functions = self.by_type.get(&shape.function_type()).map_or(&[][..], Vec::as_slice);
         let first = functions.first().map_or(0, |first| self.rows[first.name.as_str()]);
-        let (count, returns, arguments) = (functions.len(), shape.returns(), arguments(shape));
+        let (count, returns, mut arguments) = (functions.len(), shape.returns(), arguments(shape));
         let all = ["ptr %callee".to_string()].into_iter().chain(arguments.clone());
+        variadic::insert_kinds(&shape.ty, &mut arguments, &shape.kinds, |it| format!("i64 {it}"));
         let (all, arguments) = (all.collect::<Vec<_>>().join(", "), arguments.join(", "));
         let call = |result: &str, call: String| match returns {
             "void" => format!("call {call}\nret void"),
@@ -190,9 +202,9 @@ impl<'a> Callees<'a> {
 
 /// Returns whether a call can be made directly: it names its callee and has the callee's type. A
 /// call to a function of the host is always direct.
-fn is_plain(linked: &Linked, call: &Call) -> bool {
+fn is_plain(linked: &Linked, caller: &Function, call: &Call) -> bool {
     match linked.functions.get(&call.callee) {
-        Some(callee) => function_type(callee) == Shape::of(call).function_type(),
+        Some(callee) => function_type(callee) == Shape::of(caller, call).function_type(),
         None => call.callee.starts_with('@'),
     }
 }
@@ -255,7 +267,7 @@ impl Registers {
         lines
             .extend(arguments.iter().zip(places).map(|(it, place)| format!("store {it}, {place}")));
         lines.extend([row(), cell("%function", 0), cell("%adapter", 1)]);
-        lines.push("call void %adapter(ptr %function)".to_string());
+        lines.push(format!("call void %adapter(ptr %function, i64 {})", shape.structs.0 as i64));
         lines.push(match returns {
             "void" => "ret void\n}".to_string(),
             _ => {
@@ -272,19 +284,25 @@ impl Registers {
         &self,
         number: usize,
         ty: &str,
-        Function { parameters, returns, .. }: &Function,
+        Function { parameters, returns, structs, .. }: &Function,
     ) -> String {
         let mut types: Vec<_> = parameters.iter().map(|Operand { ty, .. }| ty.as_str()).collect();
         if types.pop_if(|last| *last == "...").is_some() {
             types.resize(self.0, "i64");
         }
-        let mut lines =
-            vec![format!("define internal void @cordon.adapt.{number}(ptr %function) #0 {{")];
+        let (mask, structs) = (Structs::mask(types.len()) as i64, structs.0 as i64);
+        let mut lines = vec![
+            format!("define internal void @cordon.adapt.{number}(ptr %function, i64 %all) #0 {{"),
+            format!("%structs = and i64 %all, {mask}"),
+            format!("call void @cordon_check_structs(i64 %structs, i64 {structs})"),
+        ];
         let mut arguments = Vec::new();
         for (index, (ty, place)) in types.iter().zip(self.assign(types.clone())).enumerate() {
             lines.push(format!("%a{index} = load {ty}, {place}"));
             arguments.push(format!("{ty} %a{index}"));
         }
+        let kinds = vec![INTEGER_KIND; (types.len() + 1).saturating_sub(parameters.len())];
+        variadic::insert_kinds(ty, &mut arguments, &kinds, |it| format!("i64 {it}"));
         let call = format!("call {ty} %function({})", arguments.join(", "));
         lines.extend(match returns.as_str() {
             "void" => vec![call, self.clear()],

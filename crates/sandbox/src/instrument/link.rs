@@ -67,7 +67,7 @@ fn public_name(name: &str) -> &str {
     let name = bare(name).trim_start_matches("__isoc99_").trim_start_matches("__isoc23_");
     const LARGE_FILE: &str = "fopen freopen tmpfile open stat fstat fseeko ftello lseek \
         lstat fcntl ftruncate mmap pread pwrite mkstemp fgetpos fsetpos \
-        openat creat readdir glob globfree";
+        openat creat readdir glob globfree sendfile posix_fadvise getrlimit setrlimit";
     let plain = name.strip_suffix("64");
     plain.filter(|plain| LARGE_FILE.split(' ').any(|known| known == *plain)).unwrap_or(name)
 }

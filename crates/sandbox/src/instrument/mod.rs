@@ -21,6 +21,7 @@ mod rewrite;
 mod syntax;
 mod system;
 mod text;
+mod variadic;
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -77,7 +78,7 @@ struct Context<'a> {
     /// See [`pools::sizes`].
     pool_sizes: HashMap<&'a str, &'a Operand>,
     setjmp: &'a str,
-    /// Whether the service calls `ASAN_POISON_MEMORY_REGION`.
+    /// Whether the service calls `ASAN_POISON_MEMORY_REGION`, or may make pages inaccessible.
     poisons: bool,
 }
 
@@ -151,7 +152,8 @@ pub fn instrument(
     });
     let setjmp = linked.functions.values().find(|f| f.source_name == "cordon_setjmp");
     let setjmp = &setjmp.expect("the C library defines it").name;
-    let poisons = linked.functions.values().any(|f| f.source_name == "__asan_poison_memory_region");
+    let calls = |name: &str| linked.functions.values().any(|it| it.source_name == name);
+    let poisons = calls("__asan_poison_memory_region") || protects_pages(&linked);
     let pool_sizes = pools::sizes(allocators, units, &linked)?;
     let (kinds, objects) =
         (FunctionKinds::new(&linked, pool_sizes.keys().copied()), objects.collect());
@@ -173,6 +175,7 @@ pub fn instrument(
     ir.extend(linked.types.iter().map(|(name, ty)| format!("{name} = type {ty}")));
     ir.extend(object_table(&globals, &context));
     ir.push(constant("poisons", poisons.into()));
+    ir.push(constant("maps_pages", (calls("mmap") || calls("mprotect")).into()));
     ir.push(constant("callees", context.callees.count()));
     ir.extend(context.callees.definitions());
     ir.extend(linked.globals.values().map(|global| define_global(global, &context)));
@@ -190,6 +193,15 @@ pub fn instrument(
     let starts_up = !linked.constructors.is_empty()
         || services.any(|function| function.source_name == "LLVMFuzzerInitialize");
     Ok(Instrumented { codegen_units: codegen_units::divide(&ir), sites, static_slots, starts_up })
+}
+
+/// Returns whether the program calls `mprotect`, or `mmap` with `PROT_NONE`.
+fn protects_pages(linked: &Linked) -> bool {
+    linked.functions.values().flat_map(Function::calls).any(|call| {
+        let callee = linked.functions.get(&call.callee).map(|it| it.source_name.as_str());
+        let is_none = call.arguments.get(2).is_some_and(|protection| protection.value == "0");
+        callee == Some("mprotect") || (callee == Some("mmap") && is_none)
+    })
 }
 
 /// Returns the IR of the function that start-up runs first. It tells the runtime what constant

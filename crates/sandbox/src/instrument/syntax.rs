@@ -28,11 +28,40 @@ impl Operand {
     }
 }
 
+/// Says which arguments are the addresses of structs that are passed or returned by value. x86-64 may
+/// put such a struct in registers instead.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Structs(pub u64);
+
+impl Structs {
+    /// The bit for a returned struct. Each lower bit is for one argument.
+    const RETURNED: u64 = 1 << 63;
+
+    fn parse(arguments: &[&str]) -> Structs {
+        let bits = arguments.iter().enumerate().map(|(index, argument)| {
+            let has = |head: &str| split(argument, b' ').iter().any(|word| word.starts_with(head));
+            let passed = if index < 63 && has("byval(") { 1 << index } else { 0 };
+            if has("sret(") { Structs::RETURNED } else { passed }
+        });
+        Structs(bits.sum())
+    }
+
+    pub fn has(self, index: usize) -> bool {
+        index < 63 && self.0 >> index & 1 != 0
+    }
+
+    /// Returns the bits that matter to a function with this many parameters.
+    pub fn mask(parameters: usize) -> u64 {
+        Structs::RETURNED | ((1 << parameters.min(63)) - 1)
+    }
+}
+
 pub struct Call {
     /// The return type, followed by the parameters if the callee is variadic.
     pub ty: String,
     pub callee: String,
     pub arguments: Vec<Operand>,
+    pub structs: Structs,
 }
 
 pub enum Op {
@@ -85,6 +114,7 @@ pub struct Function {
     pub returns: String,
     /// A variadic function's last parameter has the type `...`.
     pub parameters: Vec<Operand>,
+    pub structs: Structs,
     pub body: Vec<Instruction>,
 }
 
@@ -190,6 +220,7 @@ fn parse_call(text: &str) -> Option<Call> {
     Some(Call {
         ty: words.get(..typed)?.join(" "),
         callee: words.get(typed..)?.join(" "),
+        structs: Structs::parse(&arguments),
         arguments: arguments.into_iter().map(Operand::parse).collect::<Option<_>>()?,
     })
 }
@@ -200,6 +231,7 @@ impl Function {
         let words = words(header);
         let at = words.iter().position(|word| word.starts_with('@'))?;
         let (_, name) = text::names(words[at]).next()?;
+        let parameters = split(words[at][name.len()..].strip_prefix('(')?.strip_suffix(')')?, b',');
         let mut function = Function {
             name: name.to_string(),
             source_name: text::bare(name).split(':').next()?.to_string(),
@@ -210,10 +242,10 @@ impl Function {
             exempt: false,
             returns: words.get(at.checked_sub(1)?)?.to_string(),
             parameters: Vec::new(),
+            structs: Structs::parse(&parameters),
             body: vec![Instruction::parse("entry:", 0)?],
         };
-        for parameter in split(words[at][name.len()..].strip_prefix('(')?.strip_suffix(')')?, b',')
-        {
+        for parameter in parameters {
             let mut operand = Operand::parse(parameter)?;
             let copied = split(parameter, b' ').into_iter().find_map(|w| w.strip_prefix("byval("));
             if let (Some(ty), false) = (copied, operand.value.is_empty()) {

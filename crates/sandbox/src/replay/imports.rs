@@ -51,7 +51,7 @@ pub fn resolve(store: &mut Store<Host>, name: &str, ty: FuncType) -> Result<Func
         "cordon_print_double" => Func::wrap(store, print_double),
         "cordon_parse_double" => Func::wrap(store, parse_double),
         _ => match (numbers::math(name), numbers::wide(name)) {
-            (Some(function), _) => math(store, ty, function),
+            (Some(function), _) => math(store, ty, function, name.starts_with("copysign")),
             (_, Some(function)) => wide(store, ty, function),
             _ => {
                 return Err(format_err!(
@@ -156,18 +156,30 @@ fn parse_double(mut guest: Guest, text: u64, size: u64) -> Result<f64> {
     Ok(numbers::parse(&recorder.oblivious.text(&memory, text, size)))
 }
 
-fn math(store: &mut Store<Host>, ty: FuncType, function: numbers::Math) -> Func {
+fn math(store: &mut Store<Host>, ty: FuncType, function: numbers::Math, copies_sign: bool) -> Func {
     let returns = ty.results().next();
     Func::new(store, ty, move |_, arguments, results| {
         let [x, y, z] = [0, 1, 2].map(|index| match arguments.get(index) {
             Some(Val::F64(bits)) => f64::from_bits(*bits),
-            Some(Val::F32(bits)) => f32::from_bits(*bits).into(),
+            Some(Val::F32(bits)) => {
+                f64::from(f32::from_bits(*bits)).copysign((*bits as i32).into())
+            }
             Some(Val::I32(whole)) => (*whole).into(),
             _ => 0.0,
         });
-        // Processors differ in the bits of a NaN, so every NaN is replaced by the same one.
-        let result = Some(function(x, y, z)).filter(|result| !result.is_nan()).unwrap_or(f64::NAN);
+        let result = function(x, y, z);
+        // Processors differ in the bits of a NaN. As on x86-64, it gets the sign of an argument that is
+        // a NaN, and is otherwise negative.
+        let given = [x, y, z].into_iter().find(|it| it.is_nan());
+        let is_negative =
+            if copies_sign { Some(y) } else { given }.is_none_or(f64::is_sign_negative);
         results.fill(match returns {
+            Some(ValType::F32) if result.is_nan() => {
+                Val::F32(u32::from(is_negative) << 31 | 0x1ff << 22)
+            }
+            Some(ValType::F64) if result.is_nan() => {
+                Val::F64(u64::from(is_negative) << 63 | 0xfff << 51)
+            }
             Some(ValType::F32) => (result as f32).into(),
             Some(ValType::I32) => (result as i32).into(),
             _ => result.into(),

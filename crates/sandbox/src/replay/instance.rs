@@ -34,10 +34,13 @@ pub struct Run {
     pub guessed: bool,
     pub checks_left: u64,
     pub end: Progress,
-    /// The stack and heap that the request took, all of which had to be cleared.
+    /// The memory that the request took or changed, all of which had to be restored.
     pub used_bytes: usize,
-    /// Whether the program read the calendar clock.
+    /// Whether the request read the calendar clock.
     pub has_read_time: bool,
+    /// Whether start-up did. At any time but the fixed one, the program has then seen a leap of years
+    /// that no server sees, and a fault may come of that alone.
+    pub start_up_read_time: bool,
 }
 
 impl Run {
@@ -45,6 +48,10 @@ impl Run {
     pub fn has_diverged(&self) -> bool {
         let cause = self.termination.as_ref().map(|termination| termination.cause);
         matches!(cause, Some(Cause::Diverged(_) | Cause::Handled))
+    }
+
+    pub fn is_out_of_steps(&self) -> bool {
+        self.termination.as_ref().is_some_and(|it| it.cause == Cause::OutOfSteps)
     }
 
     pub fn why_it_ended(&self, sites: &Sites) -> String {
@@ -224,6 +231,7 @@ impl Instance {
             used_bytes: 0,
             end: oblivious.progress(&state),
             has_read_time: state.has_read_time,
+            start_up_read_time: state.start_up_read_time,
         }))
     }
 }

@@ -41,6 +41,7 @@ pub struct State {
     pub has_copy: bool,
     pub may_overflow: bool,
     pub has_read_time: bool,
+    pub start_up_read_time: bool,
     /// A bit for each signal whose handler could jump back into the program.
     pub recoverable_signals: u32,
     pub trace: u64,
@@ -103,7 +104,7 @@ impl Memory<'_> {
             rest @ ..,
         ] = self.words::<STATE_WORDS>(self.map.state as usize);
         let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
-        let [may_overflow, has_read_time, handled_signals, jump_targets, _, low, high] = rest;
+        let [may_overflow, time_readers, handled_signals, jump_targets, _, low, high] = rest;
         State {
             call_site: call_site & label::SITE_MASK,
             responsible_site,
@@ -117,7 +118,8 @@ impl Memory<'_> {
             distant_count,
             has_copy: has_copy != 0,
             may_overflow: may_overflow != 0,
-            has_read_time: has_read_time != 0,
+            has_read_time: time_readers & 1 != 0,
+            start_up_read_time: time_readers & 2 != 0,
             recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
             trace: u64::from(high) << 32 | u64::from(low),
         }

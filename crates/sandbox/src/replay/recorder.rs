@@ -39,7 +39,7 @@ fn attribute_overrun(state: &State, access: &Access, kind: Kind, label: u32) -> 
 /// Chooses the value for the `times`th invalid read of a search. See [`ZERO_READS`].
 fn manufacture(access: &Access, times: u64) -> Manufactured {
     match access.flags & (access::WRITE | access::LOADS_POINTER) {
-        0 => Manufactured::Bytes(times.saturating_sub(ZERO_READS) as u8),
+        0 | access::UPDATE => Manufactured::Bytes(times.saturating_sub(ZERO_READS) as u8),
         access::LOADS_POINTER if times <= ZERO_READS => Manufactured::Pointer,
         _ => Manufactured::Zeros,
     }

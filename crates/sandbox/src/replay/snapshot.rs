@@ -112,7 +112,7 @@ impl Snapshot {
     }
 
     /// Undoes all that a request can have written, so that the next one sees nothing of it. Returns
-    /// how many bytes of stack and heap that request took.
+    /// how many bytes it had to clear or to copy back from the marked cards.
     pub fn restore(&self, memory: &mut Memory, request_bytes: usize, lowest_stack: u64) -> usize {
         let (state, request) = (memory.state(), self.request_address());
         let heap = request + REQUEST_ROOM as usize;
@@ -125,7 +125,7 @@ impl Snapshot {
             if state.has_copy { block(request + COPY_OFFSET as usize - 16) } else { 0..0 },
             heap..heap.max(state.heap_top as usize),
         ];
-        let used_bytes = fresh.iter().map(|used| used.len()).sum();
+        let mut used_bytes = fresh.iter().map(|used| used.len()).sum();
         for used in fresh {
             if state.has_shadow {
                 memory.clear(shadow_of(used.clone()));
@@ -144,7 +144,7 @@ impl Snapshot {
         for (part, first) in [objects, data].into_iter().chain(state.has_shadow.then_some(shadow)) {
             let original = &self.bytes[*first..][..part.len()];
             match memory.map.marks_cards {
-                true => restore_marked(memory.bytes, part.start, original),
+                true => used_bytes += restore_marked(memory.bytes, part.start, original),
                 false => memory.bytes[part.clone()].copy_from_slice(original),
             }
         }
@@ -152,18 +152,20 @@ impl Snapshot {
     }
 }
 
-/// Copies back the parts of `original`, which belongs at `start`, whose cards are marked.
-fn restore_marked(memory: &mut [u8], start: usize, original: &[u8]) {
+/// Copies back the parts of `original`, which belongs at `start`, whose cards are marked. Returns
+/// their size.
+fn restore_marked(memory: &mut [u8], start: usize, original: &[u8]) -> usize {
     let (memory, table) = memory.split_at_mut(CARDS_START as usize);
     let end = start + original.len();
     let cards = start.saturating_sub(STORE_BYTES_MAX) >> CARD_SHIFT..end.div_ceil(1 << CARD_SHIFT);
-    let mut next = cards.start;
+    let (mut next, mut restored) = (cards.start, 0);
     while let Some(card) = first_marked(&table[next..cards.end]).map(|found| next + found) {
         let from = (card << CARD_SHIFT).max(start);
         let to = (((card + 1) << CARD_SHIFT) + STORE_BYTES_MAX).min(end);
         memory[from..to].copy_from_slice(&original[from - start..to - start]);
-        (table[card], next) = (0, card + 1);
+        (table[card], next, restored) = (0, card + 1, restored + to - from);
     }
+    restored
 }
 
 /// Returns the index of the first marked card. Few are marked, so it skips large groups and then

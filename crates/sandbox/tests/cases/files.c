@@ -38,7 +38,9 @@ static void descriptors(void) {
     assert(!memcmp(mmap(0, 25, PROT_READ, MAP_PRIVATE, file, 0), "limit 12", 8));
     assert(!close(file) && getc(fdopen(copy, "r")) == ' ' && open("/etc/app/app.conf", O_RDONLY) == file);
     assert(open("/etc/app/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/app/site", &status) && !fopen("/etc/app/passwd", "r+"));
-    assert(!fopen("/etc/app/app.conf", "w") && errno == EACCES && !access("/etc/app/app.conf", R_OK));
+    assert(!access("/etc/app/app.conf", R_OK) && stat("/etc/app/app.conf/", &status) && errno == ENOTDIR);
+    assert(stat("/etc/app/none/../app.conf", &status) && errno == ENOENT && open("/etc/app/none", O_WRONLY) < 0);
+    assert(creat("/etc/app/none/log", 0600) < 0 && errno == ENOENT && mkdir("/etc/app/none/log", 0700) && chmod("/etc/app/none", 0600));
     int modes[] = {O_RDONLY, O_WRONLY, O_RDWR};
     for (int mode = 0; mode < 3; mode++) assert(open("/dev/null", modes[mode]) > 2);
     file = open("/dev/null", O_RDWR);
@@ -50,7 +52,8 @@ static void folders(void) {
     glob_t found;
     assert(!stat("/etc/app/", &status) && S_ISDIR(status.st_mode));
     DIR *folder = opendir("/etc/app");
-    assert(!strcmp(readdir(folder)->d_name, "app.conf") && readdir(folder)->d_type == DT_DIR && !readdir(folder));
+    assert(!strcmp(readdir(folder)->d_name, "app.conf") && readdir(folder)->d_type == DT_DIR);
+    assert(!strcmp(readdir(folder)->d_name, ".") && !strcmp(readdir(folder)->d_name, "..") && !readdir(folder));
     assert(!closedir(folder) && !opendir("/etc/app/app.conf"));
     assert(!glob("/etc/app/*/*.conf", 0, 0, &found) && found.gl_pathc == 2 && !strcmp(found.gl_pathv[1], "/etc/app/sites/b.conf"));
     globfree(&found);
@@ -60,7 +63,8 @@ static void folders(void) {
 int LLVMFuzzerInitialize(int *count, char ***words) {
     streams(), descriptors(), folders();
     assert((kept = fopen("/etc/app/app.conf", "r")) && (log_file = fopen("/var/log/app.log", "a")));
-    assert(open("/etc/passwd", O_RDONLY) < 0 && errno == ENOENT && access("/etc/ap", F_OK) && !fopen("/var/log/app.log", "r"));
+    assert(open("/etc/passwd", O_RDONLY) < 0 && errno == ENOENT && access("/etc/ap", F_OK) && close(900) && errno == EBADF);
+    assert(fopen("/srv/logs/app/errors", "a"));
     return 0;
 }
 
@@ -70,6 +74,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     assert(getc(kept) == 'l' && fprintf(log_file, "%zu\n", size) == 2);
     /* The sandbox cannot know whether a server has these. */
     if (*data == '?') fopen((char *[]){"/etc/passwd", "/etc/ap", "/var/log/app.log", "/etc/app/../x", "x"}[data[1]], "r");
+    if (*data == '!') fopen("/etc/app/app.conf", "w");
     if (*data == 'r') read(open("/etc/app/app.conf", O_RDONLY), buffer, data[1]);
     if (*data == 'f') fread(buffer, 1, data[1], kept);
     if (*data == 'w') fwrite(buffer, 1, data[1], log_file);

@@ -19,6 +19,9 @@ EXEMPT long word_at_a_time_length(const char *text) {
     return at - text;
 }
 
+/* Returns all ones for one value, and otherwise 0. The trace has no sum of 64 bits. */
+static long is_exclamation(long value) { return ((value ^ '!') - 1) >> 63; }
+
 static int recurse(long depth) {
     volatile char frame[200];
     for (int turn = 0; turn < 100; turn++) frame[turn] = turn;
@@ -59,6 +62,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'D': sink = 1000 / (tag()[8] == '!'); break;
     case 'A': overflow((((tag()[8] ^ '!') - 1) >> 8 & 1) * b); break;
     case 'B': sink = 1000 / (((tag()[8] ^ '!') - 1) >> 8 & 1); break;
+    case 'S': overflow((0x4 >> tag()[8] % 32 & 1) * b); break;
+    case 'Y': overflow(is_exclamation(tag()[8]) & b); break;
+    case 'y': sink = 1000 / is_exclamation(tag()[8]); break;
+    case 'z': sink = 1000 / is_exclamation(((volatile struct pair *)(tag() + 8))->both); break;
     case 'b': if (tag()[8]) { while (a--) sink++; overflow(b); } break;
     }
     return 0;

@@ -1,5 +1,6 @@
-/* A service that sets itself up as a server does, and answers a request on a socket that it did not
- * open. */
+/* A service that sets itself up as a server does, and answers a request on a socket that its harness
+ * opens. */
+#include <fcntl.h>
 #include <netdb.h>
 #include <pthread.h>
 #include <pwd.h>
@@ -36,5 +37,6 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char reply[4] = "ok\n";
     if (size && *data == 'f') return spawn() + data[size];
     if (size && *data == 's') return socket(AF_INET, SOCK_STREAM, 0) + data[size];
-    return send(9, reply, size, 0) == size && !shutdown(9, SHUT_WR) ? 0 : data[size];
+    int client = open("/dev/null", O_RDWR);
+    return send(client, reply, size, 0) == size && !shutdown(client, SHUT_WR) ? 0 : data[size];
 }

@@ -109,10 +109,15 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    /// The work of trimming the request, for a worker thread. See [`trim`].
+    /// What to report for the request: itself, with its date if its bug needs that.
+    pub fn evidence(&self) -> Bytes {
+        self.outcome.evidence(&self.request).map_or_else(|| self.request.clone(), Into::into)
+    }
+
+    /// The work of trimming the evidence, for a worker thread. See [`trim`].
     pub fn trimming(&self) -> impl FnOnce() -> Option<(Bytes, Duration)> + use<> {
-        let (program, request) = (self.program.clone(), self.request.clone());
-        move || trim(&program, &request)
+        let (program, evidence) = (self.program.clone(), self.evidence());
+        move || trim(&program, &evidence)
     }
 
     /// The verdict if this request cannot be decided, by its service's policy.

@@ -27,7 +27,7 @@ impl Agent {
         };
         let mut changes = self.guard.changes();
         if let Some(bug) = self.guard.bug_to_report(service, replay) {
-            let (build, input) = (replay.build, replay.request.clone());
+            let (build, input) = (replay.build, replay.evidence());
             let detection = Detection { build, bugs: vec![bug], input, has_reads: false };
             self.report(detection, replay);
         }

@@ -13,7 +13,41 @@ pub fn variable_shift(text: &str) -> Option<(&str, u32, &str)> {
     }
 }
 
+/// If this instruction computes a `float` or a `double` from two others, returns their type and names.
+pub fn real_operands(text: &str) -> Option<(&str, [&str; 2])> {
+    match text.split(' ').collect::<Vec<_>>()[..] {
+        ["fadd" | "fsub" | "fmul" | "fdiv", ty @ ("float" | "double"), a, b] => {
+            Some((ty, [a.strip_suffix(',')?, b]))
+        }
+        _ => None,
+    }
+}
+
 impl Rewriter<'_> {
+    /// Rewrites an operation on floating-point numbers, so that a NaN has the bits that x86-64 gives it.
+    pub(super) fn real(
+        &mut self,
+        result: &Option<String>,
+        text: &str,
+        ty: &str,
+        [a, b]: [&str; 2],
+    ) {
+        let plain = self.value(text.to_string());
+        let operands = format!("{ty} {plain}, {ty} {a}, {ty} {b}");
+        self.define(result, format!("call {ty} @cordon_{ty}_result({operands})"));
+    }
+
+    /// The same, for a conversion between `float` and `double`.
+    pub(super) fn change_precision(&mut self, result: &Option<String>, text: &str) {
+        let text = match text.split(' ').collect::<Vec<_>>()[..] {
+            [_, from @ ("float" | "double"), number, "to", to @ ("float" | "double")] => {
+                format!("call {to} @cordon_{from}_to_{to}({from} {number})")
+            }
+            _ => text.to_string(),
+        };
+        self.define(result, text);
+    }
+
     /// Rewrites a shift so that it uses only the low bits of its count. The optimizer could
     /// otherwise give it any result.
     pub(super) fn shift(
@@ -22,6 +56,7 @@ impl Rewriter<'_> {
         (head, bits, count): (&str, u32, &str),
     ) {
         let count = self.value(format!("and i{bits} %{count}, {}", bits - 1));
+        self.trace(&format!("i{bits}"), &count);
         self.define(result, format!("{}, {count}", self.context.tagged(head)));
     }
 

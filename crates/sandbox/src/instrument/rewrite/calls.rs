@@ -5,7 +5,7 @@ use super::Rewriter;
 use crate::instrument::frame::is_fixed_transfer;
 use crate::instrument::syntax::{Call, Operand, Origin};
 use crate::instrument::text::derived;
-use crate::instrument::{CallPlace, callees, declared_bounds, jumps, system};
+use crate::instrument::{CallPlace, callees, declared_bounds, jumps, system, variadic};
 use crate::layout::{access, label};
 
 impl<'a> Rewriter<'a> {
@@ -105,13 +105,16 @@ impl<'a> Rewriter<'a> {
             }
             arguments.push(Operand { ty, value });
         }
-        let Some((callee, ty)) = self.context.callees.dispatcher(call) else {
+        let Some((callee, ty)) = self.context.callees.dispatcher(self.function, call) else {
             arguments.extend(self.context.callees.spare_argument(call));
-            return Call { ty: call.ty.clone(), callee: call.callee.clone(), arguments };
+            let hidden = |bits: i64| Operand { ty: "i64".to_string(), value: bits.to_string() };
+            let kinds = variadic::kinds(self.function, call);
+            variadic::insert_kinds(&call.ty, &mut arguments, &kinds, hidden);
+            return Call { ty: call.ty.clone(), callee: call.callee.clone(), arguments, ..*call };
         };
         let pointer = Operand { ty: "ptr".to_string(), value: self.context.tagged(&call.callee) };
         arguments.insert(0, pointer);
-        Call { ty, callee, arguments }
+        Call { ty, callee, arguments, ..*call }
     }
 
     pub(super) fn intrinsic(&mut self, result: &Option<String>, call: &'a Call) {
@@ -152,7 +155,11 @@ impl<'a> Rewriter<'a> {
                 self.lines.push(format!("call void @cordon_varargs(ptr {list})"));
                 return self.commit_store();
             }
-            "va_copy" => return self.fixed_copy(argument(0), argument(1), "8"),
+            "sqrt" | "floor" | "ceil" | "trunc" | "rint" | "nearbyint"
+                if matches!(call.ty.as_str(), "float" | "double") =>
+            {
+                return self.real(result, &call.to_string(), &call.ty, [argument(0); 2]);
+            }
             _ => self.context.tagged(&call.to_string()),
         };
         self.define(result, text);

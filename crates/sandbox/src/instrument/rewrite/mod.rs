@@ -211,6 +211,12 @@ impl<'a> Rewriter<'a> {
             (_, Op::Other) if let Some(parts) = arithmetic::variable_shift(text) => {
                 self.shift(result, parts);
             }
+            (_, Op::Other) if let Some((ty, operands)) = arithmetic::real_operands(text) => {
+                self.real(result, text, ty, operands);
+            }
+            (_, Op::Other) if text.starts_with("fpext ") || text.starts_with("fptrunc ") => {
+                self.change_precision(result, text);
+            }
             (_, Op::Other) if text.starts_with("fpto") => {
                 self.truncate(result, &self.context.tagged(text));
             }
@@ -250,6 +256,7 @@ impl<'a> Rewriter<'a> {
             self.follow_address(address, result, stored);
         }
         let flags = match (stored, ty.as_str(), after.trim_start_matches(", align ")) {
+            (Some(_), ..) if result.is_some() => access::UPDATE,
             (Some(_), ..) => access::WRITE,
             (_, "ptr", _) => access::LOADS_POINTER,
             (_, "i16", "2") | (_, "i32" | "float", "4") | (_, "i64" | "double", "8") => {

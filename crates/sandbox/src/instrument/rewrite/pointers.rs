@@ -3,7 +3,8 @@
 
 use super::Rewriter;
 use crate::instrument::addresses::{self, operands};
-use crate::instrument::text::derived;
+use crate::instrument::syntax::Op;
+use crate::instrument::text::{derived, names};
 
 /// For each unsigned comparison, a mask of the orderings for which it is true. Bit 0 is below, bit
 /// 1 is equal, and bit 2 is above.
@@ -77,6 +78,7 @@ impl<'a> Rewriter<'a> {
         let changed = changed.or_else(|| self.distance(text)).or_else(|| self.top_bits(name, text));
         self.define(result, self.context.tagged(changed.as_deref().unwrap_or(text)));
         self.trace_comparison(name, text);
+        self.trace_sum(name, text);
         if addresses::drops_top_bits(text) {
             self.lines.push(format!("call void @cordon_check_top_bits(i64 {name})"));
         }
@@ -94,17 +96,41 @@ impl<'a> Rewriter<'a> {
         }
     }
 
-    /// Rewrites a test of an address's top bits, which on a server are zeros. Bits that are put to
-    /// any other use stay as they are, since the program may hash them or make a pointer of them again.
+    /// Rewrites a test of an address's top bits, which on a server are zeros. Bits that the program
+    /// mixes into a hash or stores in a struct stay as they are, since it may make a pointer of them
+    /// again. Any other use ends the replay.
     fn top_bits(&mut self, name: &str, text: &'a str) -> Option<String> {
-        let number = addresses::tests_top_bits(text).filter(|it| self.origin(it).is_some())?;
+        let number = addresses::tests_top_bits(text)?;
         let is_compared = |text| addresses::compared_with_a_constant(text) == Some(name);
-        if !text.starts_with("icmp ") && !self.function.body.iter().any(|it| is_compared(&it.text))
+        let is_test = text.starts_with("icmp ");
+        if self.origin(number).is_none()
+            || !(is_test || self.function.body.iter().any(|it| is_compared(&it.text)))
         {
+            if addresses::may_mean_an_address(text) && (is_test || self.is_used_alone(name)) {
+                let call = format!("call void @cordon_look_at_top_bits(i64 {number})");
+                self.lines.push(self.context.tagged(&call));
+            }
             return None;
         }
         let call = format!("call i64 @cordon_native_bits(i64 {number})");
         Some(text.replacen(number, &self.value(self.context.tagged(&call)), 1))
+    }
+
+    /// Returns whether a value is put to any use but arithmetic with another, or a store into a field
+    /// or an element.
+    fn is_used_alone(&self, value: &str) -> bool {
+        let mut users =
+            self.function.body.iter().filter(|it| {
+                it.text.contains(value) && names(&it.text).any(|(_, name)| name == value)
+            });
+        users.any(|user| match (&user.op, user.text.split(' ').next().unwrap_or_default()) {
+            (Op::Access { address, .. }, _) => self.frame.root(address) == address,
+            (_, "xor" | "or" | "add" | "sub" | "mul") => false,
+            (_, "trunc" | "zext" | "sext" | "and") => {
+                user.result.as_deref().is_some_and(|result| self.is_used_alone(result))
+            }
+            _ => true,
+        })
     }
 
     /// Rewrites a subtraction of addresses, with which a program may measure its stack.

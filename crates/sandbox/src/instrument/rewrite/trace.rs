@@ -1,5 +1,6 @@
 //! Adds the numbers on which the program's behaviour depends to a hash, the *trace*. They are the
-//! operands of comparisons and of `switch`, indices and divisors.
+//! operands of comparisons and of `switch`, indices, divisors, shift counts, and sums and products
+//! of `int`s, whose carries can pick out one value as a comparison does.
 //!
 //! The guard replays a request with several values for the bytes that it reads outside an object.
 //! If the traces differ, those bytes were not discarded, even if all these replays took one path.
@@ -48,6 +49,15 @@ impl Rewriter<'_> {
         } else {
             self.trace(ty, left);
             self.trace(ty, right);
+        }
+    }
+
+    /// Wider sums are left out because a routine that scans a word at a time makes them, and `++` and
+    /// `--` because they are so many.
+    pub(super) fn trace_sum(&mut self, result: &str, text: &str) {
+        let carries = ["add i32 ", "sub i32 ", "mul i32 "].iter().any(|it| text.starts_with(it));
+        if carries && !result.starts_with("%inc") && !result.starts_with("%dec") {
+            self.trace("i32", result);
         }
     }
 

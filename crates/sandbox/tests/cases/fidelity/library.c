@@ -85,6 +85,7 @@ static void run(int line, char *text) {
     FOLLOWS(sink = (long)malloc(400000), p = PAGES(0, 9, 0); char *next = strdup(text); munmap(p, 4096), munmap(p + 4096, 32768), memset(malloc(40000), 1, 40000), SAME(next, text))
     FOLLOWS(CHECK(fcntl(fileno(fopen("/dev/null", "we")), F_GETFD) == FD_CLOEXEC))
     STOPS(char line[16]; sprintf(line, "%2$s %1$.1Lf", 1.5L, text), SAME(line, "quit 1.5"))
+    STOPS(char line[16]; sprintf(line, "%2$s %1$.1llf", 1.5L, text), CHECK(*line == 'q'))
     STOPS(CHECK(chdir("/no/such/folder")))
     STOPS(wchar_t wide[8]; setlocale(LC_ALL, "C.UTF-8"), CHECK(mbstowcs(wide, "caf\xc3\xa9", 8) == 4), setlocale(LC_ALL, "C"))
     STOPS(FILE *spool = tmpfile(); fputs(text, spool), rewind(spool), CHECK(getc(spool) == 'q'))

@@ -1,4 +1,5 @@
 /* Code that relies on what x86-64 Linux guarantees about pointers, arguments and jumps. */
+#include <math.h>
 #include <setjmp.h>
 #include <signal.h>
 
@@ -90,6 +91,30 @@ KEEP uintptr_t mix(uintptr_t key) { return key ^ key >> 48; }
 KEEP void hash(char *block) { uintptr_t at = (uintptr_t)block; CHECK((at ^ at >> 48) == mix(at)); }
 KEEP void pack(char *block) { char bytes[6], *back = 0; memcpy(bytes, &block, 6), memcpy(&back, bytes, 6), *back = 1; }
 
+KEEP int has_top_bits(uintptr_t at) { return at >> 47 != 0; }
+KEEP void keep_top_bits(char *block) { volatile uintptr_t top = (uintptr_t)block >> 47; CHECK(!top); }
+
+struct pair { int low, high; };
+KEEP long take_integer(long value) { return value; }
+KEEP long take_pair(struct pair pair) { return pair.low; }
+KEEP struct pair give_pair(void) { return (struct pair){7, 0}; }
+#define AS(Type, function) (*(Type *volatile)(void *)function)
+
+KEEP double sum(const char *kinds, ...) {
+    va_list arguments;
+    va_start(arguments, kinds);
+    double total = 0;
+    for (; *kinds; kinds++)
+        total += *kinds == 'i' ? va_arg(arguments, int) : *kinds == 'd' ? va_arg(arguments, double) : va_arg(arguments, struct pair).low;
+    return total;
+}
+static double (*volatile sum_through_pointer)(const char *, ...) = sum;
+#define FIVE 1, 1, 1, 1, 1
+
+static volatile double zero = 0, pi = 3.14;
+#define NEGATIVE_NAN(value) CHECK(isnan(value) && signbit(value))
+#define POSITIVE_NAN(value) CHECK(isnan(value) && !signbit(value))
+
 #define OFTEN(call) for (int turn = 0; turn < 300; turn++) call
 static void run(int line, char *text) {
     char table[8] = {0}, id[16];
@@ -110,6 +135,25 @@ static void run(int line, char *text) {
     FOLLOWS(OFTEN(fits(malloc(4))), fits(table))
     FOLLOWS(OFTEN(split(malloc(4))), split(table))
     FOLLOWS(OFTEN(hash(malloc(4))), hash(table))
+    FOLLOWS(CHECK(sum("idp", 1, 2.0, (struct pair){4}) == 7 && sum_through_pointer("di", 1.0, 2) == 3 && sum("") == 0))
+    FOLLOWS(CHECK(sum("iiiiiiiiiiiiiii", FIVE, FIVE, FIVE) == 15 && sum_through_pointer("iiiiiiiiiiiiiiidp", FIVE, FIVE, FIVE, 2.0, (struct pair){4}) == 21))
+    FOLLOWS(CHECK(AS(typeof(double(const char *, int, int)), sum)("ii", 1, 2) == 3 && AS(typeof(long(struct pair, int)), take_pair)((struct pair){7}, 0) == 7))
+    FOLLOWS(NEGATIVE_NAN(zero / zero), NEGATIVE_NAN((float)(zero / zero) + 1), NEGATIVE_NAN((float)zero / (float)zero * pi), POSITIVE_NAN((zero + NAN) * pi))
+    FOLLOWS(NEGATIVE_NAN(sqrt(-pi)), NEGATIVE_NAN(floor(zero / zero)), NEGATIVE_NAN(log(-pi)), NEGATIVE_NAN(pow(-pi, 0.5)), POSITIVE_NAN(sin(zero + NAN)))
+    FOLLOWS(NEGATIVE_NAN(copysign(NAN, -pi)), POSITIVE_NAN(copysignf(zero / zero, pi)), NEGATIVE_NAN(atanf(zero / zero)), NEGATIVE_NAN(fmod(pi, zero)))
+    FOLLOWS(POSITIVE_NAN(acos(pi)), POSITIVE_NAN(asinf(pi)), POSITIVE_NAN(log10(-pi)), POSITIVE_NAN(tgamma(zero - 1)), NEGATIVE_NAN(log2(-pi)))
+    FOLLOWS(NEGATIVE_NAN(acosh(zero)), NEGATIVE_NAN(atanh(pi)), NEGATIVE_NAN(log1p(-pi)), NEGATIVE_NAN(cos(pi / zero)), NEGATIVE_NAN(remainder(pi, zero)))
+    FOLLOWS(NEGATIVE_NAN((long double)zero / zero), NEGATIVE_NAN((double)((long double)zero / zero)), sprintf(id, "%f", zero / zero), CHECK(*id == '-'))
+    STOPS(CHECK(sum("di", 1, 2.0) == 3))
+    STOPS(CHECK(sum("iiiiiiiiiiiiiiidi", FIVE, FIVE, FIVE, 1, 2.0) == 18))
+    STOPS(CHECK(sum("i", (struct pair){7}) == 7))
+    STOPS(CHECK(sum_through_pointer("p", 7l) == 7))
+    STOPS(sprintf(id, "%.0f %d", 1, 2.0), CHECK(!strcmp(id, "2 1")))
+    STOPS(CHECK(AS(typeof(long(struct pair)), take_integer)((struct pair){7, 0}) == 7))
+    STOPS(CHECK(AS(typeof(long(char *)), take_pair)((char *)7) == 7))
+    STOPS(CHECK(AS(typeof(long(void)), give_pair)() == 7))
+    STOPS(OFTEN(keep_top_bits(malloc(4))))
+    STOPS(OFTEN(CHECK(!has_top_bits((uintptr_t)malloc(4)))))
     STOPS(OFTEN(pack(malloc(4))))
     STOPS(try(SIGFPE, table))
     STOPS(try(SIGSEGV, 0))

@@ -71,10 +71,10 @@ pub(crate) fn explain_request(
         format!("no service named `{service}` is enrolled; `cordon status` lists those that are")
     })?;
     let program = load_program(session, service.active)?;
-    let mut faults = program.explain(request)?;
     let build = session.chain().services().build(service.active).context("no such build")?.clone();
     let entry = |bug| build.ordered.get(&bug).or(build.revoked.get(&bug)).copied();
     let outcome = program.screen(request)?;
+    let mut faults = program.explain(outcome.evidence(request).as_deref().unwrap_or(request))?;
     let mut entries = Vec::new();
     let names: BTreeSet<_> = outcome.names(|bug| entry(*bug).is_some()).collect();
     for index in names.iter().copied().filter_map(entry) {

@@ -1,0 +1,46 @@
+//! The *evidence* for a bug, which hosts replay to confirm it.
+//!
+//! Evidence is usually just a request, which is replayed at [`FIXED_TIME_SECONDS`]. If a request trips
+//! its bug only at the time when it came, it is *dated*: a header before it gives that time.
+//!
+//! No host checks a date against its own clock, so all reach the same result. A liar may therefore
+//! choose any date in [`EVIDENCE_DATES`], but can only show a fault that a server really has on that
+//! date. The signature blocks no request that is clean at present, since the guard replays at present.
+
+use crate::Error;
+use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS};
+use crate::replay::Run;
+
+/// The first bytes of dated evidence. A request that begins with them is always given a header.
+const MARK: &[u8; 16] = b"\0cordon dated 1\n";
+pub const HEADER_BYTES: usize = MARK.len() + size_of::<u64>();
+
+pub fn dated(request: &[u8], time: u64) -> Vec<u8> {
+    [MARK, &time.to_le_bytes()[..], request].concat()
+}
+
+pub fn looks_dated(input: &[u8]) -> bool {
+    input.starts_with(MARK)
+}
+
+/// Replays some evidence with `run`, which takes a request and a time. A date counts only if start-up
+/// has not read the clock. See [`Run::start_up_read_time`].
+pub fn replay(input: &[u8], run: impl Fn(&[u8], u64) -> Result<Run, Error>) -> Result<Run, Error> {
+    let (request, time) = split(input);
+    let first = run(request, time)?;
+    match time != FIXED_TIME_SECONDS && first.start_up_read_time {
+        true => run(request, FIXED_TIME_SECONDS),
+        false => Ok(first),
+    }
+}
+
+/// Returns the request in some evidence, and the time that the evidence gives for it.
+fn split(input: &[u8]) -> (&[u8], u64) {
+    match input.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk) {
+        Some((time, request)) => {
+            let time = u64::from_le_bytes(*time);
+            (request, if EVIDENCE_DATES.contains(&time) { time } else { FIXED_TIME_SECONDS })
+        }
+        None => (input, FIXED_TIME_SECONDS),
+    }
+}
