@@ -230,3 +230,8 @@ Commit b254e36 was given the same inputs for each set with a count above 0, and 
 | `independent` | 0 of 12,053 | | 0 of 48,000. As before, 18 bugs share an earlier one's signature |
 
 On each of nginx, Redis and OpenSSL, 0 of 300 variants reached a bug, and 0 of 2,000 legitimate inputs were blocked or unchecked. Their independent authors' bugs were not run again.
+
+## After the fixes to system calls, variadic arguments and dates
+
+On nginx with 30 sites and on Redis, 0 of 200 variants reached a bug, and 0 of 1,500 and of 1,000 legitimate inputs were blocked.
+Sets `first` and `a` each allowed 0 of 1,440 variants, together and alone, and blocked 0 of about 8,000 legitimate requests. The other sets were not run again.
