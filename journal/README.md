@@ -120,7 +120,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
-| committee-19 | [A wiped member says that it is whole without the signatures of a rival certificate that it sealed](bug-forgotten-rival.md) |
+| committee-21 | [A seal from before a lost disk can complete a certificate after the member has recovered](bug-forgotten-seal.md) |
+| committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
 | network-14 | [A restarted host accepts a datagram twice if its sender's clock is ahead](bug-datagram-from-a-fast-clock.md) |
@@ -178,6 +179,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-16 | [A traitor could keep a host that held a rival certificate from becoming ready](bug-attested-hash-of-ordered-rival.md) |
 | committee-17 | [Members that lost their disks in turn made a certificate without a confirmed signature](bug-seal-outlasts-recovery.md) |
 | committee-18 | [A host pruned its log on the word of a former archivist](bug-former-archivist-consents.md) |
+| committee-19 | [A wiped member said that it was whole without the signatures of a rival certificate that it sealed](bug-forgotten-rival.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](bug-many-acceptances.md) |

@@ -25,8 +25,8 @@ With four cores to itself, the case then showed no isolated host. On four cores 
 **A bug in the first fix.** If other traffic kept the queue over 100 ms long, a member that kept asking for two proofs got neither, since each was dropped in favour of the other.
 Now a proof is dropped only in favour of one that is then sure to be sent. A unit test shows this. The case on 48 hosts was not run again after that change.
 
-**What is left.** A member still asks for proofs faster than it can read them, and holds 15 MB or more in its sockets. The answers to its own probes wait behind those. Its requests need a window
-that traitors cannot close, which has not been tried. The same copies are a likely cause of [outside-7](bug-outbreak-behind-backlog.md).
+**What is left.** A member still asks for proofs faster than it can read them, and holds 15 MB or more in its sockets. The answers to its own probes wait behind those. Since the work on
+[outside-7](bug-outbreak-behind-backlog.md) it asks less often while answers are late, but this case was not run again for that change.
 
 **It still shows with short inputs, and on ordinary hosts.** At 8f4cb389 the audit's `31-seats` had 22 cores to itself (`testing/audit/run fleet --hosts=72 --committee=31 --seed=700 --seconds=240 --deadlines`).
 A flood of 1,100 short exploits was followed by two rotations and a 2 s cut of the committee. The first host said `isolated` before that cut. From 6 to 12 s after it none of the 72 hosts was ready, though their logs kept pace,

@@ -1,6 +1,6 @@
 # A new outbreak waits behind the backlog of a partition that has healed
 
-Ids: outside-7. Open.
+Ids: outside-7. Partly fixed.
 
 **How it shows.** Four hosts took 400 detections of 60 KB while half of the committee was cut off. After the cut, six outbreaks from other hosts were accepted,
 and took up to 9.8 s to confirm. With 100 hosts the worst took 13.3 s. The members shared eight cores.
@@ -13,9 +13,29 @@ before it could help to confirm anything. And after the cut, the detectors and t
 On real processes it still took up to 14.7 s. With a debug build on a very busy machine it took over 30 s, in both of two runs.
 At 8f4cb389, on 22 cores, the four outbreaks that followed such a backlog in the promise check's `padded` were in time. In the audit's `31-seats`, 28 outbreaks behind 1,100 short exploits took up to 4.05 s.
 
-**Tried without success.** Members asked hosts with a backlog for only 4 MB of inputs a second, and aggregators offered theirs more slowly. In virtual time that cut the candidates sent in the two seconds
-after the cut from 471 MB to 172 MB. On real processes, in one run on a busy machine, outbreaks took 9 to 25 s, so it was left out. The third cause is therefore not proved, and the copying of candidates
-between members is the next thing to measure.
+The members' counters then showed two more causes. Those on the detectors' side of the cut admitted about 100 inputs each, all of which the rest had to copy before anything could be confirmed.
+And a member received 140 to 230 MB for 24 MB of inputs, mostly as proofs, because it asked up to eight others again whenever an answer was 80 ms late.
 
-**Test.** [`outbreak_behind_backlog.py`](../testing/known-bugs/cases/outbreak_behind_backlog.py). Run `testing/known-bugs/run outside-7`. The tests in virtual time are in
+- A member now reckons that another fetches 2 MB a second, and not 16, so it admits about 13 such inputs before it answers `Busy` to their senders.
+- While the proofs of f+1 seats come late, a member waits longer by twice their lateness before it asks again (`pool/lateness.rs`). Traitors alone cannot cause that.
+
+These are the seconds to confirm the six outbreaks, with 64 hosts on twelve cores of a busy machine. The later build had no link-time optimisation.
+
+| | Run | The six outbreaks |
+|---|---|---|
+| Before | 1 | 4.31, 3.39, 1.38, 1.19, 0.93, 0.35 |
+| | 2 | 4.40, 2.09, 1.40, 0.30, 0.64, 0.37 |
+| After | 1 | 1.53, 0.55, 0.43, 0.39, 0.17, 0.27 |
+| | 2 | 1.07, 0.18, 0.31, 0.28, 0.25, 0.32 |
+
+Each of the later outbreaks was on every host within 2 s. In other runs, the first change alone left three or four of the six late, and the second alone left all six.
+
+**What is left.** The first outbreak, half a second after the cut, still misses the 1 s for confirmation. The backlog keeps all twelve cores busy, and no member has measured any lateness by then. The cause is not proved.
+
+**Cost.** A host with over 800 KB of detections waiting gets `Busy` sooner, and its backlog takes more certificates. For up to 2 s after an overload, a proof that is lost is asked for again later, by up to 4 s.
+
+**Tried without success.** Members asked hosts with a backlog for only 4 MB of inputs a second, and aggregators offered theirs more slowly. In virtual time that cut the candidates sent in the two seconds
+after the cut from 471 MB to 172 MB. On real processes it did not help, alone or together with the changes above: in two runs, seven of twelve outbreaks took 1 s or more.
+
+**Test.** [`outbreak_behind_backlog.py`](../testing/known-bugs/cases/outbreak_behind_backlog.py). Run `testing/known-bugs/run outside-7`. The miss is now small, so a fast machine may not show it. The tests in virtual time are in
 `crates/protocol/host/tests/host/admission/backlogs.rs`.

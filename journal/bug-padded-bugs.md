@@ -43,3 +43,4 @@ short exploits, but took longer ones past the 2 s deadline as well.
 Proofs are still exempt from the pool's limits, so each true bug that traitors spend can cost a member 4 MiB until it is ordered.
 `testing/sim/src/adversary/known_bugs/padded_proofs.rs` shows that, and is expected to fail. A plain limit would not do: members whose pools were
 full of different large inputs could then never exchange them. The fix would be to keep such inputs only on the disk, which has not been tried.
+Nor would it do to take a proof past the limit only when f+1 members name it. That bounds the memory, but liars could fill each pool with different inputs, which would then never be ordered and never make room. This was reasoned, and not run.

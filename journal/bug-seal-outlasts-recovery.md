@@ -13,4 +13,4 @@ With a third member's seal that made the next certificate, which lacked a confir
 
 **Cost.** Beyond f, if every copy of a confirmed candidate is lost before it is ordered, that committee confirms nothing more. Hosts then get new signatures from the log, a few tenths of a second later, until the next handover.
 
-**A limit.** The member learns of only one certificate with the newest number, and not of a rival that it also sealed. That is [committee-19](bug-forgotten-rival.md), which is open.
+**A limit.** This fix told the member of only one certificate with the newest number, and not of a rival that it also sealed. That was [committee-19](bug-forgotten-rival.md).

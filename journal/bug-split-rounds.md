@@ -1,14 +1,20 @@
 # Traitors who lead in a row hold up the log for seconds
 
-Ids: committee-14. Open.
+Ids: committee-14. Partly fixed.
 
-**How it shows.** The traitors are the next f leaders, and spend two true bugs on each round. With 31 seats, an entry then waits for up to 8 s in the simulator, and revocations wait with it.
+**How it shows.** The traitors are the next f leaders, and spend two true bugs on each round. With 31 seats, an entry then waited for up to 8 s in the simulator, and revocations wait with it.
 On a busy machine the lab's `traitors/straddle` took 11 s, and so fails its check `log_deadline`. Confirmation and enforcement are on time. During a handover, a lying nominee's keys would do in place of the bugs.
 
 **Cause.** Any rule that counts prevotes has a threshold, and traitors who show their votes to only some members put members on both sides of it. So only a correct leader ends the height,
 and the order of the leaders is public.
 
-**What has been tried.** [Electing each leader by a verifiable random function](leaders.md) still left one detection in eight late, because traitors win a third of the elections.
+**Fixed so far.** Timeouts grew with every round, so each traitor's round lengthened the next. They now grow only after f leaders have failed, since traitors can cause that many failures on any network.
+With three seeds in the simulator, the wait fell from between 6.1 and 7.5 s to 4.7 s. That is still late.
+
+**Cost.** If the network is slower than the fleet's `round_trip` allows for, a height can take f more rounds before its timeouts are long enough.
+
+**What has been tried.** Giving those rounds the short timeout of round 0 brought the wait to 3.2 s, and to 3.1 s if they could also end early. That was left out, because it leaves a correct leader no time to fetch a proof.
+[Electing each leader by a verifiable random function](leaders.md) still left one detection in eight late, because traitors win a third of the elections.
 No deterministic rule can do better than f+1 rounds in the worst case, and eleven rounds of two trips take most of a second by themselves. A fix would need a threshold coin and much shorter rounds, and has not been built.
 
-**Test.** `testing/sim/src/adversary/known_bugs/split_rounds.rs`.
+**Test.** `testing/sim/src/adversary/known_bugs/split_rounds.rs` is expected to fail. The part that is fixed has a test in `adversary/split_rounds.rs`.

@@ -51,7 +51,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A proposed module's folder is not synced, or the module is only in memory: fixed as [storage-8](bug-module-only-in-memory.md). `Programs::save` now syncs the folders too.
 - Members that restart with only nil votes go through empty rounds: fixed as [ledger-8](bug-empty-rounds.md).
 - A later reading found this: while an activation is being decided, a member replays each new input on the staged build, one at a time. Traitors' true bugs that run for long there could delay
-  another confirmation until that height ends. Not tried, since the simulator has no slow replays.
+  another confirmation until that height ends. Reproduced as [committee-22](bug-slow-counterparts.md).
 - The lab's `turnover` once failed on a loaded machine because a command was not saved: not reproduced. In the simulator, 600 runs removed eight hosts each, amid outbreaks, slow disks and a traitor, and none stalled.
   The lab chooses which hosts to crash from a status that may be old, so it may have crashed a new member while another was a traitor. That was read, and not run.
 

@@ -80,7 +80,7 @@ impl Behaviour for Relay {
             Message::Gossip(Have(height, sequence) | Poll(height, sequence)) => {
                 (*height, *sequence) = self.claim(cx)
             }
-            Message::Present { presence, .. } => {
+            Message::Present { presence, .. } | Message::PresentWithUnordered { presence, .. } => {
                 let (height, sequence) = self.claim(cx);
                 (presence.height, presence.certificate) = (height, sequence.number);
             }

@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cordon_ledger::{BugId, BuildId, Chain, Digest, Module, Signature};
+use cordon_ledger::{BugId, BuildId, Chain, Digest, Module, Signature, Time};
 
 /// No input trips a bug from here on, so a signature that names one is a fake.
 pub const FIRST_FAKE: u32 = 1_000_000;
 /// Only the first build has the bugs from here to [`FIRST_FAKE`]. See [`replay_on`].
 pub const FIRST_RENAMED: u32 = 900_000;
+
+/// An input with this variant takes [`SLOW_REPLAY_TAKES`] longer on any build but the first.
+pub const SLOW_ON_LATER_BUILDS: u32 = u32::MAX;
+const SLOW_REPLAY_TAKES: Time = Time::from_millis(200);
 
 pub fn module(build: BuildId) -> Module {
     Module { name: "toy".into(), digest: Digest([build.0 as u8; 32]), bytes: 3 }
@@ -68,4 +72,10 @@ pub fn replay_on(build: BuildId, input: &[u8]) -> Vec<BugId> {
     let bugs = replay(input);
     let is_renamed = |&bug: &BugId| number(Signature { build, bug }) >= FIRST_RENAMED;
     if build > BuildId(0) && bugs.iter().any(is_renamed) { replay(&input[4..]) } else { bugs }
+}
+
+/// How much longer than usual the replay of `input` takes on `build`.
+pub fn extra_time(build: BuildId, input: &[u8]) -> Time {
+    let is_slow = build > BuildId(0) && input.ends_with(&SLOW_ON_LATER_BUILDS.to_be_bytes());
+    if is_slow { SLOW_REPLAY_TAKES } else { Time::ZERO }
 }

@@ -43,7 +43,7 @@ impl Copies {
             }
             Message::Proof(entry, Proof::Candidate(candidate))
                 if entry == Entry::Signature(candidate.signature)
-                    && self.pool.fetcher.wants_from(&entry, seat) =>
+                    && self.pool.fetcher.on_proof(cx, &entry, seat) =>
             {
                 out.push(Output::Replay { from, candidate })
             }

@@ -104,7 +104,7 @@ impl Pacemaker {
     }
 
     fn timeout(&self, cx: Context) -> Time {
-        timeout(cx.chain.fleet().genesis().round_trip, self.round)
+        timeout(cx.chain, self.round)
     }
 
     /// How much longer than usual to wait for a leader's proofs. This grows in late rounds, because

@@ -231,5 +231,5 @@ fn leads(cx: &Context, round: Round) -> bool {
 }
 
 fn just_inside_timeout(cx: &Context, round: Round) -> Time {
-    committee::timeout(cx.chain().fleet().genesis().round_trip, round) * 9 / 10
+    committee::timeout(cx.chain(), round) * 9 / 10
 }

@@ -33,7 +33,7 @@ impl World {
             | Message::Gossip(gossip::Message::Blocks { first: height, .. }) => {
                 *height = other_height
             }
-            Message::Present { presence, .. } => {
+            Message::Present { presence, .. } | Message::PresentWithUnordered { presence, .. } => {
                 (presence.height, presence.certificate) = (other_height, other_height.0);
                 (presence.ready, presence.lost) = (true, self.rng.random_ratio(1, 4));
                 presence.voting = self.rng.random_ratio(1, 4);

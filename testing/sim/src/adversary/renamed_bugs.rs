@@ -8,7 +8,7 @@ use crate::{Broken, NetworkConditions, Plan, Tactics, Verdict, World, ms};
 
 /// A fleet whose first f members are silent traitors. The others have voted for an activation, and are
 /// kept from finishing its height.
-fn activating(seats: u8, seed: u64, is_locked: bool) -> Result<World, Broken> {
+pub(super) fn activating(seats: u8, seed: u64, is_locked: bool) -> Result<World, Broken> {
     let mut world = World::new(Plan::new(seats, seed));
     world.start_all()?;
     world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;

@@ -50,3 +50,11 @@ impl World {
         }
     }
 }
+
+/// This took 7.5 s while each of their rounds lengthened the timeouts of the next.
+#[test]
+fn ten_traitors_who_lead_in_a_row_do_not_lengthen_the_timeouts() {
+    use crate::deadlines::{Traitors, Trouble, stream};
+    let run = stream(Traitors::SplittingRounds, Trouble::None, crate::ms(1000), 1).unwrap();
+    assert!(run.worst().ordered < crate::ms(5500), "{:?}", run.worst());
+}

@@ -58,7 +58,7 @@ impl World {
             return self.post(at, takes, Input::Replayed { job, bugs: None });
         }
         let task = Task::Replayed { job, build, bugs: sandbox::replay_on(build, input) };
-        self.task(at, self.now + takes, task);
+        self.task(at, self.now + takes + sandbox::extra_time(build, input), task);
     }
 
     /// Returns the answer, if it comes at once.

@@ -1,6 +1,8 @@
 //! Resumes a height from the write-ahead log, so that a restarted member keeps its votes and its lock.
 
-use cordon_ledger::{BackedCandidate, Candidate, Command, Context, Entry, Phase};
+use cordon_ledger::{
+    BackedCandidate, Candidate, Command, Context, Entry, HostId, Phase, Signature,
+};
 
 use super::Member;
 use crate::message::Proof;
@@ -53,6 +55,19 @@ impl Member {
         self.tracking_vote_syncs(cx, out, |member, out| {
             member.agreement.restore(cx, votes, lock, out)
         });
+    }
+
+    /// Fetches the candidates that this member lacks, of those that the member `from` says it has.
+    pub fn fetch(&mut self, cx: Context, from: HostId, signatures: &[Signature]) {
+        if let Some(seat) = cx.chain.committee().seat_of(from) {
+            self.pool.want_signatures(cx, seat, signatures);
+        }
+    }
+
+    /// Says whether each signature that this member helped to confirm before its start is durable or ordered.
+    /// It seals no list until then, because that seal would stay valid after its recovery.
+    pub fn set_has_recalled(&mut self, has_recalled: bool) {
+        self.confirmer.has_recalled = has_recalled;
     }
 
     /// Puts a candidate from this member's own disk back in the pool, without a replay. The member may

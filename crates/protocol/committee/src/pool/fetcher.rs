@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{Batch, Context, Entry, Seat, Time};
 
+use super::lateness::Lateness;
 use crate::config::{
-    ASK_AFTER, PROOFS_PER_ASK_MAX, REPLAY_SLACK, SOURCE_DOUBLINGS, proof_resend_wait,
+    ASK_AFTER, LATENESS_FACTOR, PROOFS_PER_ASK_MAX, REPLAY_SLACK, SOURCE_DOUBLINGS,
+    proof_resend_wait,
 };
 use crate::message::Message;
 use crate::output::Output;
@@ -51,9 +53,15 @@ pub(crate) struct Fetcher {
     wanted_by: BTreeMap<Seat, usize>,
     /// When the next request for any entry is due.
     ask_at: Option<Time>,
+    lateness: Lateness,
 }
 
 impl Fetcher {
+    /// Stops fetching everything, because the log has grown.
+    pub(super) fn clear(&mut self) {
+        *self = Self { lateness: std::mem::take(&mut self.lateness), ..Self::default() };
+    }
+
     pub fn wants(&self, entry: &Entry) -> bool {
         self.wanted.contains_key(entry)
     }
@@ -114,8 +122,9 @@ impl Fetcher {
         }
     }
 
-    /// Whether a proof of `entry` would be accepted from this seat.
-    pub fn wants_from(&self, entry: &Entry, from: Seat) -> bool {
+    /// A proof of `entry` has come from this seat. Returns whether it is wanted from there.
+    pub fn on_proof(&mut self, cx: Context, entry: &Entry, from: Seat) -> bool {
+        self.lateness.on_answer(cx, from, entry);
         self.wanted.get(entry).is_some_and(|wanted| wanted.sources.contains(&from))
     }
 
@@ -151,6 +160,7 @@ impl Fetcher {
         }
         let mut asks: BTreeMap<Seat, Vec<Entry>> = BTreeMap::new();
         let round_trip = cx.chain.fleet().genesis().round_trip;
+        let patience = self.lateness.of_weak_quorum(cx) * LATENESS_FACTOR;
         for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
         {
             let has_room = |seat: &&Seat| asks.get(seat).map_or(0, Vec::len) < PROOFS_PER_ASK_MAX;
@@ -168,10 +178,11 @@ impl Fetcher {
             // The sources that have just been asked go to the back.
             wanted.sources.sort_by_key(|seat| chosen.contains(seat));
             (wanted.asks, wanted.repeats) = (wanted.asks + 1, wanted.repeats + 1);
-            wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.repeats);
+            wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.repeats) + patience;
         }
         self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
         for (seat, entries) in asks {
+            self.lateness.on_asked(cx.now, seat, &entries);
             let to = vec![cx.chain.committee().host_of(seat)];
             out.push(Output::Send(to, Message::WantProofs(entries)));
         }

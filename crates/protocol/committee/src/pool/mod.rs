@@ -5,6 +5,7 @@
 
 mod fetcher;
 mod holders;
+mod lateness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
@@ -292,7 +293,7 @@ impl Pool {
         self.inherited.retain(|&signature| cx.chain.is_open(signature));
         let signatures = self.checked.iter().filter(|(entry, _)| entry.signature().is_some());
         self.signatures_due = signatures.map(|(_, pooled)| pooled.due).min();
-        self.fetcher = Fetcher::default();
+        self.fetcher.clear();
     }
 
     /// Removes the candidates that cannot be proposed after the block. Those are the ones that are no

@@ -4,7 +4,7 @@ use cordon_intake as intake;
 use cordon_ledger::{Entry, HostId, Signature};
 
 use super::Host;
-use crate::interface::{Action, Input, Job, Message, Query, Stage, freshness};
+use crate::interface::{Action, Input, Job, Message, Presence, Query, Stage, freshness};
 use crate::outbox::AfterSync;
 use crate::storage::is_evidence_replica;
 
@@ -132,11 +132,11 @@ impl Host {
             Message::WantSealedPresence { nonce, .. } if operator => {
                 self.answer_with_seal(from, nonce)
             }
-            Message::Present { nonce, presence } if !operator => {
-                if self.startup.query.on_present(cx, from, nonce, presence) {
-                    let claimed = (presence.height, presence.sequence());
-                    self.gossip.on_answer(cx, from, claimed, &mut out.gossip);
-                }
+            Message::Present { nonce, presence } => {
+                self.on_present(from, nonce, presence, Vec::new())
+            }
+            Message::PresentWithUnordered { nonce, presence, unordered } => {
+                self.on_present(from, nonce, presence, unordered)
             }
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
             // A host that has not caught up cannot say that another has. Nor can a member that may not attest
@@ -189,7 +189,7 @@ impl Host {
             }
 
             // The sender has no right to send these.
-            Message::Present { .. } | Message::Freshness(_) | Message::LeaveNotice { .. } => {}
+            Message::Freshness(_) | Message::LeaveNotice { .. } => {}
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             Message::FindOriginal(_) | Message::WantOriginal(_) => {}
@@ -203,10 +203,33 @@ impl Host {
     /// A host answers even before its own recovery query has ended, so that a committee that
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
-        let mut presence = self.status().presence;
+        let (cx, mut presence) = (cx!(self), self.status().presence);
         // Members count losses to decide on a survey, which a power cut must not bring about.
         presence.lost &= to.as_operator().is_some() || self.startup.query.has_certain_loss();
-        self.out.send(vec![to], Message::Present { nonce, presence });
+        let is_member = cx.chain.committee().has(to);
+        let unordered = if is_member { self.membership.may_have_sealed(cx) } else { Vec::new() };
+        if unordered.is_empty() {
+            self.out.send(vec![to], Message::Present { nonce, presence });
+        } else {
+            let message = Message::PresentWithUnordered { nonce, presence, unordered };
+            self.server.answer_with_unordered(cx, to, message, &mut self.out);
+        }
+    }
+
+    fn on_present(
+        &mut self,
+        from: HostId,
+        nonce: u64,
+        presence: Presence,
+        unordered: Vec<Signature>,
+    ) {
+        let cx = cx!(self);
+        if from.as_operator().is_none()
+            && self.startup.query.on_present(cx, from, nonce, (presence, unordered))
+        {
+            let claimed = (presence.height, presence.sequence());
+            self.gossip.on_answer(cx, from, claimed, &mut self.out.gossip);
+        }
     }
 
     fn answer_with_seal(&mut self, to: HostId, nonce: u64) {

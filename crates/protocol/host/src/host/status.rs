@@ -24,7 +24,9 @@ impl Host {
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
             stalled: self.health.is_stalled(self.now),
-            copying: candidates_missing > 0 || self.storage.is_copying_blocks(cx),
+            copying: candidates_missing > 0
+                || (member.is_some() && !self.startup.query.recall.is_done)
+                || self.storage.is_copying_blocks(cx),
             forgot_vote: self.startup.query.has_forgotten_vote(cx),
             candidates_missing: candidates_missing as u64,
             head: self.chain.last().1,

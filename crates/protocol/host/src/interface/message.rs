@@ -103,6 +103,13 @@ pub enum Message {
     /// An operator asks for the capture with this digest.
     WantOriginal(Digest),
     Original(Bytes),
+    /// Answers another member's `RecoveryQuery` in place of `Present`, if the sender may have sealed
+    /// signatures that its log lacks.
+    PresentWithUnordered {
+        nonce: u64,
+        presence: Presence,
+        unordered: Vec<Signature>,
+    },
 }
 
 /// A member's count of how far the committee is through its term.

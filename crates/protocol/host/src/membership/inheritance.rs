@@ -21,13 +21,27 @@ impl Membership {
 
     /// Whether this host has a seat, and has inherited a signature that its newest certificate lacks.
     pub fn awaits_confirmation(&self, cx: Context) -> bool {
-        let saved = self.saved.candidates.iter().filter(|(saved_for, candidate)| {
-            cx.chain.ordered_in(candidate.signature) < Some(*saved_for)
-        });
-        let mut all = saved.map(|(_, it)| it.signature).chain(self.inherited.iter().copied());
         let newest = cx.confirmed.newest(cx.chain);
         let is_listed = |signature| newest.is_some_and(|it| it.confirmation.contains(signature));
-        cx.chain.committee().has(cx.me) && all.any(|it| cx.chain.is_open(it) && !is_listed(it))
+        cx.chain.committee().has(cx.me) && !self.taken_over(cx).all(is_listed)
+    }
+
+    /// The open signatures that this host has inherited, or has found on its disk.
+    fn taken_over(&self, cx: Context) -> impl Iterator<Item = Signature> {
+        let saved = self.saved.candidates.iter().filter(move |(saved_for, candidate)| {
+            cx.chain.ordered_in(candidate.signature) < Some(*saved_for)
+        });
+        let all = saved.map(|(_, it)| it.signature).chain(self.inherited.iter().copied());
+        all.filter(move |&it| cx.chain.is_open(it))
+    }
+
+    /// The signatures that this host may have sealed from its present seat, and that its log lacks.
+    pub fn may_have_sealed(&self, cx: Context) -> Vec<Signature> {
+        match &self.member {
+            Some(member) => member.may_have_sealed().collect(),
+            None if cx.chain.committee().has(cx.me) => self.taken_over(cx).collect(),
+            None => Vec::new(),
+        }
     }
 
     /// Passes a message to the member, or to a nominee's copies. A nominee keeps copies even before it

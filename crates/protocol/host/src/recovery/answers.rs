@@ -41,6 +41,12 @@ impl Answers {
         nonce.wrapping_sub(self.first_nonce) < self.calls
     }
 
+    /// The calls at whose sending `host` is known to have been up, if its latest answer was to `nonce`.
+    pub fn up_until(&self, host: HostId, nonce: u64) -> Option<&RangeInclusive<u64>> {
+        let up = &self.latest.get(&host)?.up;
+        (*up.end() == nonce.wrapping_sub(self.first_nonce)).then_some(up)
+    }
+
     /// Notes an answer. Returns false if `nonce` belongs to none of this start's calls.
     pub fn add(&mut self, from: HostId, nonce: u64, presence: Presence) -> bool {
         if !self.has_called(nonce) {
@@ -77,9 +83,7 @@ impl Answers {
         test: impl Fn(&Presence) -> bool,
     ) -> usize {
         let answers = hosts.filter_map(|host| self.latest.get(&host));
-        let spans: Vec<_> = answers.filter(|a| test(&a.presence)).map(|a| &a.up).collect();
-        let up_at = |call| spans.iter().filter(|up| up.contains(call)).count();
-        spans.iter().map(|up| up_at(up.start())).max().unwrap_or(0)
+        most_at_once(&Vec::from_iter(answers.filter(|a| test(&a.presence)).map(|a| a.up.clone())))
     }
 
     /// Whether `host` was heard before the last call, so that its answer to that one will count.
@@ -90,6 +94,12 @@ impl Answers {
     pub fn clear(&mut self) {
         self.latest.clear();
     }
+}
+
+/// The largest number of `spans` that have one call in common.
+pub(super) fn most_at_once(spans: &[RangeInclusive<u64>]) -> usize {
+    let up_at = |call| spans.iter().filter(|up| up.contains(call)).count();
+    spans.iter().map(|up| up_at(up.start())).max().unwrap_or(0)
 }
 
 #[cfg(test)]

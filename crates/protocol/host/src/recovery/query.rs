@@ -12,12 +12,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Anchor, Context, Digest, Height, HostId, Sequence, Time};
+use cordon_ledger::{Anchor, Context, Digest, Height, HostId, Sequence, Signature, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::answers::Answers;
 use super::query_schedule::{QueryReach, QuerySchedule};
+use super::recall::Recall;
 use super::search::LogSearch;
 use crate::interface::freshness::{self, FreshnessCertificate};
 use crate::interface::{Action, Message, Presence, Waiting};
@@ -72,6 +73,7 @@ pub(crate) struct RecoveryQuery {
     calls_nominees: bool,
     answers: Answers,
     search: LogSearch,
+    pub recall: Recall,
     /// The members that have been asked for a freshness certificate. Each request allows one check
     /// of a certificate, which bounds the work that a traitor can cause.
     asked: BTreeSet<HostId>,
@@ -103,6 +105,7 @@ impl RecoveryQuery {
             schedule: QuerySchedule::new(cx.now, Digest(rng.random())),
             calls_nominees: false,
             search: LogSearch::new(cx.now),
+            recall: Recall::default(),
             asked: BTreeSet::new(),
             attested: BTreeMap::new(),
             attested_at: None,
@@ -183,7 +186,7 @@ impl RecoveryQuery {
     fn is_open(&self, cx: Context) -> bool {
         !self.has_needed_log()
             || self.calls_nominees
-            || (is_seated(cx) && (!self.is_sure() || self.lost))
+            || (is_seated(cx) && (!self.is_sure() || self.lost || !self.recall.is_done))
     }
 
     /// Whether a handover calls for a query of the new committee (section 3 of `docs/safety.md`).
@@ -203,11 +206,16 @@ impl RecoveryQuery {
         cx: Context,
         from: HostId,
         nonce: u64,
-        presence: Presence,
+        (presence, unordered): (Presence, Vec<Signature>),
     ) -> bool {
         let first = self.answers.get(from).is_none();
         if from == cx.me || !self.is_open(cx) || !self.answers.add(from, nonce, presence) {
             return false;
+        }
+        if let Some(up) =
+            self.answers.up_until(from, nonce).filter(|_| cx.chain.committee().has(from))
+        {
+            self.recall.on_answer(from, up, presence.height, unordered);
         }
         if first && presence.height > cx.chain.height() {
             self.search.extend_grace(cx);
@@ -254,6 +262,11 @@ impl RecoveryQuery {
         let handover = succession != Succession::SameCommittee;
         if self.needs_another_query(succession) || (handover && !self.has_needed_log()) {
             self.knowledge = Knowledge::Unsure;
+        }
+        if self.needs_another_query(succession) {
+            self.recall = Recall::default();
+        } else if handover {
+            self.recall.finish();
         }
         self.settle(cx);
         if self.is_open(cx) {
@@ -357,7 +370,8 @@ impl RecoveryQuery {
         let is_whole = |missing| {
             self.quorum_says(cx, |it| it.height >= last && it.candidates_missing >= missing)
         };
-        !is_seated(cx) || (!self.sits_out(cx) && candidates_missing.is_some_and(is_whole))
+        let has_all = self.recall.is_done && candidates_missing.is_some_and(is_whole);
+        !is_seated(cx) || (!self.sits_out(cx) && has_all)
     }
 
     /// If more than f members sat out one height, it could never end. That is beyond f, so they

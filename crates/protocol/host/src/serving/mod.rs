@@ -24,6 +24,8 @@ pub(crate) struct Server {
     presence: ReplyRateLimiter,
     /// Small proofs have accounts of their own, so that they never wait behind large ones.
     small_proofs: ReplyRateLimiter,
+    /// So have the answers to members' recovery queries.
+    unordered: ReplyRateLimiter,
 }
 
 impl Server {
@@ -77,6 +79,20 @@ impl Server {
         is_allowed
     }
 
+    /// Answers a member's recovery query with a list of signatures, if that member is within its rate.
+    pub fn answer_with_unordered(
+        &mut self,
+        cx: Context,
+        to: HostId,
+        message: Message,
+        out: &mut Outbox,
+    ) {
+        if self.unordered.allows(cx, to) {
+            self.unordered.charge(cx, to, charged_bytes(&message), Time::ZERO);
+            out.send(vec![to], message);
+        }
+    }
+
     /// Whether `peer` is within its rate.
     pub fn allows(&self, cx: Context, peer: HostId) -> bool {
         self.limiter.allows(cx, peer)
@@ -113,6 +129,7 @@ fn charged_bytes(message: &Message) -> usize {
         }
         Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
         Message::Module { bytes, .. } | Message::Original(bytes) => bytes.len(),
+        Message::PresentWithUnordered { unordered, .. } => size_of_val(&unordered[..]),
         Message::Transfer(message) => message.bytes(),
         Message::LaterCommittee(handovers, _) => handovers.iter().map(Handover::bytes).sum(),
         _ => 0,

@@ -65,6 +65,43 @@ fn an_outbreak_does_not_wait_for_a_partitions_backlog_of_slow_inputs_which_is_no
     assert!(took <= DEADLINE && rest < ms(20_000), "{took:?}, and the backlog {rest:?}");
 }
 
+#[test]
+fn half_a_committee_admits_no_more_of_a_backlog_than_the_other_half_can_soon_copy() {
+    let chain = genesis(120, HOUR);
+    let mut world = World::start(&chain, |_| true);
+    world.cut_off.extend(chain.committee().hosts().take(16));
+    let flooded = world.ordinary()[0];
+    (2..102).for_each(|bug| world.detect(flooded, input(bug, 1, 60_000)));
+    world.run(ms(1000));
+    let most = world.hosts.values().map(|host| host.status().pending).max().unwrap();
+    assert!((1..=30).contains(&most), "outside-7: a member admitted {most} inputs of 60 KB");
+}
+
+/// Ten members miss each candidate, and every proof waits 600 ms in a queue.
+#[test]
+fn members_whose_proofs_come_late_do_not_ask_for_ever_more_copies() {
+    let chain = genesis(120, HOUR);
+    let mut world = World::start(&chain, |_| true);
+    let (detector, missing) =
+        (world.ordinary()[0], Vec::from_iter(chain.committee().hosts().take(10)));
+    world.proof_takes = ms(600);
+    world.miss_candidates.extend(missing);
+    world.loses_ballots = true;
+    // The members learn from the first six how late proofs are.
+    for bugs in [2..8, 8..14] {
+        world.proofs = 0;
+        for bug in bugs {
+            world.detect(detector, input(bug, 1, 60_000));
+            world.run(ms(300));
+        }
+    }
+    assert!(
+        (30..=240).contains(&world.proofs),
+        "outside-7: {} proofs where 60 were needed",
+        world.proofs
+    );
+}
+
 /// The host was cut off while its queue filled with large detections, and three hosts in four are dead.
 #[test]
 fn hundreds_of_large_detections_with_dead_witnesses_are_soon_confirmed() {

@@ -88,6 +88,13 @@ pub struct World {
     pub pulls_from_members: usize,
     /// How long each ordinary host takes to get a message out, as if it had to wait for a core.
     pub relay_takes: Time,
+    /// How much longer a proof takes to arrive, as if it waited in a queue, and how many have been sent.
+    pub proof_takes: Time,
+    pub proofs: usize,
+    /// These members get no candidate but as a proof.
+    pub miss_candidates: BTreeSet<HostId>,
+    /// Whether every ballot is lost, so that nothing is ordered.
+    pub loses_ballots: bool,
     /// How many messages of each of intake's kinds correct hosts have sent.
     pub sent: BTreeMap<&'static str, usize>,
     /// If there are any, all replays share these cores. Each is busy until the given time.
@@ -120,6 +127,10 @@ impl World {
             candidate_bytes,
             pulls_from_members: 0,
             relay_takes: Time::ZERO,
+            proof_takes: Time::ZERO,
+            proofs: 0,
+            miss_candidates: BTreeSet::new(),
+            loses_ballots: false,
             sent: BTreeMap::new(),
             cores: Vec::new(),
             logs,
@@ -163,7 +174,10 @@ impl World {
         }
         let [here, there] = [from, to].map(|it| self.genesis.fleet().datacenter_of(it).unwrap());
         let way = Time::from_micros(250) + ms(40) * u32::from(here.abs_diff(there)) / 11;
-        self.post(to, after + way, Input::Message { from, message });
+        let is_proof = matches!(message, Message::Committee(committee::Message::Proof(..)));
+        let queued = self.proof_takes * u32::from(is_proof);
+        self.proofs += usize::from(is_proof);
+        self.post(to, after + queued + way, Input::Message { from, message });
     }
 
     pub fn detect(&mut self, host: HostId, input: Bytes) {
@@ -213,6 +227,13 @@ impl World {
             match input {
                 Input::Message { from, .. }
                     if self.cut_off.contains(&from) != self.cut_off.contains(&to) => {}
+                Input::Message {
+                    message: Message::Intake(intake::Message::Candidate(_)), ..
+                } if self.miss_candidates.contains(&to) => {}
+                Input::Message {
+                    message: Message::Committee(committee::Message::Ballot(_)),
+                    ..
+                } if self.loses_ballots => {}
                 Input::Tick if self.ticks.get(&to) != Some(&at) => {}
                 input if self.hosts.contains_key(&to) => self.step(to, input),
                 Input::Message { from, message } => {

@@ -5,7 +5,7 @@ use cordon_host::{Input, Message, committee, gossip};
 use cordon_ledger::{Certificate, Confirmation, Height, HostId, Sequence, Time};
 
 use crate::adversary::padded_leaders::feed;
-use crate::{Loss, NetworkConditions, Plan, Verdict, World, ms, sandbox};
+use crate::{Broken, Loss, NetworkConditions, Plan, Verdict, World, ms, sandbox};
 
 fn first_list(bugs: &[u32]) -> Confirmation {
     let signatures = bugs.iter().map(|&bug| sandbox::signature(bug)).collect();
@@ -78,11 +78,49 @@ fn wipe_and_then_corrupt(taken: &[u32]) -> Verdict {
 }
 
 #[test]
-#[should_panic(expected = "committee-19: a later certificate lacks a confirmed signature")]
-fn a_wiped_member_is_not_whole_without_the_signatures_of_a_rival_that_it_sealed() {
+fn a_wiped_member_is_not_whole_without_the_signatures_of_a_rival_that_it_sealed() -> Verdict {
     wipe_and_then_corrupt(&[1, 2]).expect("the control");
-    if let Err(broken) = wipe_and_then_corrupt(&[1]) {
-        assert!(format!("{broken:?}").contains("has bug 2, and"), "{broken:?}");
-        panic!("committee-19: a later certificate lacks a confirmed signature: {broken:?}");
+    wipe_and_then_corrupt(&[1])
+}
+
+/// Bug 1 is confirmed by a certificate that no member has. Two of its signers lose their disks, the second
+/// once the first says that it is whole, and the third signer is then cut off. Unless it `is_sealed_in_time`,
+/// the other two seal only after the first has recovered. Returns whether the second certificate has bug 1.
+pub(super) fn wipe_two_signers(is_sealed_in_time: bool) -> Result<bool, Broken> {
+    let mut world = World::new(Plan::new(4, 0));
+    world.start_all()?;
+    world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+    let [a, b, c, d] = world.members().try_into().unwrap();
+    let seal_apart = |world: &mut World, signers: &[HostId]| {
+        world.stop_ordering();
+        world.hosts().into_iter().for_each(|host| world.isolate(&[host]));
+        signers.iter().for_each(|&member| _ = feed(world, member, Time::ZERO, 1, 8));
+        world.run_for(ms(200))
+    };
+    let wipe = |world: &mut World, member, away| {
+        world.lose_disk(member, Loss::Empty, false);
+        world.heal();
+        world.stop_ordering();
+        world.isolate(&[away]);
+        world.cut(&[a], &[d]);
+        world.start(member)?;
+        world.expect("it is whole", ms(5000), |world| world.is_whole_member(member))
+    };
+    seal_apart(&mut world, &[b, a, c][..if is_sealed_in_time { 3 } else { 1 }])?;
+    wipe(&mut world, b, c)?;
+    seal_apart(&mut world, &[a, c])?;
+    assert!(world.checker.confirmations.certifiable.contains_key(&sandbox::signature(1)));
+    wipe(&mut world, c, a)?;
+    for bug in [2, 3] {
+        [b, c, d].into_iter().for_each(|member| _ = feed(&mut world, member, Time::ZERO, bug, 8));
+        world.expect("confirmed", ms(2000), |world| world.confirmed_at(bug).is_some())?;
     }
+    let proposed = world.checker.confirmations.proposed.values();
+    let mut second = proposed.filter(|it| it.is_certifiable && it.list.sequence.number == 2);
+    Ok(second.next().expect("the set-up").list.contains(sandbox::signature(1)))
+}
+
+#[test]
+fn signers_that_are_wiped_in_turn_keep_a_signature_whose_certificate_no_member_has() {
+    assert!(wipe_two_signers(true).unwrap());
 }
