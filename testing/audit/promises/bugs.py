@@ -27,7 +27,6 @@ ROWS_OF = {
     "network-13": "D3 D26",
     "network-14": "D44",
     "network-21": "B7 B8 D1 D45",
-    "network-22": "B7",
     "operator-4": "D37 D60 D61",
     "operator-9": "D49",
     "operator-19": "D46 D66",

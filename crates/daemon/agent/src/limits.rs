@@ -19,9 +19,9 @@ pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 /// or scheduling delay, and do not matter to the expiry of tokens.
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 
-/// The engine lowers its niceness by this much while other hosts wait for it. Raising the priority
-/// less, for longer, did worse on overloaded machines (`journal/confirm-first.md`).
-pub const URGENT_NICENESS_DECREASE: i32 = 15;
+/// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
+/// A member's is lowered by 15, which is as far as the packaged unit permits.
+pub const NICENESS_PER_URGENCY: i32 = 5;
 
 /// An engine is starved if a turn ends this long after it was due.
 pub const STARVED_AFTER: Duration = Duration::from_secs(1);

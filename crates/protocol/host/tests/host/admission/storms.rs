@@ -6,7 +6,6 @@ use super::*;
 
 /// Every ordinary host of 300 detects a variant within 200 ms, and all replays share eight cores.
 #[test]
-#[should_panic(expected = "network-22: a costly storm")]
 fn slow_witnesses_do_not_send_a_whole_storm_to_the_members() {
     let mut world = World::start(&genesis(300, HOUR), |_| true);
     world.cores = vec![Time::ZERO; 8];
@@ -22,6 +21,48 @@ fn slow_witnesses_do_not_send_a_whole_storm_to_the_members() {
     let messages: usize = world.sent.values().sum();
     assert!(took <= DEADLINE, "the control");
     assert!(messages <= 15_000, "network-22: a costly storm: {:?}", world.sent);
+}
+
+/// One host of 3,000 detects a bug. Returns the time to confirm it, and how many hosts were sent an `Ask`. All ordinary
+/// hosts but the detector's first `silent` witnesses answer, but only after they have waited this long for a core.
+fn among_slow_hosts(wait: Time, silent: usize) -> (Time, usize) {
+    let chain = genesis(3000, HOUR);
+    let detector = ordinary(&chain).next().unwrap();
+    let silent = Vec::from_iter(witnesses(&chain, detector).take(silent));
+    let mut world = World::start(&chain, |host| !silent.contains(&host));
+    world.relay_takes = wait / 2;
+    world.detect(detector, input(1, 1, 1000));
+    let took = world.wait_until_confirmed(1, ms(5000));
+    (took, world.sent.get("Ask").copied().unwrap_or(0))
+}
+
+#[test]
+fn witnesses_that_are_only_slow_do_not_start_a_search_of_the_fleet() {
+    let (took, asks) = among_slow_hosts(ms(200), 0);
+    assert!(took <= DEADLINE, "the control");
+    assert_eq!(asks, 0, "outside-23: slow witnesses were taken for silent ones");
+}
+
+#[test]
+fn a_search_hears_hosts_that_answer_slowly() {
+    assert!(among_slow_hosts(ms(20), 100).0 <= DEADLINE, "the control");
+    let (took, asks) = among_slow_hosts(ms(300), 100);
+    assert!(took <= ms(2000), "the control");
+    assert!(asks < 5000, "outside-23: a search that had been answered sent {asks} requests");
+}
+
+#[test]
+fn reports_that_trickle_in_from_one_busy_core_put_the_search_off() {
+    let mut world = World::start(&genesis(600, HOUR), |_| true);
+    world.cores = vec![Time::ZERO];
+    world.detect(world.ordinary()[0], input(1, 60, 1000));
+    world.run(DEADLINE);
+    assert!(world.sent["Report"] > 5, "the control");
+    assert_eq!(
+        world.sent.get("Ask"),
+        None,
+        "outside-23: busy witnesses were taken for silent ones"
+    );
 }
 
 /// Each host is cut off with a backlog, which uses up its retries, and gets a tick only once in a `period`.
