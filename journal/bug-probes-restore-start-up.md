@@ -2,7 +2,7 @@
 
 Ids: sandbox-14. Fixed.
 
-**How it showed.** A request made a tolerated read, compared the byte, and wrote one byte in each KB of a table of 16 MB that start-up had made. The guard replayed it with all 256 values, and copied the whole table back after each, which is 4 GB for a request of one byte.
+**How it showed.** This was found by reading the code. A request could make a tolerated read, compare the byte, and write one byte in each KB of a table of 16 MB that start-up had made. The guard would replay it with all 256 values, and copy the whole table back after each, which is 4 GB for a request of one byte.
 
 **Cause.** [The fix for sandbox-12](bug-probes-cost-too-much.md) charged each replay for the stack and heap that it took, but not for the part of start-up's memory that had to be restored.
 
