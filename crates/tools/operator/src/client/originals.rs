@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use cordon_host::Message;
 use cordon_ledger::{Digest, HostId};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 
 use crate::client::session::Session;
 use crate::limits;
@@ -39,16 +39,36 @@ pub(crate) fn fetch_originals(
     {
         holders.entry(digest).or_default().push(host);
     }
-    let tried = holders.iter().take(limits::ORIGINALS_MAX);
-    let fetched = tried.filter_map(|(&digest, hosts)| fetch(session, digest, hosts));
-    let inputs = Vec::from_iter(fetched.filter(|input| trips(input)));
-    Originals { is_complete: !inputs.is_empty() && holders.len() <= limits::ORIGINALS_MAX, inputs }
+    collect(holders, |host, digest| fetch(session, host, digest), trips)
 }
 
-/// Asks one holder at a time, since an answer may be megabytes long.
-fn fetch(session: &mut Session, digest: Digest, holders: &[HostId]) -> Option<Bytes> {
+/// Asks the holders of each capture one at a time, since an answer may be megabytes long, until one sends it.
+/// Liars may name a correct host's capture and withhold it, so no holder may be passed over in silence.
+fn collect(
+    holders: BTreeMap<Digest, Vec<HostId>>,
+    mut fetch: impl FnMut(HostId, Digest) -> Option<Bytes>,
+    trips: impl Fn(&[u8]) -> bool,
+) -> Originals {
+    let (mut inputs, mut asked) = (Vec::new(), 0);
+    for (digest, mut hosts) in holders {
+        hosts.shuffle(&mut rand::rng());
+        for host in hosts {
+            if asked == limits::ORIGINALS_MAX {
+                return Originals { inputs, is_complete: false };
+            }
+            asked += 1;
+            if let Some(input) = fetch(host, digest) {
+                inputs.extend(trips(&input).then_some(input));
+                break;
+            }
+        }
+    }
+    Originals { is_complete: !inputs.is_empty(), inputs }
+}
+
+fn fetch(session: &mut Session, holder: HostId, digest: Digest) -> Option<Bytes> {
     for _ in 0..limits::THOROUGH_PASSES {
-        session.send(holders.choose(&mut rand::rng()).copied(), Message::WantOriginal(digest));
+        session.send([holder], Message::WantOriginal(digest));
         let until = Instant::now() + session.reply_timeout() + limits::ORIGINAL_TRANSFER_TIME;
         while let Some((_, message)) = session.receive(until) {
             if let Message::Original(input) = message
@@ -59,4 +79,33 @@ fn fetch(session: &mut Session, digest: Digest, holders: &[HostId]) -> Option<By
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Host 0 has the capture. The `liars` name it too and never send it, and one more offers the trimmed input.
+    fn among(liars: u32) -> Originals {
+        let (whole, trimmed) = (Bytes::from("whole"), Bytes::from("trimmed"));
+        let holders = BTreeMap::from([
+            (Digest::of_bytes(&whole), Vec::from_iter((0..=liars).map(HostId))),
+            (Digest::of_bytes(&trimmed), vec![HostId(u32::MAX)]),
+        ]);
+        let fetch = |host: HostId, _| match host.0 {
+            0 => Some(whole.clone()),
+            u32::MAX => Some(trimmed.clone()),
+            _ => None,
+        };
+        collect(holders, fetch, |_| true)
+    }
+
+    #[test]
+    fn liars_who_name_a_capture_and_withhold_it_cannot_pass_another_off_for_it() {
+        for liars in 0..200 {
+            let Originals { inputs, is_complete } = among(liars);
+            assert!(!is_complete || inputs.contains(&"whole".into()), "outside-24: {liars} liars");
+            assert!(is_complete || liars > 14);
+        }
+    }
 }
