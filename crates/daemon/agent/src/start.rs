@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use cordon_host::{Host, Input, Protocol, Setup};
 use cordon_ledger::{Chain, Epoch, Height, HostId, Time};
-use cordon_link::Link;
+use cordon_link::{FastClocks, Link};
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
 use tokio::runtime::{Handle, Runtime};
@@ -85,7 +85,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     // The link needs a time after which no earlier agent of this host accepted a datagram. Holding
     // the store's file lock shows that any earlier agent has stopped by now.
     let link = |secret: &Secret| Link::new(me, secret.link(), usize::MAX, wall_clock());
-    let links = Links(identities.iter().map(link).collect());
+    let mut links = Links(identities.iter().map(link).collect());
+    let fast_clocks = FastClocks::restore(&keys.fast_clocks(), &mut links.0);
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
     let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
@@ -131,7 +132,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let peers = keys.peers();
     let discovery =
         Discovery::new(protocol.host().chain(), secret.link().public(), &peers, &config.seeds);
-    let net = Net::new(sockets, links, discovery, hooks.wire, metrics.traffic.clone());
+    let net = Net::new(sockets, links, fast_clocks, discovery, hooks.wire, metrics.traffic.clone());
     let started = Instant::now();
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),

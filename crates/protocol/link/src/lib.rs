@@ -10,6 +10,7 @@
 //! | this file | [`Link`], which caches each peer's key and puts the other modules together |
 //! | `datagram` | the format and the encryption of one datagram |
 //! | `replay_window` | refusing a datagram that was recorded and sent again |
+//! | `fast_clocks` | doing so after a restart, if the sender's clock is ahead |
 //! | `fragmented_message` | splitting a large message into erasure-coded shards, and reassembly |
 //! | [`discovery`], `bootstrap` | finding hosts whose keys the caller does not have |
 //! | `limits` | every size and limit, with its reason |
@@ -17,6 +18,7 @@
 mod bootstrap;
 mod datagram;
 pub mod discovery;
+mod fast_clocks;
 mod fragmented_message;
 mod limits;
 mod replay_window;
@@ -30,6 +32,7 @@ use zerocopy::FromBytes;
 pub use bootstrap::{Bootstrap, BootstrapPeer};
 pub use datagram::{Dropped, LinkSecret};
 use datagram::{Encrypted, Header, SharedKey};
+pub use fast_clocks::FastClocks;
 pub use fragmented_message::Frame;
 use fragmented_message::{CLOCK_NOTICE, Reassembler};
 pub use limits::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, OVERHEAD_BYTES};

@@ -61,6 +61,13 @@ pub(crate) const DELIVERED_MESSAGES_MAX: usize = 64;
 /// lets the shards of a 64 KiB message arrive in any order, and costs at most 1 KiB for each peer.
 pub(crate) const REPLAY_WINDOW: usize = 128;
 
+/// A peer whose clock is ahead at all is noted as this many nanoseconds ahead at least, about 1 ms.
+pub(crate) const CLOCK_LEAD_MIN: u64 = 1 << 20;
+
+/// A peer that gets a clock notice counts up from its floor, by one for each datagram. This many
+/// timestamps above the floor are therefore no sign that its clock is ahead.
+pub(crate) const CORRECTED_TIMESTAMPS: u64 = 1 << 26;
+
 // Discovery. When one of these lists is full, a new item replaces a random one, so liars who fill a
 // list cannot keep honest items out of it.
 

@@ -142,22 +142,94 @@ fn a_restarted_receiver_refuses_what_was_sent_before_and_needs_no_handshake() {
     assert!(accepts(&mut receiver, &heartbeat(&mut sender, NOW + SECOND * 2)));
 }
 
+/// Host 1 after a start, with the notes that it has `saved`.
+fn restarted(saved: &[u8], at: Time) -> (Link, FastClocks) {
+    let mut links = [started_at(1, at)];
+    let notes = FastClocks::restore(saved, &mut links);
+    let [link] = links;
+    (link, notes)
+}
+
+fn accepts_at((link, notes): &mut (Link, FastClocks), now: Time, datagram: &[u8]) -> bool {
+    let opened = link.open(&mut datagram.to_vec(), key);
+    opened.inspect(|&(from, _)| notes.observe(now, link, from)).is_ok()
+}
+
+/// The receiver accepts a datagram, and restarts a second later.
+fn is_accepted_twice(clock_ahead: Time, has_time_to_save: bool) -> bool {
+    let (recorded, mut first) =
+        (heartbeat(&mut link(0), NOW + clock_ahead), restarted(&[], NOW - SECOND));
+    assert!(accepts_at(&mut first, NOW, &recorded));
+    let saved = first.1.take_changed().filter(|_| has_time_to_save).unwrap_or_default();
+    accepts_at(&mut restarted(&saved, NOW + SECOND), NOW + SECOND, &recorded)
+}
+
+#[test]
+fn a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock() {
+    for ahead in [Time::ZERO, SECOND / 2, SECOND * 2, SECOND * 86_400, SECOND * u32::MAX * 4] {
+        assert!(!is_accepted_twice(ahead, true), "network-14: {ahead:?} ahead");
+    }
+}
+
+#[test]
+fn a_fast_clock_costs_one_write_and_one_datagram_at_each_restart() {
+    let (mut sender, ahead) = (link(0), SECOND * 3600);
+    let (mut saved, mut recorded) = (Vec::new(), Vec::<Vec<u8>>::new());
+    for start in (0..4).map(|run| NOW + SECOND * 1000 * run) {
+        let (mut receiver, mut writes, mut lost) = (restarted(&saved, start), 0, 0);
+        assert!(recorded.iter().all(|datagram| !accepts_at(&mut receiver, start, datagram)));
+        saved = receiver.1.take_changed().unwrap_or(saved);
+        for now in (1..100).map(|tick| start + SECOND * 10 * tick) {
+            recorded.push(heartbeat(&mut sender, now + ahead));
+            if !accepts_at(&mut receiver, now, recorded.last().unwrap()) {
+                lost += 1;
+                sender.open(&mut receiver.0.take_notice().unwrap().1, key).unwrap_err();
+            }
+            saved = receiver.1.take_changed().inspect(|_| writes += 1).unwrap_or(saved);
+        }
+        assert!(writes <= 1 && lost <= 1, "{writes} writes, {lost} lost");
+    }
+}
+
+#[test]
+fn a_liar_can_change_the_notes_only_a_few_times() {
+    let (mut liar, mut receiver) = (link(0), restarted(&[], NOW));
+    let leads = std::iter::successors(Some(Time::from_micros(1)), |it| Some(it.mul_f64(1.05)));
+    let changes = leads.take(800).filter(|&lead| {
+        accepts_at(&mut receiver, NOW, &heartbeat(&mut liar, NOW + lead));
+        receiver.1.take_changed().is_some()
+    });
+    assert!(changes.count() <= 45);
+}
+
+#[test]
+fn one_run_with_a_slow_clock_costs_datagrams_only_after_the_next_start() {
+    let (mut sender, slow) = (link(0), NOW - SECOND * 3600);
+    let mut receiver = restarted(&[], slow);
+    assert!(accepts_at(&mut receiver, slow, &heartbeat(&mut sender, NOW)));
+    let now = NOW + SECOND;
+    receiver = restarted(&receiver.1.take_changed().unwrap(), now);
+    assert!(!accepts_at(&mut receiver, now, &heartbeat(&mut sender, now)));
+    sender.open(&mut receiver.0.take_notice().unwrap().1, key).unwrap_err();
+    assert!(accepts_at(&mut receiver, now, &heartbeat(&mut sender, now)));
+
+    let now = NOW + SECOND * 7200;
+    receiver = restarted(&receiver.1.take_changed().unwrap(), now);
+    assert!(accepts_at(&mut receiver, now + SECOND, &heartbeat(&mut sender, now + SECOND)));
+}
+
 /// An open bug: see `testing/known-bugs/README.md`.
 mod known_bugs {
     use super::*;
 
-    /// The receiver accepts a datagram, and restarts a second later.
-    fn is_accepted_twice(clock_ahead: Time) -> bool {
-        let recorded = heartbeat(&mut link(0), NOW + clock_ahead);
-        assert!(accepts(&mut started_at(1, NOW - SECOND), &recorded));
-        accepts(&mut started_at(1, NOW + SECOND), &recorded)
-    }
-
     #[test]
     #[should_panic(expected = "network-14: the datagram is accepted twice")]
-    fn a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock() {
-        assert!(!is_accepted_twice(SECOND / 2), "the control");
-        assert!(!is_accepted_twice(SECOND * 2), "network-14: the datagram is accepted twice");
+    fn a_receiver_that_crashes_just_as_it_meets_a_fast_clock_refuses_the_recorded_datagram() {
+        assert!(!is_accepted_twice(SECOND / 2, false), "the control");
+        assert!(
+            !is_accepted_twice(SECOND * 2, false),
+            "network-14: the datagram is accepted twice"
+        );
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! That is its identity, the key of its store, its term keys, its high-water mark (the greatest
 //! height that it has recorded for its log), the note of its last vote, the heights of the blocks
-//! that have lifted signatures, and its anchors.
+//! that have lifted signatures, its anchors, and its notes on peers whose clocks are ahead.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -24,6 +24,7 @@ const IDENTITY: &str = "identity.key";
 /// The store's key is separate from the identity, so the store stays readable if the identity
 /// changes.
 const DISK: &str = "disk.key";
+const FAST_CLOCKS: &str = "fast-clocks";
 const HOST: &str = "host";
 const LAST_LIFT: &str = "last-lift";
 /// How the name of a revocation's note begins. The rest is the build, and the bug in hexadecimal.
@@ -182,6 +183,15 @@ impl KeyFolder {
 
     pub fn peers(&self) -> PeersFile {
         PeersFile::open(&self.path.join(peers::FILE_NAME))
+    }
+
+    /// The link's notes on peers whose clocks are ahead. A host that has met none has no such file.
+    pub(crate) fn fast_clocks(&self) -> Vec<u8> {
+        fs::read(self.path.join(FAST_CLOCKS)).unwrap_or_default()
+    }
+
+    pub(crate) fn save_fast_clocks(&self, notes: &[u8]) -> io::Result<()> {
+        replace(&self.path.join(FAST_CLOCKS), &[notes], true)
     }
 
     pub fn disk_key(&self) -> Result<[u8; 32]> {
