@@ -8,9 +8,9 @@ it was confirmed in 640 ms. With 40 it took 1.03 s, and with 100 it took 1.25 s.
 **Cause.** This is what remains of [network-7](bug-silent-witnesses.md). Members cannot tell who really has an input, and a detector sent its own to only 34 of the hosts that they name at a time. They name 128 at most.
 
 **Fix.** A submitter that has no report but its own, and no time left to wait, sends its input to all who are named. With 100 liars the outbreak now takes 640 ms, and with 130 it takes 705 ms.
-A host whose own replay took over 83 ms does not, since it may be overloaded.
+A host whose own replay took over 83 ms does not, since it may be overloaded. Nor does one whose input is [over 64 KiB](bug-large-input-to-every-poser.md).
 
-**What remains.** With 200 liars, spread evenly among the detectors' ids, the outbreak was not confirmed in 3 s. It then depends on the search of the whole fleet. So may slow inputs, with 40 liars.
+**What remains.** With 200 liars, spread evenly among the detectors' ids, the outbreak was not confirmed in 3 s. It then depends on the search of the whole fleet. So may slow or large inputs, with 40 liars.
 
 Members could name only hosts whose inputs they have replayed. But a liar that is asked to witness an exploit then has one, so that would not tell liars apart. A report is for one input, so some detector's
 input must reach ten others, and so nearly every liar as well. That is 60 MB for 1,000 liars and an input of 60 KB. The complete fix is to add up reports on different inputs,

@@ -22,7 +22,6 @@ pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 /// The notes on peers whose clocks are ahead are written at most this often, so that liars cannot keep the disk busy.
 pub const FAST_CLOCKS_SAVED_EVERY: Duration = Duration::from_secs(1);
 
-
 /// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
 /// A member's is lowered by 15, which is as far as the packaged unit permits.
 pub const NICENESS_PER_URGENCY: i32 = 5;
