@@ -10,7 +10,7 @@ pub const FIRST_FAKE: u32 = 1_000_000;
 /// Only the first build has the bugs from here to [`FIRST_FAKE`]. See [`replay_on`].
 pub const FIRST_RENAMED: u32 = 900_000;
 
-/// An input with this variant takes [`SLOW_REPLAY_TAKES`] longer on any build but the first.
+/// An input with this variant takes `SLOW_REPLAY_TAKES` longer on any build but the first.
 pub const SLOW_ON_LATER_BUILDS: u32 = u32::MAX;
 const SLOW_REPLAY_TAKES: Time = Time::from_millis(200);
 
