@@ -10,4 +10,4 @@ Ids: agent-28. Fixed.
 
 **Test.** `a_freshness_certificate_counts_from_when_it_was_asked_for` and `a_host_that_is_slow_to_load_its_module_is_then_ready_only_if_it_is_still_in_touch` in `crates/protocol/host/tests/host/health.rs`.
 
-**Cost.** A host that needs over 3 s to reach what its certificate names then probes every member once. If it needs over 5 s, it is `isolated` for one round trip before it is ready.
+**Cost.** A host that needs over 3 s to reach what its certificate names then probes every member once. If it needs over 5 s, it is `isolated` for one round trip before it is ready. At first that lasted longer when the whole fleet was compiling: see [agent-31](bug-isolated-after-compiling.md).

@@ -143,7 +143,11 @@ impl Host {
             // its height, because another committee may have confirmed more.
             Message::Probe { nonce } => {
                 let may_attest = || self.membership.attestation_key(cx).is_some();
-                if self.startup.is_ready() && (!cx.chain.committee().has(cx.me) || may_attest()) {
+                // It need not have its modules, or hosts that are all slow to compile would be isolated.
+                let has_log =
+                    self.startup.query.has_needed_log() && !self.storage.is_below_anchor(cx.chain);
+                let has_caught_up = has_log || self.startup.is_ready();
+                if has_caught_up && (!cx.chain.committee().has(cx.me) || may_attest()) {
                     let (height, sequence) = (cx.chain.height(), cx.sequence());
                     out.send(vec![from], Message::Progress { nonce, height, sequence });
                 }

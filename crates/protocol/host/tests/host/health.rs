@@ -185,3 +185,22 @@ fn a_host_that_is_slow_to_load_its_module_is_then_ready_only_if_it_is_still_in_t
         assert_eq!(host.not_ready_because(), expected);
     }
 }
+
+/// After a restart of the whole fleet, its peers are as slow, and have only such hosts to ask.
+#[test]
+fn a_host_answers_probes_once_its_log_is_current_though_it_has_yet_to_load_its_module() {
+    let [me, peer] = ordinary();
+    let (setup, recovery) = (setup(me, Epoch(0)), Recovery::new(genesis_chain()));
+    let (mut host, mut now) = (Host::new(Time::ZERO, setup, recovery).unwrap(), Time::ZERO);
+    let answers = |host: &mut Host, now| {
+        let probe = Input::Message { from: peer, message: Message::Probe { nonce: 1 } };
+        let is_answer =
+            |it: &Action| matches!(it, Action::Send { message: Message::Progress { .. }, .. });
+        step(host, now, probe).iter().any(is_answer)
+    };
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    assert!(!answers(&mut host, now));
+    step(&mut host, now, attestation(&genesis_chain(), from, nonce));
+    assert_eq!(host.not_ready_because(), Some(NotReady::CatchingUp));
+    assert!(answers(&mut host, now));
+}
