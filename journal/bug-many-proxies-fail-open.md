@@ -6,7 +6,7 @@ Ids: agent-25. Fixed.
 
 **Cause.** Each proxy may open 320 connections, and the API serves 768. Checks that waited 1 s for a worker held them all, so the call for [the service's policy](bug-fail-open-at-will.md) was not accepted within its second, and the proxy took the agent to be down.
 
-**Fix.** While the API is full, a check waits only 50 ms for a worker if its connection closes after it. A third of the connections are of that kind, so they let in 5,000 clients a second.
+**Fix.** While the API is full, a check waits only 50 ms for a worker if its connection closes after it. A third of the connections are of that kind, so they let in 5,000 clients a second. Held requests were left out at first ([agent-30](bug-held-requests-fail-open.md)).
 
 **Test.** `checks_that_wait_for_a_worker_keep_no_other_client_out` in `crates/tools/cordon/tests/holding.rs`, and `testing/known-bugs/run agent-25`.
 

@@ -11,7 +11,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - Two reloads at once put an old override back: reproduced as [agent-20](bug-reload-restores-override.md).
 - A revoked over-read hides a confirmed bug: such a request is now unchecked if the second attempt trips that bug, since [servers-5](bug-exploit-behind-a-read.md). One that needs a particular value is [sandbox-7](bug-exploit-behind-one-value.md). `exploit_behind_revoked_read.py` was run again, and holds.
 - An empty message in a long session replays 16 MiB on an API thread with no permit: it cannot now, because `read_body` takes the turn before it reads anything, and API threads run no replay. With one API thread, `/v1/status` took at most 32 ms while such a message was replayed for 10 s.
-- A later reading found this: `/v1/status` and `/metrics` wait for the protocol's lock on an API thread. So while a write to the key folder hangs, one such call stops the checks on that thread, and the proxy's `--fail` decides. Read, and not run.
+- A later reading found this: `/v1/status` and `/metrics` wait for the protocol's lock on an API thread. So while a write to the key folder hangs, one such call stops the checks on that thread, and the proxy's `--fail` decides. Reproduced as [agent-29](bug-status-stops-checks.md), and fixed.
 
 ## The proxy
 

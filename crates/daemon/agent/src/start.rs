@@ -143,6 +143,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         held_requests: Semaphore::new(HELD_REQUESTS_MAX),
         small_checks: Lane::new(config.api_threads.unwrap_or_else(threads::default_count)),
         large_checks: Lane::new(LARGE_BODIES_MAX),
+        views: Lane::new(1),
         api_is_full: false.into(),
         sessions: Sessions::new(config.session_memory_mb),
         detections: DetectionQueue::new(),

@@ -131,14 +131,23 @@ async fn route(
             let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
             detected(service, agent.detect(service, &body).await)
         }
-        (&Method::GET, ["v1", "log"]) => log(agent, query),
-        (&Method::GET, ["v1", "confirmed"]) => reply(StatusCode::OK, &views::confirmed(agent)),
-        (&Method::GET, ["v1", "status"]) => reply(StatusCode::OK, &views::status(agent)),
+        (&Method::GET, ["v1", "log"]) => {
+            let query = query.to_owned();
+            view(agent, caller, move |agent| log(agent, &query)).await
+        }
+        (&Method::GET, ["v1", "confirmed"]) => {
+            view(agent, caller, |agent| reply(StatusCode::OK, &views::confirmed(agent))).await
+        }
+        (&Method::GET, ["v1", "status"]) => {
+            view(agent, caller, |agent| reply(StatusCode::OK, &views::status(agent))).await
+        }
         (&Method::POST, ["v1", "reload"]) => match agent.read_overrides() {
             Ok(overrides) => reply(StatusCode::OK, &overrides),
             Err(why) => refuse(StatusCode::CONFLICT, "bad_override", &format!("{why:#}")),
         },
-        (&Method::GET, ["metrics"]) => metrics(views::metrics(agent).into()),
+        (&Method::GET, ["metrics"]) => {
+            view(agent, caller, |agent| metrics(views::metrics(agent).into())).await
+        }
         (_, ["v1", "services", _, "check" | "detections"] | ["v1", "reload"]) => {
             wrong_method("POST")
         }
@@ -155,6 +164,22 @@ async fn route(
             "use POST /v1/services/NAME/check or /detections, or GET /v1/log, /v1/confirmed, \
              /v1/status or /metrics",
         ),
+    }
+}
+
+/// Answers a call that needs the protocol's lock. A stuck engine keeps that lock, so a worker waits
+/// for it, and this thread goes on serving checks. A caller that gives up frees its connection.
+async fn view(
+    agent: &Arc<Agent>,
+    caller: Caller<'_>,
+    show: impl FnOnce(&Agent) -> Response + Send + 'static,
+) -> Response {
+    let shared = agent.clone();
+    let shown = async { agent.views.turn().await.run(move || show(&shared)).await };
+    tokio::select! {
+        biased;
+        () = caller.has_gone() => cut_short(),
+        shown = shown => shown.unwrap_or_else(catching_up),
     }
 }
 

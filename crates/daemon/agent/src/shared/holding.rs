@@ -15,9 +15,14 @@ use crate::shared::Agent;
 
 impl Agent {
     /// Reports the request's first undecided bug, and returns the verdict once the committee has
-    /// decided. If that takes too long, the request is unchecked. If too many requests are held
-    /// already, or holding is switched off, this reports nothing and returns `None`.
-    pub async fn hold(self: &Arc<Self>, service: &str, replay: &Replay) -> Option<Verdict> {
+    /// decided. If that takes too long, or `give_up` completes, the request is unchecked. If too many
+    /// requests are held already, or holding is switched off, this reports nothing and returns `None`.
+    pub async fn hold(
+        self: &Arc<Self>,
+        service: &str,
+        replay: &Replay,
+        give_up: impl Future<Output = ()>,
+    ) -> Option<Verdict> {
         if self.config.hold == Some(false) {
             return None;
         }
@@ -36,18 +41,19 @@ impl Agent {
                 changes.changed().await.expect("the guard outlives its requests");
             }
         };
-        match tokio::time::timeout(HOLD_TIMEOUT, decided).await {
-            Ok(()) => {
-                self.metrics.on_hold("decided");
-                let verdict = self.guard.verdict(service, replay);
-                self.record_verdict(replay, verdict);
-                Some(verdict)
-            }
-            Err(_) => {
-                self.metrics.on_hold("timed_out");
-                Some(replay.unchecked(Reason::Undecided))
-            }
+        let is_decided = tokio::select! {
+            biased;
+            decided = tokio::time::timeout(HOLD_TIMEOUT, decided) => decided.is_ok(),
+            () = give_up => false,
+        };
+        if !is_decided {
+            self.metrics.on_hold("timed_out");
+            return Some(replay.unchecked(Reason::Undecided));
         }
+        self.metrics.on_hold("decided");
+        let verdict = self.guard.verdict(service, replay);
+        self.record_verdict(replay, verdict);
+        Some(verdict)
     }
 
     /// The host's reply is ignored. If this host is busy, another host may still report the bug.

@@ -65,6 +65,8 @@ pub(crate) struct Agent {
     /// Where checks are replayed, by the size of their input.
     pub small_checks: Lane,
     pub large_checks: Lane,
+    /// Where the API's calls for the status, the log and the metrics wait for `protocol`.
+    pub views: Lane,
     /// Whether the API has as many connections as it may, so that further clients wait.
     pub api_is_full: AtomicBool,
     pub sessions: Sessions,
