@@ -274,3 +274,6 @@ pub const TIMING_ATTEMPTS_MAX: u32 = 3;
 /// An approval has a separate expiry for a member whose clock differs by more than this. Members
 /// tell the time in whole seconds, so smaller differences are mostly rounding.
 pub const CLOCK_ERROR_IGNORED: Duration = Duration::from_secs(3);
+
+/// How near this machine's clock must be to the later of the members' two median clocks, for that to be chosen.
+pub const OWN_CLOCK_AGREES_WITHIN: Duration = Duration::from_secs(20);

@@ -1,5 +1,7 @@
 //! A roster and certificates for unit tests, made with keys that the tests know.
 
+use std::net::SocketAddr;
+
 use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster, write_toml};
 use cordon_ledger::{
     Batch, Block, Chain, Digest, Entry, Genesis, HostId, Module, Phase, Roster, Round, SecretKey,
@@ -14,9 +16,13 @@ pub const OPERATOR: Secret = Secret([0xff; 32]);
 
 /// Hosts 0 to 3 are the committee. Each host's keys come from its number.
 pub fn roster(module: Module) -> Roster {
-    let record = |n: u8| {
-        HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n < 4)
-    };
+    roster_at(module, Time::from_secs(1), |n| ([127, 0, 0, n], 1).into())
+}
+
+/// Like [`roster`], with another round trip, and the address of each host's number.
+pub fn roster_at(module: Module, round_trip: Time, address: impl Fn(u8) -> SocketAddr) -> Roster {
+    let record =
+        |n: u8| HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(address(n), 0, n < 4);
     let (operator, second) = (OPERATOR, Time::from_secs(1));
     let genesis = Genesis {
         operators: vec![operator.operator()],
@@ -24,7 +30,7 @@ pub fn roster(module: Module) -> Roster {
         names: Default::default(),
         committee: 4,
         seed: Digest::default(),
-        round_trip: second,
+        round_trip,
         rotate_every: second,
         replace_after: second,
         retention: Default::default(),

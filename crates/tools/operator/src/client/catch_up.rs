@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use cordon_agent::wall_clock;
 use cordon_host::{Message, Presence};
 use cordon_ledger::{Chain, Height, HostId, Time};
 use rand::seq::IteratorRandom;
@@ -142,24 +143,33 @@ impl Session {
     }
 
     /// If the first 2f+1 clocks disagree, waits for the rest. Otherwise f traitors and one wrong clock
-    /// would be the majority.
+    /// would be the majority. They are asked again, since a download drops any answers that come during it.
     fn await_other_clocks(&mut self, nonce: u64, clocks: &mut Clocks) {
         let (dates, until) = (self.dates(clocks), Instant::now() + self.reply_timeout());
-        let disagree = dates.iter().any(|it| dates[0].0 - it.0 > limits::CLOCK_ERROR_IGNORED);
-        while disagree
-            && self.members().iter().any(|member| !clocks.contains_key(member))
+        if dates.iter().all(|it| dates[0].0 - it.0 <= limits::CLOCK_ERROR_IGNORED) {
+            return;
+        }
+        let mut missing = self.members();
+        missing.retain(|member| !clocks.contains_key(member));
+        self.send(missing.clone(), Message::WantSealedPresence { nonce, padding: [0; 32] });
+        while missing.iter().any(|member| !clocks.contains_key(member))
             && let Some((host, answer)) = self.next_presence(nonce, until)
         {
             clocks.insert(host, (Time::from_secs(answer.date_seconds), Instant::now()));
         }
     }
 
-    /// Takes the time from the median clock, or the earlier of two. Of 2f+1 answers or more, that lies
-    /// between two correct members' clocks. Members that differ from it get expiries of their own. It
-    /// holds for all other hosts, which may be members by the time of the vote.
+    /// Takes the time from the median clock. Of 2f+1 answers or more, that lies between two correct
+    /// members' clocks. Members that differ from it get expiries of their own. It holds for all other
+    /// hosts, which may be members by the time of the vote.
+    ///
+    /// Of two medians it takes the earlier, unless this machine's clock agrees with the later.
     fn read_clocks(&mut self, clocks: &Clocks) {
         let mut dates = self.dates(clocks);
-        let Some(&(date, _)) = dates.get(dates.len() / 2) else { return };
+        let Some(&(earlier, _)) = dates.get(dates.len() / 2) else { return };
+        let later = dates[(dates.len() - 1) / 2].0;
+        let agrees = later.abs_diff(wall_clock()) <= limits::OWN_CLOCK_AGREES_WITHIN;
+        let date = if agrees { later } else { earlier };
         self.members_date = Some((date, Instant::now()));
         dates.retain(|(theirs, _)| theirs.abs_diff(date) > limits::CLOCK_ERROR_IGNORED);
         self.other_dates = dates.into_iter().map(|(theirs, host)| (host, theirs)).collect();
@@ -262,6 +272,9 @@ fn attests_to_log(history: &History, known: Height, answer: &Presence) -> bool {
         && !chain.nominees().is_empty();
     answer.ready && agrees && !may_have_handed_over
 }
+
+#[cfg(test)]
+mod clock_tests;
 
 #[cfg(test)]
 mod tests {
