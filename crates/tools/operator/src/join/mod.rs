@@ -152,6 +152,10 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
             is_unchanged && roster.name(host).is_some_and(|name| name == options.name),
             "this host was founded with another name or address; to move it, use a token from `cordon token create`"
         );
+        ensure!(
+            !moves::has_other(&config.keys, options.address)?,
+            "an earlier run asked for another address; to cancel that, use a token from `cordon token create`"
+        );
         // No host may be running yet, so this cannot wait for a current log.
         if config.data.exists() {
             let listen = options.listen.unwrap_or(options.address);

@@ -24,13 +24,22 @@ impl Format for Moves {
 /// The file is in the key folder, because the data folder may be emptied.
 const FILE: &str = "moves";
 
+fn load(keys: &Path) -> Result<Moves> {
+    let path = keys.join(FILE);
+    if path.exists() { Moves::load(&path) } else { Ok(Moves::default()) }
+}
+
+/// Whether a request for another address than this one may still be granted.
+pub(super) fn has_other(keys: &Path, address: SocketAddr) -> Result<bool> {
+    Ok(load(keys)?.0.into_keys().any(|other| other != address))
+}
+
 /// Saves a request that is about to be sent. Returns the latest `seen` of those for other addresses.
 pub(super) fn begin(keys: &Path, address: SocketAddr, seen: LogIndex) -> Result<Option<LogIndex>> {
-    let path = keys.join(FILE);
-    let mut moves = if path.exists() { Moves::load(&path)? } else { Moves::default() };
+    let mut moves = load(keys)?;
     let latest = moves.0.entry(address).or_default();
     *latest = seen.max(*latest);
-    moves.save(&path)?;
+    moves.save(&keys.join(FILE))?;
     moves.0.remove(&address);
     Ok(moves.0.into_values().max())
 }
