@@ -16,8 +16,12 @@ PRIVATE, PUBLIC, NEW_PORT = "10.0.0.1", "192.0.2.1", 7600
 
 
 def forward(ip, old_port):
-    """Datagrams for the public address reach `ip`, the host's own come from that address, and its old port is closed."""
+    """Datagrams for the public address reach `ip`, the host's own come from that address, and its old port is closed.
+
+    Datagrams for the old port are not tracked. If they were, the host's next one would count as a reply, and keep its source.
+    """
     rules = f"""table ip nat {{
+        chain untracked {{ type filter hook output priority -300; udp dport {old_port} notrack; }};
         chain output {{ type nat hook output priority -100; ip daddr {PUBLIC} dnat to {ip}; }};
         chain leaving {{ type nat hook postrouting priority 100; udp sport {old_port} snat to {PUBLIC}; }};
         chain input {{ type filter hook input priority 0; udp dport {old_port} drop; }};
