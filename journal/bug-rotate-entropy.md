@@ -21,3 +21,4 @@ or beside them, and so choose among four committees. The function's input now na
 The cost is that the drafter chooses the approvers, with `--with`, and must draft again if one of them is away.
 
 **What remains is a veto.** The last approver can compute the outcome before it approves, and may refuse. That is so in any scheme in which it may refuse at all. A thief with a copy of its key cannot stop the true owner from approving.
+From reading, a drafter who has a traitor on the committee has a veto too: it can give its own approval an expiry that members refuse, see the outcome, and renew that approval only if it wants to. Each further try needs a new approval from another operator.

@@ -155,8 +155,8 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             Ok(())
         }
         WriteSubcommand::Rotate(WithFleetOptions { args, options }) => {
- options.saved(|session| rotate_with(session, &args))
-}
+            options.saved(|session| rotate_with(session, &args))
+        }
         WriteSubcommand::Host(command) => host(command),
         WriteSubcommand::Token(command) => token(command),
         WriteSubcommand::Operator(command) => operator(command),

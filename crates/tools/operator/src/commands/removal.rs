@@ -36,7 +36,9 @@ pub(crate) fn approve_safely(
     force: bool,
 ) -> Result<LogIndex> {
     let command = pending.signed.command.clone();
-    wait_before(session, &command, force)?;
+    let waited = wait_before(session, &command, force);
+    // Another operator may have approved it during that wait, or during the review before it.
+    pending.ensure_not_in_log(session).and(waited)?;
     let index = approve(session, pending, path)?;
     wait_after(session, &command, force).map(|()| index)
 }
@@ -66,10 +68,10 @@ fn wait_after(session: &mut Session, command: &Command, force: bool) -> Result<(
 fn silenced_member(chain: &Chain, command: &Command) -> Option<HostId> {
     let host = match command {
         Command::Expel(host) => *host,
-        Command::Update { host, record }
-            if chain.fleet().get(*host)?.address() != record.address() =>
-        {
-            *host
+        Command::Update { host, record } => {
+            let old = chain.fleet().get(*host)?;
+            let is_cut_off = old.address() != record.address() || old.link() != record.link();
+            is_cut_off.then_some(*host)?
         }
         _ => return None,
     };

@@ -62,9 +62,7 @@ impl PendingCommand {
             pending.fleet == session.chain().fleet().id(),
             "that command is for another fleet; use that fleet's --config"
         );
-        if let Some(index) = entry_of(session, &pending.signed) {
-            bail!("that command has taken effect already, as entry {index}");
-        }
+        pending.ensure_not_in_log(session)?;
         ensure!(
             session.chain().has_genuine_approvals(&pending.signed, &pending.approvers),
             "{} has an approval that is forged, or whose key has been replaced; do not approve it",
@@ -87,6 +85,14 @@ impl PendingCommand {
             path.display()
         );
         Ok(pending)
+    }
+
+    /// Fails if the command has taken effect, with whichever approvals.
+    pub fn ensure_not_in_log(&self, session: &Session) -> Result<()> {
+        match entry_of(session, &self.signed) {
+            Some(index) => bail!("that command has taken effect already, as entry {index}"),
+            None => Ok(()),
+        }
     }
 
     /// Fails unless more approvals are all that the command lacks.
