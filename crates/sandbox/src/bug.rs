@@ -12,6 +12,7 @@
 //!
 //! [`Violation`] and `layout::label` define the objects, labels and sites from which names are made.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -61,7 +62,7 @@ fn bug_id(class: &str, first: u32, second: u32) -> BugId {
 
 pub struct Classifier<'a> {
     pub sites: Sites<'a>,
-    pub tolerated: &'a [Tolerated],
+    pub tolerated: Cow<'a, [Tolerated]>,
 }
 
 impl Classifier<'_> {

@@ -5,7 +5,8 @@
 //!
 //! No host checks a date against its own clock, so all reach the same result. A liar may therefore
 //! choose any date in [`EVIDENCE_DATES`], but can only show a fault that a server really has on that
-//! date. The signature blocks no request that is clean at present, since the guard replays at present.
+//! date, and that the benign requests do not trip on that date. The signature blocks no request that
+//! is clean at present, since the guard replays at present.
 
 use crate::Error;
 use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS};
@@ -35,7 +36,7 @@ pub fn replay(input: &[u8], run: impl Fn(&[u8], u64) -> Result<Run, Error>) -> R
 }
 
 /// Returns the request in some evidence, and the time that the evidence gives for it.
-fn split(input: &[u8]) -> (&[u8], u64) {
+pub fn split(input: &[u8]) -> (&[u8], u64) {
     match input.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk) {
         Some((time, request)) => {
             let time = u64::from_le_bytes(*time);

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::UNIX_EPOCH;
 
 use crate::Error;
-use crate::bug::{BugId, Classifier, Fault};
+use crate::bug::{BugId, Classifier, Fault, Tolerated};
 use crate::evidence;
 use crate::guesses::Guesses;
 use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
@@ -24,6 +24,8 @@ pub struct Program {
     runner: Runner,
     /// The interpreter's view of the quick copy, which is made when a session first grows long.
     image: OnceLock<Option<Image>>,
+    /// The last result of [`Program::tolerated_at`], and its time.
+    dated_tolerance: Mutex<Option<(u64, Vec<Tolerated>)>>,
 }
 
 impl Program {
@@ -48,7 +50,7 @@ impl Program {
             Module::decode(bytes.as_ref()).map_err(bad)?;
         let runner = Runner::new(quick, thorough, &sites, code_cache)?;
         let (path, image) = (module.to_path_buf(), OnceLock::new());
-        Ok(Program { path, bytes, manifest, runner, image })
+        Ok(Program { path, bytes, manifest, runner, image, dated_tolerance: Mutex::default() })
     }
 
     pub fn digest(&self) -> [u8; 32] {
@@ -115,36 +117,94 @@ impl Program {
     /// Every host gets the same outcome, unless its own machine fails, which is an error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
-        self.outcome(&self.replay(input)?)
+        self.outcome(input, &self.replay(input)?)
     }
 
     /// Like [`Program::run`], for a detector's input. If that trips further bugs at the present time,
-    /// the outcome is that of its dated [evidence](Outcome::evidence).
+    /// the outcome is that of its dated [evidence](Outcome::evidence), which may be too large to report.
     pub fn detect(&self, input: &[u8]) -> Result<Outcome, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
         let run = self.replay(input)?;
-        let undated = self.outcome(&run)?;
+        let undated = self.outcome(input, &run)?;
         let may_differ =
             evidence::looks_dated(input) || (run.has_read_time && !run.start_up_read_time);
-        let Some(time) = self.date(input, &run, present()).filter(|_| may_differ) else {
+        if !may_differ || !(undated.bugs.is_empty() || self.has_room_for_date(input)) {
             return Ok(undated);
-        };
-        let dated = Outcome { date: Some(time), ..self.run(&evidence::dated(input, time))? };
+        }
+        let time = date_for(&run, present());
+        let evidence = evidence::dated(input, time);
+        let dated =
+            Outcome { date: Some(time), ..self.outcome(&evidence, &self.replay(&evidence)?)? };
         Ok(if dated.bugs.iter().all(|bug| undated.bugs.contains(bug)) { undated } else { dated })
     }
 
-    /// Returns the date for a request's evidence that is nearest to `time`, if there is room for one.
-    fn date(&self, request: &[u8], run: &Run, time: u64) -> Option<u64> {
-        let is_valid = EVIDENCE_DATES.contains(&time) && !run.start_up_read_time;
-        let fits = request.len() + evidence::HEADER_BYTES <= self.manifest.max_request_bytes;
-        fits.then_some(if is_valid { time } else { FIXED_TIME_SECONDS })
+    fn has_room_for_date(&self, request: &[u8]) -> bool {
+        request.len() + evidence::HEADER_BYTES <= self.manifest.max_request_bytes
     }
 
-    fn outcome(&self, run: &Run) -> Result<Outcome, Error> {
+    /// Returns whether some evidence has a date that this program cannot replay it at.
+    pub fn ignores_date(&self, input: &[u8]) -> Result<bool, Error> {
+        Ok(evidence::split(input).1 != FIXED_TIME_SECONDS && self.replay(input)?.start_up_read_time)
+    }
+
+    /// Returns the outcome of some evidence, given its replay.
+    fn outcome(&self, input: &[u8], run: &Run) -> Result<Outcome, Error> {
         match run.violations.is_empty() {
             true => Ok(Outcome::faultless(run)),
-            false => Ok(Outcome::classified(run, &self.classifier()?, &self.manifest)),
+            false => {
+                Ok(Outcome::classified(run, &self.classifier_for(input, run)?, &self.manifest))
+            }
         }
+    }
+
+    /// Returns the classifier for a replay of some evidence.
+    fn classifier_for(&self, input: &[u8], run: &Run) -> Result<Classifier<'_>, Error> {
+        let (request, time) = evidence::split(input);
+        let time = date_for(run, time);
+        self.classifier_at(time, self.needs_time(request, run, time)?)
+    }
+
+    /// Returns whether a request's run at `time` trips a bug that it does not trip at the fixed time.
+    fn needs_time(&self, request: &[u8], run: &Run, time: u64) -> Result<bool, Error> {
+        if time == FIXED_TIME_SECONDS || !run.has_read_time {
+            return Ok(false);
+        }
+        let classifier = self.classifier()?;
+        let bugs = |run: &Run| Outcome::classified(run, &classifier, &self.manifest).bugs;
+        let dated = bugs(run);
+        if dated.is_empty() {
+            return Ok(false);
+        }
+        let conditions = self.conditions(request.len(), FIXED_TIME_SECONDS)?;
+        let fixed = bugs(&self.runner.run(request, conditions)?);
+        Ok(dated.iter().any(|bug| !fixed.contains(bug)))
+    }
+
+    /// `build` replayed the benign requests only at the fixed time. For a fault that needs another
+    /// time, what they trip at that time is tolerated too. Otherwise a harmless read past a date's
+    /// text could make a benign request an exploit, on a date that a liar may choose.
+    fn classifier_at(&self, time: u64, needs_time: bool) -> Result<Classifier<'_>, Error> {
+        let mut classifier = self.classifier()?;
+        if needs_time {
+            classifier.tolerated.to_mut().extend(self.tolerated_at(time)?);
+        }
+        Ok(classifier)
+    }
+
+    fn tolerated_at(&self, time: u64) -> Result<Vec<Tolerated>, Error> {
+        let last = || self.dated_tolerance.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, tolerated)) = last().as_ref().filter(|(at, _)| *at == time) {
+            return Ok(tolerated.clone());
+        }
+        let mut violations = Vec::new();
+        for benign in self.module()?.benign {
+            let (request, _) = evidence::split(benign);
+            let conditions = self.conditions(request.len(), time)?;
+            violations.extend(self.runner.screen(request, conditions)?.violations);
+        }
+        let tolerated = self.classifier()?.tolerance(&violations);
+        *last() = Some((time, tolerated.clone()));
+        Ok(tolerated)
     }
 
     /// Decides whether a request's evidence needs a date. A fault that other hosts would not find even
@@ -155,12 +215,13 @@ impl Program {
         (run, time): (&Run, u64),
         outcome: &mut Outcome,
     ) -> Result<(), Error> {
-        if outcome.reportable.is_empty() || !(run.has_read_time || evidence::looks_dated(request)) {
+        if outcome.reportable.is_empty() {
             return Ok(());
         }
-        let mut agreed = self.outcome(&self.replay(request)?)?.bugs;
+        let mut agreed = self.outcome(request, &self.replay(request)?)?.bugs;
+        let date = date_for(run, time);
         if !outcome.reportable.iter().all(|bug| agreed.contains(bug))
-            && let Some(date) = self.date(request, run, time)
+            && self.has_room_for_date(request)
             && (date == time || evidence::looks_dated(request))
         {
             (agreed, outcome.date) = (self.run(&evidence::dated(request, date))?.bugs, Some(date));
@@ -175,8 +236,7 @@ impl Program {
     pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
         fits(input.len(), self.manifest.max_request_bytes)?;
         let start = self.replay_evidence(input, Attempt::Brief)?;
-        let found =
-            Outcome::classified(&start, &self.classifier()?, &self.manifest).bugs.contains(&bug);
+        let found = self.outcome(input, &start)?.bugs.contains(&bug);
         Ok(found || (start.checks_left == 0 && self.run(input)?.bugs.contains(&bug)))
     }
 
@@ -203,9 +263,12 @@ impl Program {
         if run.violations.is_empty() && run.end.unknown_bytes == 0 {
             return Ok((Outcome::faultless(&run), Some(run.steps)));
         }
-        let classifier = self.classifier()?;
+        let needs_time = self.needs_time(request, &run, time)?;
+        let classifier = self.classifier_at(time, needs_time)?;
         let mut outcome = Outcome::classified(&run, &classifier, &self.manifest);
-        self.date_or_withhold(request, (&run, time), &mut outcome)?;
+        if needs_time || evidence::looks_dated(request) {
+            self.date_or_withhold(request, (&run, time), &mut outcome)?;
+        }
         let (runner, classifier) = (&self.runner, &classifier);
         let guesses = Guesses { runner, classifier, request, conditions, first: &run };
         guesses.withhold_faults(&mut outcome.reportable, self.manifest.short_read_bytes)?;
@@ -231,8 +294,9 @@ impl Program {
     /// because its own bugs are revoked or overridden.
     pub fn suspects(&self, request: &[u8]) -> Result<BTreeSet<BugId>, Error> {
         let conditions = self.conditions(request.len(), present())?;
-        let (runner, classifier) = (&self.runner, &self.classifier()?);
+        let (runner, time) = (&self.runner, conditions.time);
         let first = &runner.run(request, conditions)?;
+        let classifier = &self.classifier_at(time, self.needs_time(request, first, time)?)?;
         match first.end.unknown_bytes > 0 || first.violations.iter().any(Violation::is_read) {
             true => Guesses { runner, classifier, request, conditions, first }.suspects(),
             false => Ok(BTreeSet::new()),
@@ -246,7 +310,8 @@ impl Program {
     /// Returns the faults that a request trips, tolerated ones included, in the order in which they
     /// first occur.
     pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {
-        Ok(self.classifier()?.explain(&self.replay(input)?.violations))
+        let run = self.replay(input)?;
+        Ok(self.classifier_for(input, &run)?.explain(&run.violations))
     }
 
     /// Returns the first fault that `input` trips under the name `bug`.
@@ -281,8 +346,14 @@ impl Program {
     fn classifier(&self) -> Result<Classifier<'_>, Error> {
         let sites =
             Module::decode_sites(self.bytes.as_ref()).map_err(Error::bad_module(&self.path))?;
-        Ok(Classifier { sites, tolerated: &self.manifest.tolerated })
+        Ok(Classifier { sites, tolerated: self.manifest.tolerated.as_slice().into() })
     }
+}
+
+/// Returns `time` if evidence for the program that made `run` can carry it, and otherwise the fixed time.
+fn date_for(run: &Run, time: u64) -> u64 {
+    let is_valid = EVIDENCE_DATES.contains(&time) && !run.start_up_read_time;
+    if is_valid { time } else { FIXED_TIME_SECONDS }
 }
 
 /// Returns the host's calendar time in seconds.

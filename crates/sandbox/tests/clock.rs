@@ -111,6 +111,45 @@ fn an_exploit_that_looks_like_dated_evidence_is_checked_and_confirmed_as_it_is()
     }
 }
 
+/// Each request reads past a buffer, harmlessly: by one byte in 2023, and later by two. A request that
+/// carries the present time can go further.
+static YEARLY: LazyLock<Program> = LazyLock::new(|| {
+    let source = "#include <time.h>
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            static volatile char year[8];
+            long now = time(0), further = size >= 8 && labs(*(long *)data - now) < 86400;
+            return year[8 + (now > 1704067200) + further + (*data == '!' && size == 1) * 5];
+        }";
+    common::load_with(source, &[b"benign"], "short_read_bytes = 0")
+});
+
+#[test]
+fn no_date_turns_a_benign_request_into_an_exploit() {
+    let bug = YEARLY.run(b"!").unwrap().bugs[0];
+    for time in [present(), (1 << 31) - 1] {
+        let evidence = dated(b"benign", time);
+        assert!(!YEARLY.proves(&evidence, bug).unwrap());
+        assert_eq!(YEARLY.run(&evidence).unwrap(), Outcome::default());
+        assert!(YEARLY.explain(&evidence).unwrap()[0].tolerated);
+        assert!(YEARLY.proves(&dated(&attack(time), time), bug).unwrap());
+    }
+    assert_eq!(YEARLY.detect(b"benign").unwrap(), Outcome::default());
+}
+
+#[test]
+fn the_guard_tolerates_what_a_benign_request_trips_at_present() {
+    assert_eq!(YEARLY.screen(b"benign").unwrap(), Outcome::default());
+    assert!(common::blocks(&YEARLY, b"!", &attack(present())));
+}
+
+#[test]
+fn an_exploit_that_has_no_room_for_its_date_is_too_large_and_not_clean() {
+    let mut request = attack(present());
+    request.resize(PROGRAM.max_request_bytes(), b'x');
+    let outcome = PROGRAM.detect(&request).unwrap();
+    assert!(outcome.bugs.len() == 1 && outcome.evidence_bytes(request.len()) > request.len());
+}
+
 mod known_bugs {
     use super::*;
 

@@ -134,7 +134,7 @@ fn assemble(
     (toolchain.progress)("replaying the benign requests");
     let runs = replay_benign(&runner, &program.sites.sites(), config, benign)?;
 
-    let classifier = Classifier { sites: program.sites.sites(), tolerated: &[] };
+    let classifier = Classifier { sites: program.sites.sites(), tolerated: Default::default() };
     let tolerated = classifier.tolerance(runs.iter().flat_map(|run| &run.violations));
     let mut warnings = warnings(&classifier, benign, &runs);
     warnings.extend(runner.start_up_violations()?.map(|violations| {

@@ -121,6 +121,8 @@ impl Comparison<'_> {
 fn doubt(is_in_force: bool, before: &Replay, after: &Replay) -> Option<&'static str> {
     if after.outcome.over_budget && !before.outcome.over_budget {
         Some("its exploit now runs out of budget")
+    } else if after.ignores_date && !before.ignores_date {
+        Some("its exploit needs a date, and the new build's start-up reads the clock")
     } else if is_in_force && !after.tolerated.is_subset(&before.tolerated) {
         Some("its exploit trips a fault that the new benign requests make tolerated")
     } else if !after.without_counterpart(before).is_empty() {
@@ -138,6 +140,7 @@ struct Replay {
     bugs: Vec<(BugId, String)>,
     /// The functions in which it trips tolerated faults.
     tolerated: BTreeSet<String>,
+    ignores_date: bool,
 }
 
 impl Replay {
@@ -154,7 +157,12 @@ impl Replay {
                 bugs.push((bug, format!("{kind} {write} {function} {object}")));
             }
         }
-        Ok(Self { outcome: program.run(input)?, bugs, tolerated })
+        Ok(Self {
+            outcome: program.run(input)?,
+            bugs,
+            tolerated,
+            ignores_date: program.ignores_date(input)?,
+        })
     }
 
     /// The bug of `other` whose fault looks like that of `bug`. Several that look alike are paired in
@@ -172,5 +180,41 @@ impl Replay {
     fn without_counterpart(&self, other: &Self) -> Vec<BugId> {
         let bugs = self.bugs.iter().map(|it| it.0);
         bugs.filter(|&bug| self.counterpart(bug, other).is_none()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// The program has a bug from 2024 on.
+    fn program(start_up: &str) -> Program {
+        let dir = tempfile::tempdir().unwrap();
+        let harness = format!(
+            "#include <time.h>
+            static volatile char table[16];
+            int LLVMFuzzerInitialize(int *count, char ***words) {{ {start_up}; return 0; }}
+            int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {{
+                return time(0) > 1704067200 ? table[size] = 1 : 0;
+            }}"
+        );
+        let settings = "name = 'toy'\nsources = ['harness.c']\nmax_request_bytes = 64\n";
+        fs::write(dir.path().join("harness.c"), harness).unwrap();
+        fs::write(dir.path().join("service.toml"), settings).unwrap();
+        let built = cordon_sandbox::build(dir.path()).unwrap();
+        Program::load(&built.path, &dir.path().join("code")).unwrap()
+    }
+
+    #[test]
+    fn a_bug_is_not_taken_for_fixed_because_the_new_build_ignores_its_date() {
+        let outcome = Outcome { date: Some(1_800_000_000), ..Outcome::default() };
+        let evidence = outcome.evidence(&[0; 16]).unwrap();
+        let [before, after] =
+            ["", "time(0)"].map(|start_up| Replay::of(&program(start_up), &evidence).unwrap());
+        assert!(before.bugs.len() == 1 && after.bugs.is_empty());
+        assert!(doubt(true, &before, &after).is_some());
+        assert_eq!(doubt(true, &before, &before), None);
     }
 }
