@@ -18,7 +18,7 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 | A tag in a function pointer, or an address below 2^47 | These work. A pointer that is copied as six bytes ends the replay |
 | A shift by its type's width or more, or a division of vectors | They behave as on x86-64 |
 | `siglongjmp`, `EBADF`, `FD_CLOEXEC`, error-checking locks, `alarm`, `isalpha`'s value, `strtof`, `logb`, `nextafterf`, a repeated repetition in `regcomp`, a process id above 1, or `PATH` | They give glibc's answers |
-| That a file can be created, changed or found | A path is walked as the kernel walks it. Where the answer depends on what `files` does not describe, a request ends, and start-up fails the build unless `unlisted` names the path |
+| That a file can be created, changed or found | A path is walked as the kernel walks it. Where the answer depends on what `files` does not describe, a request ends, and in a service that has `unlisted`, start-up fails the build unless that key names the path |
 | The state of a descriptor, a pipe, a socket or an epoll set | It is kept. Using a descriptor that was never opened, or reading from a pipe or a socket, ends the replay |
 | Any other call that always succeeded, such as `msync`, `madvise`, `fcntl`, `flock`, `setuid` or `sigaltstack` | Each checks its arguments and has its effect, or ends the replay. Settings that no call can read back succeed only during start-up |
 | A mapping that is read-only, or pages that start-up has protected | An access that the protection forbids ends the replay |
@@ -29,8 +29,9 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 
 **Still open.** A pointer here has 63 bits, and on a server 47. A program that reads a pointer's top two bytes straight from memory, and requires them to be zero, gets a false fault. To notice that, every load would have to know whether its bytes are part of a pointer.
 Narrower pointers would need a table beside memory for their objects, which is another sandbox. No list of differences can be known to be complete, and [the reference](../docs/signatures.md#differences-that-remain) has those that we know.
+In a service without `unlisted`, a start-up that needs a file which `files` lacks gets only a warning, [since the key is optional](bug-unlisted-was-required.md). Its requests may then have false faults.
 
-**Test.** `library.c`, `system.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open part is an expected failure in `fidelity.rs`.
+**Test.** `library.c`, `system.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open parts are expected failures in `fidelity.rs`.
 
 **Cost.** The requests in the table that end the replay were checked before, and are now unchecked. In a server with a crash handler, that includes a null pointer inside an interpreter that uses `setjmp`.
-A service whose start-up looks for optional files must name them in `unlisted`, and a harness must open `/dev/null` for its client's socket. Each floating-point operation and variadic argument has a further check, as does each write in a program that calls `mmap`. Modules have a new format.
+A harness must open `/dev/null` for its client's socket. Each floating-point operation and variadic argument has a further check, as does each write in a program that calls `mmap`. Modules have a new format.

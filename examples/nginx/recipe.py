@@ -14,6 +14,8 @@ SETTINGS = {
     "max_request_bytes": 65536,
     # The guard may report long reads, so that their variants are blocked even by a proxy that fails open.
     "short_read_bytes": 16,
+    # Start-up needs no path that `files` lacks, and the build checks that.
+    "unlisted": [],
     "include": [f"nginx/{folder}" for folder in "objs src/core src/event src/event/modules src/os/unix".split()]
     + ["pcre2/src"],
     "allocators": [{"function": name, "size": 2} for name in ["ngx_palloc", "ngx_pnalloc", "ngx_pcalloc"]],

@@ -50,6 +50,8 @@ struct {
     u32 handled_signals;
     /* The functions that call setjmp and have not returned. */
     u32 jump_targets;
+    /* See cordon_note_unknown_path. */
+    u32 has_unknown_path;
     /* See cordon_trace. */
     u64 trace;
     /* The bytes of output so far, and a ring buffer that holds the last of them. */
@@ -139,6 +141,7 @@ static INLINE void *add_object(u32 address, u64 size, u32 label) {
 #include "checks/x87.h"
 
 int cordon_is_starting(void) { return !request; }
+void cordon_note_unknown_path(void) { cordon_state.has_unknown_path = 1; }
 long cordon_start_time(void) { return cordon_state.time_readers |= request ? 1 : 2, start_time; }
 
 void cordon_set_handled(int signal, int is_handled) {
@@ -170,7 +173,7 @@ void cordon_start(void) {
     rezeroed_bytes = spare_slots = 0, next_grant = RECURSION_GRANT_BYTES;
     cordon_state = (typeof(cordon_state)){
         .heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow, .handled_signals = cordon_state.handled_signals,
-        .time_readers = cordon_state.time_readers};
+        .time_readers = cordon_state.time_readers, .has_unknown_path = cordon_state.has_unknown_path};
 }
 
 /* Runs one request, which the host has written after the blocks of start-up. */

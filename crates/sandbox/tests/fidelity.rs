@@ -143,4 +143,10 @@ mod known_bugs {
     fn the_top_bytes_of_a_pointer_may_be_read_from_memory() {
         agrees("/* top bits */", false);
     }
+
+    #[test]
+    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    fn start_up_may_rely_on_the_systems_files_in_a_service_without_unlisted() {
+        agrees("/* start-up */", false);
+    }
 }

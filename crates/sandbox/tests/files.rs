@@ -46,7 +46,7 @@ fn a_changed_file_changes_the_module_and_a_missing_one_is_named() {
     assert_ne!(build(dir.path()).unwrap().digest, before);
 
     let refusal = |files| build(service(source, files).path()).unwrap_err().to_string();
-    assert!(refusal("").contains("not in `files`: /etc/app"));
+    assert!(refusal("").ends_with("not in `files`: /etc/app"));
     let in_own_folder = refusal("'/etc/app/other' = 'conf'");
     assert!(in_own_folder.contains("not in `files`: /etc/app/conf\n    no settings\n    exit()"));
     assert!(refusal("'/etc/app/conf' = 'absent'").contains("absent"));
@@ -54,7 +54,7 @@ fn a_changed_file_changes_the_module_and_a_missing_one_is_named() {
 }
 
 #[test]
-fn start_up_may_use_no_path_that_the_service_does_not_describe() {
+fn a_path_that_the_service_does_not_describe_is_a_warning_or_with_unlisted_an_error() {
     let calls = [
         r#"fopen("/proc/self/status", "r")"#,
         r#"fopen("/no/such/folder/log", "a")"#,
@@ -68,7 +68,11 @@ fn start_up_may_use_no_path_that_the_service_does_not_describe() {
             int LLVMFuzzerInitialize(int *count, char ***words) {{ return {call}, 0; }}
             int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{ return 0; }}"
         );
-        let refusal = build(service(&source, "'/etc/app/conf' = 'conf'").path()).unwrap_err();
+        let dir = service(&source, "'/etc/app/conf' = 'conf'");
+        let warnings = build(dir.path()).unwrap().warnings;
+        assert!(warnings.len() == 1 && warnings[0].contains("`unlisted = []`"), "{call}");
+        common::configure(dir.path(), "\nunlisted = []");
+        let refusal = build(dir.path()).unwrap_err();
         assert!(refusal.to_string().contains("Add it to `files`, or to `unlisted`"), "{refusal}");
     }
 }

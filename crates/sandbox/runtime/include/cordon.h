@@ -58,6 +58,8 @@ int cordon_is_printed_address(uint64_t number, int is_pointer);
 /* Returns the calendar time at which this replay began, in seconds. */
 long cordon_start_time(void);
 int cordon_is_starting(void);
+/* Records that start-up has used a path that service.toml does not describe, so that `build` warns. */
+void cordon_note_unknown_path(void);
 /* Uses up steps, to pay for work that the host does. */
 void cordon_spend(size_t steps);
 _Noreturn void cordon_exit(void);

@@ -7,8 +7,9 @@
  * table. */
 extern const struct listed { const char *path, *bytes; size_t size; } __cordon_listed[];
 
-/* The `unlisted` of service.toml, ended by a null entry. */
+/* The `unlisted` of service.toml, ended by a null entry, and whether it has that key. */
 extern const char *const __cordon_unlisted[];
+extern const int __cordon_has_unlisted;
 
 enum { PATH_BYTES = 4096 };
 

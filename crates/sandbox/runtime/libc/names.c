@@ -66,21 +66,25 @@ static int is_shared(const char *folder) {
     return 0;
 }
 
-/* Returns whether a name is within one of `unlisted`, or with `or_above`, on the way to one. */
+/* Returns whether a name is in a folder that only the service uses, and of which `files` has all. */
+static int is_own(const char *whole) {
+    char name[PATH_BYTES];
+    if (is_within(whole, "/proc") || is_within(whole, "/sys")) return 0;
+    for (strcpy(name, whole); !first_inside(name) && *name;) *strrchr(name, '/') = 0;
+    return !is_shared(name);
+}
+
+/* Returns whether a name is within one of `unlisted`, or with `or_above`, on the way to one. A service
+ * without that key leaves all but its own folders unlisted, for start-up. */
 static int is_unlisted(const char *name, int or_above) {
+    if (!__cordon_has_unlisted && cordon_is_starting() && !is_own(name)) return cordon_note_unknown_path(), 1;
     for (const char *const *each = __cordon_unlisted; *each; each++)
         if (is_within(name, *each) || (or_above && is_within(*each, name))) return 1;
     return 0;
 }
 
 /* Returns whether the program may take the sandbox's word for what is at a name and below it. */
-static int is_described(const char *whole) {
-    char name[PATH_BYTES];
-    if (is_unlisted(whole, 0)) return cordon_is_starting();
-    if (is_within(whole, "/proc") || is_within(whole, "/sys")) return 0;
-    for (strcpy(name, whole); !first_inside(name) && *name;) *strrchr(name, '/') = 0;
-    return !is_shared(name);
-}
+static int is_described(const char *name) { return is_unlisted(name, 0) ? cordon_is_starting() : is_own(name); }
 
 /* Describes what is known to be at a name, and returns whether anything is. */
 static int look(char *name, struct description *file) {

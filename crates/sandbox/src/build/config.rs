@@ -32,9 +32,8 @@ pub struct Config {
     #[serde(default)]
     pub files: BTreeMap<String, String>,
     /// Files and folders that `files` does not describe. Start-up finds nothing there, and the program
-    /// may create files there.
-    #[serde(default)]
-    pub unlisted: Vec<String>,
+    /// may create files there. If this is given, start-up may use no other such path.
+    pub unlisted: Option<Vec<String>>,
     /// Whether an input is all that a client has sent so far on one connection.
     #[serde(default)]
     pub session: bool,

@@ -29,14 +29,16 @@ pub fn table(service: &Path, config: &Config) -> Result<String, Error> {
     });
     let rows: String = rows.collect();
     let mut unlisted = String::new();
-    for name in &config.unlisted {
+    for name in config.unlisted.iter().flatten() {
         let path = absolute(name)
             .ok_or_else(|| refuse(format!("{name:?} in `unlisted` is not a plain path")))?;
         unlisted += &(literal(path.as_bytes()) + ", ");
     }
     Ok(format!(
         "#include <cordon_files.h>\nconst struct listed __cordon_listed[] = {{\n{rows}{{0}}}};\n\
-         const char *const __cordon_unlisted[] = {{{unlisted}0}};\n"
+         const char *const __cordon_unlisted[] = {{{unlisted}0}};\n\
+         const int __cordon_has_unlisted = {};\n",
+        u8::from(config.unlisted.is_some())
     ))
 }
 

@@ -146,6 +146,12 @@ fn assemble(
             }
         }
     }));
+    if runs.iter().any(|run| run.has_unknown_path) {
+        let warning = "start-up looks for a path that is not in `files`, and finds nothing. If a server \
+            has it, a legitimate request could get a signature. Add `unlisted = []` to service.toml, \
+            and `build` names each such path";
+        warnings.push(warning.into());
+    }
     let manifest = Manifest {
         name: config.name.clone(),
         max_request_bytes: config.max_request_bytes,

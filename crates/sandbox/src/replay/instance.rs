@@ -41,6 +41,8 @@ pub struct Run {
     /// Whether start-up did. At any time but the fixed one, the program has then seen a leap of years
     /// that no server sees, and a fault may come of that alone.
     pub start_up_read_time: bool,
+    /// Whether start-up used a path that `service.toml` does not describe.
+    pub has_unknown_path: bool,
 }
 
 impl Run {
@@ -232,6 +234,7 @@ impl Instance {
             end: oblivious.progress(&state),
             has_read_time: state.has_read_time,
             start_up_read_time: state.start_up_read_time,
+            has_unknown_path: state.has_unknown_path,
         }))
     }
 }

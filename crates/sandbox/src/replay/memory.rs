@@ -42,6 +42,7 @@ pub struct State {
     pub may_overflow: bool,
     pub has_read_time: bool,
     pub start_up_read_time: bool,
+    pub has_unknown_path: bool,
     /// A bit for each signal whose handler could jump back into the program.
     pub recoverable_signals: u32,
     pub trace: u64,
@@ -104,7 +105,8 @@ impl Memory<'_> {
             rest @ ..,
         ] = self.words::<STATE_WORDS>(self.map.state as usize);
         let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
-        let [may_overflow, time_readers, handled_signals, jump_targets, _, low, high] = rest;
+        let [may_overflow, time_readers, handled_signals, jump_targets, rest @ ..] = rest;
+        let [has_unknown_path, low, high] = rest;
         State {
             call_site: call_site & label::SITE_MASK,
             responsible_site,
@@ -120,6 +122,7 @@ impl Memory<'_> {
             may_overflow: may_overflow != 0,
             has_read_time: time_readers & 1 != 0,
             start_up_read_time: time_readers & 2 != 0,
+            has_unknown_path: has_unknown_path != 0,
             recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
             trace: u64::from(high) << 32 | u64::from(low),
         }

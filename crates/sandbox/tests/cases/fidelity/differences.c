@@ -4,11 +4,12 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+static FILE *status;
 static volatile char *protected_page;
 int LLVMFuzzerInitialize(int *count, char ***words) {
     protected_page = mmap(0, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     mprotect((void *)protected_page, 4096, PROT_NONE);
-    return 0;
+    return status = fopen("/proc/self/status", "r"), 0;
 }
 
 static jmp_buf unused;
@@ -27,6 +28,7 @@ static void run(int line, char *text) {
     /* vector */ CASE(ones /= zeros)
     /* crash handler */ CASE(signal(SIGSEGV, report_crash), set_and_return(), *(volatile char *)0 = 1)
     /* read-only */ CASE(*(volatile char *)PAGES(1, PROT_READ) = 1)
+    /* start-up */ CASE(sink = getc(status))
     /* top bits */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); CHECK(!((volatile uint16_t *)&text)[3]))
     /* protected */ CASE(sink = *protected_page)
     }
