@@ -1,4 +1,4 @@
-/* One member's recovery query, answer by answer (crates/protocol/host/src/recovery: query.rs and answers.rs).
+/* One member's recovery query, answer by answer (crates/protocol/host/src/recovery: query/ and answers.rs).
  *
  * 2f+1 members held a block. One of them, the caller, comes back without it. While it calls, the
  * others lose their disks and recover, without limit, but never more than f count at once.
