@@ -21,6 +21,8 @@ struct Wanted {
     /// When the wait for its proof began.
     since: Time,
     ask_at: Time,
+    /// Until then its proof may be waiting in a queue, so only [`Wanted::idle_sources`] are asked.
+    patient_until: Time,
     /// How often it has been asked for, which decides how many sources are asked at once.
     asks: u32,
     /// How often it has been asked for since it last gained a source, which decides the wait.
@@ -30,6 +32,15 @@ struct Wanted {
 }
 
 impl Wanted {
+    /// The sources to ask so that f+1 are busy, of which one is correct. The seats that have been asked so
+    /// far may all be traitors, and the lateness that this member has measured may be over.
+    fn idle_sources(&self, cx: Context, is_busy: impl Fn(Seat) -> bool) -> Vec<Seat> {
+        let mut idle = Vec::from_iter(self.sources.iter().copied().filter(|&seat| !is_busy(seat)));
+        let busy = self.sources.len() - idle.len();
+        idle.truncate(cx.chain.committee().weak_quorum().saturating_sub(busy));
+        idle
+    }
+
     /// A source that comes after the first request is asked next, and without the wait that the
     /// silence of the others has built up. Traitors could otherwise name an entry early and never
     /// prove it, so that a correct member that later proposes it is not asked for a second or more.
@@ -84,8 +95,17 @@ impl Fetcher {
             *count += 1;
             let (sources, since, ask_at) = (vec![seat], cx.now, cx.now + ASK_AFTER);
             self.ask_at = Some(self.ask_at.map_or(ask_at, |at| at.min(ask_at)));
-            let wanted =
-                Wanted { first: seat, sources, since, ask_at, asks: 0, repeats: 0, urgent: false };
+            let (patient_until, asks, repeats, urgent) = Default::default();
+            let wanted = Wanted {
+                first: seat,
+                sources,
+                since,
+                ask_at,
+                patient_until,
+                asks,
+                repeats,
+                urgent,
+            };
             self.wanted.insert(entry.clone(), wanted);
         }
     }
@@ -105,7 +125,7 @@ impl Fetcher {
             if let Some(wanted) = self.wanted.get_mut(entry) {
                 wanted.sources.sort_by_key(|&seat| seat != leader);
                 (wanted.since, wanted.ask_at) = (cx.now + grace, cx.now);
-                (wanted.asks, wanted.repeats) = (0, 0);
+                (wanted.asks, wanted.repeats, wanted.patient_until) = (0, 0, Time::ZERO);
                 self.ask_at = Some(cx.now);
             }
         }
@@ -163,6 +183,15 @@ impl Fetcher {
         let patience = self.lateness.of_weak_quorum(cx) * LATENESS_FACTOR;
         for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
         {
+            if cx.now < wanted.patient_until && !wanted.urgent {
+                let is_busy =
+                    |seat| asks.contains_key(&seat) || self.lateness.is_busy(cx.now, seat);
+                for seat in wanted.idle_sources(cx, is_busy) {
+                    asks.insert(seat, vec![entry.clone()]);
+                }
+                wanted.ask_at = wanted.patient_until.min(cx.now + proof_resend_wait(round_trip, 1));
+                continue;
+            }
             let has_room = |seat: &&Seat| asks.get(seat).map_or(0, Vec::len) < PROOFS_PER_ASK_MAX;
             let widened = 1 << wanted.asks.min(SOURCE_DOUBLINGS);
             let count = if std::mem::take(&mut wanted.urgent) { usize::MAX } else { widened };
@@ -178,11 +207,13 @@ impl Fetcher {
             // The sources that have just been asked go to the back.
             wanted.sources.sort_by_key(|seat| chosen.contains(seat));
             (wanted.asks, wanted.repeats) = (wanted.asks + 1, wanted.repeats + 1);
-            wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.repeats) + patience;
+            wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.repeats);
+            wanted.patient_until =
+                if patience.is_zero() { cx.now } else { wanted.ask_at + patience };
         }
         self.ask_at = self.wanted.values().map(|wanted| wanted.ask_at).min();
         for (seat, entries) in asks {
-            self.lateness.on_asked(cx.now, seat, &entries);
+            self.lateness.on_asked(cx, seat, &entries);
             let to = vec![cx.chain.committee().host_of(seat)];
             out.push(Output::Send(to, Message::WantProofs(entries)));
         }

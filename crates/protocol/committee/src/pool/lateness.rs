@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{Context, Entry, Seat, Time};
 
-use crate::config::LATENESS_KEPT_FOR;
+use crate::config::{BUSY_FOR, LATENESS_KEPT_FOR};
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -15,10 +15,14 @@ pub(super) struct Lateness {
     timed: BTreeMap<Seat, (Entry, Time)>,
     /// For each seat, by how much its last timed answer overran a round trip, and when it came.
     samples: BTreeMap<Seat, (Time, Time)>,
+    /// When each seat's last answer was due, or came late. A seat that has answered in time is not here.
+    busy_since: BTreeMap<Seat, Time>,
 }
 
 impl Lateness {
-    pub fn on_asked(&mut self, now: Time, seat: Seat, entries: &[Entry]) {
+    pub fn on_asked(&mut self, cx: Context, seat: Seat, entries: &[Entry]) {
+        let now = cx.now;
+        self.busy_since.insert(seat, now + cx.chain.fleet().genesis().round_trip);
         match self.timed.get_mut(&seat) {
             // The first answer may have been lost, which is no reason to wait longer.
             Some((entry, asked)) if entries.contains(entry) => *asked = now,
@@ -32,11 +36,19 @@ impl Lateness {
             let late = (cx.now - asked).saturating_sub(cx.chain.fleet().genesis().round_trip);
             self.timed.remove(&seat);
             self.samples.insert(seat, (late, cx.now));
+            if late.is_zero() {
+                self.busy_since.remove(&seat);
+            } else {
+                self.busy_since.insert(seat, cx.now);
+            }
         }
     }
 
-    /// How late the recent answers of f+1 seats were. One of those is correct, so traitors alone cannot
-    /// make this member wait.
+    pub fn is_busy(&self, now: Time, seat: Seat) -> bool {
+        self.busy_since.get(&seat).is_some_and(|&since| now < since + BUSY_FOR)
+    }
+
+    /// How late the recent answers of f+1 seats were. One of those is correct, but it may have been late only once.
     pub fn of_weak_quorum(&self, cx: Context) -> Time {
         let recent = self.samples.values().filter(|(_, at)| cx.now < *at + LATENESS_KEPT_FOR);
         let mut all = Vec::from_iter(recent.map(|&(late, _)| late));
