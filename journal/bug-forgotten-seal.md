@@ -11,4 +11,9 @@ The next certificates lack the signature, so hosts that take them lack it until 
 **What has been tried.** Asking the other members covers only lists that they have sealed by then. The member could count as recovering until a quorum has passed every number that it can have sealed, but an idle
 fleet makes no certificates, so it would never recover. A fix needs a note beside the keys of the last number sealed, as there is for votes. That puts a second sync before each confirmation, and has not been built.
 
+A prototype made members seal a signature only once 2f+1 of them had said that they held it, as they do for large inputs, and name all that they held in their answers. It cost 40 ms for each confirmation in the simulator,
+and stopped the attack with two lost disks. With three in turn a certificate again lacked the signature, because a member's word that it holds a candidate outlasts its disk just as a seal does. So it was left out.
+
+A seal also names a height. A member could therefore count as recovering until a quorum has installed a later block, if it could ask for an empty one. That needs a new kind of entry, and has not been built.
+
 **Test.** `testing/sim/src/adversary/known_bugs/forgotten_seal.rs`, which is expected to fail.

@@ -17,7 +17,7 @@ The members' counters then showed two more causes. Those on the detectors' side 
 And a member received 140 to 230 MB for 24 MB of inputs, mostly as proofs, because it asked up to eight others again whenever an answer was 80 ms late.
 
 - A member now reckons that another fetches 2 MB a second, and not 16, so it admits about 13 such inputs before it answers `Busy` to their senders.
-- While the proofs of f+1 seats come late, a member waits longer by twice their lateness before it asks again (`pool/lateness.rs`). Traitors alone cannot cause that.
+- While the proofs of f+1 seats come late, a member waits longer by twice their lateness before it asks again (`pool/lateness.rs`). Traitors could exploit that together with one late correct member, which was [committee-23](bug-feigned-lateness.md). The times below are from before that fix.
 
 These are the seconds to confirm the six outbreaks, with 64 hosts on twelve cores of a busy machine. The later build had no link-time optimisation.
 
@@ -32,7 +32,7 @@ Each of the later outbreaks was on every host within 2 s. In other runs, the fir
 
 **What is left.** The first outbreak, half a second after the cut, still misses the 1 s for confirmation. The backlog keeps all twelve cores busy, and no member has measured any lateness by then. The cause is not proved.
 
-**Cost.** A host with over 800 KB of detections waiting gets `Busy` sooner, and its backlog takes more certificates. For up to 2 s after an overload, a proof that is lost is asked for again later, by up to 4 s.
+**Cost.** A host with over 800 KB of detections waiting gets `Busy` sooner, and its backlog takes more certificates. For up to 2 s after an overload, a proof that is lost is asked for again later: by about 0.7 s, or by up to 4 s if its sources are kept busy with other proofs.
 
 **Tried without success.** Members asked hosts with a backlog for only 4 MB of inputs a second, and aggregators offered theirs more slowly. In virtual time that cut the candidates sent in the two seconds
 after the cut from 471 MB to 172 MB. On real processes it did not help, alone or together with the changes above: in two runs, seven of twelve outbreaks took 1 s or more.
