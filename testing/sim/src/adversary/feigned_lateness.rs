@@ -20,8 +20,8 @@ fn name(world: &mut World, traitor: HostId, bug: u32) {
 }
 
 /// How long a genuine attack takes to be confirmed, a while after one correct member has paused for this long.
-/// The traitors give their bug to the seat `dupe`.
-fn outbreak(pause: Time, dupe: usize) -> Result<Time, Broken> {
+/// The traitors give this many `bugs` to the seat `dupe`.
+fn outbreak(pause: Time, dupe: usize, bugs: u32) -> Result<Time, Broken> {
     let mut world = World::new(Plan { datacenters: 12, ..Plan::new(31, 0) });
     world.start_all()?;
     world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
@@ -53,11 +53,15 @@ fn outbreak(pause: Time, dupe: usize) -> Result<Time, Broken> {
         world.say(traitor, &members, &Message::Committee(answer));
     }
     world.run_for(ms(50))?;
-    name(&mut world, traitors[0], bug + 1);
+    let named = bug + 1..=bug + bugs;
+    for bug in named.clone() {
+        name(&mut world, traitors[0], bug);
+        world.run_for(ms(3))?;
+    }
     world.run_for(ms(20))?;
-    world.release_bug(&[dupe]);
+    named.clone().for_each(|_| _ = world.release_bug(&[dupe]));
     world.run_for(ms(50))?;
-    traitors.iter().for_each(|&traitor| name(&mut world, traitor, bug + 1));
+    named.for_each(|bug| traitors.iter().for_each(|&traitor| name(&mut world, traitor, bug)));
     let began = world.now();
     world.detect(world.ordinary()[0], 1);
     world.expect("confirmed", ms(30_000), |world| world.confirmed_at(1).is_some())?;
@@ -66,10 +70,10 @@ fn outbreak(pause: Time, dupe: usize) -> Result<Time, Broken> {
 
 #[test]
 fn traitors_cannot_turn_a_members_past_pause_into_a_missed_deadline() -> Result<(), Broken> {
-    assert!(outbreak(Time::ZERO, SLOW)? < ms(1000), "the control");
-    for dupe in [SLOW, SLOW + 1] {
-        let took = outbreak(ms(2000), dupe)?;
-        assert!(took < ms(1000), "committee-23: {took:?} when seat {dupe} has the bug");
+    assert!(outbreak(Time::ZERO, SLOW, 1)? < ms(1000), "the control");
+    for (dupe, bugs) in [(SLOW, 1), (SLOW + 1, 1), (30, 20)] {
+        let took = outbreak(ms(2000), dupe, bugs)?;
+        assert!(took < ms(1000), "committee-23: {took:?} when seat {dupe} has {bugs} bugs");
     }
     Ok(())
 }

@@ -184,10 +184,12 @@ impl Fetcher {
         for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
         {
             if cx.now < wanted.patient_until && !wanted.urgent {
-                let is_busy =
-                    |seat| asks.contains_key(&seat) || self.lateness.is_busy(cx.now, seat);
+                let is_busy = |seat| match asks.get(&seat).map_or(0, Vec::len) {
+                    asked if self.lateness.is_prompt(cx, seat) => asked >= PROOFS_PER_ASK_MAX,
+                    asked => asked > 0 || self.lateness.is_busy(cx.now, seat),
+                };
                 for seat in wanted.idle_sources(cx, is_busy) {
-                    asks.insert(seat, vec![entry.clone()]);
+                    asks.entry(seat).or_default().push(entry.clone());
                 }
                 wanted.ask_at = wanted.patient_until.min(cx.now + proof_resend_wait(round_trip, 1));
                 continue;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{Context, Entry, Seat, Time};
 
-use crate::config::{BUSY_FOR, LATENESS_KEPT_FOR};
+use crate::config::{BUSY_FOR, LATENESS_KEPT_FOR, REPLAY_SLACK, proof_resend_wait};
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -36,12 +36,20 @@ impl Lateness {
             let late = (cx.now - asked).saturating_sub(cx.chain.fleet().genesis().round_trip);
             self.timed.remove(&seat);
             self.samples.insert(seat, (late, cx.now));
-            if late.is_zero() {
+            if late <= REPLAY_SLACK {
                 self.busy_since.remove(&seat);
             } else {
                 self.busy_since.insert(seat, cx.now);
             }
         }
+    }
+
+    /// Whether the seat has just answered in time. That lasts until each wanted entry has been looked at again.
+    pub fn is_prompt(&self, cx: Context, seat: Seat) -> bool {
+        let lasts = proof_resend_wait(cx.chain.fleet().genesis().round_trip, 1);
+        self.samples
+            .get(&seat)
+            .is_some_and(|&(late, at)| late <= REPLAY_SLACK && cx.now <= at + lasts)
     }
 
     pub fn is_busy(&self, now: Time, seat: Seat) -> bool {
