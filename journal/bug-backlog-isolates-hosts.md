@@ -33,10 +33,19 @@ A flood of 1,100 short exploits was followed by two rotations and a 2 s cut of t
 and the last was ready after 19 s. In 12 s, 666 checks were marked unchecked. The cause of this run is not proved, because the audit's relay drops what it cannot forward in time, and does not count it.
 One run with the same flood and cuts, but with no relay, rotation, liars or other load, showed no isolated host. So that command is the only known way to see it.
 
+**Part of the third fix was given up.** For [outside-23](bug-overload-does-not-end.md), a starved host now lowers its niceness by 5, and no longer by 15 as members do. The case on four cores then failed its one run, with five isolated hosts,
+where the build before it passed. A shorter form of the case, which checks every host for 20 s, was run with each setting. The isolated hosts were never members, and no run had them in more than three rounds of checks.
+
+| A starved host's niceness is lowered by | Runs with an isolated host |
+|---|---|
+| 15 | 0 of 5 |
+| 10 | 2 of 4 |
+| 5 | 2 of 4 |
+
 **Cost.** During a flood on the main socket, a member's turn can take twice as long. A starved or cut-off agent runs ahead of its machine's other work, as do the workers
 that its engine starts meanwhile. Silent members can cause that on healthy hosts too, by delaying their leases: with two of seven members stopped, all three ordinary hosts that were allowed to
 raised their priority within 8 s, and one still had it raised after 40 s. A dropped proof may be one that the member has just asked for again, and it must then ask once more.
 Queueing a message scans the queue, which took about 50 µs on average while filling it with 6,900 messages. Dropping 3,450 of those in one turn took 14 ms. Both were measured in a debug build.
 
-**Tests.** `testing/known-bugs/cases/backlog_isolates_hosts.py` asserts the first case, and expects it to fail on one core. The queue and the rule for priority have unit tests in
+**Tests.** `testing/known-bugs/cases/backlog_isolates_hosts.py` asserts the first case, which now fails in some runs, and expects it to fail on one core. The queue and the rule for priority have unit tests in
 `crates/daemon/agent/src/net/bulk.rs` and `engine/priority.rs`.
