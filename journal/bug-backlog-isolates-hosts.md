@@ -33,8 +33,8 @@ A flood of 1,100 short exploits was followed by two rotations and a 2 s cut of t
 and the last was ready after 19 s. In 12 s, 666 checks were marked unchecked. The cause of this run is not proved, because the audit's relay drops what it cannot forward in time, and does not count it.
 One run with the same flood and cuts, but with no relay, rotation, liars or other load, showed no isolated host. So that command is the only known way to see it.
 
-**Part of the third fix was given up.** For [outside-23](bug-overload-does-not-end.md), a starved host now lowers its niceness by 5, and no longer by 15 as members do. The case on four cores then failed its one run, with five isolated hosts,
-where the build before it passed. A shorter form of the case, which checks every host for 20 s, was run with each setting. The isolated hosts were never members, and no run had them in more than three rounds of checks.
+**Part of the third fix was given up.** For [outside-23](bug-overload-does-not-end.md), a starved host now lowers its niceness by 5, and no longer by 15 as members do. The case on four cores then failed one run of two, with five isolated hosts.
+With 15 it passed three of three. A shorter form of the case, which checks every host for 20 s, was run with each setting. The isolated hosts were never members, and no run had them in more than three rounds of checks.
 
 | A starved host's niceness is lowered by | Runs with an isolated host |
 |---|---|
