@@ -2,7 +2,7 @@
 
 Ids: seeds-4. Fixed.
 
-**How it showed.** Random runs in which most ordinary hosts lie ended with members paused as `survey`. Those runs had two lost disks among four members, which is beyond f.
+**How it showed.** Random runs in which most ordinary hosts lie ended with members paused as `survey`. In those runs two of four members said `lost` at once.
 A script then showed the same with no lost disk and no faulty member: the committee lost power during an outbreak, while over a third of the fleet was silent.
 
 **Cause.** A power cut can spoil one unsynced record and keep a later one. The member then says that it is `lost`. When more than f said so, every member that had restarted surveyed the fleet,
@@ -13,6 +13,7 @@ A power cut causes none of these. A member whose store is only damaged still rec
 
 **Test.** `a_committee_resumes_after_a_power_cut_while_most_ordinary_hosts_are_silent` in `testing/sim/tests/scripts/lost_data.rs`.
 
-**Cost.** Beyond f, the survey is begun in fewer cases. It is not begun for members whose stores are damaged and whose notes beside the keys are gone too,
-or whose only evidence was a forgotten seal that they saw before another restart. They still wait for up to eight ordinary hosts.
+**Cost.** Beyond f, the survey is begun in fewer cases. It is not begun for members whose stores are damaged and whose notes beside the keys are gone too.
+They still wait for up to eight ordinary hosts.
 If more than f members have truly lost their disks, the committee still waits for two thirds of the fleet.
+The first form of this fix also let [a restart end a survey](bug-restart-ends-survey.md).

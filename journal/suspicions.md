@@ -73,7 +73,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - Every run now checks each answer to a detector against the log. Those seeds also check that a host which calls itself current has what 2f+1 correct members had 5 s before.
 - The excuses that are left: evidence is not owed if every correct signer has lost a disk and one disk went while no member said that it was whole. Bans are checked only in a run with no liar and no new keys.
   A host that is told to leave is excused its detections, since the operator's tool, which waits for them, is not simulated.
-- What random runs still do not try: discovery, so at most f of the first members get new keys or leave; more than f lost disks in one run among many liars; `Expel` and `Retire`; a key that cannot be written;
+- What random runs still do not try: discovery, so at most f of the first members get new keys or leave; more than f members that say `lost` at once among many liars, which pauses the committee by design; `Expel` and `Retire`; a key that cannot be written;
   modules of more than one chunk; and the limit on the size of a message.
 
 ## Storage
@@ -83,6 +83,11 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - An agent whose `data` is deleted goes on voting: fixed as [ledger-2](bug-data-deleted-under-agent.md).
 - A detection that trips nothing on a new build is saved again at each start: fixed as [ledger-9](bug-fixed-bug-saved-again.md).
 - A term key that was never synced is used: fixed as [ledger-7](bug-term-key-not-synced.md).
+- The copy of old blocks never reads the host's own store, so a block that only this host has could stall it: tried, and it does not. Other hosts copy that block from it, and it then copies from them
+  (`a_block_that_only_a_damaged_host_has_still_completes_a_pruned_log`). A stall needs every host that keeps the log to have a block that no other has.
+- A member that skips to a checkpoint within its term forgets which signatures it has sealed: so the code reads, but not reproduced. The signature would have to stay unordered through 10 MB of log, although each block's quorum has a correct member that sealed it too.
+- A wiped member whose certificate is ahead of its log seals a list without what those blocks ordered: by reading, the fix of committee-19 ended this. It now waits for the heights and signatures that 2f members name.
+- Damage to a record from before the last start shows as `copying`, and `status --wait` does not wait for that: so the code reads. Not tried. A member that is wiped meanwhile stays `lost` until it has every block.
 
 ## Seen from outside
 

@@ -207,17 +207,23 @@ impl RandomRun {
     }
 
     /// If more than f members say that they have lost their disks, they rightly wait for two thirds of
-    /// the fleet. So among many liars, only f hosts that could be seated are ever faulty.
+    /// the fleet. So among many liars, a host that has lost its disk is faulty until it says that it has recovered.
     pub(super) fn may_lose_disk(&self, host: HostId) -> bool {
         let world = &self.world;
+        let is_within_f = world.faults_to_spare() > 0 || world.is_faulty(host);
         if !self.hardships.as_ref().is_some_and(|it| it.has(Hardship::ManyLiars)) {
-            return world.faults_to_spare() > 0 || world.is_faulty(host);
+            return is_within_f;
         }
+        let has_recovered = |host| {
+            let presence = world.host(host).map(|it| it.status().presence);
+            presence.is_some_and(|it| it.ready && !it.lost)
+        };
         let counts = |&it: &HostId| match world.is_honest(it) {
-            true => it == host || world.checker.has_lost_a_disk(it),
+            true => it == host || (world.checker.has_lost_a_disk(it) && !has_recovered(it)),
             false => world.is_eligible(it),
         };
-        (0..world.homes.len() as u32).map(HostId).filter(counts).count() <= world.plan.f()
+        is_within_f
+            && (0..world.homes.len() as u32).map(HostId).filter(counts).count() <= world.plan.f()
     }
 
     /// It is the operator's tool that waits for a leaver's detections, and that is not simulated.

@@ -162,6 +162,26 @@ fn hosts_that_each_have_a_different_damaged_block_put_the_whole_log_together() -
     Ok(())
 }
 
+/// Once the log is pruned, a damaged host starts from its snapshot and copies the old blocks. Here one host
+/// lacks the first block, and is the only one that has the second. It never reads its own store for that copy,
+/// but the others copy from it, and it from them.
+#[test]
+fn a_block_that_only_a_damaged_host_has_still_completes_a_pruned_log() -> Verdict {
+    for spared in [1, 0] {
+        let retention = Retention { checkpoint_every: 4, history_bytes: 2000 };
+        let mut world = fleet(Plan { retention, others: 0, eligible: 9, ..Plan::new(4, 12) })?;
+        (0..12).try_for_each(|_| rotate(&mut world))?;
+        world.run_for(ms(5000))?;
+        for (nth, host) in world.hosts().into_iter().enumerate().skip(spared) {
+            world.damage_block(host, Height(if nth == 1 { 1 } else { 2 }));
+        }
+        world.start_all()?;
+        let is_whole = |world: &World| world.hosts().into_iter().all(|it| world.has_whole_log(it));
+        assert!(world.run_until(ms(60_000), is_whole)?, "spared: {spared}");
+    }
+    Ok(())
+}
+
 /// Each member is wiped as soon as the last looks whole, and ordinary hosts keep nothing.
 #[test]
 fn a_wiped_member_looks_whole_only_once_it_has_the_evidence_again() -> Verdict {

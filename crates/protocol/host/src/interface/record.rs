@@ -31,6 +31,8 @@ pub enum Record {
     /// An exploit as it was captured, after the digest of the trimmed input that this host submitted in its
     /// place. It is never dropped, because any later build may need the bytes that were cut out.
     Original(Digest, Bytes),
+    /// The loss was of a block or a vote, which no power cut can cause. It holds until `Lost(false)`.
+    Forgotten,
 }
 
 impl Record {

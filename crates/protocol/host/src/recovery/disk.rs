@@ -46,6 +46,8 @@ pub struct Recovery {
     covered: Vec<LoggedBlock>,
     /// Whether there is evidence that the disk has lost something.
     pub(crate) lost: bool,
+    /// Whether an earlier start found that this loss was of a block or a vote.
+    pub(crate) has_forgotten: bool,
     pub(crate) term_age: TermAge,
 }
 
@@ -67,6 +69,7 @@ impl Recovery {
             candidates: Candidates::default(),
             covered: Vec::new(),
             lost: false,
+            has_forgotten: false,
             term_age: TermAge::default(),
         }
     }
@@ -127,7 +130,9 @@ impl Recovery {
                     self.wal_records.pop_first();
                 }
             }
-            Record::Lost(lost) => self.lost = lost,
+            Record::Lost(true) => self.lost = true,
+            Record::Lost(false) => (self.lost, self.has_forgotten) = (false, false),
+            Record::Forgotten => (self.lost, self.has_forgotten) = (true, true),
             Record::TermAge(age) => self.term_age = age,
             Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
             Record::Original(..) => {}

@@ -94,6 +94,8 @@ pub(crate) struct Startup {
     readiness: Readiness,
     /// The last [`Record::Lost`] that this run has saved.
     saved_lost: Option<bool>,
+    /// Whether this run has saved a [`Record::Forgotten`] that still holds.
+    saved_forgotten: bool,
     /// How many syncs are under way of what this member has recovered.
     recoveries_unsynced: usize,
     collector: AttestationCollector,
@@ -106,6 +108,7 @@ impl Startup {
             stored_blocks: StoredBlocks::new(last_block),
             readiness: Readiness::CatchingUp,
             saved_lost: None,
+            saved_forgotten: false,
             recoveries_unsynced: 0,
             collector: AttestationCollector::default(),
         }
@@ -198,6 +201,10 @@ impl Startup {
         let was_lost = self.saved_lost.replace(lost);
         if was_lost != Some(lost) {
             out.actions.push(Action::Save(Record::Lost(lost)));
+        }
+        let has_forgotten = self.query.has_certain_loss();
+        if !std::mem::replace(&mut self.saved_forgotten, has_forgotten) && has_forgotten {
+            out.actions.push(Action::Save(Record::Forgotten));
         }
         if was_lost == Some(true) && !lost && cx.chain.committee().has(cx.me) {
             self.recoveries_unsynced += 1;

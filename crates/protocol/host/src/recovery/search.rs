@@ -29,12 +29,15 @@ impl LogSearch {
         self.survey.is_some()
     }
 
-    /// Begins a survey if more than f members have lost their disks. `lost` is whether this one has.
+    /// Holds a survey for as long as more than f members say that they have lost their disks. `lost` is whether
+    /// this one has. An answer may be out of date, or from a retired committee, so the count can fall again.
     pub fn count_losses(&mut self, cx: Context, answers: &Answers, lost: bool) {
         let committee = cx.chain.committee();
         let others = committee.hosts().filter(|&m| answers.get(m).is_some_and(|a| a.lost)).count();
         if others + usize::from(lost) >= committee.weak_quorum() {
             self.begin_survey(cx);
+        } else {
+            self.end_survey();
         }
     }
 

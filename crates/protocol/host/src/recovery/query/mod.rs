@@ -61,6 +61,8 @@ pub(crate) struct EarlierRuns {
     pub forgotten_vote: Option<Height>,
     /// Whether its disk shows evidence of a loss.
     pub lost: bool,
+    /// Whether an earlier start found that this loss was of a block or a vote.
+    pub has_forgotten: bool,
     /// Its anchor. The keys of earlier committees may have leaked, so their word shows nothing.
     pub anchor: Anchor,
 }
@@ -100,7 +102,9 @@ pub(crate) struct RecoveryQuery {
 /// What the host learns. [`calls`] has what it asks.
 impl RecoveryQuery {
     pub fn new(cx: Context, rng: &mut StdRng, past: EarlierRuns) -> Self {
-        let has_forgotten = past.forgotten_vote.is_some() || cx.chain.height() < past.high_water;
+        let has_forgotten = past.has_forgotten
+            || past.forgotten_vote.is_some()
+            || cx.chain.height() < past.high_water;
         Self {
             run: rng.random(),
             answers: Answers::new(rng.random()),
