@@ -17,7 +17,7 @@ Sending the whole input to the members as well would have taken 124 MB for each 
 
 **Cost.** Four new messages and one new record. The detecting host writes the capture twice, keeps up to 4 MiB for each bug that it detected, and counts the whole input against its 16 MiB of open detections.
 After a restart it submits the whole input. An upgrade surveys the fleet once for each such bug that looks fixed, and needs `--force` if the capture's only host is gone.
-Lying hosts can also make it need `--force`, if [sixteen of them claim to have a capture](bug-withheld-capture.md). A liar who has an exploit of the bug, as every witness does, can pass that off as the capture of a host that is down, just as it could have supplied the evidence itself.
+Lying hosts can also make it need `--force`, if [one names a capture and does not send it](bug-capture-that-never-came.md). A liar who has an exploit of the bug, as every witness does, can [pass that off as the capture of a host that is down](bug-stand-in-for-a-capture.md).
 By the code, `--force` is also needed for evidence of 48 KiB or more for which no host saved a capture: if it was imported, or was captured while its service took no request of over 64 KiB, or was a host's second input for one bug.
 
 **Test.** [`trimmed_padding_at_upgrade.py`](../testing/known-bugs/cases/trimmed_padding_at_upgrade.py) and [`trimmed_padding_is_kept.py`](../testing/known-bugs/cases/trimmed_padding_is_kept.py). Run `testing/known-bugs/run outside-22`.

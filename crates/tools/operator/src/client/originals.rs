@@ -17,7 +17,7 @@ use crate::limits;
 #[derive(Default)]
 pub(crate) struct Originals {
     pub inputs: Vec<Bytes>,
-    /// Whether there is at least one input, and none was left untried.
+    /// Whether there is at least one input, and every capture that was named has arrived.
     pub is_complete: bool,
 }
 
@@ -44,12 +44,13 @@ pub(crate) fn fetch_originals(
 
 /// Asks the holders of each capture one at a time, since an answer may be megabytes long, until one sends it.
 /// Liars may name a correct host's capture and withhold it, so no holder may be passed over in silence.
+/// Nor may a capture that nobody sends, since its holder may be correct and only slow.
 fn collect(
     holders: BTreeMap<Digest, Vec<HostId>>,
     mut fetch: impl FnMut(HostId, Digest) -> Option<Bytes>,
     trips: impl Fn(&[u8]) -> bool,
 ) -> Originals {
-    let (mut inputs, mut asked) = (Vec::new(), 0);
+    let (mut inputs, mut asked, mut missing) = (Vec::new(), 0, holders.len());
     for (digest, mut hosts) in holders {
         hosts.shuffle(&mut rand::rng());
         for host in hosts {
@@ -59,11 +60,12 @@ fn collect(
             asked += 1;
             if let Some(input) = fetch(host, digest) {
                 inputs.extend(trips(&input).then_some(input));
+                missing -= 1;
                 break;
             }
         }
     }
-    Originals { is_complete: !inputs.is_empty(), inputs }
+    Originals { is_complete: !inputs.is_empty() && missing == 0, inputs }
 }
 
 fn fetch(session: &mut Session, holder: HostId, digest: Digest) -> Option<Bytes> {
@@ -106,6 +108,37 @@ mod tests {
             let Originals { inputs, is_complete } = among(liars);
             assert!(!is_complete || inputs.contains(&"whole".into()), "outside-24: {liars} liars");
             assert!(is_complete || liars > 14);
+        }
+    }
+
+    /// A liar offers the trimmed input as the capture. Host 0 has the whole one, and may name it and send it.
+    fn is_misled(is_named: bool, is_sent: bool) -> bool {
+        let inputs = [Bytes::from("whole"), Bytes::from("trimmed")];
+        let named = (u32::from(!is_named)..2).map(HostId);
+        let holders = named.map(|it| (Digest::of_bytes(&inputs[it.0 as usize]), vec![it]));
+        let fetch = |it: HostId, _| (is_sent || it.0 > 0).then(|| inputs[it.0 as usize].clone());
+        let found = collect(holders.collect(), fetch, |_| true);
+        found.is_complete && !found.inputs.contains(&inputs[0])
+    }
+
+    #[test]
+    fn a_capture_that_is_named_and_does_not_arrive_leaves_a_doubt() {
+        assert!(!is_misled(true, true), "the control");
+        assert!(!is_misled(true, false), "outside-25: the capture is passed over");
+    }
+
+    /// An open bug: see `testing/known-bugs/README.md`.
+    mod known_bugs {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "outside-26: the trimmed input passes for the capture")]
+        fn a_liar_cannot_stand_in_for_a_detector_that_is_down() {
+            assert!(!is_misled(true, true), "the control");
+            assert!(
+                !is_misled(false, false),
+                "outside-26: the trimmed input passes for the capture"
+            );
         }
     }
 }
