@@ -97,7 +97,7 @@ pub const SURVEY_PER_CALL: usize = 2000;
 /// faults, when any one of them that is up to date exposes a committee that was rolled back.
 pub const ORDINARY_ANSWERS_NEEDED: usize = 8;
 /// This long after a start, f+1 ordinary hosts are enough if that is fewer, because the fleet is
-/// meant to work with no more correct ones than that.
+/// meant to work with no more correct ones than that. None is then needed if f+1 other members are ready.
 pub const FEWER_ANSWERS_AFTER: Time = Time::from_secs(2);
 /// A survey needs every host's answer for this long. After that two thirds are enough, so that
 /// dead hosts cannot stop it.

@@ -2,10 +2,10 @@
 //!
 //! Within f faults, a quorum's answers are enough. This search is for when more than f members have
 //! lost their disks, or the whole committee was rolled back (section 4 of `docs/safety.md`).
-//! Usually a few ordinary hosts must answer. With evidence of more than f losses the search becomes
+//! Usually a few ordinary hosts must answer, unless f+1 members are ready. With evidence of more than f losses the search becomes
 //! a *survey*, in which the whole fleet must.
 
-use cordon_ledger::{Context, Time};
+use cordon_ledger::{Context, HostId, Time};
 
 use super::answers::Answers;
 use crate::limits::{
@@ -70,11 +70,25 @@ impl LogSearch {
                 let members = committee.hosts().filter(|&m| answers.is_within_log(cx, m)).count();
                 let half = (others + 1).saturating_sub(committee.size()).div_ceil(2);
                 let patient = cx.now < self.started + FEWER_ANSWERS_AFTER;
-                let most = if patient { half } else { half.min(committee.weak_quorum()) };
+                let most = match patient {
+                    true => half,
+                    false if has_running_committee(cx, answers) => 0,
+                    false => half.min(committee.weak_quorum()),
+                };
                 members + ORDINARY_ANSWERS_NEEDED.min(most)
             }
         };
         answers.iter().len() >= enough
             && answers.iter().filter(|answer| answer.height <= cx.chain.height()).count() >= enough
     }
+}
+
+/// Whether f+1 other members are ready, with no more of the log than this one. One of those is correct and has
+/// had its own search, so the committee has not been rolled back as a whole.
+fn has_running_committee(cx: Context, answers: &Answers) -> bool {
+    let committee = cx.chain.committee();
+    let is_ready = |&member: &HostId| {
+        answers.is_within_log(cx, member) && answers.get(member).is_some_and(|answer| answer.ready)
+    };
+    committee.hosts().filter(is_ready).count() >= committee.weak_quorum()
 }

@@ -139,19 +139,24 @@ impl World {
             serial: 0,
         };
         for me in Vec::from_iter(world.genesis.fleet().hosts().filter(|&host| is_correct(host))) {
-            let setup = Setup {
-                me,
-                identity: key("identity", me, 0),
-                term_keys: vec![(Epoch(0), key("term", me, 0))],
-                high_water: Height(0),
-                limits: Default::default(),
-                seed: Digest::of("seed", &(1u64, me)).0,
-            };
-            let host = Host::new(now, setup, Recovery::new(world.genesis.clone())).unwrap();
-            world.hosts.insert(me, host);
-            world.post(me, now, Input::Date(now));
+            world.start_host(me);
         }
         world
+    }
+
+    /// Starts or restarts a host, with an empty log.
+    pub fn start_host(&mut self, me: HostId) {
+        let setup = Setup {
+            me,
+            identity: key("identity", me, 0),
+            term_keys: vec![(Epoch(0), key("term", me, 0))],
+            high_water: Height(0),
+            limits: Default::default(),
+            seed: Digest::of("seed", &(1u64, me)).0,
+        };
+        let host = Host::new(self.now, setup, Recovery::new(self.genesis.clone())).unwrap();
+        self.hosts.insert(me, host);
+        self.post(me, Time::ZERO, Input::Date(self.now));
     }
 
     /// The correct hosts that were not on the first committee.
