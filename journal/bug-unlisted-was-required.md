@@ -11,3 +11,6 @@ Ids: sandbox-18. Fixed.
 **Test.** `a_path_that_the_service_does_not_describe_is_a_warning_or_with_unlisted_an_error` in `crates/sandbox/tests/files.rs`.
 
 **Cost.** A service without the key can again get a false signature, if its start-up needs a file that `files` lacks. That is an open part of [the earlier bug](bug-unnoticed-differences.md). No build can both accept every such service and know which files it needs.
+
+**Why the build does not ask its own machine.** It could refuse a service without the key whenever a path that start-up missed exists on the machine that builds. But Redis looks in `/proc` and `/sys`, which every Linux machine has, and does without what is there.
+So it would again be refused for want of the key, as would any program that reads an optional file such as `/etc/localtime`. That a file exists does not show that the program needs it, and a file that only the servers have would still be missed.

@@ -29,7 +29,7 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 
 **Still open.** A pointer here has 63 bits, and on a server 47. A program that reads a pointer's top two bytes straight from memory, and requires them to be zero, gets a false fault. To notice that, every load would have to know whether its bytes are part of a pointer.
 Narrower pointers would need a table beside memory for their objects, which is another sandbox. No list of differences can be known to be complete, and [the reference](../docs/signatures.md#differences-that-remain) has those that we know.
-In a service without `unlisted`, a start-up that needs a file which `files` lacks gets only a warning, [since the key is optional](bug-unlisted-was-required.md). Its requests may then have false faults.
+In a service without `unlisted`, a start-up that needs a file which `files` lacks gets only a warning, [since the key is optional](bug-unlisted-was-required.md). Its requests may then have false faults. That warning is missing if `benign/` is empty. With or without the key, nothing warns of a file that `files` lacks in one of the service's own folders.
 
 **Test.** `library.c`, `system.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open parts are expected failures in `fidelity.rs`.
 

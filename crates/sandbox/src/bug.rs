@@ -29,7 +29,7 @@ pub type BugId = [u8; 16];
 /// and place, and reaches no farther outside its object than `extent`.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tolerated {
-    bug: BugId,
+    pub bug: BugId,
     place: Place,
     extent: u64,
 }

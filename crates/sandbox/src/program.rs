@@ -160,35 +160,36 @@ impl Program {
     /// Returns the classifier for a replay of some evidence.
     fn classifier_for(&self, input: &[u8], run: &Run) -> Result<Classifier<'_>, Error> {
         let (request, time) = evidence::split(input);
-        let time = date_for(run, time);
-        self.classifier_at(time, self.needs_time(request, run, time)?)
+        Ok(self.classifier_at(request, run, date_for(run, time))?.0)
     }
 
-    /// Returns whether a request's run at `time` trips a bug that it does not trip at the fixed time.
-    fn needs_time(&self, request: &[u8], run: &Run, time: u64) -> Result<bool, Error> {
-        if time == FIXED_TIME_SECONDS || !run.has_read_time {
-            return Ok(false);
-        }
-        let classifier = self.classifier()?;
-        let bugs = |run: &Run| Outcome::classified(run, &classifier, &self.manifest).bugs;
-        let dated = bugs(run);
-        if dated.is_empty() {
-            return Ok(false);
-        }
-        let conditions = self.conditions(request.len(), FIXED_TIME_SECONDS)?;
-        let fixed = bugs(&self.runner.run(request, conditions)?);
-        Ok(dated.iter().any(|bug| !fixed.contains(bug)))
-    }
-
+    /// Returns the classifier for a request's run at `time`, and whether the run trips a bug that the
+    /// request does not trip at the fixed time.
+    ///
     /// `build` replayed the benign requests only at the fixed time. For a fault that needs another
     /// time, what they trip at that time is tolerated too. Otherwise a harmless read past a date's
-    /// text could make a benign request an exploit, on a date that a liar may choose.
-    fn classifier_at(&self, time: u64, needs_time: bool) -> Result<Classifier<'_>, Error> {
+    /// text could make a benign request an exploit, on a date that a liar may choose. This never
+    /// excuses a bug that the request also trips at the fixed time.
+    fn classifier_at(
+        &self,
+        request: &[u8],
+        run: &Run,
+        time: u64,
+    ) -> Result<(Classifier<'_>, bool), Error> {
         let mut classifier = self.classifier()?;
-        if needs_time {
-            classifier.tolerated.to_mut().extend(self.tolerated_at(time)?);
+        let outcome = |run: &Run| Outcome::classified(run, &classifier, &self.manifest);
+        if time == FIXED_TIME_SECONDS || !run.has_read_time || outcome(run).bugs.is_empty() {
+            return Ok((classifier, false));
         }
-        Ok(classifier)
+        let conditions = self.conditions(request.len(), FIXED_TIME_SECONDS)?;
+        let fixed = outcome(&self.runner.run(request, conditions)?);
+        let needs_time = outcome(run).bugs.iter().any(|bug| !fixed.bugs.contains(bug));
+        if needs_time {
+            let mut tolerated = self.tolerated_at(time)?;
+            tolerated.retain(|known| !fixed.aliases.as_flattened().contains(&known.bug));
+            classifier.tolerated.to_mut().extend(tolerated);
+        }
+        Ok((classifier, needs_time))
     }
 
     fn tolerated_at(&self, time: u64) -> Result<Vec<Tolerated>, Error> {
@@ -263,9 +264,14 @@ impl Program {
         if run.violations.is_empty() && run.end.unknown_bytes == 0 {
             return Ok((Outcome::faultless(&run), Some(run.steps)));
         }
-        let needs_time = self.needs_time(request, &run, time)?;
-        let classifier = self.classifier_at(time, needs_time)?;
+        let (classifier, needs_time) = self.classifier_at(request, &run, time)?;
         let mut outcome = Outcome::classified(&run, &classifier, &self.manifest);
+        // If start-up read the clock, the benign requests may trip a fault only because years seem to
+        // have passed. That does not show that the fault is harmless on a server.
+        if needs_time && run.start_up_read_time {
+            let strict = Outcome::classified(&run, &self.classifier()?, &self.manifest);
+            outcome.over_budget |= strict.aliases != outcome.aliases;
+        }
         if needs_time || evidence::looks_dated(request) {
             self.date_or_withhold(request, (&run, time), &mut outcome)?;
         }
@@ -282,7 +288,7 @@ impl Program {
         } else if run.guessed {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, conditions, attempt)?;
-            outcome.over_budget = !second.finished;
+            outcome.over_budget |= !second.finished;
             outcome.guesses =
                 Outcome::classified(&second, classifier, &self.manifest).aliases.concat();
         }
@@ -296,7 +302,7 @@ impl Program {
         let conditions = self.conditions(request.len(), present())?;
         let (runner, time) = (&self.runner, conditions.time);
         let first = &runner.run(request, conditions)?;
-        let classifier = &self.classifier_at(time, self.needs_time(request, first, time)?)?;
+        let classifier = &self.classifier_at(request, first, time)?.0;
         match first.end.unknown_bytes > 0 || first.violations.iter().any(Violation::is_read) {
             true => Guesses { runner, classifier, request, conditions, first }.suspects(),
             false => Ok(BTreeSet::new()),

@@ -150,6 +150,42 @@ fn an_exploit_that_has_no_room_for_its_date_is_too_large_and_not_clean() {
     assert!(outcome.bugs.len() == 1 && outcome.evidence_bytes(request.len()) > request.len());
 }
 
+/// Every request counts itself in two tables of days. A request of two bytes gives the first table's
+/// index itself, and then skips the second table if its second byte is 0. With 2, it needs the present time.
+fn with_tables_of_days(start: &str) -> Program {
+    let source = format!(
+        "#include <time.h>
+        static long started;
+        static volatile char first[366], second[366];
+        int LLVMFuzzerInitialize(int *count, char ***words) {{ return started = {start}, 0; }}
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{
+            long day = time(0) > 1704067200 ? 400 + (time(0) - started) / 86400 : 0;
+            int is_chosen = size == 2 && (data[1] != 2 || day);
+            first[is_chosen ? data[0] * 2 : day] = 1;
+            if (size != 2 || data[1] == 1) second[day] = 1;
+            return 0;
+        }}"
+    );
+    common::load_with(&source, &[b"benign"], "")
+}
+
+#[test]
+fn a_fault_that_needs_the_date_does_not_excuse_one_that_does_not() {
+    for start in ["time(0)", "1704067200"] {
+        let program = with_tables_of_days(start);
+        assert!(common::blocks(&program, &[190, 0], &[190, 0]), "{start}");
+        assert!(common::blocks(&program, &[190, 0], &[190, 1]), "{start}");
+        assert!(!common::blocks(&program, &[190, 0], b"benign"), "{start}");
+        let bug = program.run(&[190, 0]).unwrap().bugs[0];
+        assert!(program.proves(&dated(&[190, 1], present()), bug).unwrap(), "{start}");
+    }
+}
+
+#[test]
+fn a_fault_that_is_tolerated_only_after_a_leap_of_years_is_unchecked() {
+    assert!(with_tables_of_days("time(0)").screen(&[190, 2]).unwrap().over_budget);
+}
+
 mod known_bugs {
     use super::*;
 
