@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod junk;
+mod late_reports;
 mod silence;
 mod storms;
 

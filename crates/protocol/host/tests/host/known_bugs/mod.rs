@@ -3,6 +3,5 @@
 
 mod crowds_of_liars;
 mod kept_term_keys;
-mod late_reports;
 mod withheld_polka;
 pub mod world;

@@ -5,7 +5,7 @@ use cordon_host::intake::Message::{Check, Report};
 use cordon_host::intake::{aggregators, witnesses};
 use cordon_ledger::{Digest, Statement, Time};
 
-use super::world::*;
+use crate::known_bugs::world::*;
 
 /// A lone detector's aggregators and first witnesses are silent, apart from one report after each delay.
 fn with_late_reports(delays_ms: &'static [u64]) -> Time {
@@ -29,7 +29,6 @@ fn with_late_reports(delays_ms: &'static [u64]) -> Time {
 }
 
 #[test]
-#[should_panic(expected = "network-30: three late reports made an outbreak late")]
 fn late_reports_do_not_put_the_search_off_past_the_deadline() {
     assert!(with_late_reports(&[]) <= ms(1000), "the control, in which all are silent");
     let took = with_late_reports(&[240, 470, 930]);
