@@ -18,5 +18,6 @@ The host now saves each request before it sends it. The next run names the aband
 [`interrupted_move.py`](../testing/known-bugs/cases/interrupted_move.py) and `a_host_that_stays_where_it_is_can_make_an_abandoned_move_void` test this.
 That run needs a live token and spends a use, even if the earlier request was refused. A request and `/v1/status` each gain a field.
 A founder's original command cannot write to the log, and still succeeded. It now fails while there is an abandoned move, which [`interrupted_move_of_founder.py`](../testing/known-bugs/cases/interrupted_move_of_founder.py) tests.
+A run that found the keys but no `agent.toml` overlooked such a move too. It now cancels the move, or fails.
 
 **What is not a bug.** Until a `cordon join` has succeeded, an interrupted one may still take effect while its token is live. No host can tell a stranger's copy from a datagram that was delayed.

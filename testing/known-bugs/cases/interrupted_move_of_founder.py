@@ -2,7 +2,7 @@
 
 Trigger: a founder's move is interrupted and overheard. The command with which it was founded is then run again.
 Control: that command succeeds before the move, and again once a join with a live token has cancelled the move.
-Before the fix: it also succeeds in between, although the stranger can still move the host.
+Before the fix: it also succeeds in between, with or without its `agent.toml`, although the stranger can still move the host.
 """
 
 from rig.fleet import FoundedFleet
@@ -28,4 +28,9 @@ def case():
         host.start()
     fleet.settle()
     expect(not joins(fleet.founding_token), "`cordon join` does not succeed while an abandoned move can be granted")
+    founder.stop()
+    (fleet.folder / founder.name / "agent.toml").unlink()
+    expect(not joins(fleet.founding_token), "nor does it succeed once `agent.toml` has been lost")
+    founder.start()
+    fleet.settle()
     assert joins(token) and joins(fleet.founding_token)

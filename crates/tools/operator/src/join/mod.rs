@@ -82,7 +82,10 @@ pub(crate) fn run(mut options: Options) -> Result<String> {
     let host = if path.exists() {
         rejoin(&options, &token, &path)?
     } else {
-        join(&options, &token, &home)?
+        let host = join(&options, &token, &home)?;
+        // The keys may have outlasted an earlier configuration, with a move that was abandoned.
+        let must_cancel = moves::has_other(&home.join("keys"), address)?;
+        if must_cancel { rejoin(&options, &token, &path)? } else { host }
     };
     Ok(format!(
         "{name} has joined, at {address}, with id {host}. To start it: cordon agent --config {}\n",
