@@ -64,6 +64,26 @@ impl World {
         encode(&message)
     }
 
+    /// Adds fakes to an answer to a recovery query, before and after the true signatures. Drops other messages.
+    pub(super) fn name_false_unordered(&mut self, at: usize, to: &[HostId], message: Message) {
+        let (nonce, presence, mut unordered) = match message {
+            Message::Present { nonce, presence } => (nonce, presence, Vec::new()),
+            Message::PresentWithUnordered { nonce, presence, unordered } => {
+                (nonce, presence, unordered)
+            }
+            _ => return,
+        };
+        let count = self.adversary.tactics.false_unordered;
+        let first = self.rng.random_range(sandbox::FIRST_FAKE..u32::MAX - count);
+        unordered.extend((first..first + count).map(sandbox::signature));
+        unordered.rotate_right(count as usize / 2);
+        self.transmit(
+            at,
+            to,
+            &encode(&Message::PresentWithUnordered { nonce, presence, unordered }),
+        );
+    }
+
     fn flip_bits(&mut self, message: &Message) -> Vec<u8> {
         let mut bytes = encode(message);
         let at = self.rng.random_range(0..bytes.len());

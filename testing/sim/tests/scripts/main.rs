@@ -32,6 +32,7 @@ const EVERY_TACTIC: Tactics = Tactics {
     rivalry: 0.0,
     late_proofs: 0,
     splits_rounds: false,
+    false_unordered: 0,
 };
 
 /// A fleet whose hosts are all ready. Set `TRACE` to see what happens in it.

@@ -14,6 +14,7 @@ use cordon_ledger::{Context, Height, HostId, Signature};
 use super::answers::most_at_once;
 
 /// What one run of another member has named.
+#[derive(Default)]
 struct Named {
     /// The first call at whose sending that run is known to have been up.
     since: u64,
@@ -24,6 +25,9 @@ struct Named {
     pending: Option<Pending>,
     /// Whether to ask for the candidates again, because each block ends the member's requests.
     should_fetch: bool,
+    /// The last call that it has answered. Only its first answer to a call counts, or a traitor could
+    /// make this member go through a long list once for each short message.
+    answered: Option<u64>,
 }
 
 struct Pending {
@@ -51,13 +55,16 @@ impl Recall {
             return;
         }
         let since = *up.start();
-        let new = || Named { since, taken_through: None, pending: None, should_fetch: false };
+        let new = || Named { since, ..Named::default() };
         let named = self.by_member.entry(from).or_insert_with(new);
         if named.since != since {
             *named = new();
         }
-        named.pending.get_or_insert(Pending { call: *up.end(), height, signatures });
-        named.should_fetch = true;
+        let call = *up.end();
+        if named.answered.replace(call) != Some(call) {
+            named.pending.get_or_insert(Pending { call, height, signatures });
+            named.should_fetch = true;
+        }
     }
 
     /// Has `member` fetch what it lacks, and finds out whether that is over.
@@ -93,5 +100,20 @@ impl Recall {
     /// Ends the recall, which a member with a new key does not need.
     pub fn finish(&mut self) {
         *self = Self { by_member: BTreeMap::new(), is_done: true };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_answers_to_one_call_cause_one_fetch() {
+        let (mut recall, from) = (Recall::default(), HostId(1));
+        let mut causes_fetch = |call| {
+            recall.on_answer(from, &(1..=call), Height(0), Vec::new());
+            std::mem::take(&mut recall.by_member.get_mut(&from).unwrap().should_fetch)
+        };
+        assert_eq!([1, 1, 1, 2, 2].map(&mut causes_fetch), [true, false, false, true, false]);
     }
 }
