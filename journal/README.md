@@ -109,13 +109,12 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 ## Bugs
 
 An outside review of commit b254e36 gave each of its findings an id, and bugs that were found later continue those numbers. Each file says how the bug showed, its cause, its fix, its test and the fix's cost.
-See also [what the fixes cost together](cost-of-the-fixes.md), [what became of each suspicion](suspicions.md), [the first reproductions, run again](first-reproductions.md), and [the tests that the fixes changed](changed-tests-after-review.md).
+See also [what the fixes cost together](cost-of-the-fixes.md), [what became of each suspicion](suspicions.md), and [the tests that the fixes changed](changed-tests-after-review.md).
 
 ### Open, or partly fixed
 
 | Ids | Bug |
 |---|---|
-| agent-11, operator-24, agent-22 | [An upgrade silently ended `cordon override --entry`](bug-override-ends-at-upgrade.md) |
 | agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
@@ -124,20 +123,19 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
-| network-14 | [A restarted host accepts a datagram twice if its sender's clock is ahead](bug-datagram-from-a-fast-clock.md) |
+| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
-| network-22 | [A storm on overloaded machines sends twice the messages](bug-storm-seeks-detectors.md) |
+| network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
-| operator-10 | [Whoever drafted `cordon rotate` chose the committee](bug-rotate-entropy.md) |
-| operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
+| operator-36, operator-48 | [A host that was moved behind NAT stayed at its old port](bug-moved-behind-nat.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](bug-backlog-isolates-hosts.md) |
 | outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](bug-large-exploit-is-late.md) |
-| outside-22 | [An upgrade drops a signature if the new build needs the padding that was trimmed](bug-trimmed-padding-at-upgrade.md) |
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
+| outside-26 | [A liar can pass a trimmed exploit off as the whole one while its host is down](bug-stand-in-for-a-capture.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
@@ -160,10 +158,21 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-8 | [A host that was told to allow everything refused everything after a restart](bug-override-while-catching-up.md) |
 | agent-9, sandbox-10 | [The guard turned a harmless read into a signature, and hid a short one](bug-guard-reports-harmless-read.md) |
 | agent-10 | [A guard reported a request whose signature was overridden](bug-override-reports.md) |
+| agent-11, operator-24, agent-22 | [An upgrade silently ended `cordon override --entry`](bug-override-ends-at-upgrade.md) |
 | agent-15 | [One idle session kept a retired build open for ever](bug-session-keeps-retired-build.md) |
 | agent-19 | [An upgrade dropped a detector's report of a faulting read](bug-overtaken-read-dropped.md) |
 | agent-20 | [A slow reload put a cleared override back](bug-reload-restores-override.md) |
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
+| agent-23 | [A client could pass an exploit by making the sandbox fail](bug-sandbox-failure-passes.md) |
+| agent-24 | [An override did not help a proxy that did not fit its service](bug-override-and-wrong-kind.md) |
+| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
+| agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
+| agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
+| agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
+| agent-29 | [With a stuck engine, one call for the status stopped the guard](bug-status-stops-checks.md) |
+| agent-30 | [Held requests let an exploit pass in spite of `block_unchecked`](bug-held-requests-fail-open.md) |
+| agent-31 | [After a restart of the whole fleet, hosts that had been slow to compile were isolated](bug-isolated-after-compiling.md) |
+| agent-32 | [A host that was catching up excused a proxy by a mode that had since changed](bug-stale-observe-excuses.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
@@ -180,6 +189,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-17 | [Members that lost their disks in turn made a certificate without a confirmed signature](bug-seal-outlasts-recovery.md) |
 | committee-18 | [A host pruned its log on the word of a former archivist](bug-former-archivist-consents.md) |
 | committee-19 | [A wiped member said that it was whole without the signatures of a rival certificate that it sealed](bug-forgotten-rival.md) |
+| committee-20 | [A host was ready on the attested certificate, without the blocks before it](bug-certificate-ahead-of-attester.md) |
+| committee-23 | [Traitors turned one member's past pause into a late confirmation](bug-feigned-lateness.md) |
+| committee-24 | [A traitor's repeated answers kept a restarted member busy](bug-repeated-recovery-answers.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](bug-many-acceptances.md) |
@@ -205,8 +217,14 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-18 | [A backlog of large detections with dead witnesses is confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replays a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
 | network-20 | [A late tick makes a host with a backlog spin](bug-late-tick-spins.md) |
+| network-22 | [A storm on overloaded machines sent twice the messages](bug-storm-seeks-detectors.md) |
 | network-23 | [After a power cut, all members served the same hosts first, and waited behind them](bug-members-serve-the-same-callers.md) |
 | network-24 | [In a stream of outbreaks, the whole fleet pulled from the members](bug-stream-draws-pulls.md) |
+| network-25 | [A certificate without its blocks made a host ignore the members](bug-certificate-without-its-blocks.md) |
+| network-26 | [A host whose clock was behind forgot the corrections](bug-forgotten-clock-notice.md) |
+| network-27 | [One host could keep a member with a backlog busy saying how it is](bug-costly-presence.md) |
+| network-28 | [A detector sent a large input to every host that posed as a detector](bug-large-input-to-every-poser.md) |
+| network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](bug-upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](bug-leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](bug-audit-of-short-log.md) |
@@ -214,7 +232,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-6 | [A power cut while keys were being renewed ended the fleet](bug-renewed-keys-lost.md) |
 | operator-7 | [With a cached log that the fleet had given up, `revoke` lifted the wrong signature](bug-stale-operator-cache.md) |
 | operator-8, operator-13, operator-26 | [An operator approved more than `approve --show` showed](bug-approval-hides-fields.md) |
+| operator-10 | [Whoever drafted `cordon rotate` chose the committee](bug-rotate-entropy.md) |
 | operator-11, operator-14, operator-22 | [A rollback, an interrupted upgrade and an import lost or reversed decisions](bug-rollback-and-import.md) |
+| operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
 | operator-17 | [An expired token admitted a host](bug-expired-token.md) |
 | operator-18 | [A host that was moved goes back to its old address](bug-moved-host-goes-back.md) |
 | operator-20 | [`cordon join` believed one lying host that a move had happened](bug-join-believes-liar.md) |
@@ -230,7 +250,17 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-33 | [`cordon init` did not sync the operator's files](bug-init-syncs-nothing.md) |
 | operator-34 | [`cordon log` showed entries that had no effect like any other](bug-log-hides-void-entries.md) |
 | operator-35 | [A command could give two hosts one address or identity](bug-command-duplicates-address.md) |
-| operator-36 | [A host that was moved behind NAT stayed at its old port](bug-moved-behind-nat.md) |
+| operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
+| operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
+| operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |
+| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
+| operator-41 | [`cordon override` commands at once undid each other](bug-overrides-race.md) |
+| operator-42 | [A crafted draft could rewrite the approver's terminal](bug-crafted-draft.md) |
+| operator-43 | [Traitors and one fast clock prolonged a command for the next committee](bug-command-prolonged-for-next-committee.md) |
+| operator-44 | [The Ansible role upgraded every agent at once](bug-role-restarts-every-agent.md) |
+| operator-45 | [A package upgrade left the old proxies running](bug-package-leaves-old-proxy.md) |
+| operator-46 | [`cordon approve` said to make a command again that had taken effect](bug-approved-twice.md) |
+| operator-47 | [`cordon host update --card` took the committee's quorum away](bug-new-card-takes-quorum.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |
@@ -238,6 +268,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-10 | [`cordon status` said "can confirm" with too few hosts left to report](bug-no-witnesses-healthy.md) |
 | outside-12 | [Hosts that were cut off together with a few members stayed ready for over 5 s](bug-cut-off-with-members.md) |
 | outside-21 | [An upgrade drops the signature of an exploit that was trimmed](bug-trimming-shortens-an-overflow.md) |
+| outside-22 | [An upgrade dropped a signature if the new build needed the padding that was trimmed](bug-trimmed-padding-at-upgrade.md) |
+| outside-24 | [Liars could pass a trimmed exploit off as the whole one, although its host was up](bug-withheld-capture.md) |
+| outside-25 | [An upgrade passed over a capture that did not arrive](bug-capture-that-never-came.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](bug-request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](bug-proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](bug-watch-loses-inputs.md) |
@@ -245,10 +278,13 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | proxy-9 | [A `--request` that did not fit the harness passed every attack in silence](bug-wrong-request-kind.md) |
 | proxy-10 | [A response with an unusual header was cut short](bug-odd-response-cut-short.md) |
 | proxy-12 | [The proxy refused a URL with a byte that is not UTF-8](bug-url-not-utf8.md) |
-| proxy-13 | [The proxy dropped an upload when the server closed its sending side](bug-half-closed-server.md) |
+| proxy-13, proxy-21 | [The proxy dropped an upload when the server closed its sending side](bug-half-closed-server.md) |
 | proxy-14 | [`cordon watch` missed the crashes of an AFL++ run that was resumed](bug-renamed-crash-folder.md) |
 | proxy-15 | [`auth-request.conf` blocked a request for a field that nginx had added](bug-auth-request-adds-field.md) |
 | proxy-16 | [Clients that sent tiny chunks kept others waiting for seconds](bug-tiny-chunks.md) |
+| proxy-17, proxy-18 | [`cordon watch` held an exploit back behind a refused input, and dropped inputs with its feed](bug-watch-behind-refused-input.md) |
+| proxy-19 | [The request after a response with an unusual header was dropped](bug-request-after-odd-response.md) |
+| proxy-20 | [A client that had gone kept its slot while the server did not read its request](bug-departed-upload-keeps-slot.md) |
 | sandbox-1 | [A struct that ended in bit-fields got a false signature](bug-bit-field-false-fault.md) |
 | sandbox-2 | [The C library gave other answers than glibc, and correct programs then faulted](bug-library-unlike-glibc.md) |
 | sandbox-3 | [A read that began just before its object could be of any length](bug-read-on-both-sides.md) |
@@ -257,12 +293,19 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](bug-endless-recursion-missed.md) |
 | sandbox-9 | [The host's arithmetic was outside the budget](bug-uncharged-arithmetic.md) |
 | sandbox-12 | [A request of three bytes could keep the guard busy for 17 seconds](bug-probes-cost-too-much.md) |
-| sandbox-14 | [Writes to start-up's memory escaped the limit on the guard's further replays](bug-probes-restore-start-up.md) |
 | sandbox-13 | [Two imitations of a server gave correct programs false faults](bug-faults-from-imitating-a-server.md) |
+| sandbox-14 | [Writes to start-up's memory escaped the limit on the guard's further replays](bug-probes-restore-start-up.md) |
+| sandbox-15 | [A benign request could get a signature on another date](bug-benign-on-another-date.md) |
+| sandbox-16 | [An upgrade took a bug for fixed if the new build ignored its date](bug-upgrade-ignores-a-date.md) |
+| sandbox-17 | [An exploit with no room for its date was called harmless](bug-no-room-for-a-date.md) |
+| sandbox-18 | [A service that had built before was refused for want of `unlisted`](bug-unlisted-was-required.md) |
+| sandbox-19 | [A fault that was tolerated on some date let a confirmed exploit through](bug-date-excuses-an-exploit.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |
 | seeds-5 | [An archivist asked without end for evidence that was no longer its share](bug-archivist-asks-for-ever.md) |
+| seeds-6 | [A survey outlasted its reason, and could stop a member for good](bug-survey-never-ends.md) |
+| seeds-7 | [A restart ended a survey that was needed](bug-restart-ends-survey.md) |
 | servers-1 | [One command that waits hid the rest of a Redis session](bug-redis-wait-hides-session.md) |
 | servers-5 | [An exploit behind an over-read got a plain `allow`](bug-exploit-behind-a-read.md) |
 | servers-6 | [A replay could see bytes of an earlier request](bug-stack-in-scratch-memory.md) |
@@ -289,6 +332,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-19 | [A detection got 202 on the strength of a record that a start would drop](bug-detection-not-saved-again.md) |
 | storage-20 | [A host with an old disk mistook which signature had been revoked](bug-revocation-noted-by-name.md) |
 | storage-21 | [The retry of a failed erasure did nothing](bug-erasure-not-finished.md) |
+| storage-22 | [Leaked keys could plant a false block, and a false signature, in a state transfer](bug-false-block-in-transfer.md) |
+| storage-23 | [A wiped member said that it had recovered before it had the old blocks](bug-whole-without-old-blocks.md) |
+| storage-24 | [A new member that was wiped before its first block did not know it](bug-new-member-wiped-unnoticed.md) |
 | none | [A damaged block cost a later detection](bug-detection-behind-a-hole.md) |
 | none | [A retired committee could make a wiped host ready on a stale log](bug-retired-committee-makes-ready.md) |
 | none | [A symbolic link in `data` let the agent overwrite its own key](bug-link-in-data.md) |

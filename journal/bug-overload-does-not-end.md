@@ -1,24 +1,35 @@
 # Thirty bugs at once overload a crowded fleet, and it does not recover
 
-Ids: outside-23. Open.
+Ids: outside-23. Partly fixed.
 
-**How it shows.** `thirty-bugs` at 2,000 hosts on one machine held in seven of eight runs at b254e36, and now mostly does not. Each cell has the worst time to confirm, and to immunity, in ms. Safety held in each of these runs.
+**How it shows.** `thirty-bugs` at 2,000 hosts on one machine held in nearly every run at b254e36, and now mostly does not. The fixes after the review brought that in.
+Each cell has the worst time to confirm, and to immunity, in ms. Safety held in every run that finished. The runs were on two virtual machines of one type, and those on the busier one have a star.
 
 | Commit | 32 cores | 24 cores |
 |---|---|---|
-| b254e36 | 384, 575; 413, 603; 424, 645 | 810, 1,223 |
-| 323ea07c | Not run | 1,779, 3,127 |
-| 8f4cb389 | 1,150, 1,467; 2,077, 3,109; 701, 1,066 | 11,046, 40,667 |
+| b254e36 | 610, 784; 374, 602; 372, 602; 444, 900\* | 1,284, 1,782; 812, 1,247; 795, 1,072; 810, 1,223\* |
+| 8f4cb389, before any fix | 1,150, 1,467; 2,077, 3,109; 701, 1,066 | 11,046, 40,667\* |
+| 1c89e5a1 | 1,079, 1,951; 1,402, 1,703; 806, 992 | 1,829, 3,103; 9,470, 17,649; 1,886, 2,559 |
+| 97012982 | 1,669, 2,461\*; 945, 1,587\* | |
+| 97012982, with up to four cores taken by other work | no end in 110 s\*; 2,391, 3,543\*; 4,554, 5,986\* | 12,324, never\*; 11,387, 39,011\* |
 
-In the last run on 24 cores the overload outlasted the outbreaks. Some hosts never caught up, and 57 requests got no answer in 10 s. An earlier run of that commit also broke more than the two deadlines, but which promises was not recorded.
+**Cause.** There are two parts, found by counting messages by kind and by profiling.
 
-**Cause.** It is not found, but the fixes after the review brought it in. An idle host in the lab now takes 0.25% of a core, which is five cores for this fleet. Most of that is probably [its probes](bug-cut-off-with-members.md).
-Two things send more as the machine gets slower, and may keep the overload going. A host whose answers are late probes every member and then a sample of the fleet, and
-[a detector whose witnesses are slow searches for others](bug-storm-seeks-detectors.md). [outside-13](bug-backlog-isolates-hosts.md) may be the same bug.
+*The fleet has more to do.* Twice as many datagrams go out, nearly all of them [probes](bug-cut-off-with-members.md) and the members' sweeps. The same replays take about 45% longer. At b254e36 each burst left a tenth of the cores idle,
+and now it leaves none. Threads of the usual priority then wait for seconds, and those include the detector's own replay. In most late outbreaks on 32 cores, that replay is most of the delay.
 
-**Tried.** A starved engine raises its priority, which might have starved the rest. With that rule removed, one run was worse (39,483 and 77,591), so it stays.
-The fixes that added the traffic stay too, because without them a host that is cut off allows confirmed attacks, and silent hosts can prevent a confirmation.
+*An overload feeds itself.*
 
-**The fix to try.** Count the members' datagrams by kind in such a run. Then make probes and searches back off when answers are late, as opposed to missing.
+1. A submitter took witnesses that were 45 ms late for silent ones, and asked 544 more hosts in each round trip, at two key derivations each. It ignored answers that took over two round trips, and went on asking.
+2. Every submitter, and every host that was starved or had late answers, ran at the members' priority. In an overload that was every host, so the members had 3% of a core each. Their silence brought more offers and probes: 54 million offers in one run.
 
-**Test.** [`thirty_bugs_on_shared_cores.py`](../testing/known-bugs/cases/thirty_bugs_on_shared_cores.py). Run `testing/known-bugs/run outside-23`. On b254e36 the bug does not show.
+**Fixed so far.** The search waits for 250 ms, and longer while late reports come in, and it hears slow answers. Only members lower their niceness by 15. Submitters lower it by 10, for their first second, and other hosts by 5.
+With 1,000 hosts on 12 cores the fleet then recovered after each burst, in three runs of three with slightly different levels. With starved hosts back at 15, it did not. **The case itself, on 24 cores, still fails.**
+
+**Cost.** A detector whose first witnesses really are silent is confirmed up to 420 ms later. Part of the fix for [outside-13](bug-backlog-isolates-hosts.md) was given up, because no level served both. The first form of the wait caused [network-30](bug-late-reports.md).
+
+**Fixes left to try.** Replays of detections and of witnesses could run at a raised priority, which gave 838 and 1,190 ms in two runs on 32 cores, and no clear gain in four on 12.
+A submitter with no candidate could stop offering once 2f+1 members have said `Adopted`, and back off further while they are silent. The probes and sweeps must stay, since without them a host that is cut off or surrounded by liars allows confirmed attacks.
+
+**Tests.** [`thirty_bugs_on_shared_cores.py`](../testing/known-bugs/cases/thirty_bugs_on_shared_cores.py) is the expected failure. Run `testing/known-bugs/run outside-23`.
+Three tests in `crates/protocol/host/tests/host/admission/storms.rs` fail without the changes to the search. The order of the priorities has only a unit test, in `crates/daemon/agent/src/engine/priority.rs`.

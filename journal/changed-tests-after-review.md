@@ -245,3 +245,138 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 | 33720cd4: the simulated network's `loses_candidate` | As strict. It is off by default, and the new arm then lets a proof through, as the last arm did. It draws no random number, so no seed changes |
 | 33720cd4: nine expected failures in `fidelity.rs`, and a protected page in their program's start-up | Sound, but they lacked a control in the sandbox. Each runs natively first, and a wrong native result is not the expected panic. But any fault gave that panic, even one of the shared start-up. A new test requires a request that meets no difference to be clean. When replayed, each of the eight false faults is on its own line |
 | 22125346: `thirty_bugs_on_shared_cores.py` | Its scenario is unchanged since b254e36, and it has a control. It was looser than its own words: it tolerated any breach of `explicit_busy`, which includes a host that dies and a detection that is lost. The breaches that the lab lists must now be unanswered requests, and some outbreak must have had a deadline. It judges one run of a load whose times vary widely, so one run that holds does not show a fix |
+
+## Changes after c3967474
+
+### Admission and the link
+
+| Change | Verdict |
+|---|---|
+| Every `Input::Detected` in the host's tests, the simulator and the fuzzer gained `trimmed: None` | As strict. Those inputs are submitted whole, as before. Neither the simulator nor the fuzzer ever gives a trimmed input. |
+| The end of `an_upgrade_replays_a_hosts_own_input_though_it_was_submitting_a_peers` became the helper `replayed_after_an_upgrade` | As strict. The steps and the expected inputs are the same. |
+| The watcher of `each_outbreak_of_a_stream_reaches_every_host_in_a_second_when_nearly_all_are_down` became a shared function | As strict. The fleet, the stream and the limit are the same. |
+| `liars_who_pose_as_detectors_do_not_make_an_outbreak_late` is now a regression test, and its helper takes a spacing | As strict. It has the same 20 and 100 liars at the same ids, and the same deadline. A new expected failure has 400 liars, and its control has 100 that are spread evenly. |
+| `only_a_captured_input_makes_a_message_large` also covers `Original` | Stricter. One more kind of message must decode at the largest size. |
+| The fuzzer's samples gained the four messages about captures | Stricter. No sample was removed. |
+| `trimmed_padding_at_upgrade.py` went from `open_bug` to `fixed_bug` | As strict. Only the mark and the docstring changed. |
+
+### The link, again
+
+| Change | Verdict |
+|---|---|
+| network-14's expected failure in `crates/protocol/link/src/tests.rs` became a regression test and a narrower expected failure | As strict. Without saved notes the helper does exactly what the old one did, with the same control and numbers, and is still expected to fail. With them, the regression test covers the old 0.5 s and 2 s and three more leads. The other remainder, a receiver whose own clock is set back, has no test. |
+| 69e1f854 added `datagram_from_a_fast_clock.py` and three more unit tests | Stricter. They only add checks. In 150 random runs with clock jumps of senders, restarts of both sides and evictions, none of 6,145 datagrams was accepted twice, and no sender was locked out. |
+| 5b5ade1a added `liars_who_name_a_capture_and_withhold_it_cannot_pass_another_off_for_it` | Stricter. No test was changed. Its correct host always delivers, so it missed outside-25. |
+| 498a1078 added `liars_who_pose_as_detectors_draw_a_large_input_only_a_batch_at_a_time` | Stricter. No test was changed. The limit holds at exactly 64 KiB, and with liars who also answer `Willing` (at most 68 copies of 4 MiB in 250 ms, over 10 s). |
+
+### The agent and the proxy
+
+| Change | Verdict |
+|---|---|
+| The proxy's `the_server_s_connection_stays_open_during_a_response_that_is_not_strictly_http` runs for a second head | Stricter. The first head and every assertion are kept. That head is now read as a body that lasts until the close, so `Content-Length: 2, 2` was added to cover a response whose end is in doubt. |
+| `rig/host.py` gains `hold_up_module` | As strict. It is a new function, which no older case uses. |
+
+### Storage and the simulator
+
+| Change | Verdict |
+|---|---|
+| Host `transfer.rs`: `exchange` wraps `exchange_and_save` | As strict. It only returns the saved records too. |
+| Host `evidence.rs`: `first_ask_after_a_catch_up` has a flag | As strict. The old test passes false, and keeps its assertions. |
+| Simulator, `check_handover`: a host that is no longer eligible may keep its seat, or take one that it was nominated for | Looser, and hides no bug. A change of eligibility counts from the next nomination, which the guide now says. A host that was not eligible when nominated is still caught. In a sweep with roster changes, each use of the excuse was one of these two cases, and no seat was kept across a whole draw. |
+| Simulator, `on_cumulative` and `expect_evidence`: a signature that was ordered twice needs only its later candidate | Looser, and hides no bug. With the old checks dozens of 200 seeds with revocations fail. But hosts keep only the newest candidate by design, the audit accepts it for both entries, and it is still owed. A signature that was ordered once is checked as before. |
+| Simulator, `on_certifiable`, `on_synced_list` and `has_lost_a_candidate` | As strict for a signature that was ordered once, and right for one that was ordered twice. Fewer hosts count as faulty, which is stricter. This was read, and not run in its old form. |
+| Simulator, `on_ready`: a list is settled by a block above its height, even if that was allowed since | Looser, and hides no bug. A signature that was revoked must not be enforced on its old certificate. 400 seeds also pass with the old check. |
+| Simulator, `crossings.rs`, `on_start`, the checks of answers and revocations, more seeds in the scripts and tests | Stricter. |
+| Simulator: the check of leases left out a host's first lease | It was looser than it needs to be now that agent-27 is fixed. The exception has been removed. |
+| New workload: among many liars, only f disks were ever lost | It hid a bug. The five seeds that led to it fail on the code of that time with two members that say `lost` at once, which pauses the committee by design. But without the limit, seed 6000000085 showed seeds-6. Such runs now lose a disk whenever the earlier losers say that they have recovered. |
+| New workload: at most f of the first members get new keys or leave | It hides no bug that we could find. In seeds 8000001505 and 8000010520 a joined host with an empty disk stays at height 0, since each first member has new keys, has left or lies. A real agent then uses discovery, which is not simulated. A transcript tests that for founders that are gone; for founders with new keys it was only read. |
+| New workload: a host is removed only when the last has left and a quorum is whole | It hides no bug. In seed 9000010491 both correct holders of a candidate were told to leave within 0.15 s. The operator's tool waits for the same conditions, unless it is forced. 500 seeds without the limit found nothing else. |
+| `forgotten_rival.rs` became a regression test; `lies.rs` and the daemon also handle `PresentWithUnordered`; `padded_leaders.rs` and two planted bugs follow changed code | As strict. |
+
+### The committee
+
+| Change | Verdict |
+|---|---|
+| Simulator `forgotten_rival.rs`: the expected failure of committee-19 became a regression test, and one test was added | Stricter. The script and its control are unchanged, and any broken promise now fails it. |
+| Simulator `padded_leaders.rs` and the traitor in `liars`: `committee::timeout` takes the chain | As strict. Both still act just inside the timeout that the members use. |
+| Planted bug `ready-before-inherited.patch`: moved to the rewritten line | As strict. It still makes `awaits_confirmation` always false. The patch applies, but was not run. |
+| The simulator's checker, its lies and the lying relay treat `PresentWithUnordered` as `Present` | As strict. The same fields are checked and falsified. No liar yet falsifies the list of signatures itself. |
+| Simulator's sandbox: an input with the variant `u32::MAX` takes 200 ms longer on later builds | As strict. Only the case of committee-22 asks for that variant. |
+| Host tests' `World`: `proof_takes`, `miss_candidates` and `loses_ballots` | As strict. All three are off unless a test sets them. |
+| `renamed_bugs.rs`: `activating` is visible to a sibling module. Fuzzer: one more sample message | As strict, and stricter by one kind of message. |
+| The audit's `bugs.py`: committee-21 takes row D3 from committee-19, and committee-22 is added | As strict. It only names the rows that each open bug breaks. |
+| Planted bug `ready-during-handover.patch`: its file is now `recovery/query/mod.rs` (changed by the second reader) | As strict. Only the path changed, and the patch applies. |
+
+### The audit
+
+| Change | Verdict |
+|---|---|
+| The audit's `progress` uses `kept_detections` | Stricter. A detection is excused only if it was sent before its host started on a lost disk. Before, it was excused until the fault ended, which is never earlier. A new doctored record covers the difference |
+| `settle` waits only for `kept_detections` | As strict. It judges nothing, and it waits for every detection that `progress` demands |
+| `Fleet.start` starts agents from threads | As strict. Each start is still noted before it happens, a kill waits for a start that is under way, and every caller awaits it. A fault still ends when its last process has been started |
+| A joiner counts as harmed while it is being started | As strict. No client could call it during that time before, since the start blocked them all |
+| The relay's losses are recorded | As strict. Only the summary reads them |
+| The traitor's `sealed` also takes a certificate that the relay recorded | As strict. It only sets the case up, and the certificate must be for the very confirmation that the traitor asked for |
+| The page has two words for a broken promise | As strict. The same rows count as broken, and the same rows hold |
+| The new part `upkeep` | Stricter. It adds three kinds of fault and changes no judge. Its wait for a host gives up after twice the deadline, and leaves the verdict to the judge |
+| The audit's model of the log knows `supersedes`, `successors`, and the approvers in a random input | As strict. They follow changes of format. A host may keep only its own address, and only with a `supersedes` that is not older than its last change. The order of successors is checked over the whole list, and the limit of 7,900 for each entry |
+| `thirty_bugs_on_shared_cores.py` needs a tested deadline, and tolerates only unanswered requests in `explicit_busy` | Stricter. It sees only the breaches that the result lists first, so a later one of another kind would still pass |
+| `fidelity.rs` has a new control | Stricter. Nothing else changed |
+| `slow_witnesses_do_not_send_a_whole_storm_to_the_members` lost its `should_panic` | As strict. Only the expectation changed |
+
+### Operators' commands
+
+| Change | Verdict |
+|---|---|
+| `rotation_chosen_by_drafter.py` now requires one outcome for a draft, where it required two approvers to give different ones | Stricter for the choice among approvers. Alone it no longer shows that the drafter cannot compute the outcome. The ledger's `neither_approver_can_compute_the_outcome_without_the_other_s_key` shows that of the randomness, and the audit's own model checks that the draw uses it, so together they are as strict. |
+| The ledger's test of the thief asserts that each rival is refused, and its helper names the approvers | Stricter. It tries twice as many rivals, and none may be admitted, even with the same outcome. Its control shows that the thief's key is a valid one. |
+| The ledger's test of members' expiries, and the simulator's operator and liars, name their approvers | As strict. A stolen set of keys still makes a valid rotation. Seeds with a rotation run differently. |
+| `unchecked-command.patch` follows the changed call | As strict. It removes the same check. |
+| `activation_from_the_future.py` and `two_keys.md` use draft format 4 | As strict. Only the format changed. |
+| `two_keys.md` approves a draft twice, and `package.md` upgrades the package | Stricter. They only gain checks. Without the fix of operator-46, the second approval says to make the command again. |
+| `interrupted_move.py` gains a replay with no later join | Stricter. It shows that the replay works at all. |
+| `override_beyond_the_links.py` no longer requires the warning | As strict. The warning belonged to the bug, and all 8,000 overrides must now last. |
+| The test of a traitor and one fast clock also checks a host with no seat | Stricter. With the old choice of clock, that host may vote for 200,030 s, and the test fails. |
+| `leaving_member.rs` has its set-up in a function | As strict. The steps and assertions are the same. |
+| The audit's model knows `Successors`, `supersedes` and the approvers in the random input | As strict. Each condition matches the ledger's, and an activation must now also be sorted after what was sent ahead. |
+| Applicants in tests, the simulator, the fuzzer and the audit have no `supersedes`, and the rig keeps the founding token | As strict. No assertion changed. |
+
+### A move behind NAT
+
+| Change | Verdict |
+|---|---|
+| `moved_behind_nat.py`: `notrack` for datagrams to the old port (c766147f) | As strict for operator-36; looser only in one accidental path, which has its own test. Expectations, waits and workload are unchanged. The filter chain drops by port, tracked or not, so the old port stays closed, and a host that does not listen on the new port still fails (by reading; not rerun with the fix reverted). The rule makes the documented set-up ("the host's own come from that address") hold in every run. It removes the runs (6 of 66, by the author) in which conntrack kept the private source. Those failures were a true fault of the system, operator-48, which is NOT fixed: it is now the expected failure `moved_behind_closed_port.py`, with a README line. Ran the changed case once: passes. |
+
+### The sandbox
+
+| Change | Verdict |
+|---|---|
+| `cases/server.c` sends on an opened `/dev/null`, and not on descriptor 9, which was never opened | As strict for the check of the bytes that are sent. The old program relied on a made-up success, and `system.c` now requires such a call to end the replay |
+| `files.rs` names `/etc/passwd`, `/etc/ap` and `/srv/logs` in `unlisted` | As strict. The same lookups must still fail in start-up and end a request. A service without the key is tested too, since sandbox-18 |
+| `cases/files.c` no longer expects `ENOENT` for a log that start-up has just created, or `EACCES` for writing a listed file, and expects `.` and `..` from `readdir` | As strict or stricter. The first two answers were not a server's. Writing a listed file must now end the replay, and further errors of paths are checked |
+| `files.rs` expects a refusal to name `/etc/app`, and not `/etc/app/conf` | It was slightly looser, because any longer path matched too. The message must now end with that path |
+| Eleven expected failures left `differences.c`: nine for `system.c` and `machine.c`, and two for a regression test | Stricter. Each had allowed a clean or an unchecked result, and each now requires one of them. All were found in their new places |
+| The expected failure for a start-up that reads a system file became a test that the build is refused | Stricter for a service with `unlisted`. The expected failure is back for a service without it |
+| The expected failure for an address's top bits reads them from memory | As strict. The old program is in `machine.c`, and must end the replay |
+| `clock.rs` tests "not reported", and has its expected failure, on a program whose start-up reads the clock | As strict. The old program must now be reported, and its dated evidence must prove the bug |
+| In `reads.rs`, the expected failures for `A`, `U` and `B` became regression tests, new ones use `Y` and `z`, and `S` and `Y` are tolerated | Stricter. The regression tests require a particular outcome, where the expected failures asked only for one that was not clean or not reported |
+| One case was added to `library.c` | Stricter |
+
+### Dated evidence and unlisted files
+
+| Change | Verdict |
+|---|---|
+| 7bb90bb2 `clock.rs`: three new tests | Stricter: additions only, with controls (a true exploit is still proved and blocked). They missed a request with both a dated and an undated fault (sandbox-19). The "no room" test checks the outcome's size, not the API's 413. |
+| 7bb90bb2 `successors.rs`: new unit test | Stricter: an addition, with a control (the same build raises no doubt). It asserts some doubt, not which. |
+| cf884a7b `files.rs`: `contains` became `ends_with` for "not in `files`: /etc/app" | Stricter on the text: it pins the end of the message. The refusal now comes from the harness never returning, as before the key existed. |
+| cf884a7b `files.rs`: `start_up_may_use_no_path...` became `a_path_that_the_service_does_not_describe_is_a_warning_or...` | LOOSER without the key: five calls that had to be refused now must build with one warning. As strict with `unlisted = []` (same calls, same message). interface.md requires the loosening; the reopened false signature has an expected failure, a README line and a journal entry. |
+| cf884a7b `differences.c`: start-up opens /proc/self/status, and a new case reads it | As strict for the other cases: they are found by mark, none uses the stream, and the shared control is unchanged. |
+| cf884a7b `fidelity.rs`: new expected failure `start_up_may_rely_on_the_systems_files...` | A new expected failure, for a case that the previous commit refused, so it records a step back. It is sound: the native run must be clean first, and the expected message is the false fault's alone. |
+| cf884a7b nginx `recipe.py` and the template: `unlisted = []` | As strict: they keep the check that was the default. |
+
+### Not yet read by a second person
+
+- `may_lose_disk` in the simulator's `hardships.rs` loses a disk whenever the earlier losers say that they have recovered.
+- The loop of `World::switch_on`, in the host's tests, became `World::start_host`.
+- `interrupted_move_of_founder.py` has one more expectation, and restarts the founder before its last control.
+- The simulator checks a host's first lease too, and `EVERY_TACTIC` gains a tactic that is switched off.

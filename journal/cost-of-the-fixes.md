@@ -15,6 +15,9 @@ A cell has the worst time to confirm and the worst time to immunity, in ms. Semi
 | `thirty-bugs` | 384, 575; 413, 603; 424, 645 | **1,150, 1,467**; **2,077, 3,109**\*; 701, 1,066 |
 | Processor seconds for each series of three | 953; 1,274; 870 | 1,428; 1,882; 1,369 |
 
+A later comparison, of 1c89e5a1, ran only `thirty-bugs`, three times on 32 cores and three on 24. It took a median of 1,198 processor seconds for each pair of runs, against 771. An idle host took 0.23% of a core, against 0.12%.
+The median outbreak on 32 cores was confirmed in 211 to 236 ms, against 188 to 207. [The worst times](bug-overload-does-not-end.md) are in the bug's own file.
+
 Two earlier comparisons had only some of the fixes.
 
 | Scenario | b254e36 | 57674edc |

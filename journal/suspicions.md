@@ -113,3 +113,12 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A detection is lost if the only host that has it leaves: reproduced as [agent-17 and agent-18](bug-leave-takes-detection.md).
 - A detector's read is dropped if an upgrade overtakes it and the old module is gone: reproduced as [agent-19](bug-overtaken-read-dropped.md).
 - A host with hundreds of large detections and dead witnesses is slow to get them confirmed: reproduced as [network-18](bug-backlog-behind-dead-witnesses.md).
+
+## Raised by the latest reviews, and not followed up
+
+- A proxy whose own thread is starved could keep API connections open without sending anything. This was read, and not run.
+- After an error in its feed, `cordon watch` neither exits nor reads the feed again while the agent keeps refusing an input that it holds. This was read, and not run.
+- A host whose freshness certificate is just under 5 s old can be ready, and then `isolated` for one round trip. This was read, and not run.
+- A founder with no `agent.toml`, whose record has changed since the founding, ran its founding command again. It had printed nothing after 15 s.
+- `cordon drill` does not date its input. On a program whose start-up reads the clock, dated junk costs a member two replays. Both were read, and not run.
+- In one overloaded run of `thirty-bugs`, with other priorities, a request found no listener. The cause was not looked for.
