@@ -37,5 +37,8 @@ Each of the later outbreaks was on every host within 2 s. In other runs, the fir
 **Tried without success.** Members asked hosts with a backlog for only 4 MB of inputs a second, and aggregators offered theirs more slowly. In virtual time that cut the candidates sent in the two seconds
 after the cut from 471 MB to 172 MB. On real processes it did not help, alone or together with the changes above: in two runs, seven of twelve outbreaks took 1 s or more.
 
+**It may have got worse with large inputs.** In the promise check's `padded` at 9be58e08, four outbreaks were confirmed after 1.07 to 1.71 s, and one of 1 MiB was in every log only after 2.72 s.
+At c3967474, before the changes above, the only miss was 1.03 s to the log. Each is one run, so a regression is neither shown nor ruled out.
+
 **Test.** [`outbreak_behind_backlog.py`](../testing/known-bugs/cases/outbreak_behind_backlog.py). Run `testing/known-bugs/run outside-7`. The miss is now small, so a fast machine may not show it. The tests in virtual time are in
 `crates/protocol/host/tests/host/admission/backlogs.rs`.
