@@ -13,3 +13,4 @@ Every host has the same benign requests and uses the same time, so hosts still a
 **Test.** `no_date_turns_a_benign_request_into_an_exploit` and `the_guard_tolerates_what_a_benign_request_trips_at_present` in `crates/sandbox/tests/clock.rs`.
 
 **Cost.** Such a request costs one more replay of itself and one of every benign request. A program keeps the result for the last time that it was asked about, but a liar who knows such a request can choose a new date for each report. Modules have a new format.
+In the guard, any faulting request that reads the clock is now replayed once more at the fixed time, which can take the whole budget even if the request is quick at present.

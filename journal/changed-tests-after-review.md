@@ -380,3 +380,8 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 - The loop of `World::switch_on`, in the host's tests, became `World::start_host`.
 - `interrupted_move_of_founder.py` has one more expectation, and restarts the founder before its last control.
 - The simulator checks a host's first lease too, and `EVERY_TACTIC` gains a tactic that is switched off.
+
+### The test of a stopping agent
+
+`stop_waits_for_replay.py` needs a request that is quick to check and endless to replay for its log line. It used one that loops at the fixed time. Since [sandbox-15](bug-benign-on-another-date.md) the check
+replays at that time too, and with the test's unlimited budget it never ended. The request now loops only once a header of dated evidence is taken off, which only the replay for the line does. The assertions and limits are the same.
