@@ -385,3 +385,4 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 
 `stop_waits_for_replay.py` needs a request that is quick to check and endless to replay for its log line. It used one that loops at the fixed time. Since [sandbox-15](bug-benign-on-another-date.md) the check
 replays at that time too, and with the test's unlimited budget it never ended. The request now loops only once a header of dated evidence is taken off, which only the replay for the line does. The assertions and limits are the same.
+A second reader found it as strict, and saw it fail with the fix of agent-14 reverted.
