@@ -176,7 +176,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
-| committee-6 | [One traitor makes a member hold hundreds of megabytes](bug-fat-proofs.md) |
+| committee-6 | [One traitor made a member hold hundreds of megabytes](bug-fat-proofs.md) |
 | committee-7, outside-3, agent-12 | [An upgrade lifted a confirmed signature for a moment](bug-signature-lifted-by-upgrade.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-9 | [During a handover, a ballot with no seal cost a member 70 ms or more](bug-costly-ballot.md) |
@@ -196,11 +196,11 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](bug-many-acceptances.md) |
 | ledger-4 | [A host that had missed many joins took more than 5 s to catch up](bug-many-joins.md) |
-| ledger-5 | [Some valid commands make a page that no host can fetch](bug-large-commands.md) |
+| ledger-5 | [Some valid commands made a page that no host could fetch](bug-large-commands.md) |
 | ledger-6 | [A power cut could take a host's anchor](bug-torn-anchors.md) |
 | ledger-7 | [A member could take its seat with a term key that was never synced](bug-term-key-not-synced.md) |
-| ledger-8 | [A committee with nothing to order can go through empty rounds without end](bug-empty-rounds.md) |
-| ledger-9 | [A detection of a bug that an upgrade has fixed is saved again at every start](bug-fixed-bug-saved-again.md) |
+| ledger-8 | [A committee with nothing to order could go through empty rounds without end](bug-empty-rounds.md) |
+| ledger-9 | [A detection of a bug that an upgrade had fixed was saved again at every start](bug-fixed-bug-saved-again.md) |
 | ledger-10 | [A sync that the last term had asked for let a member seal a vote that was not on its disk](bug-sync-of-the-last-term.md) |
 | ledger-11 | [A restart submitted an old detection again after `cordon allow`](bug-detection-outlives-revocation.md) |
 | ledger-12 | [A nominee accepted its seat with a term key that it had failed to save](bug-term-key-save-fails.md) |
@@ -208,15 +208,15 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-2 | [One host stopped confirmation by asking members for old blocks](bug-costly-pulls.md) |
 | network-4 | [A stranger read the log, and made a host that was cut off say that it was ready](bug-stranger-reads-log.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
-| network-7 | [Silent hosts delay or stop an attack that f+1 correct hosts reported](bug-silent-witnesses.md) |
-| network-8 | [One lying neighbour makes a long catch-up twelve times slower](bug-early-pages.md) |
-| network-9 | [After a handover with a backlog, a former member's new detection waits](bug-retry-debt.md) |
-| network-10 | [Two lying aggregators make an outbreak late if its replay is slow](bug-lying-aggregators.md) |
-| network-11 | [A stranger makes a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
+| network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
+| network-8 | [One lying neighbour made a long catch-up twelve times slower](bug-early-pages.md) |
+| network-9 | [After a handover with a backlog, a former member's new detection waited](bug-retry-debt.md) |
+| network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
+| network-11 | [A stranger made a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](bug-old-member-made-ready.md) |
-| network-18 | [A backlog of large detections with dead witnesses is confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
-| network-19 | [An upgrade replays a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
-| network-20 | [A late tick makes a host with a backlog spin](bug-late-tick-spins.md) |
+| network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
+| network-19 | [An upgrade replayed a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
+| network-20 | [A late tick made a host with a backlog spin](bug-late-tick-spins.md) |
 | network-22 | [A storm on overloaded machines sent twice the messages](bug-storm-seeks-detectors.md) |
 | network-23 | [After a power cut, all members served the same hosts first, and waited behind them](bug-members-serve-the-same-callers.md) |
 | network-24 | [In a stream of outbreaks, the whole fleet pulled from the members](bug-stream-draws-pulls.md) |
@@ -236,13 +236,13 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-11, operator-14, operator-22 | [A rollback, an interrupted upgrade and an import lost or reversed decisions](bug-rollback-and-import.md) |
 | operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
 | operator-17 | [An expired token admitted a host](bug-expired-token.md) |
-| operator-18 | [A host that was moved goes back to its old address](bug-moved-host-goes-back.md) |
+| operator-18 | [A host that was moved went back to its old address](bug-moved-host-goes-back.md) |
 | operator-20 | [`cordon join` believed one lying host that a move had happened](bug-join-believes-liar.md) |
 | operator-21 | [Lying hosts, or a new name, locked an operator out](bug-operator-locked-out.md) |
-| operator-23 | [`cordon join` says that a host has joined a fleet which has never heard of it](bug-join-refounded-fleet.md) |
-| operator-25 | [The command that `cordon init` prints shows the token to every local user](bug-token-in-arguments.md) |
-| operator-27 | [A web page can read the dashboard by DNS rebinding](bug-dashboard-any-host.md) |
-| operator-28 | [`cordon events` ends with "revoked" for a signature that is in force](bug-events-out-of-order.md) |
+| operator-23 | [`cordon join` said that a host had joined a fleet which had never heard of it](bug-join-refounded-fleet.md) |
+| operator-25 | [The command that `cordon init` printed showed the token to every local user](bug-token-in-arguments.md) |
+| operator-27 | [A web page could read the dashboard by DNS rebinding](bug-dashboard-any-host.md) |
+| operator-28 | [`cordon events` ended with "revoked" for a signature that was in force](bug-events-out-of-order.md) |
 | operator-29 | [`cordon explain` allowed an attack that every host blocked](bug-command-lacks-certificate.md) |
 | operator-30 | [`cordon status --wait` passed an unhealthy fleet](bug-wait-passes-unhealthy-fleet.md) |
 | operator-31 | [A failed audit made the next one pass](bug-audit-forgets-changed-log.md) |
@@ -264,10 +264,10 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |
-| outside-8 | [An exploit that is padded to a few megabytes misses both deadlines](bug-padded-exploit-is-late.md) |
+| outside-8 | [An exploit that was padded to a few megabytes missed both deadlines](bug-padded-exploit-is-late.md) |
 | outside-10 | [`cordon status` said "can confirm" with too few hosts left to report](bug-no-witnesses-healthy.md) |
 | outside-12 | [Hosts that were cut off together with a few members stayed ready for over 5 s](bug-cut-off-with-members.md) |
-| outside-21 | [An upgrade drops the signature of an exploit that was trimmed](bug-trimming-shortens-an-overflow.md) |
+| outside-21 | [An upgrade dropped the signature of an exploit that had been trimmed](bug-trimming-shortens-an-overflow.md) |
 | outside-22 | [An upgrade dropped a signature if the new build needed the padding that was trimmed](bug-trimmed-padding-at-upgrade.md) |
 | outside-24 | [Liars could pass a trimmed exploit off as the whole one, although its host was up](bug-withheld-capture.md) |
 | outside-25 | [An upgrade passed over a capture that did not arrive](bug-capture-that-never-came.md) |
@@ -321,8 +321,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-8 | [Members enrolled a module that they could not save, and a restart stopped the fleet](bug-module-only-in-memory.md) |
 | storage-9 | [The high-water mark went down](bug-high-water-went-down.md) |
 | storage-10 | [Members that lost their disks one at a time lost the evidence](bug-evidence-lost-in-turn.md) |
-| storage-11 | [Liars keep a host from copying evidence](bug-evidence-starved.md) |
-| storage-12 | [A wiped host takes a false log below its anchor](bug-false-log-below-anchor.md) |
+| storage-11 | [Liars kept a host from copying evidence](bug-evidence-starved.md) |
+| storage-12 | [A wiped host took a false log below its anchor](bug-false-log-below-anchor.md) |
 | storage-13 | [A host copied a false history, and said that it had the whole log](bug-false-history-archived.md) |
 | storage-14 | [A nominee that once failed to write its term key never tried again](bug-term-key-not-retried.md) |
 | storage-15 | [Intact blocks behind a damaged one were never used](bug-blocks-behind-a-hole.md) |

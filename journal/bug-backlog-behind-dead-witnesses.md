@@ -1,8 +1,8 @@
-# A backlog of large detections with dead witnesses is confirmed slowly
+# A backlog of large detections with dead witnesses was confirmed slowly
 
 Ids: network-18. Fixed.
 
-**How it shows.** In virtual time, a host was cut off with 270 detections of 60 KB, and three hosts in four were dead. After the cut they took 33 s to be confirmed.
+**How it showed.** In virtual time, a host was cut off with 270 detections of 60 KB, and three hosts in four were dead. After the cut they took 33 s to be confirmed.
 On real processes, 558 had once taken over a minute.
 
 **Cause.** Each submission sent its input to the same dead witnesses before it reached any live one, and all of that was charged to one budget.

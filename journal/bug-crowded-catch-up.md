@@ -15,6 +15,8 @@ The slowest host then took 7.2 s, in one run. Two runs before it, on the same bu
 That fix did not work across a handover, because each new term set the wait back to 1 s. In a profile of one more run, replays of evidence began about 2.3 s after the network healed, and the median host took 5 s.
 A new term now leaves the wait alone, unless it gives the host a seat. `a_new_term_does_not_cut_that_wait_short` shows it. In the only two runs since, the slowest host took 4.0 and 4.7 s, so the margin is thin.
 
+**Cost.** A host with no seat copies a large backlog of evidence up to 5 s later.
+
 **What is open.** The lab's two scenarios have not been run again. The copying that follows a catch-up still has no congestion control, and a host that restarts begins to copy after 1 s.
 
 **The fix to try.** Slow the copying down when answers come late. A cumulative seal also need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a

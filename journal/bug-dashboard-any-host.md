@@ -1,4 +1,4 @@
-# A web page can read the dashboard by DNS rebinding
+# A web page could read the dashboard by DNS rebinding
 
 Ids: operator-27. Fixed.
 

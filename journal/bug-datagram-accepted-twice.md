@@ -1,4 +1,4 @@
-# A stranger makes a searching host accept a datagram twice
+# A stranger made a searching host accept a datagram twice
 
 Ids: network-11. Fixed.
 

@@ -1,4 +1,4 @@
-# One lying neighbour makes a long catch-up twelve times slower
+# One lying neighbour made a long catch-up twelve times slower
 
 Ids: network-8. Fixed.
 

@@ -1,4 +1,4 @@
-# A committee with nothing to order can go through empty rounds without end
+# A committee with nothing to order could go through empty rounds without end
 
 Ids: ledger-8. Fixed.
 

@@ -1,4 +1,4 @@
-# `cordon events` ends with "revoked" for a signature that is in force
+# `cordon events` ended with "revoked" for a signature that was in force
 
 Ids: operator-28. Fixed.
 

@@ -1,4 +1,4 @@
-# Liars keep a host from copying evidence
+# Liars kept a host from copying evidence
 
 Ids: storage-11. Fixed.
 

@@ -1,4 +1,4 @@
-# A wiped host takes a false log below its anchor
+# A wiped host took a false log below its anchor
 
 Ids: storage-12. Fixed.
 

@@ -1,4 +1,4 @@
-# One traitor makes a member hold hundreds of megabytes
+# One traitor made a member hold hundreds of megabytes
 
 Ids: committee-6. Fixed.
 

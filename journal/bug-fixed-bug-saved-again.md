@@ -1,4 +1,4 @@
-# A detection of a bug that an upgrade has fixed is saved again at every start
+# A detection of a bug that an upgrade had fixed was saved again at every start
 
 Ids: ledger-9. Fixed.
 

@@ -1,4 +1,4 @@
-# `cordon join` says that a host has joined a fleet which has never heard of it
+# `cordon join` said that a host had joined a fleet which had never heard of it
 
 Ids: operator-23. Fixed.
 

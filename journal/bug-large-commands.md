@@ -1,4 +1,4 @@
-# Some valid commands make a page that no host can fetch
+# Some valid commands made a page that no host could fetch
 
 Ids: ledger-5. Fixed.
 

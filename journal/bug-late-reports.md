@@ -11,6 +11,6 @@ The members' introductions do not wait for late reports, so f+1 correct detector
 **Fix.** The pause ends while the deadline can still be met, unless the detector's own replay was slow, which no peer can fake. The case now takes 551 ms.
 
 **Cost.** An overloaded host whose own replay happened to be quick searches sooner. A lone detector whose replay takes 30 ms, and whose first 1,000 witnesses are silent or late, still takes 1,075 ms.
-That is not the brief's case of f+1 detectors.
+The core promise of 1 s is for f+1 detectors, so it does not cover that case.
 
 **Test.** `late_reports_do_not_put_the_search_off_past_the_deadline`, in `crates/protocol/host/tests/host/admission/late_reports.rs`.

@@ -1,8 +1,8 @@
-# Two lying aggregators make an outbreak late if its replay is slow
+# Two lying aggregators made an outbreak late if its replay was slow
 
 Ids: network-10. Fixed.
 
-**How it shows.** In virtual time, two of five aggregators said that they had adopted the bug, and used up the others' answers. The outbreak took 1.095 s,
+**How it showed.** In virtual time, two of five aggregators said that they had adopted the bug, and used up the others' answers. The outbreak took 1.095 s,
 against 235 ms if the two were silent.
 
 **Cause.** The detector stands by for up to 500 ms plus twice its allowance for a replay, which is the whole second. It then spends a round trip on an offer

@@ -1,4 +1,4 @@
-# A host that was moved goes back to its old address
+# A host that was moved went back to its old address
 
 Ids: operator-18. Fixed.
 

@@ -1,8 +1,8 @@
-# An upgrade replays a peer's input, and not the host's own
+# An upgrade replayed a peer's input, and not the host's own
 
 Ids: network-19. Fixed.
 
-**How it shows.** A liar handed a host an exploit of a bug, and the host then accepted its detector's exploit of the same bug. An upgrade came before the log had the signature. Only the liar's input
+**How it showed.** A liar handed a host an exploit of a bug, and the host then accepted its detector's exploit of the same bug. An upgrade came before the log had the signature. Only the liar's input
 was replayed on the new build. If only the detector's tripped there, the detection was ignored until the host restarted.
 
 **Cause.** The input that is carried over came from the submission, which keeps the first input unless a later one is cheaper.

@@ -1,8 +1,8 @@
-# After a handover with a backlog, a former member's new detection waits
+# After a handover with a backlog, a former member's new detection waited
 
 Ids: network-9. Fixed.
 
-**How it shows.** In virtual time, the members held 151 unordered candidates of 60 KB at a handover. A former member's new detection, which needed one timeout,
+**How it showed.** In virtual time, the members held 151 unordered candidates of 60 KB at a handover. A former member's new detection, which needed one timeout,
 took 10.67 s, against 0.1 s with no backlog.
 
 **Cause.** It offers all that it has inherited at once. The answers are charged to its budget for retries but never limited, and no timeout fires until that

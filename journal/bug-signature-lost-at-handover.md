@@ -12,7 +12,7 @@ own sequence of certificates, so its attestations said nothing of the signature.
 next committee hold what the batch lacks. A new member attests nothing until its committee has confirmed what it inherited.
 [The argument](../docs/safety.md#across-a-handover-or-an-upgrade) is checked by the model `crossing`.
 The first version also counted the answers of members that had yet to install the handover. The simulator's seed 819, with 7 seats, found that, and
-`a_new_member_is_not_ready_on_answers_from_before_the_handover`, in `crates/protocol/host/tests/host/recovery_query.rs`, shows it.
+`no_answers_make_a_member_ready`, in `crates/protocol/host/tests/host/recovery_query.rs`, now covers it.
 
 We did not take the simpler rule, that a locked member seals nothing and one that has sealed does not precommit. The model shows that it is safe, and that with one
 member of each kind, silent traitors stop both confirmation and the log.

@@ -1,8 +1,8 @@
-# Silent hosts delay or stop an attack that f+1 correct hosts reported
+# Silent hosts delayed or stopped an attack that f+1 correct hosts had reported
 
 Ids: network-7. Fixed.
 
-**How it shows.** In virtual time, eleven correct hosts of 4,000 detected a bug. With 95% silent it took up to 1.85 s, and with 99% it was not confirmed in two
+**How it showed.** In virtual time, eleven correct hosts of 4,000 detected a bug. With 95% silent it took up to 1.85 s, and with 99% it was not confirmed in two
 minutes. Nor was one detector's, in a fleet of 1,200, when its first 512 witnesses were silent.
 
 **Cause.** The reports of different detectors are never added together, so each must find f witnesses itself. It asks only 512 hosts, always the same, in waves
@@ -12,7 +12,7 @@ that keep their size while their waits grow.
 It also sends `Seek` to the members, who introduce the detectors of one signature to each other. So f+1 correct detectors need no other host: with all others
 silent, eleven of 6,000 were confirmed in 215 to 635 ms. A stalled committee no longer slows the search for witnesses.
 
-A lone detector is not the brief's case, and still depends on the search, which covers 40,000 hosts in about 18 s. So do detectors among more than a hundred liars who know the
+The core promise is for f+1 detectors. A lone detector still depends on the search, which covers 40,000 hosts in about 18 s. So do detectors among more than a hundred liars who know the
 signature and pose as its detectors, since a member names only 128 hosts. [Such liars](bug-false-detectors.md) can make them late.
 
 **Cost.** Four new messages. A member does one lookup and sends one datagram for each `Seek`, which a correct submitter sends at most four times a second, and only

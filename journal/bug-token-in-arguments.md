@@ -1,4 +1,4 @@
-# The command that `cordon init` prints shows the token to every local user
+# The command that `cordon init` printed showed the token to every local user
 
 Ids: operator-25. Fixed.
 

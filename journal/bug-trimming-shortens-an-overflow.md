@@ -1,8 +1,8 @@
-# An upgrade drops the signature of an exploit that was trimmed
+# An upgrade dropped the signature of an exploit that had been trimmed
 
 Ids: outside-21. Fixed.
 
-**How it shows.** An exploit of 300 KB overflowed a buffer of 1,000 bytes, and was blocked. An upgrade only made the buffer 100 KB. It called the bug fixed, and the same exploit was then allowed.
+**How it showed.** An exploit of 300 KB overflowed a buffer of 1,000 bytes, and was blocked. An upgrade only made the buffer 100 KB. It called the bug fixed, and the same exploit was then allowed.
 
 **Cause.** [Trimming](bug-padded-exploit-is-late.md) kept any cut after which the same bugs tripped, so it cut the overflow itself down to 64 KiB. An upgrade replays only the trimmed input.
 

@@ -14,7 +14,7 @@ and `Host` had 28 fields that all its files shared.
 
 - **The folders are the layers.** `crates/protocol` has no I/O, `crates/sandbox` replays requests, `crates/daemon` connects both to a machine, and `crates/tools` is what an operator runs.
   A reader can tell from a file's path which rules apply to it. Every test rig is under [`testing/`](../testing/README.md).
-- **A reader should be able to look a word up.** We take a term from the project's brief first, and then from the field. [The glossary](../docs/glossary.md) lists them.
+- **A reader should be able to look a word up.** We take a term from the project's requirements first, and then from the field. [The glossary](../docs/glossary.md) lists them.
   `seal` stayed, because *signature* already names a bug. Strings that are hashed, such as `cordon marshals`, keep the old words, because changing them would change the protocol.
 - **One file has one idea.** The product's Rust went from 267 files to 375. The median file went from 112 lines to 96, and the longest from 521 to 433, with comments and tests included.
 - **Timings and limits are in each crate's `limits.rs` or `config.rs`**, each with a reason. **Many of those reasons were inferred from the code when the constants were gathered, and were not measured.**

@@ -69,5 +69,5 @@ The API now leaves 256 descriptors free, or three quarters of a very low limit. 
 | A request beyond the 256 that can be held was answered with `held`, although it was not reported | Its reply has no `held`. Our own test had asserted the old reply |
 | Confirmation pauses at about 4,096 unordered signatures, and the threat model said 8,192 | The document was wrong: 4,096 is a member's pool, and 8,192 is the format's limit. No test had filled the pool at its real size |
 | A wiped member copies only about 20 candidates of 60 KB a second | Nothing is lost and no deadline applies, so the guide now gives the figure |
-| After a power cut of the whole fleet, a host's `height` can go back by entries that were not saved yet | The brief allows this, and `openapi.yaml` now says so |
+| After a power cut of the whole fleet, a host's `height` can go back by entries that were not saved yet | The promises allow this, and `openapi.yaml` now says so |
 | The documents did not say that a token's uses count from 1, that a pruned host still serves the blocks that it kept, or that pruning must free a fifth of the store | They do now |

@@ -195,7 +195,7 @@ They are kept for the mechanisms and the checks that they name.
 
 | Promise | Mechanism | Checked by | Status |
 |---|---|---|---|
-| One detection blocks the variants that nobody has seen | A bug is named after the object that it misuses. The guard reports any other fault, and holds that request | Audit and lab: `variants_blocked`. `testing/trials`, and [real servers](../docs/benchmarks.md#real-servers) | Holds, except for [short over-reads](../docs/signatures.md#short-over-reads) and requests that cannot be checked |
+| One detection blocks the variants that nobody has seen | A bug is named after the object that it misuses. The guard reports any other fault, and holds that request | Audit and lab: `variants_blocked`. `testing/trials`, and [real servers](../docs/benchmarks.md#real-servers) | Holds, except for [short over-reads](../docs/signatures.md#faulting-reads) and requests that cannot be checked |
 | The sandbox finds what AddressSanitizer finds | Every access is checked against the object that its pointer came from | `crates/sandbox/tests/parity.rs`, `crates/sandbox/tests/distant_pointers.rs` | Holds, with [listed differences](../docs/signatures.md#where-the-sandbox-differs-from-addresssanitizer) |
 | A replay is deterministic, and a build is reproducible | WebAssembly with no clock or I/O, started from a fixed snapshot | `crates/sandbox/tests` | Holds |
 | An exploit cannot leave the sandbox | Wasmtime | Nothing of ours. See [SECURITY.md](../SECURITY.md) | Assumed |

@@ -1,4 +1,4 @@
-"""Promises about signatures that are enforced before the log has them: section 8 of docs/safety.md."""
+"""Promises about signatures that are enforced before the log has them: section 9 of docs/safety.md."""
 
 from collections import defaultdict
 from functools import cache

@@ -52,7 +52,7 @@ def nothing_is_lost(h):
     for call in (call for call in h.of["detections"] if call["code"] == 202 and call["bug"]):
         lost = (f["disk"] != "kept" or f["harm"] == "lie" for f in h.faults[call["host"]] if f["at"] > call["sent"])
         if not any(lost):
-            # The brief allows no report to be accepted and dropped, whatever the documents say of a host that leaves.
+            # Row B10 allows no report to be accepted and dropped, whatever the documents say of a host that leaves.
             for row in "D14", "B10":
                 yield Seen(row, call["bug"] in h.in_log, call["at"], call)
 

@@ -72,7 +72,7 @@ def deadlines(h):
     """They count from when the f+1-th detection, or the only one, had been written to its host's socket."""
     for life in lives(h):
         calls = [c for c in h.detections[life.bug] if life.opened < c["sent"] < life.closed and c["why"] == "outbreak"]
-        # The brief lets an overloaded host refuse a report, if it says so.
+        # Row B10 lets an overloaded host refuse a report, if it says so.
         if not calls or any(call["code"] == 429 for call in calls):
             continue
         calls = sorted((call for call in calls if call["code"] in (200, 202)), key=lambda call: call["written"])

@@ -11,7 +11,7 @@ use crate::{Plan, Promise, SimRng, Verdict, World, ms, sandbox};
 
 /// This many more hosts are eligible, so that as many can leave or cease to be eligible.
 const SPARE_HOSTS: u32 = 2;
-/// The brief's bound for a host that was cut off.
+/// The promised bound for a host that was cut off.
 const CATCH_UP: Time = Time::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
