@@ -31,7 +31,7 @@ pub struct WithFleetOptions<T: clap::Args> {
 
 #[derive(clap::Subcommand)]
 pub enum CliCommand {
-    /// Found a fleet: print tokens, and wait for the first hosts to join with them
+    /// Found a fleet: write tokens, and wait for the first hosts to join with them
     Init(init::Options),
     /// Make this machine a host of a fleet. Running this again is safe
     Join(join::Options),
@@ -234,7 +234,7 @@ pub enum Host {
         /// The host's name or id
         #[arg(value_name = "HOST")]
         id: String,
-        /// Change a member's address even if the others have no quorum without it
+        /// Change a member's address or keys even if the others have no quorum without it
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -245,7 +245,7 @@ pub enum Host {
         /// The hosts' names or ids
         #[arg(value_name = "HOST", required = true)]
         hosts: Vec<String>,
-        /// Shut a member out at once, and not when its seat has been filled
+        /// Do not wait for a host's detections to be confirmed, or for a member's seat to be filled
         #[arg(long)]
         now: bool,
         /// Do not wait for 2f+1 members to say that they vote, and hold the log and its evidence
