@@ -144,6 +144,9 @@ def removals(h):
         for status in later:
             if status["host"] == host and status["sent"] > done + 6 and not h.during(status["sent"] - 6, status["at"]):
                 yield Seen("D66", not status["reply"]["ready"], status["at"], status)
+            # A healthy host has had its 2 s to learn of the handover that came before the command returned.
+            if status["sent"] < done + 4 and not h.harmed(status["host"], command["sent"] - CATCH_UP, status["at"]):
+                yield Seen("D66", host not in status["reply"]["committee"], status["at"], status)
         if later:
             newest = max(later, key=lambda status: status["reply"]["epoch"])
             yield Seen("D66", host not in newest["reply"]["committee"], newest["at"], newest)

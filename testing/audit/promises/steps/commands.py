@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from collections import Counter
 
 from promises.clients import MARK, padded
 from promises.lab import metric
@@ -35,6 +36,41 @@ async def monitoring(t):
     t.expect("D61", shown == [entry["hash"] for entry in await t.log(a)], "`cordon log` shows another log")
     drill = await t.command("drill")
     t.expect("D63", drill.returncode == 0 and "8 hosts" in drill.stdout, drill.stdout + drill.stderr)
+
+
+async def drill_with_hosts_down(t):
+    _, others = await t.up(10)
+    await t.fleet.kill(others[:2])
+    drill = await t.command("drill")
+    true = "on 8 hosts" in drill.stdout and "2 were unreachable" in drill.stdout
+    t.expect("D63", true, f"with two of ten hosts down: {drill.stdout}{drill.stderr}")
+
+
+async def log_lines(t):
+    """Events of one kind within a second share a line, whose `count` says how many there were."""
+    members, (a, b, *_) = await t.up()
+    await t.detect(a, bug(1))
+
+    async def has_entry():
+        return any(entry["kind"] == "signature" for entry in await t.log(b))
+
+    t.expect("complete", await t.comes(has_entry), "the bug does not reach the log")
+    for _ in range(50):
+        entry = (await t.check(b, bug(1)))["entry"]
+    await t.must("revoke", entry)
+    owed = {("detection", a): 1, ("block", b): 50}
+    owed |= {(event, host): 1 for event in ("confirmation", "revocation") for host in members}
+
+    def counted():
+        counts = Counter()
+        for line in map(json.loads, (t.fleet.out / "hosts.log").read_text().split("\n")[:-1]):
+            counts[line.get("event"), line.get("host")] += line.get("count", 0)
+        return {(event, host): counts[event, f"host-{host}"] for event, host in owed}
+
+    async def all_logged():
+        return counted() == owed
+
+    t.expect("D81", await t.comes(all_logged), f"the logs count {counted()}, and not {owed}")
 
 
 async def failing_webhook(t):
@@ -139,3 +175,4 @@ async def lost_disks(t):
 
 
 STEPS = [monitoring, failing_webhook, enrol_and_retire, export_and_import, moved_host, too_few_witnesses, lost_disks]
+STEPS += [drill_with_hosts_down, log_lines]

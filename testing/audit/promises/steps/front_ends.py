@@ -60,6 +60,26 @@ async def clients_that_leave(t):
             t.expect("D75", reply == OK, f"after clients sent {len(more)} bytes more and left, a new one gets {reply}")
 
 
+async def idle_clients(t):
+    """Three times as many as the proxy may hold stay connected, and send nothing or half of a request."""
+    _, (host, *_) = await t.up()
+    for start in b"", sized(HARMLESS)[:-2]:
+        async with front(t, host, "fresh", "http-body", answer_http, "--max-connections", "32") as proxy:
+            clients = []
+            for n in range(96):
+                source = f"127.0.1.{n + 1}", 0
+                clients.append(await asyncio.open_connection("127.0.0.1", proxy.port, local_addr=source))
+                clients[-1][1].write(start)
+            await asyncio.sleep(2)
+            held = sum(not (reader.at_eof() or reader.exception()) for reader, _ in clients)
+            t.expect("complete", held, "the proxy closed every idle connection, so none was in the way")
+            t.expect("D75", held <= 32, f"the proxy holds {held} connections, and its limit is 32")
+            reply, _ = await proxy.exchange([sized(HARMLESS)])
+            t.expect("D75", reply == OK, f"beside idle clients that sent {len(start)} bytes, a new one gets {reply}")
+            for _, writer in clients:
+                writer.close()
+
+
 async def no_verdict(t):
     _, (host, *_) = await t.up()
     await t.certify(host, bug(1))
@@ -132,4 +152,4 @@ async def detectors(t):
     t.expect("D77", await t.everywhere(bug(6)), "a sampled request is never confirmed")
 
 
-STEPS = [clients_that_reset, clients_that_leave, no_verdict, auth, detectors]
+STEPS = [clients_that_reset, clients_that_leave, idle_clients, no_verdict, auth, detectors]
