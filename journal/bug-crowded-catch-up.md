@@ -19,6 +19,9 @@ A new term now leaves the wait alone, unless it gives the host a seat. `a_new_te
 
 **What is open.** The lab's two scenarios have not been run again. The copying that follows a catch-up still has no congestion control, and a host that restarts begins to copy after 1 s.
 
+**New hosts have been late too.** Before the review, 500 of them [started at once](joining.md) on twelve overloaded cores, and the slowest was ready after 6 to 8 s in each of three runs. Two later runs were in time.
+That is counted as this bug, because those hosts were short of CPU in the same way, but the cause was not proved. `cordon lab turnover` repeats the run. The test below restarts hosts, and adds none.
+
 **The fix to try.** Slow the copying down when answers come late. A cumulative seal also need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
 

@@ -37,8 +37,21 @@ Each of the later outbreaks was on every host within 2 s. In other runs, the fir
 **Tried without success.** Members asked hosts with a backlog for only 4 MB of inputs a second, and aggregators offered theirs more slowly. In virtual time that cut the candidates sent in the two seconds
 after the cut from 471 MB to 172 MB. On real processes it did not help, alone or together with the changes above: in two runs, seven of twelve outbreaks took 1 s or more.
 
-**It may have got worse with large inputs.** In the promise check's `padded` at 9be58e08, four outbreaks were confirmed after 1.07 to 1.71 s, and one of 1 MiB was in every log only after 2.72 s.
-At c3967474, before the changes above, the only miss was 1.03 s to the log. Each is one run, so a regression is neither shown nor ruled out.
+**Large exploits wait longest.** In the promise check's `padded` at 1d176edf, a single detection of 4 MiB took 3.62 s to confirm behind such a backlog, 4.21 s to reach the last host, and 4.71 s to reach the last log.
+One run at c3967474, before the changes above, had been almost in time, so we compared the two commits. Each ran `testing/audit/run promise padded` three times, on twelve cores.
+The first two pairs ran side by side, and swapped their cores. The third ran in turn, while the machine's other cores were busy.
+
+| | Slowest confirmation after the cut, s | The backlog is in the log after, s |
+|---|---|---|
+| c3967474 | 5.66, 4.21, 5.43 | 13.0, 13.8, 13.0 |
+| 1d176edf | 2.48, 1.59, 2.07 | 14.6, 13.8, 11.4 |
+
+So the changes did not make it worse, and all six runs missed the 1 s. Only two to eight outbreaks follow the cut in a run, and their times and sizes differ each time. That is why single runs vary so much.
+
+**Two older misses that may have another cause.** At b3aef12, on an idle machine, [the audit's `31-seats`](final-audit.md#the-second-whole-run) took 1.07 s to confirm one signature, and 1.14 s to put another in the log.
+They are listed here because that fleet still misses the same two deadlines behind a backlog, which would hide them. Nobody examined them, and some 200 later outbreaks at handovers did not repeat the first.
+Its cause may have been [network-9](bug-retry-debt.md), and that of the second [a stall of the audit](bug-audit-stood-still.md). Both are fixed.
+This bug should stay open until `31-seats` keeps its deadlines in `testing/audit/run full --seed 1`.
 
 **Test.** [`outbreak_behind_backlog.py`](../testing/known-bugs/cases/outbreak_behind_backlog.py). Run `testing/known-bugs/run outside-7`. The miss is now small, so a fast machine may not show it. The tests in virtual time are in
 `crates/protocol/host/tests/host/admission/backlogs.rs`.

@@ -31,5 +31,11 @@ With 1,000 hosts on 12 cores the fleet then recovered after each burst, in three
 **Fixes left to try.** Replays of detections and of witnesses could run at a raised priority, which gave 838 and 1,190 ms in two runs on 32 cores, and no clear gain in four on 12.
 A submitter with no candidate could stop offering once 2f+1 members have said `Adopted`, and back off further while they are silent. The probes and sweeps must stay, since without them a host that is cut off or surrounded by liars allows confirmed attacks.
 
+**Two misses from before those fixes.** Both were of crowded fleets whose hypervisor took time from their cores, so they are counted as this bug. Neither cause was established.
+
+- At 105d893, one bug of `thirty-bugs` took [1,315 ms to confirm](cumulative-certificates.md). The expected failure below runs that scenario.
+- At bb516cc, [10,000 hosts on 32 cores](../docs/benchmarks.md#scaling) took 11 s over an outbreak, and broke `explicit_busy`. The record was not kept, and three later runs held.
+  So we do not know whether a call went unanswered, as happens in this overload, or whether a host died or a detection was lost. The expected failure accepts only the first of those.
+
 **Tests.** [`thirty_bugs_on_shared_cores.py`](../testing/known-bugs/cases/thirty_bugs_on_shared_cores.py) is the expected failure. Run `testing/known-bugs/run outside-23`.
 Three tests in `crates/protocol/host/tests/host/admission/storms.rs` fail without the changes to the search. The order of the priorities has only a unit test, in `crates/daemon/agent/src/engine/priority.rs`.

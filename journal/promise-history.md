@@ -301,3 +301,21 @@ It left out the four rows that need `--slow`. Later commits have not been checke
 | The part `races` was killed at its limit of seven minutes, during its last readings. **It has no verdict**, and counts for no row | The audit itself. It waited two minutes for a detection whose host had been wiped as it answered, because it recorded the answer after the fault. Every other bug that it asked about at the end was blocked, and all twelve hosts showed the same log |
 
 `padded` saw no breach, but that says little about a backlog: only four outbreaks came after its cut. [The audit's `31-seats`](../docs/promises.md#its-latest-long-runs) did miss deadlines behind one, at the same commit.
+
+## The check of every row at 9be58e08
+
+The check ran once at 9be58e08, in under five minutes, on 32 idle cores. All 29 parts finished. It saw no breach of 91 rows, a breach of D17, and doubtful misses of B7 and D1. Every miss was of a deadline.
+The four rows that need `--slow` were not checked again: D48, D69 and D82 last passed at c3967474, and D83 at 95ba2828.
+
+| What it saw | Likely cause |
+|---|---|
+| D17, in `liars`: one signature took 1.08 s to reach a log, while the next leaders split their votes and an upgrade was under way. It was enforced in time | [committee-14](bug-split-rounds.md) |
+| D17, in `padded`: an exploit of 1 MiB took 2.56 s to reach the first log, and 2.72 s to reach the last. It came 9 s after a cut had healed, while the cut's backlog was still being logged | [outside-7](bug-outbreak-behind-backlog.md) |
+| B7 and D1, doubtful, in `padded`: four outbreaks took 1.07 to 1.71 s to confirm. The slowest was that same exploit. The others were of 4 bytes, 1 MiB and 4 MiB | The same backlog |
+| D17, doubtful, in `padded`: eight more took 1.13 to 1.51 s to reach the first log. Three of them were of 4 bytes. All eight were in every log within 2 s | The same backlog |
+
+The backlog was 400 detections of 60 KB, and took about 12 s to reach the log. Every miss in `padded` fell in that time. The judge calls most of them doubtful because the cores stalled.
+But the stalls became several times as frequent when the cut healed, and fell off when the backlog was gone. So the fleet's own work probably caused them, and **these misses should be taken as real**. The record does not prove the cause.
+
+`padded` did worse than in the one run at c3967474, where its only miss was a doubtful one of 1.03 s. [A later comparison](bug-outbreak-behind-backlog.md) showed that the program had not become slower.
+D10 was breached in that run, by an exploit that carries the present time, and held in this one. [Part of that bug](bug-silent-other-path.md) is still open.

@@ -121,4 +121,5 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A host whose freshness certificate is just under 5 s old can be ready, and then `isolated` for one round trip. This was read, and not run.
 - A founder with no `agent.toml`, whose record has changed since the founding, ran its founding command again. It had printed nothing after 15 s.
 - `cordon drill` does not date its input. On a program whose start-up reads the clock, dated junk costs a member two replays. Both were read, and not run.
+- A host that copies evidence discards an answer once it has made 128 later requests, and a discarded answer does not slow its asking. With a round trip of over about 2 s, the copying could stand still while it fills the network. This was read, and not run. It would delay copies, and delete none.
 - In one overloaded run of `thirty-bugs`, with other priorities, a request found no listener. The cause was not looked for.
