@@ -27,6 +27,9 @@ use crate::join::application::{Application, JoinGrant};
 use crate::join::token::{JoinToken, Trust, founding_id};
 use crate::{file, limits};
 
+const FOUNDED_OTHERWISE: &str = "this host was founded with another name or address; to move it, \
+                                 use a token from `cordon token create`";
+
 #[derive(clap::Args)]
 pub struct Options {
     /// From `cordon token create` or `cordon init`. With `-`, it is read from standard input,
@@ -82,10 +85,11 @@ pub(crate) fn run(mut options: Options) -> Result<String> {
     let host = if path.exists() {
         rejoin(&options, &token, &path)?
     } else {
+        // Keys may have outlasted an earlier configuration. Their host may have moved since, or
+        // have abandoned a move, so it is not enough that the log has those keys.
+        let had_keys = home.join("keys").exists();
         let host = join(&options, &token, &home)?;
-        // The keys may have outlasted an earlier configuration, with a move that was abandoned.
-        let must_cancel = moves::has_other(&home.join("keys"), address)?;
-        if must_cancel { rejoin(&options, &token, &path)? } else { host }
+        if had_keys { rejoin(&options, &token, &path)? } else { host }
     };
     Ok(format!(
         "{name} has joined, at {address}, with id {host}. To start it: cordon agent --config {}\n",
@@ -106,6 +110,10 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
         ..Config::default()
     };
     let (keys, deadline) = (make_keys(&config.keys)?, options.deadline(token));
+    if let Some((fleet, host)) = founded_already(options, token.trust, &config, &keys)? {
+        (config.fleet, config.host) = (fleet.to_string(), Some(host.0));
+        return save(&config, &home.join("agent.toml")).map(|()| host);
+    }
     let mut application = Application::new(options.request(token, &keys, None)?, deadline);
     loop {
         // This binds the agent's own port, since hosts will send there once this host is enrolled.
@@ -133,6 +141,28 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
     }
 }
 
+/// The fleet's hash and the host's id, if this is a founder that has its roster. That is the last
+/// file which it fetches, so it needs nothing more of `cordon init`, which may have ended.
+fn founded_already(
+    options: &Options,
+    trust: Trust,
+    config: &Config,
+    keys: &KeyFolder,
+) -> Result<Option<(Digest, HostId)>> {
+    let roster = fs::read(&config.roster).ok().and_then(|bytes| Roster::read(bytes.into()).ok());
+    let is_founding = matches!(trust, Trust::FoundingOperator(..));
+    let Some(roster) = roster.filter(|it| is_founding && is_trusted(trust, it)) else {
+        return Ok(None);
+    };
+    let Some(host) = roster.find(keys.identity()?.signing().public()) else { return Ok(None) };
+    ensure!(
+        roster.hosts()[host.0 as usize].address() == options.address
+            && roster.name(host).is_some_and(|name| name == options.name),
+        FOUNDED_OTHERWISE
+    );
+    Ok(Some((roster.id(), host)))
+}
+
 /// Handles a host that has joined before. Its agent may be running, so this binds another port.
 fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
     let mut config = Config::load(path)?;
@@ -153,7 +183,7 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
     if let Trust::FoundingOperator(..) = token.trust {
         ensure!(
             is_unchanged && roster.name(host).is_some_and(|name| name == options.name),
-            "this host was founded with another name or address; to move it, use a token from `cordon token create`"
+            FOUNDED_OTHERWISE
         );
         ensure!(
             !moves::has_other(&config.keys, options.address)?,
