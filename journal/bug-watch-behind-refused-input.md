@@ -7,7 +7,7 @@ And a watcher whose folder was deleted while the agent was away exited at once, 
 
 **Cause.** Inputs were submitted strictly in order. Since [agent-2](bug-stale-answer-to-detector.md), a host that is not ready answers 429 to every harmless or covered input. An error of the feed ended the submitting too.
 
-**Fix.** A refused input waits in a queue of its own, from which one is tried every 250 ms, and the next at once if that succeeds. After an error of the feed, the watcher logs it, submits what it holds, and then exits.
+**Fix.** A refused input waits in a queue of its own, from which one is tried every 250 ms, and the next at once if that succeeds. After an error of the feed, the watcher logs it, submits what it holds, and then exits, unless [the feed has come back](bug-watch-ignores-restored-feed.md).
 
 **Test.** `watch_behind_refused_input.py` and `watch_loses_its_feed.py` in `testing/known-bugs/cases`.
 

@@ -58,11 +58,7 @@ impl Watch {
         // The feed is read even while the agent is away, because a log may be rotated meanwhile.
         let (room, (queue, waiting)) =
             (Semaphore::new(limits::FEED_QUEUE_BYTES_MAX), mpsc::unbounded_channel());
-        let reading = async {
-            let error = read(&mut *feed, &room, queue).await.context(advice());
-            tracing::error!("{error:#}; exiting once the inputs that were read are submitted");
-            error
-        };
+        let reading = read(&mut *feed, advice(), &room, queue);
         Err(tokio::join!(reading, submit(&self.agent, &self.service, waiting)).0)
     }
 }
@@ -74,22 +70,35 @@ struct Waiting<'a> {
     _room: SemaphorePermit<'a>,
 }
 
-/// Moves inputs from the feed to the queue, until the feed cannot be read.
+/// Moves inputs from the feed to the queue, until the feed cannot be read and no input waits.
+/// The agent may refuse an input for a long time, and the feed may come back meanwhile.
 async fn read<'a>(
     feed: &mut dyn Feed,
+    advice: String,
     room: &'a Semaphore,
     queue: mpsc::UnboundedSender<Waiting<'a>>,
 ) -> anyhow::Error {
-    let mut is_full = false;
+    let (mut is_full, mut is_failing) = (false, false);
     loop {
-        let (source, input) = match feed.next() {
+        let next = feed.next();
+        let was_failing = std::mem::replace(&mut is_failing, next.is_err());
+        let (source, input) = match next {
             Ok(Some(found)) => found,
             Ok(None) => {
                 is_full = false;
                 sleep(limits::FEED_POLL_EVERY).await;
                 continue;
             }
-            Err(error) => return error.into(),
+            Err(error) if room.available_permits() == limits::FEED_QUEUE_BYTES_MAX => {
+                return anyhow::Error::new(error).context(advice);
+            }
+            Err(error) => {
+                if !was_failing {
+                    tracing::error!("{advice}: {error}; trying again while inputs wait");
+                }
+                sleep(limits::FEED_POLL_EVERY).await;
+                continue;
+            }
         };
         let bytes = input.len() + limits::FEED_INPUT_OVERHEAD_BYTES;
         if room.available_permits() < bytes && !std::mem::replace(&mut is_full, true) {
