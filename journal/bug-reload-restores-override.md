@@ -6,7 +6,7 @@ Ids: agent-20. Fixed.
 
 **Cause.** Two calls of `/v1/reload` on different threads read the file and applied it with no lock. The guarded service can make that call too.
 
-**Fix.** A lock is held from the read until the override is applied.
+**Fix.** Reloads run one at a time, from the read until the override is applied.
 
 **Test.** `testing/known-bugs/cases/reload_restores_override.py`.
 

@@ -32,6 +32,7 @@
 //! - An **API thread** serves HTTP. It runs no replay, and never waits for the engine. More start under load.
 //! - **Replay workers** run the checks, the detections and the samples, each kind in its own lane.
 //!   A further lane shows the status, the log and the metrics, which may have to wait for the engine.
+//!   Another reads the override file.
 //! - **Workers** do whatever may block: replays for peers, compiling, and writing
 //!   files. They come from a pool, and end when they have been idle for a moment.
 //! - During a catch-up one thread checks pages of blocks, at a lower priority. Short-lived threads resolve DNS names.
@@ -46,7 +47,7 @@
 //! 1. `protocol`. The engine holds it for the whole of each turn. Other threads take it briefly, to
 //!    show the status, the log or the metrics, or to write a log line.
 //! 2. `store`. It is held to append in memory and to read a record, but not during a write or sync.
-//! 3. The rest: `reloading`, the guard's overrides and then its signatures, the programs, the sessions, the
+//! 3. The rest: the guard's overrides and then its signatures, the programs, the sessions, the
 //!    stage times, the event log and the queue of events.
 //!
 //! Checking a request takes only locks of the third group, so it never waits for a turn of the

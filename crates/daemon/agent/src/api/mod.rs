@@ -141,10 +141,7 @@ async fn route(
         (&Method::GET, ["v1", "status"]) => {
             view(agent, caller, |agent| reply(StatusCode::OK, &views::status(agent))).await
         }
-        (&Method::POST, ["v1", "reload"]) => match agent.read_overrides() {
-            Ok(overrides) => reply(StatusCode::OK, &overrides),
-            Err(why) => refuse(StatusCode::CONFLICT, "bad_override", &format!("{why:#}")),
-        },
+        (&Method::POST, ["v1", "reload"]) => reload(agent, caller).await,
         (&Method::GET, ["metrics"]) => {
             view(agent, caller, |agent| metrics(views::metrics(agent).into())).await
         }
@@ -181,6 +178,22 @@ async fn view(
         () = caller.has_gone() => cut_short(),
         shown = shown => shown.unwrap_or_else(catching_up),
     }
+}
+
+/// Reads the override file on a worker, since its disk may hang. This has a lane of its own, because
+/// an override must work while the engine is stuck.
+async fn reload(agent: &Arc<Agent>, caller: Caller<'_>) -> Response {
+    let turn = tokio::select! {
+        biased;
+        turn = agent.reloads.turn() => turn,
+        () = caller.has_gone() => return cut_short(),
+    };
+    let agent = agent.clone();
+    let read = move || match agent.read_overrides() {
+        Ok(overrides) => reply(StatusCode::OK, &overrides),
+        Err(why) => refuse(StatusCode::CONFLICT, "bad_override", &format!("{why:#}")),
+    };
+    turn.run(read).await.unwrap_or_else(catching_up)
 }
 
 fn log(agent: &Agent, query: &str) -> Response {

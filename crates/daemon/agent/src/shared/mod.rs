@@ -82,8 +82,8 @@ pub(crate) struct Agent {
     /// The height of a block that may have lifted many signatures, if this host obeyed it before it
     /// started and has yet to read it again. Otherwise zero.
     pub missing_lift: AtomicU64,
-    /// Held from reading the override file until it is applied, so that a slow reload cannot undo a later one.
-    pub reloading: Mutex<()>,
+    /// Where reloads of the override file run, one at a time, so that a slow one cannot undo a later one.
+    pub reloads: Lane,
     /// Events that the engine has yet to handle.
     pub events: Mutex<VecDeque<EngineEvent>>,
     /// Wakes the engine from its wait for the sockets.
@@ -144,8 +144,8 @@ impl Agent {
     }
 
     /// Reads the override file again, and applies any change to the guard and the protocol.
+    /// Once the API has started, the caller must have a turn in `reloads`.
     pub fn read_overrides(&self) -> anyhow::Result<Overrides> {
-        let _reloading = lock_mutex(&self.reloading);
         let mut overrides = Overrides::load(&self.config)?;
         overrides.everything |= self.config.observe_only;
         if overrides != self.guard.overrides() {
