@@ -6,6 +6,7 @@ info:
     HTTP/1.1 on the Unix socket that `api` names in agent.toml, so `curl --unix-socket` works.
     Anyone who can write to the socket can make any call, so no call can weaken the guard.
     A host serves 768 connections at once, or fewer if it may open fewer than 1,024 files, and further clients wait.
+    While they do, a client that takes over 50 ms to send its request may be disconnected, or be answered with 400.
     Later versions may add fields to replies. No reply ever includes a captured input.
     The terms are defined in glossary.md.
 servers:

@@ -174,6 +174,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-30 | [Held requests let an exploit pass in spite of `block_unchecked`](bug-held-requests-fail-open.md) |
 | agent-31 | [After a restart of the whole fleet, hosts that had been slow to compile were isolated](bug-isolated-after-compiling.md) |
 | agent-32 | [A host that was catching up excused a proxy by a mode that had since changed](bug-stale-observe-excuses.md) |
+| agent-33 | [While the key folder could not be read, one reload stopped the guard](bug-reload-stops-checks.md) |
+| agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](bug-starved-proxies-fail-open.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
@@ -262,6 +264,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-45 | [A package upgrade left the old proxies running](bug-package-leaves-old-proxy.md) |
 | operator-46 | [`cordon approve` said to make a command again that had taken effect](bug-approved-twice.md) |
 | operator-47 | [`cordon host update --card` took the committee's quorum away](bug-new-card-takes-quorum.md) |
+| operator-49 | [A founder that had lost its `agent.toml` waited half an hour for `cordon init`](bug-founder-without-config.md) |
+| operator-50 | [One liar could make `cordon join` report an address that the log did not have](bug-join-believes-a-liar.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |
@@ -286,6 +290,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | proxy-17, proxy-18 | [`cordon watch` held an exploit back behind a refused input, and dropped inputs with its feed](bug-watch-behind-refused-input.md) |
 | proxy-19 | [The request after a response with an unusual header was dropped](bug-request-after-odd-response.md) |
 | proxy-20 | [A client that had gone kept its slot while the server did not read its request](bug-departed-upload-keeps-slot.md) |
+| proxy-22 | [After an error of its feed, `cordon watch` could neither exit nor read again](bug-watch-ignores-restored-feed.md) |
 | sandbox-1 | [A struct that ended in bit-fields got a false signature](bug-bit-field-false-fault.md) |
 | sandbox-2 | [The C library gave other answers than glibc, and correct programs then faulted](bug-library-unlike-glibc.md) |
 | sandbox-3 | [A read that began just before its object could be of any length](bug-read-on-both-sides.md) |

@@ -271,9 +271,12 @@ pub const LOG_PAGE_ENTRIES: usize = 500;
 /// backlog that costly requests can leave. It is half of the time for which the proxy waits.
 pub const CHECK_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// While the API is full, a check whose connection closes after it waits only this long. Those
-/// connections then let in 5,000 clients in the second for which a proxy waits for its policy.
+/// While the API is full, a check whose connection closes after it waits only this long, for a worker or
+/// for its client. Those connections then let in 5,000 clients in the second for which a proxy waits for its policy.
 pub const CROWDED_QUEUE_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// This many clients may be slower than that to send their requests. Further ones are disconnected.
+pub const STALLED_CLIENTS_MAX: usize = 4;
 
 /// A request is held for at most the deadline for confirming a signature. A committee that takes
 /// longer probably has no quorum, and the request is answered as unchecked.

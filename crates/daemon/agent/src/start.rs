@@ -32,7 +32,7 @@ use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
 use crate::guard::sessions::Sessions;
 use crate::hooks::Hooks;
-use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX};
+use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::log_writer::LogWriter;
 use crate::monitoring::metrics::Metrics;
@@ -145,6 +145,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         large_checks: Lane::new(LARGE_BODIES_MAX),
         views: Lane::new(1),
         api_is_full: false.into(),
+        stalled_clients: Semaphore::new(STALLED_CLIENTS_MAX),
         sessions: Sessions::new(config.session_memory_mb),
         detections: DetectionQueue::new(),
         stage_times: Mutex::new(stage_times),

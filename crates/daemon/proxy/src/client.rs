@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -190,9 +190,19 @@ impl Client {
 
     /// Makes the call behind [`Client::verdict_without_replay`].
     pub async fn call_for_policy(&self, service: &ServiceName) -> Option<Verdict> {
-        let (path, body) = (format!("/v1/services/{}/unchecked", service.0), Contents::default());
-        let answer = self.call::<Reply>(Method::GET, &path, body, &[], limits::SKIPPED_TIMEOUT);
-        Some(answer.await.ok()?.1.verdict())
+        let path = format!("/v1/services/{}/unchecked", service.0);
+        let deadline = Instant::now() + limits::SKIPPED_TIMEOUT;
+        for _ in 0..limits::POLICY_CALLS_MAX {
+            let (body, left) =
+                (Contents::default(), deadline.saturating_duration_since(Instant::now()));
+            match self.call::<Reply>(Method::GET, &path, body, &[], left).await {
+                Ok((_, reply)) => return Some(reply.verdict()),
+                // An agent whose API is full closes the connection if this thread is slow to write.
+                Err(error) if error.is::<hyper::Error>() => {}
+                Err(_) => break,
+            }
+        }
+        None
     }
 
     /// Has the agent forget a session. This only frees its memory sooner, so a failure is ignored.

@@ -89,6 +89,10 @@ pub const LARGE_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// longer counts as down.
 pub const SKIPPED_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Within that time, the call is made this often if the agent closes its connection. An agent does
+/// so only after 50 ms, so these calls outlast the time.
+pub const POLICY_CALLS_MAX: usize = 20;
+
 /// How long a reload may take.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -8,6 +8,7 @@ use clap::Parser;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::client::{Client, Verdict};
 use crate::listener;
 use crate::proxy::Proxy;
 
@@ -196,6 +197,19 @@ async fn a_busy_proxy_does_not_take_its_agent_to_be_down() {
 #[tokio::test]
 async fn the_service_s_policy_decides_if_the_proxy_was_too_slow_to_send_a_check() {
     assert!(!passes(Some(r#"{"status":"bad_request"}"#), Default::default()).await);
+}
+
+#[tokio::test]
+async fn the_policy_is_asked_for_again_if_the_agent_closes_the_connection() {
+    let folder = tempfile::tempdir().unwrap();
+    let api = folder.path().join("api");
+    let listener = UnixListener::bind(&api).unwrap();
+    std::thread::spawn(move || {
+        listener.incoming().take(2).for_each(drop);
+        play_agent(listener, None);
+    });
+    let policy = Client::new(api).call_for_policy(&"test".parse().unwrap()).await;
+    assert_eq!(policy, Some(Verdict::Block));
 }
 
 #[tokio::test]

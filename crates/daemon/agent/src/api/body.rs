@@ -1,6 +1,8 @@
 //! Reads a request's body, and limits how many large bodies are in memory at once.
 
-use anyhow::Result;
+use std::pin::pin;
+
+use anyhow::{Result, bail};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
@@ -14,13 +16,17 @@ use crate::limits::{LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
 ///
 /// `before` is the number of bytes that came earlier in the same session. They count towards
 /// being large, because the sandbox may have to replay them all.
+///
+/// The read fails if `stalls` completes while the body is still small.
 pub(crate) async fn read_body(
     mut body: Incoming,
     before: usize,
     bytes_max: usize,
     large: &Lane,
+    stalls: impl Future<Output = ()>,
 ) -> Result<(Body, Option<Turn>)> {
     let (mut kept, mut bytes, mut turn) = (Vec::new(), 0, None);
+    let mut stalls = pin!(stalls);
     loop {
         if bytes <= bytes_max
             && before.saturating_add(bytes) > SMALL_BODY_BYTES_MAX
@@ -30,7 +36,12 @@ pub(crate) async fn read_body(
         }
         let frame = match turn {
             Some(_) => tokio::time::timeout(LARGE_BODY_STALL_TIMEOUT, body.frame()).await?,
-            None => body.frame().await,
+            None if bytes > bytes_max => body.frame().await,
+            None => tokio::select! {
+                biased;
+                frame = body.frame() => frame,
+                () = &mut stalls => bail!("the client has stalled, and others wait"),
+            },
         };
         let Some(frame) = frame else { break };
         let Ok(data) = frame?.into_data() else { continue };

@@ -12,6 +12,10 @@ use tokio::net::UnixStream;
 pub(super) struct Caller<'a>(pub &'a UnixStream);
 
 impl Caller<'_> {
+    pub fn has_unread_bytes(self) -> bool {
+        rustix::io::ioctl_fionread(self.0).is_ok_and(|bytes| bytes > 0)
+    }
+
     /// Completes once the caller has closed the connection. One that has only shut down its sending
     /// side is still waiting for the answer.
     pub async fn has_gone(self) {

@@ -6,6 +6,7 @@
 mod body;
 mod caller;
 mod checks;
+mod crowding;
 mod query;
 mod responses;
 pub mod scrape;
@@ -13,8 +14,9 @@ pub mod threads;
 mod views;
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cordon_ledger::LogIndex;
 use hyper::body::Incoming;
@@ -87,8 +89,9 @@ fn connections_max() -> usize {
 }
 
 async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: bool) {
-    let caller = Caller(&stream);
+    let (caller, has_asked) = (Caller(&stream), AtomicBool::new(false));
     let service = hyper::service::service_fn(|request| async {
+        has_asked.store(true, Relaxed);
         Ok::<_, Infallible>(route(&agent, caller, keep_alive, request).await)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
@@ -96,8 +99,14 @@ async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: boo
     let serving = http.serve_connection(TokioIo::new(caller), service);
     if keep_alive {
         serving.await.ok();
-    } else {
-        tokio::time::timeout(SINGLE_REQUEST_TIMEOUT, serving).await.ok();
+        return;
+    }
+    // A proxy whose own thread is starved opens many connections long before it writes to them.
+    let is_silent = || !has_asked.load(Relaxed) && !caller.has_unread_bytes();
+    tokio::select! {
+        biased;
+        _ = tokio::time::timeout(SINGLE_REQUEST_TIMEOUT, serving) => {}
+        () = crowding::stalls(&agent, keep_alive, is_silent) => {}
     }
 }
 
@@ -127,7 +136,7 @@ async fn route(
         (&Method::POST, ["v1", "services", service, "detections"]) => {
             // No body is kept for an unknown service, which `detect` then refuses.
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
-            let read = read_body(body, 0, bytes_max, &agent.detections.reading).await;
+            let read = read_body(body, 0, bytes_max, &agent.detections.reading, pending()).await;
             let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
             detected(service, agent.detect(service, &body).await)
         }

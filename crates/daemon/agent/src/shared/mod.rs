@@ -69,6 +69,8 @@ pub(crate) struct Agent {
     pub views: Lane,
     /// Whether the API has as many connections as it may, so that further clients wait.
     pub api_is_full: AtomicBool,
+    /// One permit for each client that may stall in its request while the API is full.
+    pub stalled_clients: Semaphore,
     pub sessions: Sessions,
     pub detections: DetectionQueue,
     pub programs: Programs,

@@ -169,6 +169,27 @@ fn a_freshness_certificate_counts_from_when_it_was_asked_for() {
     }
 }
 
+/// The certificate's lease is all but over, and the probes that renew it have only just been sent.
+#[test]
+fn a_host_whose_freshness_certificate_was_slow_is_isolated_only_until_its_probes_are_answered() {
+    let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    now += Time::from_millis(4990);
+    let actions = step(&mut host, now, attestation(&genesis_chain(), from, nonce));
+    assert_eq!(host.not_ready_because(), None);
+    now += Time::from_millis(20);
+    step(&mut host, now, Input::Tick);
+    assert_eq!(host.not_ready_because(), Some(NotReady::Isolated));
+    for action in actions {
+        if let Action::Send { to, message: Message::Probe { nonce } } = action {
+            let (height, sequence) = Default::default();
+            let message = Message::Progress { nonce, height, sequence };
+            step(&mut host, now, Input::Message { from: to[0], message });
+        }
+    }
+    assert_eq!(host.not_ready_because(), None);
+}
+
 #[test]
 fn a_host_that_is_slow_to_load_its_module_is_then_ready_only_if_it_is_still_in_touch() {
     for (answer, expected) in [(Some(0), None), (None, Some(NotReady::Isolated))] {

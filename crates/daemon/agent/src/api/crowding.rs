@@ -1,0 +1,37 @@
+//! Tells when a connection should make room, because the API is full.
+//!
+//! A proxy that could not get in to ask for its service's policy would take the agent to be down. Only a
+//! connection that closes after one request can make room by ending its call.
+
+use std::future::pending;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::time::sleep;
+
+use crate::limits::CROWDED_QUEUE_TIMEOUT;
+use crate::shared::Agent;
+
+/// Completes once a call has waited a while, and the API has no room for another connection.
+pub(super) async fn keeps_others_out(agent: &Agent, keep_alive: bool) {
+    if keep_alive {
+        return pending().await;
+    }
+    loop {
+        sleep(CROWDED_QUEUE_TIMEOUT).await;
+        if agent.api_is_full.load(Relaxed) {
+            return;
+        }
+    }
+}
+
+/// Like [`keeps_others_out`], but only at a moment when the client `has_stalled`. The first few such
+/// clients are spared, so one that has merely lost its core for a moment is still served.
+pub(super) async fn stalls(agent: &Agent, keep_alive: bool, has_stalled: impl Fn() -> bool) {
+    keeps_others_out(agent, keep_alive).await;
+    while !has_stalled() {
+        keeps_others_out(agent, keep_alive).await;
+    }
+    if let Ok(_spared) = agent.stalled_clients.try_acquire() {
+        pending().await
+    }
+}
