@@ -114,12 +114,17 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A detector's read is dropped if an upgrade overtakes it and the old module is gone: reproduced as [agent-19](bug-overtaken-read-dropped.md).
 - A host with hundreds of large detections and dead witnesses is slow to get them confirmed: reproduced as [network-18](bug-backlog-behind-dead-witnesses.md).
 
-## Raised by the latest reviews, and not followed up
+## Raised by the latest reviews
 
-- A proxy whose own thread is starved could keep API connections open without sending anything. This was read, and not run.
-- After an error in its feed, `cordon watch` neither exits nor reads the feed again while the agent keeps refusing an input that it holds. This was read, and not run.
-- A host whose freshness certificate is just under 5 s old can be ready, and then `isolated` for one round trip. This was read, and not run.
-- A founder with no `agent.toml`, whose record has changed since the founding, ran its founding command again. It had printed nothing after 15 s.
-- `cordon drill` does not date its input. On a program whose start-up reads the clock, dated junk costs a member two replays. Both were read, and not run.
+- A proxy whose own thread is starved keeps API connections open without sending anything: reproduced as [agent-34](bug-starved-proxies-fail-open.md), and fixed.
+- After an error in its feed, `cordon watch` neither exits nor reads the feed again while the agent keeps refusing an input that it holds: reproduced as [proxy-22](bug-watch-ignores-restored-feed.md), and fixed.
+- A host whose freshness certificate is just under 5 s old is ready, and then `isolated` for one round trip: it does happen, and was left as it is. Both answers are true, since its word from the committee runs out before its first probes return.
+  `a_host_whose_freshness_certificate_was_slow_is_isolated_only_until_its_probes_are_answered` shows it. Waiting would only answer `catching_up` for that time, which a proxy treats in the same way.
+- A founder with no `agent.toml` ran its founding command again, and it printed nothing: reproduced as [operator-49](bug-founder-without-config.md), and fixed. The same reading found [operator-50](bug-join-believes-a-liar.md).
+- `cordon drill` does not date its input: it need not. Its service never reads the clock, and it chooses its bug by the same undated replay that the other hosts make.
+- On a program whose start-up reads the clock, dated junk costs two replays: true. With `cordon service replay`, an input that used up its budget took 4.6 to 5.1 s of processor time with a date, and 2.1 to 2.7 s without.
+  Each replay keeps to its budget, and the verdict is the same. This was left as it is, and its effect on an outbreak's deadline was not measured.
+- In one overloaded run of `thirty-bugs`, with other priorities, a request found no listener: the cause is not established, since this was only read, and the run's record is gone. A running agent never closes its listener.
+  The scenario restarts a tenth of the hosts five times, and the lab excuses a refused connection for 5 s after it begins to start a host. So the likely cause is an agent that waited longer than that for a core before it had bound its socket,
+  which is part of [the overload](bug-overload-does-not-end.md). The lab also gives that name to any other error of `connect`, such as a full queue or its own lack of descriptors.
 - A host that copies evidence discards an answer once it has made 128 later requests, and a discarded answer does not slow its asking. With a round trip of over about 2 s, the copying could stand still while it fills the network. This was read, and not run. It would delay copies, and delete none.
-- In one overloaded run of `thirty-bugs`, with other priorities, a request found no listener. The cause was not looked for.
