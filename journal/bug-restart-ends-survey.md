@@ -7,7 +7,7 @@ and pause as `survey`. One that was then restarted voted on that part, without w
 
 **Cause.** The store recorded only that something was lost. That fix took such a record for mere damage, and a seal is noticed only when its block is fetched.
 
-**Fix.** A host that finds a loss which no power cut can cause saves a `Forgotten` record. It holds until the host has recovered.
+**Fix.** A host that finds a loss which no power cut can cause saves a `Forgotten` record. It holds until the host has recovered. At first that record [came too late](bug-crash-ends-survey.md).
 
 **Test.** `a_restart_does_not_end_a_survey`, in `crates/protocol/host/tests/host/surveys.rs`.
 

@@ -143,11 +143,18 @@ impl Startup {
     }
 
     /// A seal of this host's on a block for which its disk has no vote shows that the disk lost it.
-    pub fn look_for_forgotten_seal(&mut self, cx: Context, installed: &Installed) {
+    /// That is saved before the block, since a later start does not look for seals in its own store.
+    pub fn look_for_forgotten_seal(
+        &mut self,
+        cx: Context,
+        installed: &Installed,
+        out: &mut Outbox,
+    ) {
         if installed.height > self.query.voted_through()
             && installed.signers().any(|signer| signer == cx.me)
         {
             self.query.on_forgotten_seal();
+            self.save_loss(cx, out);
         }
     }
 
@@ -196,7 +203,11 @@ impl Startup {
         self.query.advance(cx, next, candidates_missing, rng, &mut out.actions);
         self.collector.advance(cx, &mut out.actions);
         self.stored_blocks.advance(cx, &mut out.actions);
-        // Evidence of a loss must outlast a restart that comes before the host has recovered.
+        self.save_loss(cx, out);
+    }
+
+    /// Evidence of a loss must outlast a restart that comes before the host has recovered.
+    fn save_loss(&mut self, cx: Context, out: &mut Outbox) {
         let lost = self.query.is_lost();
         let was_lost = self.saved_lost.replace(lost);
         if was_lost != Some(lost) {

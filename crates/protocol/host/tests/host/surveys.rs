@@ -27,6 +27,18 @@ fn a_minority(chain: &Chain) -> Vec<HostId> {
     chain.committee().hosts().chain(others.take(3)).collect()
 }
 
+fn disk_after(actions: &[Action]) -> Recovery {
+    let mut disk = Recovery::new(genesis_chain());
+    for action in actions {
+        match action {
+            Action::Save(record) => disk.add(record.clone()),
+            Action::Install(new) => disk.add(Record::Block(LoggedBlock::new(new, 0))),
+            _ => {}
+        }
+    }
+    disk
+}
+
 #[test]
 fn a_survey_ends_if_the_members_lost_their_disks_one_after_the_other() {
     let ([me, first, second], up) = (members(), a_minority(&genesis_chain()));
@@ -66,16 +78,25 @@ fn a_restart_does_not_end_a_survey() {
         actions.extend(hear(&mut host, &mut now, &up, &[other]));
         assert_eq!(host.status().waiting, Some(Waiting::Survey));
 
-        let mut disk = Recovery::new(genesis_chain());
-        for action in &actions {
-            match action {
-                Action::Save(record) => disk.add(record.clone()),
-                Action::Install(new) => disk.add(Record::Block(LoggedBlock::new(new, 0))),
-                _ => {}
-            }
-        }
-        host = Host::new(now, setup(me, Epoch(0)), disk).unwrap();
+        host = Host::new(now, setup(me, Epoch(0)), disk_after(&actions)).unwrap();
         let module = Input::Module { digest: Digest::default(), loaded: true };
         actions.extend(step(&mut host, now, module));
+    }
+}
+
+/// The disk keeps only the first writes of the step in which the member finds its seal.
+#[test]
+fn a_crash_while_the_block_is_written_does_not_end_a_survey() {
+    let ([me, other], up) = (members(), a_minority(&genesis_chain()));
+    let block = certify(&mut genesis_chain(), &[Entry::Signature(signature(1))]);
+    let fetched = || first_blocks(other, vec![block.clone()]);
+    let actions = step(&mut start(genesis_chain(), me, Epoch(0)), Time::ZERO, fetched());
+    for kept in (0..=actions.len()).rev() {
+        let (disk, mut now) = (disk_after(&actions[..kept]), Time::ZERO);
+        let mut host = Host::new(now, setup(me, Epoch(0)), disk).unwrap();
+        step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+        step(&mut host, now, fetched());
+        hear(&mut host, &mut now, &up, &[other]);
+        assert_eq!(host.status().waiting, Some(Waiting::Survey), "seeds-8: {kept} actions");
     }
 }
