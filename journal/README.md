@@ -126,6 +126,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
+| network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
@@ -227,7 +228,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-26 | [A host whose clock was behind forgot the corrections](bug-forgotten-clock-notice.md) |
 | network-27 | [One host could keep a member with a backlog busy saying how it is](bug-costly-presence.md) |
 | network-28 | [A detector sent a large input to every host that posed as a detector](bug-large-input-to-every-poser.md) |
-| network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](bug-upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](bug-leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](bug-audit-of-short-log.md) |
@@ -312,6 +312,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | seeds-5 | [An archivist asked without end for evidence that was no longer its share](bug-archivist-asks-for-ever.md) |
 | seeds-6 | [A survey outlasted its reason, and could stop a member for good](bug-survey-never-ends.md) |
 | seeds-7 | [A restart ended a survey that was needed](bug-restart-ends-survey.md) |
+| seeds-8 | [A crash at the wrong moment still ended a survey](bug-crash-ends-survey.md) |
 | servers-1 | [One command that waits hid the rest of a Redis session](bug-redis-wait-hides-session.md) |
 | servers-5 | [An exploit behind an over-read got a plain `allow`](bug-exploit-behind-a-read.md) |
 | servers-6 | [A replay could see bytes of an earlier request](bug-stack-in-scratch-memory.md) |

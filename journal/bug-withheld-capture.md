@@ -11,4 +11,4 @@ tried every capture, although it had never asked the correct host. It would have
 
 **Cost.** Sixteen liars can make such an upgrade need `--force`, where it took about as many before. Each of them can still delay it by a few seconds for each bug that looks fixed.
 
-**Test.** `liars_who_name_a_capture_and_withhold_it_cannot_pass_another_off_for_it`, in `crates/tools/operator/src/client/originals.rs`.
+**Test.** `liars_who_name_a_capture_and_withhold_it_cannot_pass_another_off_for_it`, in `crates/tools/operator/src/client/originals.rs`. The fix also made the function that the test calls. With the old choice of holders put into that function, the test fails.

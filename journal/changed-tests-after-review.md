@@ -374,12 +374,18 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 | cf884a7b `fidelity.rs`: new expected failure `start_up_may_rely_on_the_systems_files...` | A new expected failure, for a case that the previous commit refused, so it records a step back. It is sound: the native run must be clean first, and the expected message is the false fault's alone. |
 | cf884a7b nginx `recipe.py` and the template: `unlisted = []` | As strict: they keep the check that was the default. |
 
+### The simulator and the host's tests
+
+| Change | Verdict |
+|---|---|
+| `may_lose_disk` in the simulator's `hardships.rs` loses a disk whenever the earlier losers say that they have recovered | Stricter. More runs lose disks, and no check changed. Its new condition is the limit of f faults that all other runs have. It takes a host's word that it has recovered, as an operator would |
+| The loop of `World::switch_on`, in the host's tests, became `World::start_host` | As strict. The keys, the seed and the first input are the same, at the same time. A host that it restarts still gets the events that were queued for its last run, and the world keeps that run's blocks, so it suits only a fleet with an empty log. Its one test has such a fleet |
+| The simulator checks a host's first lease too | Stricter. One exception is removed, and nothing else changed |
+| `EVERY_TACTIC` gains `false_unordered: 0` | As strict. At zero the tactic sends nothing and draws no random number, so every script runs as before |
+
 ### Not yet read by a second person
 
-- `may_lose_disk` in the simulator's `hardships.rs` loses a disk whenever the earlier losers say that they have recovered.
-- The loop of `World::switch_on`, in the host's tests, became `World::start_host`.
 - `interrupted_move_of_founder.py` has one more expectation, and restarts the founder before its last control.
-- The simulator checks a host's first lease too, and `EVERY_TACTIC` gains a tactic that is switched off.
 
 ### The test of a stopping agent
 

@@ -27,6 +27,7 @@ ROWS_OF = {
     "network-13": "D3 D26",
     "network-14": "D44",
     "network-21": "B7 B8 D1 D45",
+    "network-30": "D1 D45",
     "network-31": "D28 D31",
     "operator-4": "D37 D60 D61",
     "operator-9": "D49",

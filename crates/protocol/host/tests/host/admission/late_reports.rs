@@ -8,7 +8,7 @@ use cordon_ledger::{Digest, Statement, Time};
 use crate::known_bugs::world::*;
 
 /// A lone detector's aggregators and first witnesses are silent, apart from one report after each delay.
-fn with_late_reports(delays_ms: &'static [u64]) -> Time {
+fn with_late_reports(replay_ms: u16, delays_ms: &'static [u64]) -> Time {
     let chain = genesis(600, HOUR);
     let detector = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
     let mut liars = aggregators(&chain, detector, signature(1));
@@ -24,14 +24,28 @@ fn with_late_reports(delays_ms: &'static [u64]) -> Time {
             world.send(liar, from, ms(delay), Intake(Report { signature, seal }));
         }
     }));
-    world.detect(detector, input(1, 1, 1000));
+    world.detect(detector, input(1, replay_ms, 1000));
     world.wait_until_confirmed(1, ms(3000))
 }
 
 #[test]
 fn late_reports_do_not_put_the_search_off_past_the_deadline() {
-    assert!(with_late_reports(&[]) <= ms(1000), "the control, in which all are silent");
-    let took = with_late_reports(&[240, 470, 930]);
+    assert!(with_late_reports(1, &[]) <= ms(1000), "the control, in which all are silent");
+    let took = with_late_reports(1, &[240, 470, 930]);
     assert!(took <= ms(2000), "the control");
     assert!(took <= ms(1000), "network-30: three late reports made an outbreak late: {took:?}");
+}
+
+/// An open bug: see `testing/known-bugs/README.md`.
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "network-30: late reports made a costly outbreak late")]
+    fn late_reports_do_not_put_off_the_search_for_a_costly_input() {
+        assert!(with_late_reports(50, &[]) <= ms(1000), "the control, in which all are silent");
+        let took = with_late_reports(50, &[240, 470, 930]);
+        assert!(took <= ms(2000), "the control");
+        assert!(took <= ms(1000), "network-30: late reports made a costly outbreak late: {took:?}");
+    }
 }
