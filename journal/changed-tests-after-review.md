@@ -347,6 +347,12 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 |---|---|
 | `moved_behind_nat.py`: `notrack` for datagrams to the old port (c766147f) | As strict for operator-36; looser only in one accidental path, which has its own test. Expectations, waits and workload are unchanged. The filter chain drops by port, tracked or not, so the old port stays closed, and a host that does not listen on the new port still fails (by reading; not rerun with the fix reverted). The rule makes the documented set-up ("the host's own come from that address") hold in every run. It removes the runs (6 of 66, by the author) in which conntrack kept the private source. Those failures were a true fault of the system, operator-48, which is NOT fixed: it is now the expected failure `moved_behind_closed_port.py`, with a README line. Ran the changed case once: passes. |
 
+### A founder's abandoned move
+
+| Change | Verdict |
+|---|---|
+| `interrupted_move_of_founder.py` has one more expectation, and restarts the founder before its last control | Stricter. The earlier expectation and both controls are kept, and the restart only puts back the running agent that the last control had. With the check after a lost `agent.toml` taken out, the new expectation breaks, and no other. But it could be reached only while `cordon init` lingered, for 2.5 s, so on a slow machine the case would have hung. That was a fault of `cordon join`, [operator-49](bug-founder-without-config.md), which is fixed. The case was not changed. |
+
 ### The sandbox
 
 | Change | Verdict |
@@ -382,10 +388,6 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 | The loop of `World::switch_on`, in the host's tests, became `World::start_host` | As strict. The keys, the seed and the first input are the same, at the same time. A host that it restarts still gets the events that were queued for its last run, and the world keeps that run's blocks, so it suits only a fleet with an empty log. Its one test has such a fleet |
 | The simulator checks a host's first lease too | Stricter. One exception is removed, and nothing else changed |
 | `EVERY_TACTIC` gains `false_unordered: 0` | As strict. At zero the tactic sends nothing and draws no random number, so every script runs as before |
-
-### Not yet read by a second person
-
-- `interrupted_move_of_founder.py` has one more expectation, and restarts the founder before its last control.
 
 ### The test of a stopping agent
 
