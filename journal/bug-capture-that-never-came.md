@@ -9,6 +9,6 @@ The upgrade took itself to have tried every capture, and would have called the b
 
 **Fix.** If a capture was named and has not arrived, and no other input trips the new build, the upgrade says that it cannot tell.
 
-**Cost.** One liar can now make such an upgrade need `--force`, where it took sixteen.
+**Cost.** One liar could then make such an upgrade need `--force`, where it took sixteen. An upgrade now [asks only for the capture that the evidence names](bug-stand-in-for-a-capture.md).
 
 **Test.** `a_capture_that_is_named_and_does_not_arrive_leaves_a_doubt`, in `crates/tools/operator/src/client/originals.rs`.

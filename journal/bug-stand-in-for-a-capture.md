@@ -1,18 +1,23 @@
-# A liar can pass a trimmed exploit off as the whole one while its host is down
+# A liar could pass a trimmed exploit off as the whole one while its host was down
 
-Ids: outside-26. Open.
+Ids: outside-26. Fixed.
 
-**How it shows.** In a unit test, the host that [kept the whole exploit](bug-trimmed-padding-at-upgrade.md) does not answer, and a liar offers the trimmed input in its place. Every witness has that input, and it trips the old build.
-The fetch counts as complete. If the new build has the bug only for the whole exploit, `cordon upgrade` then calls it fixed, and the exploit gets a plain `allow` until it is detected again. Without the liar the upgrade says that it cannot tell.
+**How it showed.** The host that [kept the whole exploit](bug-trimmed-padding-at-upgrade.md) was down, and a liar offered the trimmed input in its place. Every witness has that input, and it trips the old build.
+The new build had the bug only for the whole exploit, so `cordon upgrade` called it fixed, and the exploit got a plain `allow`. Without the liar the upgrade said that it could not tell.
 
-**Cause.** Nothing that the members keep says which host trimmed the input, or from what. So any input that trips the old build is taken for the capture.
+**Cause.** Nothing that the members kept said from what the input was trimmed. So any input that tripped the old build was taken for the capture.
 
-**Why no small fix works.** These were considered, and none was built.
+**Fix.** Trimmed evidence begins with a header that gives its capture's digest, and that a replay skips. Reports already seal the whole input, so no message or record changes.
+An upgrade accepts only the capture with that digest. A client's request that begins like such a header is given a date before it, so that it stays whole.
 
-- Refusing a capture that equals the evidence does not help, since the liar can add padding of its own.
-- Requiring an answer from every host, or doubting all evidence that may be trimmed, makes every such upgrade of a large fleet need `--force`. That drops the signature just the same.
+Evidence with no header is now known to be whole. So the rule that nothing is trimmed to under 48 KiB is gone, and a host no longer keeps a second copy of an input that only looked trimmed.
+A liar that offers another capture is ignored, where it could make the upgrade need `--force`.
 
-**The fix to try.** Have the submitter name the capture's digest in the candidate, under the reports' seals, and accept only that capture. That changes the formats of checks, reports, candidates and evidence.
-A liar that submits the bug first could still choose its evidence, as it can for any bug.
+**Cost.** The header takes 48 of the 65,536 bytes that are kept, and trimming hashes the capture once more. Another tool that replays evidence must skip the header.
+If two captures trim to the same bytes, an upgrade tries only those that the members' copies name.
 
-**Test.** The module `known_bugs` in `crates/tools/operator/src/client/originals.rs`, which is expected to fail.
+**What it does not cover.** An upgrade judges a bug by the inputs that the members hold. A liar whose candidate reaches them first chooses that input, as it can for a bug of any size,
+and a witness may race with an input that it has just been shown. A request that comes within 24 bytes of `max_request_bytes` has no room for a date, so its start can pass for a header.
+
+**Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
+Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.

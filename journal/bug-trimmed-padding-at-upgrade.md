@@ -9,16 +9,16 @@ Ids: outside-22. Fixed.
 **Fix.**
 
 - The host that trims an exploit keeps the whole one for good. It also replays that one if an upgrade overtakes the detection.
-- No input is trimmed to under 48 KiB. So evidence is known to be whole if it is shorter, or if its service takes no request of over 64 KiB.
-- If any other evidence shows no bug on the new build, `cordon upgrade` asks every host for the whole input, and replays what it gets.
+- Trimmed evidence [says that it is, and names its capture](bug-stand-in-for-a-capture.md). At first an upgrade went by its size.
+- If such evidence shows no bug on the new build, `cordon upgrade` asks every host for the whole input, and replays what it gets.
 - If it gets none that trips the bug on the old build, it says that it cannot tell, and the old build stays active.
 
 Sending the whole input to the members as well would have taken 124 MB for each such bug, and a second protocol to retry, verify and copy it.
 
 **Cost.** Four new messages and one new record. The detecting host writes the capture twice, keeps up to 4 MiB for each bug that it detected, and counts the whole input against its 16 MiB of open detections.
 After a restart it submits the whole input. An upgrade surveys the fleet once for each such bug that looks fixed, and needs `--force` if the capture's only host is gone.
-Lying hosts can also make it need `--force`, if [one names a capture and does not send it](bug-capture-that-never-came.md). A liar who has an exploit of the bug, as every witness does, can [pass that off as the capture of a host that is down](bug-stand-in-for-a-capture.md).
-By the code, `--force` is also needed for evidence of 48 KiB or more for which no host saved a capture: if it was imported, or was captured while its service took no request of over 64 KiB, or was a host's second input for one bug.
+Sixteen lying hosts can also make it need `--force`, if they [name the capture and do not send it](bug-withheld-capture.md), and so can one lying member whose copy names a capture that nobody has.
+By the code, `--force` is also needed for trimmed evidence for which no host saved a capture: if it was imported, or was a host's second input for one bug.
 
 **Test.** [`trimmed_padding_at_upgrade.py`](../testing/known-bugs/cases/trimmed_padding_at_upgrade.py) and [`trimmed_padding_is_kept.py`](../testing/known-bugs/cases/trimmed_padding_is_kept.py). Run `testing/known-bugs/run outside-22`.
 Also `an_upgrade_replays_the_whole_input_of_a_detection_that_was_trimmed`, in `crates/protocol/host/tests/host/upgrades.rs`.

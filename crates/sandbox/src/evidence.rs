@@ -7,21 +7,39 @@
 //! choose any date in [`EVIDENCE_DATES`], but can only show a fault that a server really has on that
 //! date, and that the benign requests do not trip on that date. The signature blocks no request that
 //! is clean at present, since the guard replays at present.
+//!
+//! Evidence that was cut from a longer *capture* is *trimmed*: a header before all else gives the
+//! capture's digest. A replay skips it. Reports seal the whole input, so they seal that digest too.
 
 use crate::Error;
 use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS};
 use crate::replay::Run;
 
-/// The first bytes of dated evidence. A request that begins with them is always given a header.
+/// The first bytes of dated evidence.
 const MARK: &[u8; 16] = b"\0cordon dated 1\n";
 pub const HEADER_BYTES: usize = MARK.len() + size_of::<u64>();
+
+/// The first bytes of trimmed evidence.
+const TRIMMED_MARK: &[u8; 16] = b"\0cordon trimmed\n";
+pub const TRIMMED_HEADER_BYTES: usize = TRIMMED_MARK.len() + blake3::OUT_LEN;
+
+/// Returns the header for evidence that is cut from `capture`, which may itself be dated.
+pub fn trimmed_header(capture: &[u8]) -> Vec<u8> {
+    [&TRIMMED_MARK[..], blake3::hash(capture).as_bytes()].concat()
+}
+
+/// Returns the BLAKE3 digest of the capture that some evidence was cut from, unless it is whole.
+pub fn trimmed_from(input: &[u8]) -> Option<[u8; 32]> {
+    input.strip_prefix(TRIMMED_MARK)?.first_chunk().copied()
+}
 
 pub fn dated(request: &[u8], time: u64) -> Vec<u8> {
     [MARK, &time.to_le_bytes()[..], request].concat()
 }
 
-pub fn looks_dated(input: &[u8]) -> bool {
-    input.starts_with(MARK)
+/// Whether a replay would take the start of `input` for a header. A date before such a request prevents that.
+pub fn has_header(input: &[u8]) -> bool {
+    input.starts_with(MARK) || trimmed_from(input).is_some()
 }
 
 /// Replays some evidence with `run`, which takes a request and a time. A date counts only if start-up
@@ -37,6 +55,7 @@ pub fn replay(input: &[u8], run: impl Fn(&[u8], u64) -> Result<Run, Error>) -> R
 
 /// Returns the request in some evidence, and the time that the evidence gives for it.
 pub fn split(input: &[u8]) -> (&[u8], u64) {
+    let input = if trimmed_from(input).is_some() { &input[TRIMMED_HEADER_BYTES..] } else { input };
     match input.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk) {
         Some((time, request)) => {
             let time = u64::from_le_bytes(*time);

@@ -127,7 +127,7 @@ impl Program {
         let run = self.replay(input)?;
         let undated = self.outcome(input, &run)?;
         let may_differ =
-            evidence::looks_dated(input) || (run.has_read_time && !run.start_up_read_time);
+            evidence::has_header(input) || (run.has_read_time && !run.start_up_read_time);
         if !may_differ || !(undated.bugs.is_empty() || self.has_room_for_date(input)) {
             return Ok(undated);
         }
@@ -135,7 +135,12 @@ impl Program {
         let evidence = evidence::dated(input, time);
         let dated =
             Outcome { date: Some(time), ..self.outcome(&evidence, &self.replay(&evidence)?)? };
-        Ok(if dated.bugs.iter().all(|bug| undated.bugs.contains(bug)) { undated } else { dated })
+        let covers = |a: &Outcome, b: &Outcome| b.bugs.iter().all(|bug| a.bugs.contains(bug));
+        // A client must not be able to make its request pass for a part of another.
+        let hides_header = evidence::trimmed_from(input).is_some()
+            && !dated.bugs.is_empty()
+            && covers(&dated, &undated);
+        Ok(if covers(&undated, &dated) && !hides_header { undated } else { dated })
     }
 
     fn has_room_for_date(&self, request: &[u8]) -> bool {
@@ -221,9 +226,10 @@ impl Program {
         }
         let mut agreed = self.outcome(request, &self.replay(request)?)?.bugs;
         let date = date_for(run, time);
-        if !outcome.reportable.iter().all(|bug| agreed.contains(bug))
+        let is_agreed = outcome.reportable.iter().all(|bug| agreed.contains(bug));
+        if (!is_agreed || evidence::trimmed_from(request).is_some())
             && self.has_room_for_date(request)
-            && (date == time || evidence::looks_dated(request))
+            && (date == time || evidence::has_header(request))
         {
             (agreed, outcome.date) = (self.run(&evidence::dated(request, date))?.bugs, Some(date));
         }
@@ -272,7 +278,7 @@ impl Program {
             let strict = Outcome::classified(&run, &self.classifier()?, &self.manifest);
             outcome.over_budget |= strict.aliases != outcome.aliases;
         }
-        if needs_time || evidence::looks_dated(request) {
+        if needs_time || evidence::has_header(request) {
             self.date_or_withhold(request, (&run, time), &mut outcome)?;
         }
         let (runner, classifier) = (&self.runner, &classifier);

@@ -5,7 +5,7 @@ mod common;
 use std::sync::{Arc, LazyLock};
 use std::time::UNIX_EPOCH;
 
-use cordon_sandbox::{Outcome, Program};
+use cordon_sandbox::{Outcome, Program, trimmed_from, trimmed_header};
 
 /// A request is a time and a name. It is refused unless its time is within a day of the present,
 /// or is 0. Each message of a session costs enough for the interpreter to be used.
@@ -108,6 +108,32 @@ fn an_exploit_that_looks_like_dated_evidence_is_checked_and_confirmed_as_it_is()
         assert!(
             program.proves(&outcome.evidence(&request).unwrap(), outcome.reportable[0]).unwrap()
         );
+    }
+}
+
+#[test]
+fn trimmed_evidence_keeps_its_date() {
+    let evidence = dated(&attack(present()), present());
+    let trimmed = [trimmed_header(b"capture"), evidence.clone()].concat();
+    assert_eq!(trimmed_from(&trimmed), Some(blake3::hash(b"capture").into()));
+    assert!(PROGRAM.proves(&trimmed, PROGRAM.run(&evidence).unwrap().bugs[0]).unwrap());
+}
+
+#[test]
+fn an_exploit_that_looks_like_trimmed_evidence_is_reported_as_whole() {
+    let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        volatile char name[32];
+        return name[size] = 1;
+    }";
+    let program = common::load_with(source, &[], "");
+    // The longer request would trip the bug even if its start were skipped as a header.
+    for size in [0, 20, 40] {
+        let request = [trimmed_header(b"capture"), vec![b'x'; size]].concat();
+        for outcome in [program.screen(&request).unwrap(), program.detect(&request).unwrap()] {
+            let evidence = outcome.evidence(&request).unwrap();
+            assert!(program.proves(&evidence, outcome.reportable[0]).unwrap());
+            assert_eq!(trimmed_from(&evidence), None);
+        }
     }
 }
 

@@ -23,14 +23,6 @@ pub const INPUT_BYTES_MAX: usize = 4 << 20;
 /// A larger exploit is trimmed to this size if it can be. Inputs of this size meet the deadlines.
 pub const TRIMMED_BYTES: usize = 64 << 10;
 
-/// No input is trimmed to less than this, so an upgrade knows that shorter evidence is whole.
-pub const TRIMMED_BYTES_MIN: usize = 48 << 10;
-
-/// Whether this evidence may be a part of a longer exploit, for a build with this limit on requests.
-pub fn may_be_trimmed(evidence: &[u8], max_request_bytes: usize) -> bool {
-    max_request_bytes > TRIMMED_BYTES && evidence.len() >= TRIMMED_BYTES_MIN
-}
-
 /// The most signatures in one confirmation, which is twice what a member accepts from submitters. If
 /// more than this are waiting for the log, confirmation pauses until ordering has caught up.
 pub const CONFIRMATION_SIGNATURES_MAX: usize = 8192;

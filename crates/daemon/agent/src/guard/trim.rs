@@ -3,16 +3,19 @@
 //! An input is sent whole to about fifty hosts, so one of megabytes misses the deadlines. Trimming is
 //! delta debugging (Zeller and Hildebrandt, 2002): cut out a part, and keep the cut if the faults stay
 //! the same. It stops as soon as the input is small, so as to leave as much of the original as it can.
-//! The host keeps the whole input too, for upgrades.
+//! The host keeps the whole input too, for upgrades, and a header on the shorter one gives its digest.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_ledger::{BugId, TRIMMED_BYTES, TRIMMED_BYTES_MIN};
-use cordon_sandbox::Program;
+use cordon_ledger::{BugId, TRIMMED_BYTES};
+use cordon_sandbox::{Program, TRIMMED_HEADER_BYTES, trimmed_header};
 
 use crate::limits::TRIM_FOR;
+
+/// How much of an input is kept, so that it has [`TRIMMED_BYTES`] with its header.
+const KEPT_BYTES: usize = TRIMMED_BYTES - TRIMMED_HEADER_BYTES;
 
 /// Returns a shorter input that trips exactly the same faults, and how long its replay took. Returns
 /// `None` if the input is small already, or no cut was found in time.
@@ -20,20 +23,22 @@ pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)
     if input.len() <= TRIMMED_BYTES {
         return None;
     }
-    let whole = faults(program, input)?;
+    let (whole, header) = (faults(program, input)?, trimmed_header(input));
+    let evidence = |shorter: &[u8]| [&header, shorter].concat();
     let (began, mut took) = (Instant::now(), None);
     let shortest = shrink(input.clone(), |shorter| {
         let trial = Instant::now();
         if trial - began >= TRIM_FOR {
             return None;
         }
-        let trips = faults(program, shorter)? == whole;
+        let trips = faults(program, &evidence(shorter))? == whole;
         if trips {
             took = Some(trial.elapsed());
         }
         Some(trips)
     });
-    took.map(|took| (shortest, took))
+    // A cut that is shorter than the header could take the evidence over the service's limit.
+    Some((Bytes::from(evidence(&shortest)), took?)).filter(|it| it.0.len() < input.len())
 }
 
 /// The bug of each fault, and how far it reaches. A shorter overflow would pass for fixed on a build
@@ -50,8 +55,8 @@ fn shrink(mut input: Bytes, mut trips: impl FnMut(&[u8]) -> Option<bool>) -> Byt
         return input;
     }
     // Padding is usually one run at the end, at the start or in the middle, and these trials are cheap.
-    for start in [TRIMMED_BYTES, 0, TRIMMED_BYTES / 2] {
-        let shorter = without(&input, start, start + input.len() - TRIMMED_BYTES);
+    for start in [KEPT_BYTES, 0, KEPT_BYTES / 2] {
+        let shorter = without(&input, start, start + input.len() - KEPT_BYTES);
         match trips(&shorter) {
             Some(true) => return shorter,
             Some(false) => {}
@@ -62,9 +67,9 @@ fn shrink(mut input: Bytes, mut trips: impl FnMut(&[u8]) -> Option<bool>) -> Byt
     let mut cut = input.len().next_power_of_two() / 2;
     while cut >= TRIMMED_BYTES / 4 {
         let mut start = 0;
-        while start < input.len() && input.len() > TRIMMED_BYTES {
+        while start < input.len() && input.len() > KEPT_BYTES {
             let shorter = without(&input, start, input.len().min(start + cut));
-            match if shorter.len() < TRIMMED_BYTES_MIN { Some(false) } else { trips(&shorter) } {
+            match trips(&shorter) {
                 Some(true) => input = shorter,
                 Some(false) => start += cut,
                 None => return input,
@@ -98,7 +103,7 @@ mod tests {
     fn one_run_of_padding_goes_in_a_few_small_replays() {
         for places in [&[0][..], &[SIZE - 1], &[0, SIZE - 1]] {
             let (size, replayed) = shrunk(places);
-            assert!(size == TRIMMED_BYTES && replayed <= 3 * TRIMMED_BYTES, "{places:?}");
+            assert!(size == KEPT_BYTES && replayed <= 3 * TRIMMED_BYTES, "{places:?}");
         }
     }
 
@@ -106,19 +111,8 @@ mod tests {
     fn padding_around_and_between_the_parts_of_an_exploit_goes_too() {
         for places in [&[SIZE / 3][..], &[0, SIZE / 3, SIZE - 1]] {
             let (size, replayed) = shrunk(places);
-            assert!(
-                size <= TRIMMED_BYTES && replayed <= 10 * SIZE,
-                "{places:?}: {size}, {replayed}"
-            );
+            assert!(size <= KEPT_BYTES && replayed <= 10 * SIZE, "{places:?}: {size}, {replayed}");
         }
-    }
-
-    #[test]
-    fn a_trimmed_input_is_never_so_short_as_to_pass_for_whole() {
-        let mut input = vec![0; (1 << 20) + 100];
-        input[500_000] = 1;
-        let size = shrink(input.into(), |shorter| Some(shorter.contains(&1))).len();
-        assert!((TRIMMED_BYTES_MIN..=TRIMMED_BYTES).contains(&size), "{size}");
     }
 
     #[test]

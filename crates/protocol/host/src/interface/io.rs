@@ -44,7 +44,6 @@ pub enum Input {
         request_id: RequestId,
         detection: Detection,
         /// What to submit in place of the captured input, which is then kept as a [`Record::Original`].
-        /// An input that only looks trimmed is given here too, so that the host can vouch for it.
         trimmed: Option<Bytes>,
         /// How long the replay of what is submitted took, from which the host estimates how long other hosts will need.
         took: Time,

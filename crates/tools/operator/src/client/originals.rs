@@ -1,71 +1,45 @@
-//! Fetches the whole exploits from which a signature's evidence was trimmed.
+//! Fetches the whole exploit from which a signature's evidence was trimmed.
 //!
 //! Only the hosts that captured an exploit have it whole, and the log does not say which those are. So every
-//! host is asked. Any of them may lie, and an answer counts only once its input has tripped the bug.
+//! host is asked. Any of them may lie, and only the capture whose digest the evidence gives is accepted.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
 use cordon_host::Message;
 use cordon_ledger::{Digest, HostId};
+use cordon_sandbox::trimmed_from;
 use rand::seq::SliceRandom;
 
 use crate::client::session::Session;
 use crate::limits;
 
-#[derive(Default)]
-pub(crate) struct Originals {
-    pub inputs: Vec<Bytes>,
-    /// Whether there is at least one input, and every capture that was named has arrived.
-    pub is_complete: bool,
-}
-
-/// Returns the captures behind `evidence` that pass `trips`.
-pub(crate) fn fetch_originals(
-    session: &mut Session,
-    evidence: &[u8],
-    trips: impl Fn(&[u8]) -> bool,
-) -> Originals {
+/// Returns the capture that `evidence` names, if a host sends it.
+pub(crate) fn fetch_original(session: &mut Session, evidence: &[u8]) -> Option<Bytes> {
     let (asked, hosts) =
         (Digest::of_bytes(evidence), Vec::from_iter(session.chain().fleet().hosts()));
     let read = |_, message| match message {
         Message::HasOriginal { evidence, original } if evidence == asked => Some(original),
         _ => None,
     };
-    let mut holders = BTreeMap::<Digest, Vec<HostId>>::new();
-    for (host, digest) in
-        session.survey(&hosts, &Message::FindOriginal(asked), limits::THOROUGH_PASSES, read)
-    {
-        holders.entry(digest).or_default().push(host);
-    }
-    collect(holders, |host, digest| fetch(session, host, digest), trips)
+    let offers =
+        session.survey(&hosts, &Message::FindOriginal(asked), limits::THOROUGH_PASSES, read);
+    collect(evidence, offers, |host, digest| fetch(session, host, digest))
 }
 
-/// Asks the holders of each capture one at a time, since an answer may be megabytes long, until one sends it.
-/// Liars may name a correct host's capture and withhold it, so no holder may be passed over in silence.
-/// Nor may a capture that nobody sends, since its holder may be correct and only slow.
+/// Asks the hosts that offer the right capture one at a time, since an answer may be megabytes long, until
+/// one sends it. Liars may offer it and withhold it.
 fn collect(
-    holders: BTreeMap<Digest, Vec<HostId>>,
+    evidence: &[u8],
+    offers: impl IntoIterator<Item = (HostId, Digest)>,
     mut fetch: impl FnMut(HostId, Digest) -> Option<Bytes>,
-    trips: impl Fn(&[u8]) -> bool,
-) -> Originals {
-    let (mut inputs, mut asked, mut missing) = (Vec::new(), 0, holders.len());
-    for (digest, mut hosts) in holders {
-        hosts.shuffle(&mut rand::rng());
-        for host in hosts {
-            if asked == limits::ORIGINALS_MAX {
-                return Originals { inputs, is_complete: false };
-            }
-            asked += 1;
-            if let Some(input) = fetch(host, digest) {
-                inputs.extend(trips(&input).then_some(input));
-                missing -= 1;
-                break;
-            }
-        }
-    }
-    Originals { is_complete: !inputs.is_empty() && missing == 0, inputs }
+) -> Option<Bytes> {
+    let named = Digest(trimmed_from(evidence)?);
+    let mut holders = Vec::from_iter(offers.into_iter().filter(|it| it.1 == named));
+    holders.shuffle(&mut rand::rng());
+    let original = holders.iter().take(limits::ORIGINALS_MAX).find_map(|it| fetch(it.0, named))?;
+    // A detector may have handed in evidence that was trimmed already, and that is not whole either.
+    trimmed_from(&original).is_none().then_some(original)
 }
 
 fn fetch(session: &mut Session, holder: HostId, digest: Digest) -> Option<Bytes> {
@@ -85,60 +59,55 @@ fn fetch(session: &mut Session, holder: HostId, digest: Digest) -> Option<Bytes>
 
 #[cfg(test)]
 mod tests {
+    use cordon_sandbox::trimmed_header;
+
     use super::*;
 
-    /// Host 0 has the capture. The `liars` name it too and never send it, and one more offers the trimmed input.
-    fn among(liars: u32) -> Originals {
-        let (whole, trimmed) = (Bytes::from("whole"), Bytes::from("trimmed"));
-        let holders = BTreeMap::from([
-            (Digest::of_bytes(&whole), Vec::from_iter((0..=liars).map(HostId))),
-            (Digest::of_bytes(&trimmed), vec![HostId(u32::MAX)]),
-        ]);
-        let fetch = |host: HostId, _| match host.0 {
-            0 => Some(whole.clone()),
-            u32::MAX => Some(trimmed.clone()),
-            _ => None,
+    const WHOLE: Bytes = Bytes::from_static(b"whole");
+
+    fn trimmed(capture: &[u8]) -> Bytes {
+        [&trimmed_header(capture)[..], b"part"].concat().into()
+    }
+
+    /// Host 0 has the capture, and may send it. The first `naming` hosts name it, and the others among them
+    /// never send it. Two more liars offer the trimmed input, with its header and without.
+    fn fetched(naming: u32, is_sent: bool) -> Option<Bytes> {
+        let stand_ins = [trimmed(&WHOLE), Bytes::from("part")];
+        let offers = (0..naming).map(|host| (HostId(host), Digest::of_bytes(&WHOLE)));
+        let lies = (naming.max(1)..).zip(&stand_ins);
+        let lies = lies.map(|(host, input)| (HostId(host), Digest::of_bytes(input)));
+        let fetch = |host: HostId, digest| match host.0 {
+            0 => is_sent.then_some(WHOLE),
+            _ => stand_ins.iter().find(|it| Digest::of_bytes(it) == digest).cloned(),
         };
-        collect(holders, fetch, |_| true)
+        collect(&trimmed(&WHOLE), offers.chain(lies), fetch)
     }
 
     #[test]
     fn liars_who_name_a_capture_and_withhold_it_cannot_pass_another_off_for_it() {
         for liars in 0..200 {
-            let Originals { inputs, is_complete } = among(liars);
-            assert!(!is_complete || inputs.contains(&"whole".into()), "outside-24: {liars} liars");
-            assert!(is_complete || liars > 14);
+            let found = fetched(1 + liars, true);
+            assert!(found.as_ref().is_none_or(|it| *it == WHOLE), "outside-24: {liars} liars");
+            assert!(found.is_some() || liars > 15);
         }
-    }
-
-    /// A liar offers the trimmed input as the capture. Host 0 has the whole one, and may name it and send it.
-    fn is_misled(is_named: bool, is_sent: bool) -> bool {
-        let inputs = [Bytes::from("whole"), Bytes::from("trimmed")];
-        let named = (u32::from(!is_named)..2).map(HostId);
-        let holders = named.map(|it| (Digest::of_bytes(&inputs[it.0 as usize]), vec![it]));
-        let fetch = |it: HostId, _| (is_sent || it.0 > 0).then(|| inputs[it.0 as usize].clone());
-        let found = collect(holders.collect(), fetch, |_| true);
-        found.is_complete && !found.inputs.contains(&inputs[0])
     }
 
     #[test]
     fn a_capture_that_is_named_and_does_not_arrive_leaves_a_doubt() {
-        assert!(!is_misled(true, true), "the control");
-        assert!(!is_misled(true, false), "outside-25: the capture is passed over");
+        assert_eq!(fetched(1, true), Some(WHOLE), "the control");
+        assert_eq!(fetched(1, false), None, "outside-25: the capture is passed over");
     }
 
-    /// An open bug: see `testing/known-bugs/README.md`.
-    mod known_bugs {
-        use super::*;
+    #[test]
+    fn a_liar_cannot_stand_in_for_a_detector_that_is_down() {
+        assert_eq!(fetched(1, true), Some(WHOLE), "the control");
+        assert_eq!(fetched(0, false), None, "outside-26: the trimmed input passes for the capture");
+    }
 
-        #[test]
-        #[should_panic(expected = "outside-26: the trimmed input passes for the capture")]
-        fn a_liar_cannot_stand_in_for_a_detector_that_is_down() {
-            assert!(!is_misled(true, true), "the control");
-            assert!(
-                !is_misled(false, false),
-                "outside-26: the trimmed input passes for the capture"
-            );
-        }
+    #[test]
+    fn a_capture_that_is_itself_trimmed_leaves_a_doubt() {
+        let capture = trimmed(&WHOLE);
+        let offers = [(HostId(0), Digest::of_bytes(&capture))];
+        assert_eq!(collect(&trimmed(&capture), offers, |_, _| Some(capture.clone())), None);
     }
 }

@@ -13,7 +13,7 @@ use super::successors::{Comparison, Successors};
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::load_program;
-use crate::client::originals::{Originals, fetch_originals};
+use crate::client::originals::fetch_original;
 use crate::client::session::Session;
 
 /// What a log last said about a bug. Of two decisions that are equally late, the greater wins.
@@ -93,10 +93,7 @@ pub(super) fn plan(
             let trips = |it: Signature, input: &[u8]| old.proves(input, it.bug).unwrap_or(false);
             Ok((fetch_copies(session, signatures, trips), old))
         },
-        |old, bug, evidence| {
-            let trips = |input: &[u8]| old.proves(input, bug).unwrap_or(false);
-            fetch_originals(&mut session.borrow_mut(), evidence, trips)
-        },
+        |evidence| fetch_original(&mut session.borrow_mut(), evidence),
     )?;
     if let Some(export) = export {
         let (services, weak_quorum) =
@@ -108,7 +105,7 @@ pub(super) fn plan(
             findings,
             (&new, weak_quorum, force),
             |build, signatures| Ok((export.copies(signatures), export.program(build)?)),
-            |_, _, _| Originals::default(),
+            |_| None,
         )?;
         decisions.extend(imported);
     }
@@ -137,14 +134,14 @@ fn all_decisions(services: &Services, name: &str, imported: bool) -> Vec<Decisio
 }
 
 /// Finds each decision's successors on the `new` program. `evidence` gives one build's inputs and program,
-/// and `originals` gives the captures behind an input that trips a bug of that program.
+/// and `original` gives the capture behind a trimmed input.
 fn replay(
     decisions: &mut [Decision],
     services: &Services,
     findings: &mut Findings,
     (new, weak_quorum, force): (&Program, usize, bool),
     mut evidence: impl FnMut(BuildId, Vec<Signature>) -> Result<(BTreeMap<Signature, Copies>, Program)>,
-    mut originals: impl FnMut(&Program, BugId, &[u8]) -> Originals,
+    mut original: impl FnMut(&[u8]) -> Option<Bytes>,
 ) -> Result<()> {
     let mut unknown = Vec::new();
     for decision in decisions {
@@ -171,8 +168,7 @@ fn replay(
             let key = decision.key();
             let Decision { signature, is_current, successors, .. } = decision;
             let copies = &copies[signature];
-            let originals = |evidence: &[u8]| originals(&old, signature.bug, evidence);
-            *successors = comparison.successors(signature.bug, copies, originals)?;
+            *successors = comparison.successors(signature.bug, copies, &mut original)?;
             // An operator has already accepted such a doubt, in the upgrade that replaced the build.
             successors.doubt.take_if(|_| !*is_current);
             if copies.holders() < weak_quorum {

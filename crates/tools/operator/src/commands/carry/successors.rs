@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
-use cordon_ledger::{BugId, Build, may_be_trimmed};
-use cordon_sandbox::{Fault, Outcome, Program};
+use cordon_ledger::{BugId, Build, TRIMMED_BYTES};
+use cordon_sandbox::{Fault, Outcome, Program, trimmed_from};
 
 use crate::client::copies::Copies;
-use crate::client::originals::Originals;
 
 /// The bug's names on the new build, each with an input that trips it there. If there is no name and
 /// no doubt, the bug is fixed.
@@ -29,16 +28,18 @@ pub(super) struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
-    /// The successors that the members' `copies` show. If they show none and may have been trimmed, the new
-    /// build may need the bytes that were cut out, so the `originals` of those copies decide.
+    /// The successors that the members' `copies` show. If they show none and were trimmed, the new
+    /// build may need the bytes that were cut out, so the `original` of each such copy decides.
     pub fn successors(
         &self,
         bug: BugId,
         copies: &Copies,
-        mut originals: impl FnMut(&[u8]) -> Originals,
+        mut original: impl FnMut(&[u8]) -> Option<Bytes>,
     ) -> Result<Successors> {
         let found = self.successors_in(bug, copies)?;
-        let is_unsure = |input: &&Bytes| may_be_trimmed(input, self.old.max_request_bytes());
+        // Only a liar would say that it has trimmed an input of a build that takes no long ones.
+        let takes_long_inputs = self.old.max_request_bytes() > TRIMMED_BYTES;
+        let is_unsure = |input: &&Bytes| takes_long_inputs && trimmed_from(input).is_some();
         let unsure = Vec::from_iter(copies.0.keys().filter(is_unsure));
         if !found.bugs.is_empty() || unsure.is_empty() {
             return Ok(found);
@@ -46,9 +47,10 @@ impl Comparison<'_> {
         // No member vouches for an original, so it has no holders.
         let (mut all, mut has_all) = (copies.clone(), true);
         for evidence in unsure {
-            let Originals { inputs, is_complete } = originals(evidence);
-            has_all &= is_complete;
-            inputs.into_iter().for_each(|input| _ = all.0.entry(input).or_default());
+            match original(evidence).filter(|it| self.old.proves(it, bug).unwrap_or(false)) {
+                Some(input) => _ = all.0.entry(input).or_default(),
+                None => has_all = false,
+            }
         }
         let mut found = self.successors_in(bug, &all)?;
         if found.bugs.is_empty() && !has_all {
