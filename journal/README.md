@@ -130,7 +130,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
-| operator-36, operator-48 | [A host that was moved behind NAT stayed at its old port](bug-moved-behind-nat.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -252,6 +251,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-33 | [`cordon init` did not sync the operator's files](bug-init-syncs-nothing.md) |
 | operator-34 | [`cordon log` showed entries that had no effect like any other](bug-log-hides-void-entries.md) |
 | operator-35 | [A command could give two hosts one address or identity](bug-command-duplicates-address.md) |
+| operator-36, operator-48 | [A host that was moved behind NAT stayed at its old port](bug-moved-behind-nat.md) |
 | operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
 | operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
 | operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |

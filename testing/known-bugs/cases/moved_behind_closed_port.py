@@ -2,7 +2,7 @@
 
 Trigger: the host has no `listen`. Its datagrams still come from the old address, and a firewall drops all that go there.
 Control: it gets signatures before the move, and again once `listen` has the new port.
-Expected failure: in between it does not become ready.
+Without the fix: in between it does not become ready.
 """
 
 import subprocess
@@ -10,12 +10,12 @@ import subprocess
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 PRIVATE, PUBLIC, NEW_PORT = "10.0.0.1", "192.0.2.1", 7600
 
 
-@open_bug("operator-48", needs=["nftables"])
+@fixed_bug("operator-48", needs=["nftables"])
 def case():
     subprocess.run(["ip", "route", "add", PUBLIC, "dev", "lo"], check=True)
     subprocess.run(["ip", "address", "add", PRIVATE, "dev", "lo"], check=True)
@@ -35,5 +35,6 @@ def case():
     assert other.detect(bug(2))[0] == 202
     wait_for(lambda: other.blocks(bug(2)))
     expect(eventually(host.is_ready), "the host is reached at its new address")
+    expect(eventually(lambda: host.blocks(bug(2))), "it gets the new signature there")
     host.restart(listen=f"{PRIVATE}:{NEW_PORT}")
     wait_for(lambda: host.blocks(bug(2)))
