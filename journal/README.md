@@ -120,7 +120,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
-| committee-21 | [A seal from before a lost disk can complete a certificate after the member has recovered](bug-forgotten-seal.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
@@ -192,6 +191,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-18 | [A host pruned its log on the word of a former archivist](bug-former-archivist-consents.md) |
 | committee-19 | [A wiped member said that it was whole without the signatures of a rival certificate that it sealed](bug-forgotten-rival.md) |
 | committee-20 | [A host was ready on the attested certificate, without the blocks before it](bug-certificate-ahead-of-attester.md) |
+| committee-21 | [A seal from before a lost disk could complete a certificate after the member had recovered](bug-forgotten-seal.md) |
 | committee-23 | [Traitors turned one member's past pause into a late confirmation](bug-feigned-lateness.md) |
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](bug-repeated-recovery-answers.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |

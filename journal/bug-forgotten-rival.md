@@ -16,4 +16,4 @@ that 2f of them named are durable or ordered (`host/src/recovery/recall.rs`). On
 **Cost.** There is a new message, `PresentWithUnordered`, of 17 bytes for each such signature. A member that restarts during an outbreak first fetches what the others hold, before it seals anything.
 A member that comes to a seat with a key from before its start needs one more call after the handover.
 
-**A limit.** A forgotten seal on a list that had no quorum yet is [committee-21](bug-forgotten-seal.md), which is open.
+**A limit.** A forgotten seal on a list that had no quorum yet was [committee-21](bug-forgotten-seal.md), which has a fix of its own.

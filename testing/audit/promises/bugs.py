@@ -14,7 +14,6 @@ ROWS_OF = {
     "committee-9": "B15 D45",
     "committee-11": "D3 D26",
     "committee-14": "D17",
-    "committee-21": "D3",
     "committee-22": "B7 B8 D1 D17 D45",
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",

@@ -85,6 +85,10 @@ impl FakeDisk {
         self.state().side_files.remove(&SideFile::LastVote);
     }
 
+    pub fn lose_unordered_copies(&self) {
+        self.state().side_files.remove(&SideFile::Unordered);
+    }
+
     pub fn set_fault(&self, fault: DiskFault) {
         self.state().fault = fault;
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-/// The files beside the store, which are replaced whole and never appended to.
+/// The files beside the store, which can be replaced whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SideFile {
     /// The latest checkpoint's manifest and state.
@@ -13,6 +13,9 @@ pub enum SideFile {
     /// The member's [`cordon_host::LastVote`], which is kept with its keys too. It is written for each
     /// binding vote, and may have padding after it.
     LastVote,
+    /// Copies of a member's unordered candidates and newest certificate, which are kept with its keys
+    /// too. This is the only side file that is extended.
+    Unordered,
 }
 
 /// The file operations that a store needs. The first five methods act on the store's own file.
@@ -30,6 +33,10 @@ pub trait Disk: Sized {
     /// Replaces a side file with the concatenation of `parts`. If `sync` is set, a power cut leaves
     /// either the old contents or all of the new contents.
     fn replace(&self, file: SideFile, parts: &[&[u8]], sync: bool) -> io::Result<()>;
+    /// Adds `bytes` to the end of a side file that exists, and syncs them.
+    fn extend(&self, file: SideFile, bytes: &[u8]) -> io::Result<()> {
+        self.replace(file, &[&self.load(file, 0, usize::MAX)?, bytes], true)
+    }
 
     /// Creates an empty file that can later take the place of this one.
     fn blank(&self) -> io::Result<Self>;

@@ -10,6 +10,7 @@ use crate::disk::{Disk, SideFile};
 use crate::frame::FrameKey;
 use crate::prune::{PrunePlan, Pruned};
 use crate::snapshot::{self, SavedSnapshot};
+use crate::unordered::{CopiesWrite, CopiesWritten};
 
 /// One write to the disk. It runs without access to the [`crate::Store`], so other threads can use
 /// the store while the disk is busy.
@@ -21,6 +22,8 @@ pub struct Flush<D> {
     pub(crate) must_sync: bool,
     /// The note to write once the records are synced, if they include a binding vote.
     pub(crate) last_vote: Option<LastVote>,
+    /// The copies to write beside the keys once the records are synced.
+    pub(crate) copies: Option<CopiesWrite>,
     pub(crate) keep: Option<Arc<KeptCheckpoint>>,
     pub(crate) owes_snapshot: bool,
     pub(crate) old_anchor: Option<Anchor>,
@@ -34,6 +37,7 @@ pub struct Flushed<D> {
     pub(crate) end: u64,
     pub(crate) is_synced: bool,
     pub(crate) noted_vote: Option<LastVote>,
+    pub(crate) copied: Option<CopiesWritten>,
     pub(crate) keep: Option<Arc<KeptCheckpoint>>,
     pub(crate) saved: Option<SavedSnapshot>,
     pub(crate) pruned: Option<Pruned<D>>,
@@ -57,6 +61,8 @@ impl<D: Disk> Flush<D> {
         if let Some(vote) = noted_vote {
             self.disk.replace(SideFile::LastVote, &[&encode(&vote)], true)?;
         }
+        let copies = self.copies.filter(|_| is_synced);
+        let copied = copies.map(|copies| copies.run(&*self.disk, &self.key)).transpose()?;
         let end = self.offset + self.bytes.len() as u64;
         let written = self.keep.as_deref().map(|keep| {
             snapshot::write(
@@ -73,6 +79,6 @@ impl<D: Disk> Flush<D> {
             saved.as_ref().map_or(self.snapshot_height, |saved| saved.manifest.height());
         let pruning = self.pruning.filter(|pruning| pruning.state.height() <= snapshot_height);
         let pruned = pruning.and_then(|pruning| pruning.run(&*self.disk, &self.key, end).ok());
-        Ok(Flushed { end, is_synced, noted_vote, keep: self.keep, saved, pruned })
+        Ok(Flushed { end, is_synced, noted_vote, copied, keep: self.keep, saved, pruned })
     }
 }

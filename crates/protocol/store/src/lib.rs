@@ -28,6 +28,7 @@ mod prune;
 mod serve;
 mod snapshot;
 mod store;
+mod unordered;
 
 pub use disk::{Disk, SideFile};
 pub use flush::{Flush, Flushed};

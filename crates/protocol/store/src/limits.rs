@@ -26,3 +26,7 @@ pub const ANSWER_BYTES: usize = 128_000;
 /// The store keeps frames in memory until a sync covers them. A flush syncs unasked if there would be
 /// more than this, which takes some ten minutes of blocks with no pause.
 pub const UNSYNCED_BYTES_KEPT_MAX: usize = 2 << 20;
+
+/// The file of unordered candidates is written afresh once it has doubled and has grown by this much more.
+/// Rewriting then costs at most twice what adding did, and a small file is seldom rewritten.
+pub const STALE_COPIES_BYTES_MAX: usize = 1 << 20;

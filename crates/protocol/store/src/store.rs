@@ -16,6 +16,7 @@ use crate::limits::UNSYNCED_BYTES_KEPT_MAX;
 use crate::newest_certificate::NewestCertificate;
 use crate::prune::{PrunePlan, Pruned};
 use crate::snapshot::{self, SavedSnapshot};
+use crate::unordered::UnorderedCopies;
 
 /// A host's records on the disk, with an index of them and a buffer of those that are not written
 /// yet.
@@ -49,6 +50,7 @@ pub struct Store<D> {
     last_vote: LastVote,
     /// Whether a binding vote has been appended since the note of the last vote was written.
     owes_last_vote: bool,
+    copies: UnorderedCopies,
 }
 
 impl<D: Disk> Store<D> {
@@ -78,7 +80,22 @@ impl<D: Disk> Store<D> {
         {
             (store.saved, store.anchor) = (Some(saved), Some(anchor));
         }
-        store.replay(records, recovery.chain().height(), |record| recovery.add(record))?;
+        let mut copies = UnorderedCopies::load(&*store.disk, &store.key)?;
+        store.replay(records, recovery.chain().height(), |record| {
+            // The last run may have stopped between syncing a certificate and copying it.
+            if matches!(record, Record::Certificate(_)) {
+                copies.add(&record);
+            }
+            recovery.add(record)
+        })?;
+        for (height, candidate) in copies.candidates().filter_map(Record::candidate) {
+            if store.index.candidates.get(height, candidate.signature).is_none() {
+                recovery.note_lost_candidate(height, candidate);
+            }
+        }
+        copies.certificate().into_iter().for_each(|it| recovery.note_last_certificate(it));
+        copies.on_state(recovery.chain());
+        store.copies = copies;
         Ok((store, recovery))
     }
 
@@ -115,6 +132,7 @@ impl<D: Disk> Store<D> {
             pruning_through: None,
             last_vote: LastVote::default(),
             owes_last_vote: false,
+            copies: UnorderedCopies::default(),
         };
         Ok((store, Records(records)))
     }
@@ -146,6 +164,7 @@ impl<D: Disk> Store<D> {
     pub fn append(&mut self, record: &Record) {
         if let Record::Block(logged) = record {
             self.newest_certificate.on_block(logged);
+            self.copies.on_block(logged);
             // The host may have become an archivist just after it chose to prune. It now relies on
             // the old blocks, so the pruning is cancelled.
             self.pending_prune.take_if(|prune| logged.height <= prune.through);
@@ -156,10 +175,23 @@ impl<D: Disk> Store<D> {
         {
             (self.last_vote, self.owes_last_vote) = (vote, true);
         }
+        if !self.is_ordered(record) {
+            self.copies.add(record);
+        }
         let Record::Certificate(newer) = record else { return self.buffer(record) };
         if let Some(older) = self.newest_certificate.replace(newer.clone()) {
             self.buffer(&Record::Certificate(older));
         }
+    }
+
+    /// Whether the record is a member's candidate that is saved only as evidence for a stored block.
+    fn is_ordered(&self, record: &Record) -> bool {
+        let (Record::WalRecord(..), Some((height, candidate))) = (record, record.candidate())
+        else {
+            return false;
+        };
+        self.block(height)
+            .is_some_and(|it| it.block.batch.signatures().any(|it| it == candidate.signature))
     }
 
     /// Adds a record's frame to the buffer and to the index.
@@ -186,6 +218,7 @@ impl<D: Disk> Store<D> {
     /// Has the next flush write the snapshot of this checkpoint.
     pub fn keep(&mut self, keep: Box<KeptCheckpoint>) {
         self.owes_snapshot |= keep.skipped;
+        self.copies.on_state(&keep.state);
         self.pending_checkpoint = Some(keep.into());
     }
 
@@ -209,6 +242,9 @@ impl<D: Disk> Store<D> {
             self.pending_prune.take().and_then(|prune| PrunePlan::plan(*prune, &self.index, size));
         self.pruning_through = pruning.as_ref().map(|pruning| pruning.through);
         let is_retry = std::mem::replace(&mut self.is_flushing, true);
+        if is_retry {
+            self.copies.on_failure();
+        }
         let again = if is_retry { &self.unsynced[..] } else { &[] };
         Flush {
             disk: self.disk.clone(),
@@ -217,6 +253,7 @@ impl<D: Disk> Store<D> {
             bytes: [again, &self.unflushed].concat(),
             must_sync: self.unsynced.len() + self.unflushed.len() > UNSYNCED_BYTES_KEPT_MAX,
             last_vote: self.owes_last_vote.then_some(self.last_vote),
+            copies: self.copies.due(),
             keep: self.pending_checkpoint.clone(),
             owes_snapshot: self.owes_snapshot,
             old_anchor: self.anchor,
@@ -227,7 +264,8 @@ impl<D: Disk> Store<D> {
 
     /// Records that a flush has succeeded, and switches to the pruned copy if the flush made one.
     pub fn on_flushed(&mut self, flushed: Flushed<D>) {
-        let Flushed { end, is_synced, noted_vote, keep, saved, pruned } = flushed;
+        let Flushed { end, is_synced, noted_vote, copied, keep, saved, pruned } = flushed;
+        copied.into_iter().for_each(|copied| self.copies.on_written(copied));
         self.owes_last_vote &= noted_vote != Some(self.last_vote);
         let flushed = (end - self.written) as usize;
         if is_synced {

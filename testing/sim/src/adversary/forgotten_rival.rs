@@ -27,7 +27,12 @@ fn deliver_list(world: &mut World, from: HostId, to: &[HostId], bugs: &[u32]) ->
 }
 
 /// Delivers the certificate that `from` makes if it gets the seals that members have sent for this list.
-fn deliver_certificate(world: &mut World, from: HostId, to: &[HostId], bugs: &[u32]) -> Verdict {
+pub(super) fn deliver_certificate(
+    world: &mut World,
+    from: HostId,
+    to: &[HostId],
+    bugs: &[u32],
+) -> Verdict {
     let (confirmation, committee) = (first_list(bugs), world.chain().committee());
     let sent = &world.checker.confirmations.proposed[&confirmation.digest(world.chain())].seals;
     let seats = committee.seats().zip(committee.hosts());
@@ -57,6 +62,7 @@ fn wipe_and_then_corrupt(taken: &[u32]) -> Verdict {
     assert!(world.enforces(host, 2), "the set-up");
 
     world.lose_disk(b, Loss::Empty, false);
+    world.lose_copies(b);
     world.heal();
     world.isolate(&[host]);
     let lossy = NetworkConditions { loses_candidate: Some(2), ..NetworkConditions::default() };
@@ -85,7 +91,8 @@ fn a_wiped_member_is_not_whole_without_the_signatures_of_a_rival_that_it_sealed(
 
 /// Bug 1 is confirmed by a certificate that no member has. Two of its signers lose their disks, the second
 /// once the first says that it is whole, and the third signer is then cut off. Unless it `is_sealed_in_time`,
-/// the other two seal only after the first has recovered. Returns whether the second certificate has bug 1.
+/// the other two seal only after the first has recovered. If it is, they lose the copies beside their keys too, so
+/// that they depend on what the others name. Returns whether the second certificate has bug 1.
 pub(super) fn wipe_two_signers(is_sealed_in_time: bool) -> Result<bool, Broken> {
     let mut world = World::new(Plan::new(4, 0));
     world.start_all()?;
@@ -99,6 +106,9 @@ pub(super) fn wipe_two_signers(is_sealed_in_time: bool) -> Result<bool, Broken> 
     };
     let wipe = |world: &mut World, member, away| {
         world.lose_disk(member, Loss::Empty, false);
+        if is_sealed_in_time {
+            world.lose_copies(member);
+        }
         world.heal();
         world.stop_ordering();
         world.isolate(&[away]);

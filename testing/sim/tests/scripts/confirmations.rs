@@ -81,6 +81,7 @@ fn it_reaches_the_log_though_every_member_loses_its_disk_in_turn() -> Verdict {
         let mut world = unordered(seed, 3)?;
         for member in world.members() {
             world.lose_disk(member, Loss::Empty, false);
+            world.lose_copies(member);
             world.start(member)?;
             let has_all = |world: &World| (1..=3).all(|bug| world.has_a_candidate(member, bug));
             world.expect("it copies the evidence", ms(5000), has_all)?;
@@ -103,6 +104,7 @@ fn a_member_that_lost_its_disk_says_that_it_lacks_the_candidate_until_it_has_syn
         world.run_for(ms(500))?;
         for member in world.members() {
             world.lose_disk(member, Loss::Empty, false);
+            world.lose_copies(member);
             world.set_disk(member, DiskFault::None, ms(50));
             world.start(member)?;
             let ready_by = world.now() + ms(5000);

@@ -11,9 +11,9 @@ use anyhow::{Result, bail};
 use cordon_store::SideFile;
 use rustix::fs::{Advice, fadvise};
 
-use crate::files::key_folder::{ANCHORS, LAST_VOTE};
+use crate::files::key_folder::{ANCHORS, LAST_VOTE, UNORDERED};
 use crate::files::previous_agent::retry_while_held;
-use crate::files::replace::{NEXT, Note, create, replace};
+use crate::files::replace::{NEXT, Note, create, extend, replace};
 use crate::locks::lock_mutex;
 
 const STORE_FILE: &str = "store";
@@ -139,6 +139,7 @@ impl FileDisk {
             SideFile::Snapshot => self.folder.join(SNAPSHOT_FILE),
             SideFile::Anchors => self.keys.join(ANCHORS),
             SideFile::LastVote => self.last_vote.path.clone(),
+            SideFile::Unordered => self.keys.join(UNORDERED),
         }
     }
 
@@ -206,8 +207,12 @@ impl cordon_store::Disk for FileDisk {
         }
         let path = self.path(file);
         replace(&path, parts, sync).inspect_err(
-            |error| tracing::error!(%error, path = %path.display(), "cannot save a checkpoint"),
+            |error| tracing::error!(%error, path = %path.display(), "cannot save a file"),
         )
+    }
+
+    fn extend(&self, file: SideFile, bytes: &[u8]) -> io::Result<()> {
+        extend(&self.path(file), bytes)
     }
 
     fn blank(&self) -> io::Result<Self> {

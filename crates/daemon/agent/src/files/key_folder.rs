@@ -2,7 +2,8 @@
 //!
 //! That is its identity, the key of its store, its term keys, its high-water mark (the greatest
 //! height that it has recorded for its log), the note of its last vote, the heights of the blocks
-//! that have lifted signatures, its anchors, and its notes on peers whose clocks are ahead.
+//! that have lifted signatures, its anchors, its notes on peers whose clocks are ahead, and a
+//! member's copies of its unordered candidates.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -33,6 +34,7 @@ const REVOKED: &str = "revoked-";
 const ERASED: [u8; 65] = [0; 65];
 const HIGH_WATER: &str = "high-water";
 pub(crate) const LAST_VOTE: &str = "last-vote";
+pub(crate) const UNORDERED: &str = "unordered";
 pub(crate) const ANCHORS: &str = "anchors";
 
 pub struct KeyFolder {

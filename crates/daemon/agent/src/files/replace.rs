@@ -37,6 +37,13 @@ pub(crate) fn replace(path: &Path, parts: &[&[u8]], sync: bool) -> io::Result<()
     }
 }
 
+/// Adds `bytes` to the end of the file at `path`, durably. It fails if there is no such file.
+pub(super) fn extend(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = OpenOptions::new().append(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_data()
+}
+
 /// A small file that is written often. It is overwritten in place, which takes one sync and not two.
 pub(super) struct Note {
     pub path: PathBuf,

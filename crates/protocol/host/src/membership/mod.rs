@@ -31,6 +31,8 @@ pub(crate) struct SavedWork {
     pub wal_records: BTreeMap<Height, Vec<WalRecord>>,
     /// Each candidate comes with the height of the block for which it was last saved.
     pub candidates: Vec<(Height, Candidate)>,
+    /// Those of the candidates that were found only beside the keys.
+    pub only_copied: BTreeSet<Signature>,
 }
 
 pub(crate) struct Membership {
@@ -186,8 +188,13 @@ impl Membership {
             if !ordered && cx.chain.is_open(candidate.signature) {
                 self.inherited.insert(candidate.signature);
             }
+            // A copy can outlast an upgrade, and cannot show that it has been replayed on the new build.
+            // Another replay could bring back a signature that has been revoked and allowed since.
+            let is_stale = self.saved.only_copied.remove(&candidate.signature)
+                && cx.chain.services().overtaken_by(candidate.signature).is_some();
             match &mut self.member {
                 _ if ordered => {}
+                _ if is_stale => {}
                 Some(member) => member.restore_candidate(cx, candidate, out),
                 None => to_resubmit.push(candidate),
             }

@@ -7,7 +7,10 @@
 use std::collections::BTreeMap;
 
 use cordon_committee::{UnsealedVote, WalRecord};
-use cordon_ledger::{Anchor, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader, Snapshot};
+use cordon_ledger::{
+    Anchor, Candidate, Certificate, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader,
+    Snapshot,
+};
 
 use super::unordered::Unordered;
 use crate::interface::{Candidates, LastVote, LoggedBlock, Record, TermAge};
@@ -37,6 +40,8 @@ pub struct Recovery {
     pub(crate) locked_through: Height,
     /// What the note beside the host's keys says of its votes.
     last_vote: LastVote,
+    /// The newest certificate of confirmation in the store or beside the keys. Its seals are not checked.
+    pub(crate) last_certificate: Option<Certificate>,
     /// The greatest height of any block on the disk, even one that does not follow the log.
     pub(crate) last_block: Height,
     pub(crate) unordered: Unordered,
@@ -64,6 +69,7 @@ impl Recovery {
             voted_through: Height(0),
             locked_through: Height(0),
             last_vote: LastVote::default(),
+            last_certificate: None,
             last_block: Height(0),
             unordered: Unordered::default(),
             candidates: Candidates::default(),
@@ -83,6 +89,21 @@ impl Recovery {
     /// Takes the note of the last vote, which is kept beside the host's keys too.
     pub fn note_last_vote(&mut self, last_vote: LastVote) {
         self.last_vote = last_vote;
+    }
+
+    /// Takes a candidate that is beside the host's keys and not in its store. It was saved for the block
+    /// at `height`. Call this after the last record has been added.
+    pub fn note_lost_candidate(&mut self, height: Height, candidate: &Candidate) {
+        let saved = self.unordered.candidates.get(&candidate.signature);
+        if self.chain().ordered_in(candidate.signature).max(saved.map(|it| it.0)) < Some(height) {
+            self.unordered.candidates.insert(candidate.signature, (height, candidate.clone()));
+            self.unordered.only_copied.insert(candidate.signature);
+        }
+    }
+
+    /// Takes the newest certificate that the host has had, of which a member keeps a copy beside its keys.
+    pub fn note_last_certificate(&mut self, certificate: &Certificate) {
+        self.last_certificate = Some(certificate.clone());
     }
 
     /// The height of a binding vote that the disk has lost, if it lacks that height's block too.

@@ -1,9 +1,10 @@
 //! How a member that has started takes back the unordered signatures that it may have sealed.
 //!
-//! Its disk may have lost them, and the newest certificate that it hears of need not have them: it may
-//! have sealed a rival, or a later one that few hosts have. But among any 2f other members, one that is
-//! correct sealed that list too. So members answer its recovery query with every unordered signature that
-//! they may have sealed. It has *recalled* once all that 2f of them named are durable or ordered.
+//! The copies beside its keys have them, unless the keys were rolled back with the data. It cannot tell
+//! whether they were, and the newest certificate that it hears of need not have them: it may have sealed
+//! a rival, or a later one that few hosts have. But among any 2f other members, one that is correct sealed
+//! that list too. So members answer its recovery query with every unordered signature that they may have
+//! sealed. It has *recalled* once all that 2f of them named are durable or ordered.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

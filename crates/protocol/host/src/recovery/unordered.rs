@@ -1,7 +1,7 @@
 //! What a restart finds on the disk that was still on its way to the log: the detections that the
 //! host accepted, the candidates that it may have confirmed, and the certificates that it enforced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cordon_committee::{Proof, WalRecord};
@@ -17,6 +17,8 @@ pub(crate) struct Unordered {
     pub detections: Vec<(Height, Detection)>,
     /// Each candidate comes with the height of the block for which it was last saved.
     pub candidates: BTreeMap<Signature, (Height, Candidate)>,
+    /// Those of the candidates that were found only beside the keys.
+    pub only_copied: BTreeSet<Signature>,
     /// For each signature, the newest certificate that names it.
     certificates: BTreeMap<Signature, Arc<Certificate>>,
     newest: Option<Arc<Certificate>>,

@@ -1,6 +1,6 @@
 //! An input with several signatures is replayed once for each, and the log may move on in between.
 
-use cordon_host::{Detection, Job, LoggedBlock, Record, RequestId, intake};
+use cordon_host::{Detection, Job, LoggedBlock, Record, RequestId, committee, intake};
 
 use super::*;
 
@@ -59,6 +59,36 @@ fn a_second_upgrade_between_two_replays_of_an_input_loses_none_of_its_bugs() {
     }
     submitted.sort();
     assert_eq!(submitted, [21, 22]);
+}
+
+/// The store would also have had the record of the replay that followed the upgrade.
+#[test]
+fn a_copy_beside_the_keys_is_not_replayed_again_after_an_upgrade() {
+    let is_replayed = |is_in_store| {
+        let (mut chain, mut disk) = (genesis_chain(), Recovery::new(genesis_chain()));
+        let (signature, input) = (signature(1), vec![1].into());
+        let candidate = Candidate { signature, input, reports: Vec::new() };
+        if is_in_store {
+            let proof = committee::Proof::Candidate(candidate);
+            let saved = committee::WalRecord::Proof(Entry::Signature(signature), proof);
+            disk.add(Record::WalRecord(Height(1), saved));
+        } else {
+            disk.note_lost_candidate(Height(1), &candidate);
+        }
+        let (log, mut now) = (upgrade(&mut chain, 1), Time::ZERO);
+        let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+        let (member, nonce) = let_it_ask(&mut host, &mut now);
+        let fresh =
+            freshness::Message::FreshnessCertificate(freshness_certificate(&chain, nonce, [2; 3]));
+        let mut actions = step(&mut host, now, first_blocks(member, log.to_vec()));
+        actions.extend(step(&mut host, now, freshness_message(member, fresh)));
+        let loaded = Input::Module { digest: Digest([1; 32]), loaded: true };
+        actions.extend(step(&mut host, now, loaded));
+        actions.extend(step(&mut host, now, Input::Tick));
+        assert!(host.is_ready());
+        actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade(_), .. }))
+    };
+    assert_eq!([true, false].map(is_replayed), [true, false]);
 }
 
 /// A liar can hand a host an exploit that the new build withstands, before the host detects one that it does not.
