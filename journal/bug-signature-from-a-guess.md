@@ -11,6 +11,7 @@ reported the division or the write that followed. Every host then blocked the re
 If that read has one unknown byte, all 256 values are tried before a report, even if the trace says that the byte was discarded. No arithmetic escapes that.
 
 **Still open.** With several unknown bytes, or a request that is too costly to replay 256 times, the trace decides, and misses the same arithmetic as for sandbox-7. A detector can also get such a fault confirmed, just as it can the read itself.
+With sums of 64 bits in the trace, the test's fault was withheld, but the same fault behind masks and constant shifts was still reported, so we [left them out](bug-exploit-behind-one-value.md).
 Reporting no fault at all after a read would close the guard's part, but a tolerated read would then let every new variant of a bug pass as unchecked.
 
 **Test.** `a_fault_that_only_the_manufactured_value_causes_is_not_reported` and `a_fault_that_all_values_but_one_cause_is_not_reported` and `a_fault_that_arithmetic_on_one_guessed_byte_causes_is_not_reported` in `crates/sandbox/tests/reads.rs`, and `testing/known-bugs/cases/signature_from_a_guess.py`. The open part is an expected failure in `reads.rs`.

@@ -14,3 +14,6 @@ Ids: sandbox-18. Fixed.
 
 **Why the build does not ask its own machine.** It could refuse a service without the key whenever a path that start-up missed exists on the machine that builds. But Redis looks in `/proc` and `/sys`, which every Linux machine has, and does without what is there.
 So it would again be refused for want of the key, as would any program that reads an optional file such as `/etc/localtime`. That a file exists does not show that the program needs it, and a file that only the servers have would still be missed.
+
+**Why a native run does not help.** `build` has only the benign requests, and their faults are already tolerated. The false signature comes from a request that `benign/` lacks, and running that natively would run an exploit outside the sandbox.
+One service's folder can describe two fleets, of which only one has the file. The same fault is true on one and false on the other, so only the owner can say which, and `unlisted` is how.

@@ -11,7 +11,7 @@ use crate::sites::Sites;
 
 /// The first bytes of the file. A verdict depends on the module and on how `replay` and `bug` treat
 /// it, so the number must be raised for any change to them that could alter a verdict.
-pub const FORMAT: &[u8] = b"cordon module 34\n";
+pub const FORMAT: &[u8] = b"cordon module 35\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {

@@ -308,7 +308,8 @@ impl Program {
         let conditions = self.conditions(request.len(), present())?;
         let (runner, time) = (&self.runner, conditions.time);
         let first = &runner.run(request, conditions)?;
-        let classifier = &self.classifier_at(request, first, time)?.0;
+        // What the benign requests trip after a leap of years is not known to be harmless.
+        let classifier = &self.classifier_at(request, first, date_for(first, time))?.0;
         match first.end.unknown_bytes > 0 || first.violations.iter().any(Violation::is_read) {
             true => Guesses { runner, classifier, request, conditions, first }.suspects(),
             false => Ok(BTreeSet::new()),

@@ -212,8 +212,47 @@ fn a_fault_that_is_tolerated_only_after_a_leap_of_years_is_unchecked() {
     assert!(with_tables_of_days("time(0)").screen(&[190, 2]).unwrap().over_budget);
 }
 
+/// A request of one byte reads past a buffer after 2023, and counts itself if that byte is not zero. One of
+/// two bytes gives the table's index. A benign request counts itself in the row for the days since start-up.
+#[test]
+fn a_leap_of_years_does_not_excuse_a_bug_behind_a_revoked_read() {
+    let source = "#include <time.h>
+        static long started;
+        static volatile char days[366], tag[8];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            long day = (time(0) - started) / 86400;
+            if (size == 1 && tag[7 + (time(0) > 1704067200)] != '!') return 0;
+            return days[size <= 2 ? *data * 2 : day] = 1;
+        }";
+    let program = common::load_with(source, &[b"benign"], "");
+    let overflow = program.run(&[190, 0]).unwrap().bugs[0];
+    let outcome = program.screen(&[190]).unwrap();
+    assert!(outcome.bugs.len() == 1 && outcome.bugs != [overflow] && !outcome.over_budget);
+    assert!(program.suspects(&[190]).unwrap().contains(&overflow));
+    assert!(!program.suspects(&[100]).unwrap().contains(&overflow));
+}
+
 mod known_bugs {
     use super::*;
+
+    /// Only a request of two bytes can overflow the table on a server that has run for under a year.
+    #[test]
+    #[should_panic(expected = "sandbox-21: a legitimate request is blocked")]
+    fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked() {
+        let source = "#include <time.h>
+            static long started;
+            static volatile char days[366];
+            int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+                return size > 2 ? 0 : days[size == 2 ? *data * 2 : (time(0) - started) / 86400]++;
+            }";
+        let program = common::load_with(source, &[b"benign"], "");
+        assert!(common::blocks(&program, &[190, 0], &[200, 0]));
+        assert_eq!(program.run(b"x").unwrap(), Outcome::default());
+        let is_blocked = common::blocks(&program, &[190, 0], b"x");
+        assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
+    }
 
     #[test]
     #[should_panic(expected = "sandbox-4: an exploit that needs the present time")]

@@ -135,13 +135,18 @@ fn an_access_that_a_pages_protection_forbids_is_unchecked() {
     }
 }
 
+#[test]
+fn the_top_bytes_of_a_pointer_may_be_read_from_memory() {
+    agrees("/* top bits */", false);
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
     #[should_panic(expected = "sandbox-2: a correct program has a fault")]
-    fn the_top_bytes_of_a_pointer_may_be_read_from_memory() {
-        agrees("/* top bits */", false);
+    fn the_top_bytes_of_a_pointer_may_be_read_by_a_library_call() {
+        agrees("/* top bits in a library call */", false);
     }
 
     #[test]

@@ -19,9 +19,12 @@ fn service(source: &str, files: &str) -> TempDir {
 fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_checked() {
     let paths = ["app.conf", "sites/b.conf", "sites/a.conf"];
     let files = paths.map(|path| format!("'/etc/app/{path}' = 'conf'")).join(", ");
-    for offsets in ["", "#define _FILE_OFFSET_BITS 64\n"] {
+    let unlisted =
+        "\nunlisted = ['/etc/passwd', '/etc/ap', '/srv/logs']\ndefines = ['HAS_UNLISTED']";
+    for (offsets, keys) in [("", ""), ("", unlisted), ("#define _FILE_OFFSET_BITS 64\n", unlisted)]
+    {
         let dir = service(include_str!("cases/files.c"), &files);
-        common::configure(dir.path(), "\nunlisted = ['/etc/passwd', '/etc/ap', '/srv/logs']");
+        common::configure(dir.path(), keys);
         let harness = fs::read_to_string(dir.path().join("harness.c")).unwrap();
         fs::write(dir.path().join("harness.c"), format!("{offsets}{harness}")).unwrap();
         let program = common::load(dir.path());
@@ -75,4 +78,53 @@ fn a_path_that_the_service_does_not_describe_is_a_warning_or_with_unlisted_an_er
         let refusal = build(dir.path()).unwrap_err();
         assert!(refusal.to_string().contains("Add it to `files`, or to `unlisted`"), "{refusal}");
     }
+}
+
+/// Calls that miss a file in the service's own folder. Start-up may need that file, and each request
+/// would then have a fault that no server has.
+const MISSES: [&str; 5] = [
+    r#"fopen("/etc/app/more", "r")"#,
+    r#"getc(fopen("/etc/app/more", "a+"))"#,
+    r#"fseek(fopen("/etc/app/more", "a+"), 0, SEEK_END)"#,
+    r#"glob("/etc/app/more", 0, 0, &(glob_t){0})"#,
+    r#"glob("/etc/app/more/*.conf", 0, 0, &(glob_t){0})"#,
+];
+
+/// Builds a service whose start-up makes these calls, and returns its warnings.
+fn start_with(calls: &str, key: &str) -> Result<Vec<String>, String> {
+    let source = format!(
+        "#include <glob.h>
+        int LLVMFuzzerInitialize(int *count, char ***words) {{ return {calls}, 0; }}
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{ return 0; }}"
+    );
+    let dir = service(&source, "'/etc/app/conf' = 'conf'");
+    common::configure(dir.path(), &format!("\n{key}"));
+    build(dir.path()).map(|built| built.warnings).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_file_that_start_up_misses_in_the_services_own_folder_is_a_warning() {
+    for call in MISSES {
+        assert!(start_with(call, "").unwrap().concat().contains("`unlisted = []`"), "{call}");
+    }
+}
+
+#[test]
+fn with_unlisted_a_file_that_start_up_misses_in_the_services_own_folder_is_an_error() {
+    for call in MISSES {
+        assert!(start_with(call, "unlisted = []").unwrap_err().contains("`files`"), "{call}");
+    }
+    let named = start_with(&MISSES[1..3].join(", "), "unlisted = ['/etc/app/more']");
+    assert_eq!(named, Ok(Vec::new()));
+    let named =
+        start_with(&[MISSES[0], MISSES[3], MISSES[4]].join(", "), "unlisted = ['/etc/app/more']");
+    assert_eq!(named, Ok(Vec::new()));
+}
+
+#[test]
+fn a_path_that_start_up_misses_is_a_warning_even_with_no_benign_request() {
+    let source = r#"int LLVMFuzzerInitialize(int *count, char ***words) { return !fopen("/a", "r"); }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return 0; }"#;
+    let warnings = build(common::folder(source, &[]).path()).unwrap().warnings;
+    assert!(warnings.concat().contains("`unlisted = []`"), "{warnings:?}");
 }

@@ -48,6 +48,7 @@ ROWS_OF = {
     "sandbox-4": "D2 D10 D70",
     "sandbox-7": "D2 D70",
     "sandbox-11": "D2",
+    "sandbox-21": "B4",
     "servers-2": "D2 D10 D70",
     "servers-4": "D2 D9 D70",
     "servers-9": "D2 D10 D70",

@@ -29,7 +29,7 @@ int __cordon_resolve(const char *path, char absolute[PATH_BYTES]);
 int __cordon_find(const char *path, struct description *file);
 int __cordon_find_to_write(const char *path, int flags, unsigned mode, struct description **file);
 /* Ends the replay unless `files` has all that is in a folder, which is given in its absolute form. */
-void __cordon_require_described(const char *folder);
+void __cordon_require_described(char folder[PATH_BYTES]);
 int __cordon_open(const char *path, int flags, unsigned mode);
 /* Returns a new descriptor for a copy of this description. */
 int __cordon_install(struct description file, int flags);

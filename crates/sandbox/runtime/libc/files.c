@@ -79,6 +79,12 @@ int __cordon_close(int descriptor) {
 /* Returns the description that has a file's present size and mode. */
 static struct description *shared(struct description *file) { return file->written ? file->written : file; }
 
+/* Start-up may not take a file for empty because it has just created it, if a server may have it already. */
+static size_t known_size(struct description *file) {
+    if (file->is_unknown && S_ISREG(file->mode) && cordon_is_starting()) cordon_diverge("asking for the size of a file that is not in `files` or `unlisted`");
+    return file->size;
+}
+
 size_t __cordon_copy(struct description *file, void *to, size_t size, size_t offset) {
     if (file->is_random) return __cordon_entropy(to, size), size;
     if (file->is_zero) return cordon_fill(to, 0, size), size;
@@ -93,7 +99,7 @@ long __cordon_seek(struct description *file, long offset, int whence) {
     if (whence == SEEK_DATA || whence == SEEK_HOLE) cordon_diverge("SEEK_DATA or SEEK_HOLE");
     if (S_ISSOCK(file->mode) || S_ISFIFO(file->mode)) return fail(ESPIPE);
     if (S_ISCHR(file->mode)) return 0;
-    offset += whence == SEEK_CUR ? file->position : whence == SEEK_END ? shared(file)->size : 0;
+    offset += whence == SEEK_CUR ? file->position : whence == SEEK_END ? known_size(shared(file)) : 0;
     return offset < 0 || whence < SEEK_SET || whence > SEEK_END ? fail(EINVAL) : (long)(file->position = offset);
 }
 
@@ -223,7 +229,7 @@ int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *ev
 
 static int describe(struct description *file, struct stat *to) {
     file = shared(file);
-    size_t size = S_ISDIR(file->mode) ? 4096 : file->size;
+    size_t size = S_ISDIR(file->mode) ? 4096 : known_size(file);
     *to = (struct stat){.st_mode = file->mode, .st_ino = file->inode, .st_nlink = 1, .st_uid = OWN_ID, .st_gid = OWN_ID,
                         .st_size = size, .st_blksize = 4096, .st_blocks = (size + 511) / 512};
     return 0;

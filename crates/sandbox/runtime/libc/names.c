@@ -86,6 +86,13 @@ static int is_unlisted(const char *name, int or_above) {
 /* Returns whether the program may take the sandbox's word for what is at a name and below it. */
 static int is_described(const char *name) { return is_unlisted(name, 0) ? cordon_is_starting() : is_own(name); }
 
+/* Returns whether the program may take the sandbox's word that nothing is at a name. Every replay rests
+ * on what start-up finds, so the owner must vouch for that even in the service's own folders. */
+static int is_known_to_be_absent(const char *name) {
+    if (!cordon_is_starting() || is_unlisted(name, 0)) return is_described(name);
+    return !__cordon_has_unlisted && (cordon_note_unknown_path(), 1);
+}
+
 /* Describes what is known to be at a name, and returns whether anything is. */
 static int look(char *name, struct description *file) {
     const struct listed *listed = first_from(name);
@@ -104,7 +111,7 @@ static int look(char *name, struct description *file) {
 
 static int missing(const char *name) {
     cordon_log_call("not in `files`: ", name);
-    if (is_described(name)) return fail(ENOENT);
+    if (is_known_to_be_absent(name)) return fail(ENOENT);
     if (!cordon_is_starting()) cordon_diverge("looking for a file outside the folders that `files` describes");
     cordon_diverge("using a path that service.toml does not describe. Add it to `files`, or to `unlisted` if the program does not need what is there");
 }
@@ -150,15 +157,16 @@ int __cordon_find(const char *path, struct description *file) {
     return find_named(path, name, file);
 }
 
-void __cordon_require_described(const char *folder) {
-    if (!is_described(folder)) missing(folder);
+void __cordon_require_described(char folder[PATH_BYTES]) {
+    struct description file;
+    if (!is_described(folder) || !look(folder, &file)) missing(folder);
     if (has_made_inside(folder)) cordon_diverge("listing a folder in which the program has made something");
 }
 
 /* Makes a name whose folder exists. Outside the service's own folders, a server may have it already. */
 static struct description *create(const char *name, mode_t mode, int is_new) {
     if (is_within(name, "/dev")) missing(name);
-    struct description file = {.mode = mode & ~creation_mask, .is_unknown = !is_new && !is_described(name)};
+    struct description file = {.mode = mode & ~creation_mask, .is_unknown = !is_new && !is_known_to_be_absent(name)};
     return note_made(name, file);
 }
 

@@ -34,7 +34,8 @@ static FILE *open_as(FILE *stream, const char *path, const char *mode) {
     if (strchr(mode, 'e')) access |= O_CLOEXEC;
     int descriptor = __cordon_open(path, access | (*mode == 'r' ? 0 : *mode == 'a' ? O_CREAT | O_APPEND : O_CREAT | O_TRUNC), 0666);
     if (descriptor < 0) return 0;
-    if (*mode == 'a' && !strchr(mode, '+')) __cordon_seek(__cordon_described(descriptor), 0, SEEK_END);
+    struct description *file = __cordon_described(descriptor);
+    if (*mode == 'a' && !strchr(mode, '+')) file->position = (file->written ? file->written : file)->size;
     return attach(stream, __cordon_described(descriptor), descriptor);
 }
 

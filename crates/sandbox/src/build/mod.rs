@@ -22,7 +22,9 @@ use crate::Error;
 use crate::bug::Classifier;
 use crate::evidence;
 use crate::instrument::{Instrumented, instrument};
-use crate::limits::{BENIGN_STEPS_MAX, BUDGET_HEADROOM, STEPS_MIN, STEPS_PER_BYTE_MIN};
+use crate::limits::{
+    BENIGN_STEPS_MAX, BUDGET_HEADROOM, FIXED_TIME_SECONDS, STEPS_MIN, STEPS_PER_BYTE_MIN,
+};
 use crate::module::{Budget, Executable, FORMAT, Manifest, Module};
 use crate::replay::{Conditions, Run, Runner};
 use crate::sites::Sites;
@@ -146,7 +148,8 @@ fn assemble(
             }
         }
     }));
-    if runs.iter().any(|run| run.has_unknown_path) {
+    // Any run shows the state that start-up left, even one that has no steps to take.
+    if runner.screen(&[], Conditions { steps: 0, time: FIXED_TIME_SECONDS })?.has_unknown_path {
         let warning = "start-up looks for a path that is not in `files`, and finds nothing. If a server \
             has it, a legitimate request could get a signature. Add `unlisted = []` to service.toml, \
             and `build` names each such path";

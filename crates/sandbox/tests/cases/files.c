@@ -37,14 +37,18 @@ static void descriptors(void) {
     assert(pread(file, bytes, 8, 24) == 1 && lseek(file, 0, SEEK_CUR) == 5 && write(file, "x", 1) < 0);
     assert(!memcmp(mmap(0, 25, PROT_READ, MAP_PRIVATE, file, 0), "limit 12", 8));
     assert(!close(file) && getc(fdopen(copy, "r")) == ' ' && open("/etc/app/app.conf", O_RDONLY) == file);
-    assert(open("/etc/app/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/app/site", &status) && !fopen("/etc/app/passwd", "r+"));
     assert(!access("/etc/app/app.conf", R_OK) && stat("/etc/app/app.conf/", &status) && errno == ENOTDIR);
-    assert(stat("/etc/app/none/../app.conf", &status) && errno == ENOENT && open("/etc/app/none", O_WRONLY) < 0);
-    assert(creat("/etc/app/none/log", 0600) < 0 && errno == ENOENT && mkdir("/etc/app/none/log", 0700) && chmod("/etc/app/none", 0600));
     int modes[] = {O_RDONLY, O_WRONLY, O_RDWR};
     for (int mode = 0; mode < 3; mode++) assert(open("/dev/null", modes[mode]) > 2);
     file = open("/dev/null", O_RDWR);
     assert(write(file, "abc", 3) == 3 && !read(file, bytes, 8) && dup2(file, 2) == 2 && !fcntl(file, F_SETFD, FD_CLOEXEC));
+}
+
+static void absent(void) {
+    struct stat status;
+    assert(open("/etc/app/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/app/site", &status) && !fopen("/etc/app/passwd", "r+"));
+    assert(stat("/etc/app/none/../app.conf", &status) && errno == ENOENT && open("/etc/app/none", O_WRONLY) < 0);
+    assert(creat("/etc/app/none/log", 0600) < 0 && errno == ENOENT && mkdir("/etc/app/none/log", 0700) && chmod("/etc/app/none", 0600));
 }
 
 static void folders(void) {
@@ -62,6 +66,9 @@ static void folders(void) {
 
 int LLVMFuzzerInitialize(int *count, char ***words) {
     streams(), descriptors(), folders();
+#ifndef HAS_UNLISTED
+    absent();
+#endif
     assert((kept = fopen("/etc/app/app.conf", "r")) && (log_file = fopen("/var/log/app.log", "a")));
     assert(open("/etc/passwd", O_RDONLY) < 0 && errno == ENOENT && access("/etc/ap", F_OK) && close(900) && errno == EBADF);
     assert(fopen("/srv/logs/app/errors", "a"));
@@ -70,7 +77,7 @@ int LLVMFuzzerInitialize(int *count, char ***words) {
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char *buffer = malloc(10);
-    streams(), descriptors(), folders();
+    streams(), descriptors(), absent(), folders();
     assert(getc(kept) == 'l' && fprintf(log_file, "%zu\n", size) == 2);
     /* The sandbox cannot know whether a server has these. */
     if (*data == '?') fopen((char *[]){"/etc/passwd", "/etc/ap", "/var/log/app.log", "/etc/app/../x", "x"}[data[1]], "r");

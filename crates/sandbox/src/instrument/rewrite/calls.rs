@@ -190,6 +190,7 @@ impl<'a> Rewriter<'a> {
     }
 
     fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) {
+        self.watch_copy(to, from, size);
         let is_pointer = matches!(self.frame.variables.get(from), Some(&"ptr" | &"i64"));
         let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
         if is_pointer && matches!(size, "6" | "7") {

@@ -4,6 +4,7 @@ mod arithmetic;
 mod attribution;
 mod calls;
 mod pointers;
+mod stored_pointers;
 mod trace;
 
 use std::collections::{BTreeSet, HashMap};
@@ -37,6 +38,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         lines: Vec::new(),
         trace_lines: 0,
         masked: trace::masked_values(function),
+        tested: stored_pointers::tested_values(function),
         line: function.line,
         column: 0,
     };
@@ -57,7 +59,8 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
 }
 
 fn is_check(line: &str) -> bool {
-    line.contains(" @cordon_") && line.ends_with(')') && !line.contains(trace::FUNCTION)
+    let is_dropped = line.contains(trace::FUNCTION) || line.contains(stored_pointers::FUNCTIONS);
+    line.contains(" @cordon_") && line.ends_with(')') && !is_dropped
 }
 
 /// If this branch decides whether a loop continues, returns its condition and the label of the
@@ -86,10 +89,12 @@ struct Rewriter<'a> {
     /// Maps each integer that was derived from a pointer to that pointer.
     origins: HashMap<&'a str, String>,
     lines: Vec<String>,
-    /// How many of the lines only add to the trace.
+    /// How many of the lines only add to the trace or watch stored pointers. The quick copy drops them.
     trace_lines: usize,
     /// See [`trace::masked_values`].
     masked: BTreeSet<&'a str>,
+    /// See [`stored_pointers::tested_values`].
+    tested: BTreeSet<&'a str>,
     line: u32,
     column: u32,
 }
@@ -273,6 +278,7 @@ impl<'a> Rewriter<'a> {
         };
         let (before, after) = (self.context.tagged(before), self.context.tagged(after));
         self.define(result, format!("{before}{checked}{after}, {PROGRAM_MEMORY}"));
+        self.watch_access(result, op, &checked);
         match (result, stored) {
             (Some(loaded), None) => self.check_bound_field(address, &checked, ty, loaded),
             _ => self.commit_store(),

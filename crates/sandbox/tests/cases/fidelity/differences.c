@@ -30,6 +30,7 @@ static void run(int line, char *text) {
     /* read-only */ CASE(*(volatile char *)PAGES(1, PROT_READ) = 1)
     /* start-up */ CASE(sink = getc(status))
     /* top bits */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); CHECK(!((volatile uint16_t *)&text)[3]))
+    /* top bits in a library call */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); CHECK(!memcmp((char *)&text + 6, "\0", 2)))
     /* protected */ CASE(sink = *protected_page)
     }
 }

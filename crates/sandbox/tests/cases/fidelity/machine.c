@@ -94,6 +94,25 @@ KEEP void pack(char *block) { char bytes[6], *back = 0; memcpy(bytes, &block, 6)
 KEEP int has_top_bits(uintptr_t at) { return at >> 47 != 0; }
 KEEP void keep_top_bits(char *block) { volatile uintptr_t top = (uintptr_t)block >> 47; CHECK(!top); }
 
+/* A value is a pointer if its last bytes are zeros. */
+union value { char *pointer, bytes[8]; struct { uint16_t low[3], tag; }; };
+KEEP union value *boxed(void) { union value *box = malloc(8); return box->pointer = malloc(4), box; }
+KEEP void test_tag(union value *box) { int tag = box->tag; CHECK(tag == 0); }
+KEEP void test_last_bytes(union value *box) { switch (box->bytes[6]) { case 0: return; } CHECK(0); }
+KEEP void test_copy(union value *box) { union value copy = *box; CHECK(!(copy.tag & 0x7fff)); }
+KEEP void swap_bytes(union value *a, union value *b) {
+    for (int at = 0; at < 8; at++) { char byte = a->bytes[at]; a->bytes[at] = b->bytes[at], b->bytes[at] = byte; }
+    *a->pointer = *b->pointer = 1;
+}
+/* Tests bytes that equal a live address, as a client's may. */
+KEEP void test_forgery(union value *box) {
+    union value *sent = malloc(8);
+    for (int at = 0; at < 8; at++) sent->bytes[at] = box->bytes[at];
+    sink = sent->tag == 7;
+}
+KEEP void scan(union value *box) { for (char *at = box->bytes; at < box->bytes + 7; at++) sink += *at == '\r' || at[1] == '\n'; }
+KEEP void reuse(union value *box) { box->tag = 0x4141, CHECK(box->tag == 0x4141); }
+
 struct pair { int low, high; };
 KEEP long take_integer(long value) { return value; }
 KEEP long take_pair(struct pair pair) { return pair.low; }
@@ -155,6 +174,15 @@ static void run(int line, char *text) {
     STOPS(OFTEN(keep_top_bits(malloc(4))))
     STOPS(OFTEN(CHECK(!has_top_bits((uintptr_t)malloc(4)))))
     STOPS(OFTEN(pack(malloc(4))))
+    STOPS(OFTEN(test_tag(boxed())))
+    STOPS(OFTEN(test_last_bytes(boxed())))
+    STOPS(static union value kept; OFTEN((kept.pointer = malloc(4), CHECK(!kept.tag))))
+    STOPS(OFTEN(test_copy(boxed())))
+    STOPS(OFTEN((text = malloc(4), CHECK(!((volatile uint16_t *)&text)[3]))))
+    FOLLOWS(OFTEN(swap_bytes(boxed(), boxed())))
+    FOLLOWS(OFTEN(test_forgery(boxed())))
+    FOLLOWS(OFTEN(scan(boxed())))
+    FOLLOWS(OFTEN(reuse(boxed())))
     STOPS(try(SIGFPE, table))
     STOPS(try(SIGSEGV, 0))
     STOPS(OFTEN(box()))
