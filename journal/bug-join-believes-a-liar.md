@@ -11,3 +11,4 @@ Ids: operator-50. Fixed.
 **Test.** `testing/known-bugs/cases/join_believes_a_liar.py`.
 
 **Cost.** A run that finishes an interrupted join now also waits for a freshness certificate, so it needs the committee's quorum.
+If it fails there, it has already written `agent.toml`, so that a member which the quorum lacks can still be started. The Ansible role skips the join on a host that has that file, so the command must then be run again by hand.

@@ -389,6 +389,25 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 | The simulator checks a host's first lease too | Stricter. One exception is removed, and nothing else changed |
 | `EVERY_TACTIC` gains `false_unordered: 0` | As strict. At zero the tactic sends nothing and draws no random number, so every script runs as before |
 
+### Surveys, late reports, and four rows of the promise check
+
+| Change | Verdict |
+|---|---|
+| 68e96c29 `surveys.rs`: the loop that builds a disk became `disk_after` | As strict. It is the same loop over the same actions, and no assertion changed |
+| 68e96c29 `surveys.rs`: a new test restarts a member after each write of one step | Stricter: an addition. It keeps the first writes in their order, so it does not try a power cut that keeps a later one and tears an earlier one |
+| e10577b4 `late_reports.rs`: `with_late_reports` takes the replay's time | As strict. The old test passes 1 ms, as before, and keeps its delays and its limits |
+| e10577b4 `late_reports.rs`: a new expected failure, with a replay of 50 ms | An addition, and sound. Its two controls fail with other messages than the expected one, and its limit is the same 1 s |
+| e022316b D63: the step `drill_with_hosts_down` | Stricter: an addition, and the old step stays. It requires both counts, and does not look at the exit code. It held when the reader ran it |
+| e022316b D66: `removals` also reads the committee of each healthy host 2 to 4 s after the command | Stricter. It only yields more observations, and the three old ones are unchanged. It still cannot see a seat that was given up within 2 s of the command's return. This was read, and not run |
+| e022316b D75: the step `idle_clients` | Stricter: an addition, with a control that some idle client is still held. It tries the limit on connections, but not those on memory and disk. It held when the reader ran it |
+| e022316b D81: the step `log_lines` | Stricter: an addition. The counts must be exact, for four kinds of event. It held when the reader ran it |
+| ded9f93b | It changes documents only, and no check |
+
+### Not yet read by a second person
+
+- `Trial.outsiders`, in the audit's aimed parts, gives the nominees if every host without a seat is one. It gave an empty list then, and is otherwise unchanged. The part `local` has seven hosts and four seats, so a rotation
+  can nominate all three others. `misused_api` asks for an outsider just after a rotation, and so one run of it ended with an `IndexError`, before it had judged anything. Thirty runs passed with the change, and one of them had such a rotation.
+
 ### The test of a stopping agent
 
 `stop_waits_for_replay.py` needs a request that is quick to check and endless to replay for its log line. It used one that loops at the fixed time. Since [sandbox-15](bug-benign-on-another-date.md) the check

@@ -128,3 +128,5 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
   The scenario restarts a tenth of the hosts five times, and the lab excuses a refused connection for 5 s after it begins to start a host. So the likely cause is an agent that waited longer than that for a core before it had bound its socket,
   which is part of [the overload](bug-overload-does-not-end.md). The lab also gives that name to any other error of `connect`, such as a full queue or its own lack of descriptors.
 - A host that copies evidence discards an answer once it has made 128 later requests, and a discarded answer does not slow its asking. With a round trip of over about 2 s, the copying could stand still while it fills the network. This was read, and not run. It would delay copies, and delete none.
+- An agent whose disk is failing, and which has too much unwritten, drops every record but blocks. It could so drop the record of a loss and later write the block that shows it, as in [seeds-8](bug-crash-ends-survey.md).
+  That needs more than f members to have lost their disks and their notes as well. This was read, and not run.

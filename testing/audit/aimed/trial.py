@@ -152,8 +152,10 @@ class Trial(Steps):
         return [host for host in self.fleet.newest()["committee"] if host in self.fleet.hosts]
 
     def outsiders(self):
+        """The hosts with no seat. Nominees count only if a small fleet has no others."""
         newest = self.fleet.newest()
-        return [host for host in self.fleet.hosts if host not in newest["committee"] + newest["nominees"]]
+        unseated = [host for host in self.fleet.hosts if host not in newest["committee"]]
+        return [host for host in unseated if host not in newest["nominees"]] or unseated
 
     def new_bug(self):
         self.routes += 1

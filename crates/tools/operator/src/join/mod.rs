@@ -1,9 +1,10 @@
 //! `cordon join`: turns a token into an enrolled host whose agent is ready to start.
 //!
 //! It makes keys, applies to the fleet, downloads the roster, and checks its enrolment in the log.
-//! Each step can be repeated, and `agent.toml` is written last. So the next run finishes an
+//! Each step can be repeated, and `agent.toml` is written after them. So the next run finishes an
 //! interrupted one, and a run on a host that has joined only checks its enrolment, or moves it to a
-//! new address.
+//! new address. A run that finds keys but no `agent.toml` does both, so it may fail after it has
+//! written that file.
 
 mod application;
 mod moves;
