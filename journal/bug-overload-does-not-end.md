@@ -28,8 +28,29 @@ With 1,000 hosts on 12 cores the fleet then recovered after each burst, in three
 
 **Cost.** A detector whose first witnesses really are silent is confirmed up to 420 ms later. Part of the fix for [outside-13](bug-backlog-isolates-hosts.md) was given up, because no level served both. The first form of the wait caused [network-30](bug-late-reports.md).
 
-**Fixes left to try.** Replays of detections and of witnesses could run at a raised priority, which gave 838 and 1,190 ms in two runs on 32 cores, and no clear gain in four on 12.
-A submitter with no candidate could stop offering once 2f+1 members have said `Adopted`, and back off further while they are silent. The probes and sweeps must stay, since without them a host that is cut off or surrounded by liars allows confirmed attacks.
+**What is left.** These runs, at 1d176edf, gave the fleet first call on its cores, with other work on the rest of the machine. Each cell is one run.
+
+| Cores for 2,000 hosts | b254e36 | 1d176edf |
+|---|---|---|
+| 24 | | 2,289, 3,320 |
+| 18 | 2,012, 3,228 | 3,968, 4,910 |
+| 12 | 8,643, 16,770 | It did not recover |
+
+A run now takes about half as much processor time again. When that exceeds the machine, three loops add to it. Hosts whose members are slow probe a sample as well, which took the probes from 9,000 a second to over 60,000.
+Submitters with no candidate keep offering, 60,000 times a second. And a starved submitter spends each turn on a wave of its search, and reads too few datagrams to learn that its bug has been confirmed.
+
+**Tried without success.** Each of these was built, and run on 12 cores, alone or with others, in 25 runs. Some ended their own loop. No combination recovered from all five bursts, so none was kept.
+
+| Change | Result |
+|---|---|
+| Raise the replays of detectors and witnesses, and the aggregators | The members got less time, and the probes multiplied |
+| Raise members further, or raise no other host | Fewer probes, and more searches |
+| A submitter with no candidate backs off to 6 s, and a probe waits longer while answers are slow | Fewer offers, but as many probes |
+| Members that hold the candidate say so to a searcher, which then stops, and a slow host searches more slowly | Far fewer searches, but as many probes |
+| A host reads for twice as long as it last spent sending | With the changes above and no raised priorities, searches fell from 4.3 million requests to 0.35 million. The fleet still fell behind |
+| No sample, or no sweeps | No gain. Neither could go in any case, since a host that is cut off or surrounded by liars would then allow confirmed attacks |
+
+The best combination brought one burst from 24 s to between 14 and 18 s, where b254e36 took 7.5 s. It needed starved hosts to keep their usual priority, which would undo more of the fix for outside-13.
 
 **Two misses from before those fixes.** Both were of crowded fleets whose hypervisor took time from their cores, so they are counted as this bug. Neither cause was established.
 
