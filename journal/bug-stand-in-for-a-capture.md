@@ -1,6 +1,6 @@
 # A liar could pass a trimmed exploit off as the whole one while its host was down
 
-Ids: outside-26. Fixed.
+Ids: outside-26. Partly fixed.
 
 **How it showed.** The host that [kept the whole exploit](bug-trimmed-padding-at-upgrade.md) was down, and a liar offered the trimmed input in its place. Every witness has that input, and it trips the old build.
 The new build had the bug only for the whole exploit, so `cordon upgrade` called it fixed, and the exploit got a plain `allow`. Without the liar the upgrade said that it could not tell.
@@ -16,8 +16,16 @@ A liar that offers another capture is ignored, where it could make the upgrade n
 **Cost.** The header takes 48 of the 65,536 bytes that are kept, and trimming hashes the capture once more. Another tool that replays evidence must skip the header.
 If two captures trim to the same bytes, an upgrade tries only those that the members' copies name.
 
-**What it does not cover.** An upgrade judges a bug by the inputs that the members hold. A liar whose candidate reaches them first chooses that input, as it can for a bug of any size,
-and a witness may race with an input that it has just been shown. A request that comes within 24 bytes of `max_request_bytes` has no room for a date, so its start can pass for a header.
+**A bug that the fix added.** A request that comes within 24 bytes of `max_request_bytes` has no room for a date, so its start passed for a header. If the new build needed those bytes too,
+the upgrade called the bug fixed. The header of dated evidence had the same flaw. Before an upgrade calls a bug fixed, it now also replays such evidence with nothing skipped, and says that it cannot tell if that still faults.
+
+**What stays open.** An upgrade judges a bug by the inputs that the members hold. A liar whose candidate reaches them first chooses that input, and a witness may race with one that it has just been shown.
+If it leaves the header out, the upgrade takes the part for the whole, and calls the bug fixed even while the detector is up. That was possible before this fix too.
+No fix was built. The part is a true exploit, so members cannot refuse it. Every host would have to keep a capture of every bug that it meets, and an upgrade would still not know whether one that is down has any.
+
+These were read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
+And once trimmed evidence has been carried to a build that takes no request of over 64 KiB, the next upgrade does not look for its capture.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
+[`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py) shows the added bug. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) is expected to fail.

@@ -413,3 +413,13 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 `stop_waits_for_replay.py` needs a request that is quick to check and endless to replay for its log line. It used one that loops at the fixed time. Since [sandbox-15](bug-benign-on-another-date.md) the check
 replays at that time too, and with the test's unlimited budget it never ended. The request now loops only once a header of dated evidence is taken off, which only the replay for the line does. The assertions and limits are the same.
 A second reader found it as strict, and saw it fail with the fix of agent-14 reverted.
+
+### The tests of trimmed evidence, and of a host behind NAT
+
+| Change | Verdict |
+|---|---|
+| `originals.rs`: the test of outside-24 follows the new `collect`, and requires the capture among 15 liars, not 14 | Stricter. Only the whole capture may be returned, one more liar must be outlasted, and two stand-ins are offered in place of one |
+| `originals.rs`: the tests of outside-25 and outside-26 compare the result with the capture, or with none | As strict or stricter. Each keeps its control, which now also requires that the capture is found. That a fetched capture must trip the old build is now checked in `successors.rs`, and no unit test covered it before or does now |
+| `trim.rs`: sizes are compared with 64 KiB less the header | As strict. The bound is 48 bytes lower, and the bounds on replayed bytes are the same |
+| `trim.rs`: `a_trimmed_input_is_never_so_short_as_to_pass_for_whole` is deleted | No loss. Its rule is gone, since the header now marks trimmed evidence of any size. The cases of outside-22 need that header |
+| `moved_behind_closed_port.py` also expects the new signature | Stricter. The trigger and the controls are the same |

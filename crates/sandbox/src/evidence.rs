@@ -42,6 +42,11 @@ pub fn has_header(input: &[u8]) -> bool {
     input.starts_with(MARK) || trimmed_from(input).is_some()
 }
 
+/// If `input` begins like a header, returns evidence whose request is all of `input`.
+pub fn escaped(input: &[u8]) -> Option<Vec<u8>> {
+    has_header(input).then(|| dated(input, FIXED_TIME_SECONDS))
+}
+
 /// Replays some evidence with `run`, which takes a request and a time. A date counts only if start-up
 /// has not read the clock. See [`Run::start_up_read_time`].
 pub fn replay(input: &[u8], run: impl Fn(&[u8], u64) -> Result<Run, Error>) -> Result<Run, Error> {

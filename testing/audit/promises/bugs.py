@@ -45,6 +45,7 @@ ROWS_OF = {
     "outside-13": "B9 D23 D31 D72",
     "outside-20": "B7 B8 D1 D17",
     "outside-23": "B7 B8 B9 B10 D1 D17 D23",
+    "outside-26": "D56",
     "sandbox-4": "D2 D10 D70",
     "sandbox-7": "D2 D70",
     "sandbox-11": "D2",

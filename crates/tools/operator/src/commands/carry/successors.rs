@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use cordon_ledger::{BugId, Build, TRIMMED_BYTES};
-use cordon_sandbox::{Fault, Outcome, Program, trimmed_from};
+use cordon_sandbox::{Fault, Outcome, Program, escaped, trimmed_from};
 
 use crate::client::copies::Copies;
 
@@ -37,7 +37,7 @@ impl Comparison<'_> {
         mut original: impl FnMut(&[u8]) -> Option<Bytes>,
     ) -> Result<Successors> {
         let found = self.successors_in(bug, copies)?;
-        // Only a liar would say that it has trimmed an input of a build that takes no long ones.
+        // No correct host trims an input of a build that takes no long ones.
         let takes_long_inputs = self.old.max_request_bytes() > TRIMMED_BYTES;
         let is_unsure = |input: &&Bytes| takes_long_inputs && trimmed_from(input).is_some();
         let unsure = Vec::from_iter(copies.0.keys().filter(is_unsure));
@@ -77,6 +77,11 @@ impl Comparison<'_> {
                 Some(same) => vec![(same, !is_in_force)],
                 None => {
                     found.doubt = doubt(is_in_force, &before, &after).or(found.doubt);
+                    if found.doubt.is_none() && self.may_survive_in_header(bug, input)? {
+                        found.doubt = Some(
+                            "its exploit begins like a header, and still faults if that is not skipped",
+                        );
+                    }
                     self.changed_faults(bug, &before, &after)
                 }
             };
@@ -96,6 +101,17 @@ impl Comparison<'_> {
                 Some("fewer than f+1 members' exploits trip the same bug on the new build");
         }
         Ok(found)
+    }
+
+    /// Whether `input` trips `bug`, and may still do so on the new build, if its header is not skipped. What
+    /// looks like a header may be the start of a client's request that had no room for a date before it.
+    fn may_survive_in_header(&self, bug: BugId, input: &[u8]) -> Result<bool> {
+        let Some(whole) = escaped(input) else { return Ok(false) };
+        let (before, after) =
+            (Replay::faults(self.old, &whole)?, Replay::faults(self.new, &whole)?);
+        Ok(before.counterpart(bug, &after).is_some()
+            || (before.bugs.iter().any(|it| it.0 == bug)
+                && !after.without_counterpart(&before).is_empty()))
     }
 
     /// The bugs that `bug` may have become. Each comes with whether f+1 members' inputs must show it.
@@ -147,6 +163,12 @@ struct Replay {
 
 impl Replay {
     fn of(program: &Program, input: &[u8]) -> Result<Self> {
+        let (outcome, ignores_date) = (program.run(input)?, program.ignores_date(input)?);
+        Ok(Self { outcome, ignores_date, ..Self::faults(program, input)? })
+    }
+
+    /// Finds only the faults, for which the input may be over `max_request_bytes`.
+    fn faults(program: &Program, input: &[u8]) -> Result<Self> {
         let (mut bugs, mut tolerated) = (Vec::new(), BTreeSet::new());
         for Fault { bug, kind, write, function, object, tolerated: is_tolerated, .. } in
             program.explain(input)?
@@ -159,12 +181,7 @@ impl Replay {
                 bugs.push((bug, format!("{kind} {write} {function} {object}")));
             }
         }
-        Ok(Self {
-            outcome: program.run(input)?,
-            bugs,
-            tolerated,
-            ignores_date: program.ignores_date(input)?,
-        })
+        Ok(Self { outcome: Outcome::default(), bugs, tolerated, ignores_date: false })
     }
 
     /// The bug of `other` whose fault looks like that of `bug`. Several that look alike are paired in
