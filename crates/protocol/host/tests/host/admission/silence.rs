@@ -71,14 +71,15 @@ fn a_lone_detector_finds_the_only_witnesses_at_the_end_of_its_list() {
     assert!(took <= ms(3000), "{took:?}");
 }
 
-/// Two of the detector's five aggregators are faulty, and its input takes 100 ms to replay.
-fn with_faulty_aggregators(they_lie: bool) -> Time {
+/// Two of the five aggregators that the detectors share are faulty.
+pub fn with_faulty_aggregators(they_lie: bool, detectors: usize, replay_ms: u16) -> Time {
     let chain = genesis(600, HOUR);
     let aggregators_of = |host| aggregators(&chain, host, signature(1));
     let is_aggregator =
         |host| ordinary(&chain).take(2).any(|it| aggregators_of(it).contains(&host));
-    let detector = ordinary(&chain).find(|&host| !is_aggregator(host)).unwrap();
-    let all = aggregators_of(detector);
+    let detectors =
+        Vec::from_iter(ordinary(&chain).filter(|&it| !is_aggregator(it)).take(detectors));
+    let all = aggregators_of(detectors[0]);
     let (liars, correct) = all.split_at(2);
     let mut world = World::start(&chain, |host| !liars.contains(&host));
     if they_lie {
@@ -93,14 +94,20 @@ fn with_faulty_aggregators(they_lie: bool) -> Time {
         }
     }
     world.run(ms(110));
-    world.detect(detector, input(1, 100, 1000));
+    detectors.into_iter().for_each(|host| world.detect(host, input(1, replay_ms, 1000)));
     world.wait_until_confirmed(1, ms(3000))
 }
 
 #[test]
 fn two_lying_aggregators_do_not_make_an_outbreak_late() {
-    assert!(with_faulty_aggregators(false) <= DEADLINE, "the control, in which they are silent");
-    assert!(with_faulty_aggregators(true) <= DEADLINE, "network-10: late with lying aggregators");
+    assert!(
+        with_faulty_aggregators(false, 1, 100) <= DEADLINE,
+        "the control, in which they are silent"
+    );
+    assert!(
+        with_faulty_aggregators(true, 1, 100) <= DEADLINE,
+        "network-10: late with lying aggregators"
+    );
 }
 
 /// The only correct hosts are the members and eleven detectors, whose inputs take 30 ms to replay. The

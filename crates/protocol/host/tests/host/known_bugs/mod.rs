@@ -2,6 +2,8 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod crowds_of_liars;
+mod greedy_liars;
 mod kept_term_keys;
+mod lying_aggregators;
 mod withheld_polka;
 pub mod world;

@@ -91,6 +91,8 @@ pub struct World {
     /// How much longer a proof takes to arrive, as if it waited in a queue, and how many have been sent.
     pub proof_takes: Time,
     pub proofs: usize,
+    /// The processor time that a host is said to have spent on reading each page that it serves.
+    pub page_takes: Time,
     /// These members get no candidate but as a proof.
     pub miss_candidates: BTreeSet<HostId>,
     /// Whether every ballot is lost, so that nothing is ordered.
@@ -129,6 +131,7 @@ impl World {
             relay_takes: Time::ZERO,
             proof_takes: Time::ZERO,
             proofs: 0,
+            page_takes: Time::ZERO,
             miss_candidates: BTreeSet::new(),
             loses_ballots: false,
             sent: BTreeMap::new(),
@@ -287,7 +290,7 @@ impl World {
                         Input::Served {
                             to,
                             message: Some(Message::Gossip(page)),
-                            took: Time::ZERO,
+                            took: self.page_takes,
                         },
                     );
                 }
