@@ -121,7 +121,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
+| network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
+| network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
@@ -140,11 +142,11 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
 | sandbox-21 | [A legitimate request is blocked if the leap of years makes it trip a confirmed bug](bug-blocked-after-a-leap.md) |
+| sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
-| none | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 
 ### Fixed
 
@@ -211,11 +213,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-1 | [A few liars kept a host from catching up](bug-crowded-claims.md) |
 | network-2 | [One host stopped confirmation by asking members for old blocks](bug-costly-pulls.md) |
 | network-4 | [A stranger read the log, and made a host that was cut off say that it was ready](bug-stranger-reads-log.md) |
-| network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-8 | [One lying neighbour made a long catch-up twelve times slower](bug-early-pages.md) |
 | network-9 | [After a handover with a backlog, a former member's new detection waited](bug-retry-debt.md) |
-| network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](bug-old-member-made-ready.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](bug-backlog-behind-dead-witnesses.md) |

@@ -1,6 +1,6 @@
 # Some correct programs faulted in the sandbox, and some crashes were called clean
 
-Ids: none. Partly fixed.
+Ids: sandbox-23. Partly fixed.
 
 **How it showed.** After the fixes for [the C library](bug-library-unlike-glibc.md) and for [pointers](bug-native-pointers.md), more programs that run cleanly under AddressSanitizer were found to have a fault in the sandbox. Such a fault can get a signature.
 The other way round, a use after `munmap` and a division of vectors by zero were clean.

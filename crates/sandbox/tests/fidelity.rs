@@ -99,9 +99,9 @@ fn agrees(mark: &str, faults: bool) -> Outcome {
         assert_eq!(BUILDS.1.faults(std::slice::from_ref(&request)), [faults]);
     }
     let outcome = BUILDS.0.run(&request).unwrap();
-    assert!(faults || outcome.bugs.is_empty(), "sandbox-2: a correct program has a fault");
+    assert!(faults || outcome.bugs.is_empty(), "sandbox-23: a correct program has a fault");
     let is_noticed = outcome.over_budget || !outcome.bugs.is_empty();
-    assert!(!faults || is_noticed, "sandbox-2: a crash is called clean");
+    assert!(!faults || is_noticed, "sandbox-23: a crash is called clean");
     outcome
 }
 
@@ -144,13 +144,13 @@ mod known_bugs {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
     fn the_top_bytes_of_a_pointer_may_be_read_by_a_library_call() {
         agrees("/* top bits in a library call */", false);
     }
 
     #[test]
-    #[should_panic(expected = "sandbox-2: a correct program has a fault")]
+    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
     fn start_up_may_rely_on_the_systems_files_in_a_service_without_unlisted() {
         agrees("/* start-up */", false);
     }

@@ -18,11 +18,11 @@ ROWS_OF = {
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",
     "ledger-4": "B9",
-    "network-5": "B8 B9 D3 D45",
+    "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
     "network-7": "B7 B8 D1 D14 D45",
     "network-9": "B15 D1",
-    "network-10": "B7 D1 D45",
+    "network-10": "B7 D1 D17 D45",
     "network-13": "D3 D26",
     "network-14": "D44",
     "network-21": "B7 B8 D1 D45",
@@ -50,11 +50,11 @@ ROWS_OF = {
     "sandbox-7": "D2 D70",
     "sandbox-11": "D2",
     "sandbox-21": "B4",
+    "sandbox-23": "B2 B4 D10",
     "servers-2": "D2 D10 D70",
     "servers-4": "D2 D9 D70",
     "servers-9": "D2 D10 D70",
     "servers-10": "B4",
-    "unnoticed-differences": "B2 B4 D10",
 }
 
 
