@@ -142,6 +142,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
 | sandbox-21 | [A legitimate request is blocked if the leap of years makes it trip a confirmed bug](bug-blocked-after-a-leap.md) |
+| sandbox-22 | [The watch on a pointer's top bytes ends replays that it could follow](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |

@@ -44,4 +44,4 @@ With or without the key, a request that looks in one of the service's own folder
 
 **Cost.** The requests in the table that end the replay were checked before, and are now unchecked. In a server with a crash handler, that includes a null pointer inside an interpreter that uses `setjmp`.
 A harness must open `/dev/null` for its client's socket. Each floating-point operation and variadic argument has a further check, as does each write in a program that calls `mmap`. The thorough copy records each pointer that it stores.
-An exploit that first tests a pointer's top bytes as a field, as a confusion of types might, is unchecked. With `unlisted`, a path that start-up misses in the service's own folders must be named there, and a request that looks for it is then unchecked. Modules have a new format.
+An exploit that first tests a pointer's top bytes as a field, as a confusion of types might, is unchecked, [as are some others](bug-pointer-watch-stops-too-much.md). With `unlisted`, a path that start-up misses in the service's own folders must be named there, and a request that looks for it is then unchecked. Modules have a new format.

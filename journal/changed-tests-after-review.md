@@ -380,6 +380,14 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 | cf884a7b `fidelity.rs`: new expected failure `start_up_may_rely_on_the_systems_files...` | A new expected failure, for a case that the previous commit refused, so it records a step back. It is sound: the native run must be clean first, and the expected message is the false fault's alone. |
 | cf884a7b nginx `recipe.py` and the template: `unlisted = []` | As strict: they keep the check that was the default. |
 
+### Top bytes, and files that start-up misses
+
+| Change | Verdict |
+|---|---|
+| 858b55fa `files.c`: three lines that expect a missing file in the service's own folder moved to `absent` | As strict. Every request still runs them in all builds, and start-up runs them in a new build without `unlisted`. With that key such a start-up must now fail, which a new test requires. Start-up no longer runs them with 64-bit offsets, but requests do |
+| 858b55fa `fidelity.rs`: the expected failure for a pointer's top bytes became a regression test, and a new one reads them with `memcmp` | Stricter. The old case is unchanged and must now have no fault, although it may be unchecked. The new one keeps the open part in view, with the same native control |
+| 858b55fa `machine.c`, `files.rs` and `clock.rs`: new cases | Stricter: additions only, with controls. The forged address is only ever in a new object, so they missed one that takes a pointer's own place ([sandbox-22](bug-pointer-watch-stops-too-much.md)) |
+
 ### The simulator and the host's tests
 
 | Change | Verdict |

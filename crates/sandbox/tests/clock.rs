@@ -233,6 +233,30 @@ fn a_leap_of_years_does_not_excuse_a_bug_behind_a_revoked_read() {
     assert!(!program.suspects(&[100]).unwrap().contains(&overflow));
 }
 
+/// Each variant is clean at the fixed time, as a request that faults only after a leap of years is. The
+/// last one even trips the same row as such a request, at every date.
+#[test]
+fn a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_clock() {
+    let source = "#include <time.h>
+        static volatile long started;
+        static volatile char days[366];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            long age = size == 9 ? time(0) - *(long *)data : -1;
+            if (age < 0 || (data[8] == 'f' && age > 86400)) return 0;
+            return days[data[8] == 'a' ? age / 86400 : 400] = 1;
+        }";
+    let program = common::load_with(source, &[b"benign"], "");
+    let request = |time: u64, kind| [&time.to_le_bytes()[..], &[kind]].concat();
+    let (fresh, expired, aged) =
+        ((present() - 60, b'f'), (1_710_000_000, b'e'), (1_700_000_000, b'a'));
+    let passed = [fresh, expired, aged].map(|(time, kind)| {
+        assert_eq!(program.run(&request(time, kind)).unwrap(), Outcome::default());
+        !common::blocks(&program, &request(0, b'e'), &request(time, kind))
+    });
+    assert_eq!(passed, [false; 3]);
+}
+
 mod known_bugs {
     use super::*;
 

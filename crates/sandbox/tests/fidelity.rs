@@ -149,6 +149,28 @@ mod known_bugs {
         agrees("/* top bits in a library call */", false);
     }
 
+    /// A request is a number, and then a name. The number takes the place of a pointer in a union, and
+    /// the `memcpy` stands for a client that has worked out that pointer.
+    #[test]
+    #[should_panic(expected = "sandbox-22: a confirmed exploit is only unchecked")]
+    fn an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked() {
+        let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            static volatile union { char *pointer; long number; uint16_t parts[4]; } value;
+            for (int turn = 0; turn < 300; turn++) value.pointer = malloc(8);
+            char *name = value.pointer;
+            long number = *data;
+            if (*data == '=') memcpy(&number, &name, 8);
+            value.number = number;
+            return value.parts[3] == 0xffff ? 0 : (((volatile char *)name)[size] = 1);
+        }";
+        let program = common::load_with(source, &[b"1 short"], "");
+        assert!(common::blocks(&program, b"1 too long", b"2 too long"));
+        let outcome = program.screen(b"= too long").unwrap();
+        assert!(outcome.over_budget || !outcome.bugs.is_empty(), "it must not pass as clean");
+        let is_blocked = common::blocks(&program, b"1 too long", b"= too long");
+        assert!(is_blocked, "sandbox-22: a confirmed exploit is only unchecked");
+    }
+
     #[test]
     #[should_panic(expected = "sandbox-23: a correct program has a fault")]
     fn start_up_may_rely_on_the_systems_files_in_a_service_without_unlisted() {
