@@ -345,6 +345,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-22 | [Leaked keys could plant a false block, and a false signature, in a state transfer](bug-false-block-in-transfer.md) |
 | storage-23 | [A wiped member said that it had recovered before it had the old blocks](bug-whole-without-old-blocks.md) |
 | storage-24 | [A new member that was wiped before its first block did not know it](bug-new-member-wiped-unnoticed.md) |
+| storage-25 | [Purging the package left exploits beside the keys](bug-purge-leaves-exploits.md) |
+| storage-26 | [A full disk under `keys` flooded the agent's log](bug-full-keys-flood-log.md) |
 | none | [A damaged block cost a later detection](bug-detection-behind-a-hole.md) |
 | none | [A retired committee could make a wiped host ready on a stale log](bug-retired-committee-makes-ready.md) |
 | none | [A symbolic link in `data` let the agent overwrite its own key](bug-link-in-data.md) |

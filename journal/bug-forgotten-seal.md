@@ -20,7 +20,8 @@ and a start takes back whatever the data lacks. For confirmation, a lost disk is
 **Test.** Five in `testing/sim/src/adversary/forgotten_seal.rs`, `store/tests/unordered.rs`, and one in `host/tests/host/upgrades.rs`. The simulator's checker used to excuse a missing signature once more than f members lacked a candidate. It no longer counts a member that has lost only its data.
 
 **Cost.** There is one more sync before each confirmation, and two at the first after a start. The simulator does not charge for files beside the keys. With a second sync of up to 4 ms added for this one, the median time to confirm
-went from 76 to 79 ms, and to enforce everywhere from 103 to 109 ms (31 seats, ten of them silent, 50 seeds). It has not been timed on a real disk. A wiped member that holds an unconfirmed candidate now attests nothing until that is confirmed, as after a restart.
-A member writes each candidate twice. `keys` now holds exploits: at most twice what was unordered when the file was last rewritten, with 1 MiB and one write more.
+went from 76 to 79 ms, and to enforce everywhere from 103 to 109 ms (31 seats, ten of them silent, 50 seeds). On a real disk, with seven seats on one machine and a debug build, the median time from a detection to a block at another host was 11 ms for 100 bytes, 17 ms for 60 KB, 234 ms for 1 MiB and 867 ms for 4 MiB.
+With `keys` in memory it was 10, 15, 234 and 871 ms (7 to 15 outbreaks each). A member whose `keys` are on a full disk now stops voting, and if more than f are, the committee pauses until there is room. A wiped member that holds an unconfirmed candidate now attests nothing until that is confirmed, as after a restart.
+A member writes each candidate twice. `keys` now holds exploits: at most twice what was unordered when the file was last rewritten, with 1 MiB and one write more. While it is rewritten, the new file needs room too.
 
 **A limit.** As with votes, a member whose `keys` are rolled back together with its data cannot know what it has lost. It counts among the f until what it sealed is ordered.

@@ -431,3 +431,16 @@ A second reader found it as strict, and saw it fail with the fix of agent-14 rev
 | `trim.rs`: sizes are compared with 64 KiB less the header | As strict. The bound is 48 bytes lower, and the bounds on replayed bytes are the same |
 | `trim.rs`: `a_trimmed_input_is_never_so_short_as_to_pass_for_whole` is deleted | No loss. Its rule is gone, since the header now marks trimmed evidence of any size. The cases of outside-22 need that header |
 | `moved_behind_closed_port.py` also expects the new signature | Stricter. The trigger and the controls are the same |
+
+### The copies beside a member's keys
+
+These came with the fix of [committee-21](bug-forgotten-seal.md). The last two rows are the second reader's own changes.
+
+| Change | Verdict |
+|---|---|
+| The test in `known_bugs/forgotten_seal.rs` became a regression test, with four more beside it | Stricter. Its script, its control and its assertion are the same |
+| The simulator's checker excuses a certificate that lacks an earlier signature only if more than f members lie, or are faulty and have lost their notes | Stricter. The new condition implies the old one, so fewer runs are excused |
+| `lose_disk` with `mark_too` also deletes the copies | As strict. It still takes all that is beside the keys |
+| Both tests of `forgotten_rival.rs` and two of `scripts/confirmations.rs` delete the copies after each wipe | As strict. The members again start with nothing, as they did before there were copies, so the tests still depend on what other members give back. No assertion, seed or time changed. The checker's note that a host has lost its notes is not set, so it excuses nothing more |
+| The transcript `rescue.md` deletes `keys/unordered` when it gives the log up | As strict. It follows the operating guide. Without that the members ordered the lost signature again by themselves, and so the audit that must fail succeeded. No expected output changed |
+| The transcript `package.md` checks that a purge deletes `keys/unordered` | Stricter. It only adds a check |

@@ -153,6 +153,11 @@ fn open_to_write(folder: &Path) -> io::Result<File> {
     create(&folder.join(STORE_FILE), false)
 }
 
+/// The keys may be on another disk than the data, and the operator must know which one to mend.
+fn name_file(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
 impl cordon_store::Disk for FileDisk {
     fn size(&self) -> io::Result<u64> {
         self.readable().map_or(Ok(0), |file| Ok(file.metadata()?.len()))
@@ -206,13 +211,18 @@ impl cordon_store::Disk for FileDisk {
             return self.last_vote.write(&parts.concat());
         }
         let path = self.path(file);
+        // This failure fails the flush, which is retried often. The engine logs it, once.
+        if file == SideFile::Unordered {
+            return replace(&path, parts, sync).map_err(|error| name_file(&path, &error));
+        }
         replace(&path, parts, sync).inspect_err(
             |error| tracing::error!(%error, path = %path.display(), "cannot save a file"),
         )
     }
 
     fn extend(&self, file: SideFile, bytes: &[u8]) -> io::Result<()> {
-        extend(&self.path(file), bytes)
+        let path = self.path(file);
+        extend(&path, bytes).map_err(|error| name_file(&path, &error))
     }
 
     fn blank(&self) -> io::Result<Self> {
@@ -269,6 +279,16 @@ mod tests {
             fs::write(store, b"a backup")
         }));
         assert!(!saves_after(|store| fs::write(store, b"old")));
+    }
+
+    #[test]
+    fn a_failure_to_write_the_copies_beside_the_keys_names_their_file() {
+        let home = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(home.path(), &home.path().join("keys"), None).unwrap();
+        let file = SideFile::Unordered;
+        for failed in [disk.replace(file, &[b"copy"], true), disk.extend(file, b"copy")] {
+            assert!(failed.unwrap_err().to_string().contains("keys/unordered"));
+        }
     }
 
     #[test]
