@@ -105,6 +105,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The review of cumulative certificates](cumulative-review.md): two defects that a second reader found, and why no test had.
 - [The review of looking ahead](lookahead-review.md): three ways for liars to hinder it, and a failed sync that lost earlier writes.
 - [Tests that were changed](changed-tests.md): every change to an existing test, with a second reader's verdict.
+- [The last long checks](last-checks.md): the models, fresh seeds, the planted bugs and the fuzzers, with their commits.
 - [The review's first reproductions, run again](first-reproductions.md): which of an outside review's scripts hold since the fixes, and which could not be run.
 
 ## Bugs

@@ -2,7 +2,7 @@
 
 We fuzz the decoders of packets, files and requests, and also a whole live host, with libFuzzer.
 The fuzzing harness encrypts each input with a real key and accepts nearly every seal, so that inputs get past the cryptography to the code behind it.
-A run of over 100 million inputs found no panic, hang or excessive allocation.
+A run of over 100 million inputs, on older code, found no panic, hang or excessive allocation. [The latest run](last-checks.md) was much shorter.
 
 **The problem.** Random bytes die at the first tag or seal, so a plain fuzzer would spend 100 million
 inputs on one failing comparison.

@@ -112,7 +112,7 @@ proposed nor replaced until something else begins a block (reasoned). The sittin
 
 ## Planted bugs
 
-All 21 are found, and were again after "A member that has precommitted a block...". At "Simulator: narrow both allowances...", seeds that fail, of the first 250 with 4 seats:
+There are now 51, and [the last checks](last-checks.md) have the latest result. The first 21 were all found, and were again after "A member that has precommitted a block...". At "Simulator: narrow both allowances...", seeds that fail, of the first 250 with 4 seats:
 
 | Bug | Seeds | Bug | Seeds |
 |---|---|---|---|
