@@ -444,3 +444,9 @@ These came with the fix of [committee-21](bug-forgotten-seal.md). The last two r
 | Both tests of `forgotten_rival.rs` and two of `scripts/confirmations.rs` delete the copies after each wipe | As strict. The members again start with nothing, as they did before there were copies, so the tests still depend on what other members give back. No assertion, seed or time changed. The checker's note that a host has lost its notes is not set, so it excuses nothing more |
 | The transcript `rescue.md` deletes `keys/unordered` when it gives the log up | As strict. It follows the operating guide. Without that the members ordered the lost signature again by themselves, and so the audit that must fail succeeded. No expected output changed |
 | The transcript `package.md` checks that a purge deletes `keys/unordered` | Stricter. It only adds a check |
+
+### The race of commands, and a handover
+
+The audit's race `commands` drops all votes, and then requires `explain` and `audit` to succeed. On an overloaded machine it once began just after a random `rotate`, and so froze the members on their handover.
+Such members [attest nothing](../docs/protocol.md), since the next committee may have begun, and the commands rightly failed. No correct system could pass, so the race now waits for that handover to end before it drops votes,
+as `replay` and `wipe_each_member` do. Its assertions, faults, limits and seeds are the same. The race `handover` still freezes a handover on purpose. Not yet read by a second person.

@@ -231,7 +231,7 @@ class Fleet:
                 shown = {key: reply.get(key) for key in SHOWN}
                 if any(before.get(key) != value for key, value in shown.items()) or before["process"] is not process:
                     self.note("status", host=host, sent=answer["sent"], **shown)
-                self.status[host] = {**reply, "process": process}
+                self.status[host] = {**reply, "process": process, "asked": answer["sent"]}
                 if process is not listed_by:
                     listed, listed_by, listed_for = set(), process, None
                 if listed_for != (now := (reply["unordered"], reply["height"])):
@@ -260,6 +260,11 @@ class Fleet:
 
     def newest(self):
         return max(self.status.values(), key=lambda status: status["height"], default=None)
+
+    def has_no_nominees(self, since):
+        """Whether no handover is under way, by statuses that were all asked for after the time `since`."""
+        is_fresh = self.status and all(status["asked"] > since for status in self.status.values())
+        return is_fresh and not self.newest()["nominees"]
 
     async def current(self, patience):
         """Waits until every host here is ready, with the log as it now stands."""

@@ -73,6 +73,9 @@ class Races(Steps):
         """The operator looks at a signature that is not in the log, and revokes it, with a fault in between."""
         fleet = self.fleet
         async with fleet.commanding[0]:
+            # Members that are locked on a handover attest nothing, so the commands below would rightly fail.
+            began = time.time()
+            await self.until("a handover ends", lambda: fleet.has_no_nominees(began))
             with self.dropping(Drop.VOTES):
                 bug, name = await self.confirm()
                 confirmed = time.time()
