@@ -12,3 +12,4 @@ After its restart it voted with no survey, which could fork the log.
 **Test.** `a_crash_while_the_block_is_written_does_not_end_a_survey`, in `crates/protocol/host/tests/host/surveys.rs`, restarts the member after each write of that step.
 
 **Cost.** None. A power cut that tears the record and keeps the block after it still counts only as damage, since it looks like [any other power cut](bug-survey-after-power-cut.md).
+That breaks no promise, because more than f members must also have lost the notes beside their keys: B6 covers crashes, D33 covers lost data, and [the survey is only a precaution](../docs/safety.md#4-beyond-f) once `keys` is rolled back too.

@@ -1,6 +1,6 @@
 # A flood through several proxies let an exploit pass in spite of `block_unchecked`
 
-Ids: agent-25. Fixed.
+Ids: agent-25. Partly fixed.
 
 **How it showed.** Two bursts of costly requests came through five proxies of one host. A confirmed exploit then passed a sixth, which had `--fail open`.
 
@@ -10,4 +10,7 @@ Ids: agent-25. Fixed.
 
 **Test.** `checks_that_wait_for_a_worker_keep_no_other_client_out` in `crates/tools/cordon/tests/holding.rs`, and `testing/known-bugs/run agent-25`.
 
-**Cost.** With 768 checks under way at once, some are unchecked after 50 ms. By calculation, about fifteen flooded proxies on one host could still delay the call for too long.
+**Cost.** With 768 checks under way at once, some are unchecked after 50 ms.
+
+**What stays open.** A flood through more proxies still delays that call for too long, which breaks promise D6. By calculation about fifteen are enough. With thirty, and a debug build on a busy machine, 2 or 3 of 16 exploits passed, and with five none did.
+No fix was tried. [`thirty_proxies_fail_open.py`](../testing/known-bugs/cases/thirty_proxies_fail_open.py) is expected to fail. It judges real time, so it does not gate CI.

@@ -22,3 +22,4 @@ The cost is that the drafter chooses the approvers, with `--with`, and must draf
 
 **What remains is a veto.** The last approver can compute the outcome before it approves, and may refuse. That is so in any scheme in which it may refuse at all. A thief with a copy of its key cannot stop the true owner from approving.
 From reading, a drafter who has a traitor on the committee has a veto too: it can give its own approval an expiry that members refuse, see the outcome, and renew that approval only if it wants to. Each further try needs a new approval from another operator.
+Neither veto breaks a promise, because operators are free not to approve, a command that lacks an approval does nothing (D49), and D59 covers only a `cordon rotate` that succeeds.

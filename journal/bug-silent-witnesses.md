@@ -1,6 +1,6 @@
 # Silent hosts delayed or stopped an attack that f+1 correct hosts had reported
 
-Ids: network-7. Fixed.
+Ids: network-7. Partly fixed.
 
 **How it showed.** In virtual time, eleven correct hosts of 4,000 detected a bug. With 95% silent it took up to 1.85 s, and with 99% it was not confirmed in two
 minutes. Nor was one detector's, in a fleet of 1,200, when its first 512 witnesses were silent.
@@ -20,3 +20,6 @@ once a wait has run out. If all 5,000 hosts of a storm did, that would be 20,000
 A host that is cut off sends up to 2,000 small messages a second, and not 200. A host that knows an unconfirmed signature can learn which others have detected it, and can be sent their inputs by posing as a detector.
 
 **Test.** The tests in `crates/protocol/host/tests/host/admission/silence.rs`.
+
+**What stays open.** A lone detector is late if thousands of the hosts that it asks first are silent, which breaks promises D1 and D45. In virtual time, with 7,800 of 8,000 silent, confirmation took 1.8 s.
+No fix was tried, and a faster search would add to the load of a storm. The test in `crates/protocol/host/tests/host/known_bugs/lone_detector.rs` is expected to fail.

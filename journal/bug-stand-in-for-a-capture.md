@@ -23,8 +23,11 @@ the upgrade called the bug fixed. The header of dated evidence had the same flaw
 If it leaves the header out, the upgrade takes the part for the whole, and calls the bug fixed even while the detector is up. That was possible before this fix too.
 No fix was built. The part is a true exploit, so members cannot refuse it. Every host would have to keep a capture of every bug that it meets, and an upgrade would still not know whether one that is down has any.
 
-These were read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
-And once trimmed evidence has been carried to a build that takes no request of over 64 KiB, the next upgrade does not look for its capture.
+This was read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
+That breaks no promise, because the old build stays active and guarded, and `--force` finishes the upgrade (D57).
+
+A second way to a wrong answer needs no liar, and breaks promise D56. Once trimmed evidence has been carried to a build that takes no request of over 64 KiB, the next upgrade looks for its capture only on behalf of the earlier build.
+If the detector is down, the upgrade drops that doubt, as it does every doubt about a replaced build, and calls the bug fixed. No fix was tried. [`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) is expected to fail.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.

@@ -6,11 +6,14 @@ from plan import SERVICES
 
 # A bug with no id goes by the name of its file in the journal. A line for a bug that is fixed has no effect.
 ROWS_OF = {
+    "agent-4": "D35",
     "agent-11": "D55",
     "agent-16": "B4",
     "agent-18": "B10 D14",
+    "agent-25": "D6",
     "committee-3": "B7 B8 B14 D17 D25 D45",
     "committee-5": "B7 B8 D1 D17",
+    "committee-8": "D17",
     "committee-9": "B15 D45",
     "committee-11": "D3 D26",
     "committee-14": "D17",
@@ -20,7 +23,7 @@ ROWS_OF = {
     "ledger-4": "B9",
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
-    "network-7": "B7 B8 D1 D14 D45",
+    "network-7": "D1 D45",
     "network-9": "B15 D1",
     "network-10": "B7 D1 D17 D45",
     "network-13": "D3 D26",
@@ -35,6 +38,7 @@ ROWS_OF = {
     "operator-21": "D69",
     "operator-24": "D55",
     "operator-29": "D61",
+    "operator-40": "D65",
     "outside-5": "B9",
     "outside-6": "B8 D1 D17 D45",
     "outside-7": "B7 B8 B15 D1 D17",
@@ -56,6 +60,7 @@ ROWS_OF = {
     "servers-4": "D2 D9 D70",
     "servers-9": "D2 D10 D70",
     "servers-10": "B4",
+    "storage-18": "D19 D52",
 }
 
 

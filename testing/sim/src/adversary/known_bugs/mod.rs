@@ -6,3 +6,4 @@ mod padded_few;
 mod padded_proofs;
 mod slow_counterparts;
 mod split_rounds;
+mod starved_signature;

@@ -13,7 +13,7 @@ use cordon_host::intake::{self, aggregators, witnesses};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
-pub use silence::{among_false_detectors, with_faulty_aggregators};
+pub use silence::{among_false_detectors, with_faulty_aggregators, with_silent_witnesses};
 
 pub const DEADLINE: Time = ms(1000);
 

@@ -14,8 +14,8 @@ fn eleven_correct_reports_are_enough_however_many_hosts_are_silent() {
 }
 
 /// One detector's aggregators and its first `silent` witnesses say nothing.
-fn with_silent_witnesses(silent: usize) -> Time {
-    let chain = genesis(1200, HOUR);
+pub fn with_silent_witnesses(hosts: u32, silent: usize) -> Time {
+    let chain = genesis(hosts, HOUR);
     let detector = ordinary(&chain).next().unwrap();
     let mut liars = aggregators(&chain, detector, signature(1));
     liars.extend(witnesses(&chain, detector).take(silent));
@@ -26,8 +26,8 @@ fn with_silent_witnesses(silent: usize) -> Time {
 
 #[test]
 fn silencing_a_detectors_first_witnesses_does_not_make_it_late() {
-    assert!(with_silent_witnesses(0) <= DEADLINE, "the control");
-    assert!(with_silent_witnesses(512) <= DEADLINE, "network-7: late with silent witnesses");
+    assert!(with_silent_witnesses(1200, 0) <= DEADLINE, "the control");
+    assert!(with_silent_witnesses(1200, 512) <= DEADLINE, "network-7: late with silent witnesses");
 }
 
 /// The only correct hosts are the members and eleven detectors, each with a variant of its own. The
