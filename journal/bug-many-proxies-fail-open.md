@@ -12,5 +12,5 @@ Ids: agent-25. Partly fixed.
 
 **Cost.** With 768 checks under way at once, some are unchecked after 50 ms.
 
-**What stays open.** A flood through more proxies still delays that call for too long, which breaks promise D6. By calculation about fifteen are enough. With thirty, and a debug build on a busy machine, 2 or 3 of 16 exploits passed, and with five none did.
+**What stays open.** A flood through more proxies still delays that call for too long, which breaks promise D6. By calculation about fifteen are enough. With thirty, and a debug build on a busy machine, some of 16 exploits passed in three floods of four. With five proxies none did.
 No fix was tried. [`thirty_proxies_fail_open.py`](../testing/known-bugs/cases/thirty_proxies_fail_open.py) is expected to fail. It judges real time, so it does not gate CI.

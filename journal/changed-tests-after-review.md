@@ -411,10 +411,12 @@ These rows cover the other changes, up to c3967474, to tests that `cordon-store`
 | e022316b D81: the step `log_lines` | Stricter: an addition. The counts must be exact, for four kinds of event. It held when the reader ran it |
 | ded9f93b | It changes documents only, and no check |
 
-### Not yet read by a second person
+### The hosts that have no seat
 
 - `Trial.outsiders`, in the audit's aimed parts, gives the nominees if every host without a seat is one. It gave an empty list then, and is otherwise unchanged. The part `local` has seven hosts and four seats, so a rotation
   can nominate all three others. `misused_api` asks for an outsider just after a rotation, and so one run of it ended with an `IndexError`, before it had judged anything. Thirty runs passed with the change, and one of them had such a rotation.
+- A second reader found it as strict. The result differs only where it was empty, and then a caller either failed before it judged anything, or had no victims. No assertion changed.
+  A caller that takes the second host can still fail in that way if just one host is not a nominee. This was read, and not run.
 
 ### The test of a stopping agent
 
@@ -434,7 +436,7 @@ A second reader found it as strict, and saw it fail with the fix of agent-14 rev
 
 ### The copies beside a member's keys
 
-These came with the fix of [committee-21](bug-forgotten-seal.md). The last two rows are the second reader's own changes.
+These came with the fix of [committee-21](bug-forgotten-seal.md). The last two rows are the second reader's own changes, and a third reader agrees with their verdicts.
 
 | Change | Verdict |
 |---|---|
@@ -449,4 +451,16 @@ These came with the fix of [committee-21](bug-forgotten-seal.md). The last two r
 
 The audit's race `commands` drops all votes, and then requires `explain` and `audit` to succeed. On an overloaded machine it once began just after a random `rotate`, and so froze the members on their handover.
 Such members [attest nothing](../docs/protocol.md), since the next committee may have begun, and the commands rightly failed. No correct system could pass, so the race now waits for that handover to end before it drops votes,
-as `replay` and `wipe_each_member` do. Its assertions, faults, limits and seeds are the same. The race `handover` still freezes a handover on purpose. Not yet read by a second person.
+as `replay` and `wipe_each_member` do. Its assertions, faults, limits and seeds are the same. The race `handover` still freezes a handover on purpose.
+
+A second reader found it **looser in workload, and accepted it.** The race no longer meets a handover by chance, so it does not ask what those commands say during a frozen one.
+The wait cannot hide a stall, since a handover that does not end is noted as stuck, and a host that is down has no status to wait for. This was read, and not run.
+
+### What remains of bugs that were called fixed
+
+| Change | Verdict |
+|---|---|
+| afa2ada3 `with_faulty_aggregators` takes the number of detectors and the replay's time | As strict. The old test passes 1 and 100 ms, which gives the same detector, input and limit. The reader ran it, and the new expected failure, three times with the same results |
+| afa2ada3 `World::page_takes` | As strict. It is zero, as the constant was, in every test but the new one. That test charges 9 ms for each page of a short log, so it models a long log and does not read one. Its control sends as many requests from one liar |
+| 3b8ed6a4 `fidelity.rs`: the expected failures are labelled sandbox-23 | As strict. Only their messages changed, together with the texts that they expect |
+| `with_silent_witnesses` takes the fleet's size | The old test passes 1,200, as before, and keeps its limits. This is its author's word, and no second person has read it |
