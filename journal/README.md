@@ -117,13 +117,17 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 
 | Ids | Bug |
 |---|---|
+| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
+| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
+| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
+| network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
@@ -132,6 +136,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
+| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -149,6 +154,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
+| storage-18, outside-4 | [A restart brought a revoked signature back](bug-revoked-again-after-restart.md) |
 
 ### Fixed
 
@@ -157,7 +163,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-1 | [Lying ordinary hosts kept correct hosts from getting a module](bug-slow-false-module.md) |
 | agent-2 | [A host that was catching up told a detector to drop an exploit](bug-stale-answer-to-detector.md) |
 | agent-3 | [An upgrade turned a harmless read into a signature](bug-overtaken-harmless-read.md) |
-| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-5, proxy-2, agent-7, agent-13 | [Costly requests stopped a host from checking and from reporting](bug-costly-checks-stop-a-host.md) |
 | agent-6, agent-14 | [A full log pipe stopped the engine, and a costly log line delayed its exit](bug-full-log-stops-engine.md) |
 | agent-8 | [A host that was told to allow everything refused everything after a restart](bug-override-while-catching-up.md) |
@@ -170,7 +175,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
 | agent-23 | [A client could pass an exploit by making the sandbox fail](bug-sandbox-failure-passes.md) |
 | agent-24 | [An override did not help a proxy that did not fit its service](bug-override-and-wrong-kind.md) |
-| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
@@ -185,7 +189,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
 | committee-6 | [One traitor made a member hold hundreds of megabytes](bug-fat-proofs.md) |
 | committee-7, outside-3, agent-12 | [An upgrade lifted a confirmed signature for a moment](bug-signature-lifted-by-upgrade.md) |
-| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-9 | [During a handover, a ballot with no seal cost a member 70 ms or more](bug-costly-ballot.md) |
 | committee-10 | [After a `Leave` or an `Update`, the next certificate dropped confirmed signatures](bug-shrinking-certificate.md) |
 | committee-11 | [A host that started between rival certificates was ready with the shorter](bug-rival-certificates-at-a-start.md) |
@@ -215,7 +218,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-1 | [A few liars kept a host from catching up](bug-crowded-claims.md) |
 | network-2 | [One host stopped confirmation by asking members for old blocks](bug-costly-pulls.md) |
 | network-4 | [A stranger read the log, and made a host that was cut off say that it was ready](bug-stranger-reads-log.md) |
-| network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-8 | [One lying neighbour made a long catch-up twelve times slower](bug-early-pages.md) |
 | network-9 | [After a handover with a backlog, a former member's new detection waited](bug-retry-debt.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
@@ -259,7 +261,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
 | operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
 | operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |
-| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | operator-41 | [`cordon override` commands at once undid each other](bug-overrides-race.md) |
 | operator-42 | [A crafted draft could rewrite the approver's terminal](bug-crafted-draft.md) |
 | operator-43 | [Traitors and one fast clock prolonged a command for the next committee](bug-command-prolonged-for-next-committee.md) |
@@ -339,7 +340,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-15 | [Intact blocks behind a damaged one were never used](bug-blocks-behind-a-hole.md) |
 | storage-16 | [One unreadable sector kept an agent from starting](bug-unreadable-sector.md) |
 | storage-17, seeds-2 | [A pruning dropped records that were saved after it was chosen](bug-pruning-dropped-later-records.md) |
-| storage-18, outside-4 | [A restart brought a revoked signature back](bug-revoked-again-after-restart.md) |
 | storage-19 | [A detection got 202 on the strength of a record that a start would drop](bug-detection-not-saved-again.md) |
 | storage-20 | [A host with an old disk mistook which signature had been revoked](bug-revocation-noted-by-name.md) |
 | storage-21 | [The retry of a failed erasure did nothing](bug-erasure-not-finished.md) |
