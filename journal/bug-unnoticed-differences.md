@@ -29,7 +29,8 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 | A pointer's top bytes, as a field of a union | The thorough copy remembers where the latest pointers were stored, and follows copies of 8 or 16 bytes. Comparing a field of one or two of those top bytes with a constant ends the replay |
 | A file that `files` lacks in one of the service's own folders | Start-up's search for it counts like any other: `build` warns, or with `unlisted` it fails. The warning no longer needs a benign request |
 
-**Still open.** A pointer here has 63 bits, and on a server 47. A program that requires a pointer's top two bytes to be zero still gets a false fault if it reads them in another way: by a library call, a scan or a wider load,
+**Still open.** Only the thorough copy has that watch, and the guard runs it only after a fault. So an exploit that needs those bytes to be zero gets a plain `allow` ([`last_byte_then_another.py`](../testing/known-bugs/cases/last_byte_then_another.py)).
+A pointer here has 63 bits, and on a server 47. A program that requires a pointer's top two bytes to be zero still gets a false fault if it reads them in another way: by a library call, a scan or a wider load,
 in a function that only returns them, after a longer copy, or after the pointer has left the table of 2,048. Each wider rule that we considered would leave real exploits unchecked.
 
 - A rule that looks only at the bytes would let any client avoid the check, by sending the bytes of a live address. Every host has the same addresses.

@@ -66,15 +66,14 @@ INLINE void cordon_watch_copy(u64 to, u64 from, u64 size) {
 
 /* Called when the program has loaded a field of one or two bytes, which it compares with a constant.
  * Only a field of a `record` that holds the whole pointer counts. A scan that runs over a pointer on its
- * way out of an object is an exploit, which must be followed. So must a last byte that is zero
- * here too. */
+ * way out of an object is an exploit, which must be followed. */
 INLINE void cordon_watch_test(u64 record, u64 place, char *loaded, char *redirected) {
     u64 before = place % 8, word;
     struct stored *stored = stored_at(place - before);
     if (!cordon_thorough || (int64_t)(place - record) < 6 || before < 6) return;
     if (LIKELY(stored->place != place - before) || *redirected) return;
     __builtin_memcpy(&word, loaded - before, 8);
-    if (word == stored->pointer && word >> 8 * before && is_address(word)) cordon_diverge("looking at the top bits of a pointer");
+    if (word == stored->pointer && word >> 48 && is_address(word)) cordon_diverge("looking at the top bits of a pointer");
 }
 
 /* Returns an address as it must look to a test of its top bits. */

@@ -111,7 +111,6 @@ KEEP void test_forgery(union value *box) {
     sink = sent->tag == 7;
 }
 KEEP void scan(union value *box) { for (char *at = box->bytes; at < box->bytes + 7; at++) sink += *at == '\r' || at[1] == '\n'; }
-KEEP void mark_last_byte(union value *box) { ((volatile char *)box)[7] = 0, CHECK(!((volatile char *)box)[7]); }
 KEEP void reuse(union value *box) { box->tag = 0x4141, CHECK(box->tag == 0x4141); }
 
 struct pair { int low, high; };
@@ -184,7 +183,6 @@ static void run(int line, char *text) {
     FOLLOWS(OFTEN(test_forgery(boxed())))
     FOLLOWS(OFTEN(scan(boxed())))
     FOLLOWS(OFTEN(reuse(boxed())))
-    FOLLOWS(OFTEN(mark_last_byte(boxed())))
     STOPS(try(SIGFPE, table))
     STOPS(try(SIGSEGV, 0))
     STOPS(OFTEN(box()))
