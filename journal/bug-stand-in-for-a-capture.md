@@ -26,8 +26,10 @@ No fix was built. The part is a true exploit, so members cannot refuse it. Every
 This was read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
 That breaks no promise, because the old build stays active and guarded, and `--force` finishes the upgrade (D57).
 
-A second way to a wrong answer needs no liar, and breaks promise D56. Once trimmed evidence has been carried to a build that takes no request of over 64 KiB, the next upgrade looks for its capture only on behalf of the earlier build.
-If the detector is down, the upgrade drops that doubt, as it does every doubt about a replaced build, and calls the bug fixed. No fix was tried. [`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) is expected to fail.
+**A second way, now fixed.** It needed no liar. An upgrade took evidence for whole if the active build took no request of over 64 KiB, although an earlier upgrade may have carried trimmed evidence to that build.
+With the detector down, it then called the bug fixed. The header now counts on such a build too, unless the limit is under 64 KiB and the evidence comes within 24 bytes of it, as a request with no room for a date does.
+The cost is that such a bug needs `--force` once it really is fixed, since the active build cannot replay its capture, and that a liar can now make a service with the default limit need it too.
+[`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) shows the fix.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.

@@ -17,6 +17,7 @@ use crate::replay::Run;
 
 /// The first bytes of dated evidence.
 const MARK: &[u8; 16] = b"\0cordon dated 1\n";
+/// The size of the header of dated evidence.
 pub const HEADER_BYTES: usize = MARK.len() + size_of::<u64>();
 
 /// The first bytes of trimmed evidence.

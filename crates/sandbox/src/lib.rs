@@ -39,7 +39,7 @@ mod sites;
 pub use bug::{BugId, Fault};
 pub use build::{Built, Config, build, build_with_progress};
 pub use error::Error;
-pub use evidence::{TRIMMED_HEADER_BYTES, escaped, trimmed_from, trimmed_header};
+pub use evidence::{HEADER_BYTES, TRIMMED_HEADER_BYTES, escaped, trimmed_from, trimmed_header};
 pub use limits::REQUEST_BYTES_MAX;
 pub use outcome::Outcome;
 pub use program::Program;

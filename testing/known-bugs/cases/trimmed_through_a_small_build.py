@@ -3,13 +3,13 @@
 Trigger: an exploit of 300 KB is trimmed. One upgrade lowers `max_request_bytes` to 64 KiB. The next raises it again while
 the detector is down, and its build has the bug only for requests of over 100 KB. No host lies.
 Control: the exploit stays blocked if the detector is up, or if the build in between keeps the higher limit.
-Expected failure: the second upgrade calls the bug fixed, and its exploit is allowed.
+Before the fix: the second upgrade calls the bug fixed, and its exploit is allowed.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
 from rig.services import bug, changed_toy, replay
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 ATTACK = bug(1).ljust(300_000, b".")
 
@@ -30,7 +30,7 @@ def verdict_after_upgrades(old, between, new, detector_is_down):
     return reply["verdict"]
 
 
-@open_bug("outside-26")
+@fixed_bug("outside-26", gates=True)
 def case():
     changes = [0], [1], [2, ("    sink = 2;", "    if (size < 100000) return 0;")]
     old, large, new = (changed_toy(*it, max_request_bytes=1 << 20) for it in changes)

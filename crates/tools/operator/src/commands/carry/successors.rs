@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use cordon_ledger::{BugId, Build, TRIMMED_BYTES};
-use cordon_sandbox::{Fault, Outcome, Program, escaped, trimmed_from};
+use cordon_sandbox::{Fault, HEADER_BYTES, Outcome, Program, escaped, trimmed_from};
 
 use crate::client::copies::Copies;
 
@@ -37,9 +37,11 @@ impl Comparison<'_> {
         mut original: impl FnMut(&[u8]) -> Option<Bytes>,
     ) -> Result<Successors> {
         let found = self.successors_in(bug, copies)?;
-        // No correct host trims an input of a build that takes no long ones.
-        let takes_long_inputs = self.old.max_request_bytes() > TRIMMED_BYTES;
-        let is_unsure = |input: &&Bytes| takes_long_inputs && trimmed_from(input).is_some();
+        // An upgrade carries trimmed evidence to builds that take no long inputs, too. On those, a header
+        // may instead be the start of a request that fills the limit, and so had no room for a date.
+        let limit = self.old.max_request_bytes();
+        let is_request = |input: &[u8]| limit < TRIMMED_BYTES.min(input.len() + HEADER_BYTES);
+        let is_unsure = |input: &&Bytes| trimmed_from(input).is_some() && !is_request(input);
         let unsure = Vec::from_iter(copies.0.keys().filter(is_unsure));
         if !found.bugs.is_empty() || unsure.is_empty() {
             return Ok(found);
