@@ -28,7 +28,7 @@ That breaks no promise, because the old build stays active and guarded, and `--f
 
 **A second way, now fixed.** It needed no liar. An upgrade took evidence for whole if the active build took no request of over 64 KiB, although an earlier upgrade may have carried trimmed evidence to that build.
 With the detector down, it then called the bug fixed. The header now counts on such a build too, unless the limit is under 64 KiB and the evidence comes within 24 bytes of it, as a request with no room for a date does.
-The cost is that such a bug needs `--force` once it really is fixed, since the active build cannot replay its capture, and that a liar can now make a service with the default limit need it too.
+The cost is that an upgrade then needs `--force` unless the trimmed input still trips the new build, even with the detector up, since the active build cannot replay the capture. A liar can now make a service with the default limit need it too.
 [`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) shows the fix.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
