@@ -26,10 +26,14 @@ No fix was built. The part is a true exploit, so members cannot refuse it. Every
 This was read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
 That breaks no promise, because the old build stays active and guarded, and `--force` finishes the upgrade (D57).
 
-**A second way, now fixed.** It needed no liar. An upgrade took evidence for whole if the active build took no request of over 64 KiB, although an earlier upgrade may have carried trimmed evidence to that build.
+**A second way, now mostly fixed.** It needed no liar. An upgrade took evidence for whole if the active build took no request of over 64 KiB, although an earlier upgrade may have carried trimmed evidence to that build.
 With the detector down, it then called the bug fixed. The header now counts on such a build too, unless the limit is under 64 KiB and the evidence comes within 24 bytes of it, as a request with no room for a date does.
-The cost is that an upgrade then needs `--force` unless the trimmed input still trips the new build, even with the detector up, since the active build cannot replay the capture. A liar can now make a service with the default limit need it too.
+The cost is that an upgrade then needs `--force` unless the trimmed input still trips the new build, even with the detector up, since the active build cannot replay the capture.
+With the detector up, `--force` keeps the signature. With it down, `--force` drops it.
+A service with the default limit can now need `--force` too, for the upgrade that really fixes a bug. That takes no lying host, only a client whose exploit begins like the header and comes within 24 bytes of the limit. The other signatures are still carried over.
 [`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) shows the fix.
+The exception stays open: trimmed evidence that comes that close to a limit of under 64 KiB is still taken for whole, and with the detector down its bug is called fixed. No fix was tried.
+[`trimmed_to_fill_a_small_build.py`](../testing/known-bugs/cases/trimmed_to_fill_a_small_build.py) is expected to fail.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.

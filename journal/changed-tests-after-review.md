@@ -463,4 +463,7 @@ The wait cannot hide a stall, since a handover that does not end is noted as stu
 | afa2ada3 `with_faulty_aggregators` takes the number of detectors and the replay's time | As strict. The old test passes 1 and 100 ms, which gives the same detector, input and limit. The reader ran it, and the new expected failure, three times with the same results |
 | afa2ada3 `World::page_takes` | As strict. It is zero, as the constant was, in every test but the new one. That test charges 9 ms for each page of a short log, so it models a long log and does not read one. Its control sends as many requests from one liar |
 | 3b8ed6a4 `fidelity.rs`: the expected failures are labelled sandbox-23 | As strict. Only their messages changed, together with the texts that they expect |
-| `with_silent_witnesses` takes the fleet's size | The old test passes 1,200, as before, and keeps its limits. This is its author's word, and no second person has read it |
+| `with_silent_witnesses` takes the fleet's size | As strict. The old test passes 1,200, as before, with the same numbers of silent witnesses and the same deadline. Nothing else in the function changed |
+| d5004fde `trimmed_through_a_small_build.py` becomes a regression test that gates CI | As strict in its workload and its expectation. The reader saw it fail before the fix, and pass after it. The fix made its first control looser: with the detector up the upgrade is now refused, so the exploit stayed blocked on the old build. The reader restored that control, which now forces the upgrade and requires it to succeed. That change passes, and has had no further reader |
+| b83d640b `machine.c` loses `mark_last_byte` | **Looser, and accepted.** It tested the change that was undone, and the sandbox's runtime and this file are again exactly as they were before that change. Its case is listed as open under sandbox-22, whose expected failure shows only another case |
+| b83d640b `last_byte_then_another.py` is new | Sound. Native runs say which requests fault, and the plain exploit must be blocked. The reader saw its control for the legitimate request fail before the change was undone, and hold after it. The variant gets a plain `allow`, as expected |

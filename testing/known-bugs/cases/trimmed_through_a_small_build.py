@@ -2,7 +2,7 @@
 
 Trigger: an exploit of 300 KB is trimmed. One upgrade lowers `max_request_bytes` to 64 KiB. The next raises it again while
 the detector is down, and its build has the bug only for requests of over 100 KB. No host lies.
-Control: the exploit stays blocked if the detector is up, or if the build in between keeps the higher limit.
+Control: the exploit stays blocked if the detector is up and the upgrade is forced, or if the build in between keeps the higher limit.
 Before the fix: the second upgrade calls the bug fixed, and its exploit is allowed.
 """
 
@@ -23,7 +23,9 @@ def verdict_after_upgrades(old, between, new, detector_is_down):
     assert host.blocks(ATTACK)
     if detector_is_down:
         detector.stop()
-    say(summary(fleet.attempt("upgrade", new)))
+        say(summary(fleet.attempt("upgrade", new)))
+    else:
+        fleet.command("upgrade", new, "--force")
     fleet.settle()
     say(reply := host.verdict(ATTACK))
     fleet.stop()
