@@ -300,7 +300,7 @@ It left out the four rows that need `--slow`. Later commits have not been checke
 | D17, in `liars`: two signatures took 1.51 s and 1.76 s to reach a log, just as the next three leaders began to split their votes. Both were enforced in time | [committee-14](bug-split-rounds.md) |
 | The part `races` was killed at its limit of seven minutes, during its last readings. **It has no verdict**, and counts for no row | The audit itself. It waited two minutes for a detection whose host had been wiped as it answered, because it recorded the answer after the fault. Every other bug that it asked about at the end was blocked, and all twelve hosts showed the same log |
 
-`padded` saw no breach, but that says little about a backlog: only four outbreaks came after its cut. [The audit's `31-seats`](../docs/promises.md#its-latest-long-runs) did miss deadlines behind one, at the same commit.
+`padded` saw no breach, but that says little about a backlog: only four outbreaks came after its cut. [The audit's `31-seats`](#the-long-runs-before-9fe8e970) did miss deadlines behind one, at the same commit.
 
 ## The check of every row at 9be58e08
 
@@ -319,3 +319,46 @@ But the stalls became several times as frequent when the cut healed, and fell of
 
 `padded` did worse than in the one run at c3967474, where its only miss was a doubtful one of 1.03 s. [A later comparison](bug-outbreak-behind-backlog.md) showed that the program had not become slower.
 D10 was breached in that run, by an exploit that carries the present time, and held in this one. [Part of that bug](bug-silent-other-path.md) is still open.
+
+## The check of every row at 1d176edf
+
+The check ran once at 1d176edf, in five minutes, on 32 idle cores. All 29 parts finished. It saw no breach of 90 rows, breaches of B7, D1 and D17, and a doubtful miss of B8. Every miss was of a deadline.
+The four rows that need `--slow` were not part of that run.
+
+| What it saw | Likely cause |
+|---|---|
+| D17, in `liars`: three signatures took 1.31 to 1.99 s to reach a log, and three more misses of up to 1.27 s were doubtful. The next leaders were splitting their votes. All six were enforced in time | [committee-14](bug-split-rounds.md) |
+| B7, in `padded`: f+1 detections of 1 MiB took 1.62 s to confirm. Those of 4 MiB took 1.87 s, which was doubtful | [outside-7](bug-outbreak-behind-backlog.md) |
+| B8, doubtful, in `padded`: the same two reached the last host after 2.10 and 2.00 s | The same |
+| D1, in `padded`: two single detections of 4 MiB took 2.93 and 3.62 s to confirm, and 3.82 and 4.21 s to reach the last host. Two more misses were doubtful, and one of them was of 4 bytes | The same |
+| D17, in `padded`: four signatures took 2.65 to 4.61 s to reach the first log, and the last log had the slowest after 4.71 s. Four more misses were doubtful | The same |
+
+Every miss in `padded` was of an outbreak that began within 8 s after a cut had healed. The cut's backlog, 400 detections of 60 KB, took 13 s to reach the log. Before the cut, the slowest outbreak was confirmed in 0.25 s.
+The fleet's own work probably caused the stalls that make some misses doubtful, so **those misses should be taken as real**.
+This run of `padded` was worse than the last two, but [a comparison with c3967474](bug-outbreak-behind-backlog.md) shows that its runs vary widely, and that the program has not become slower.
+
+## The long runs before 9fe8e970
+
+`full --seed 2903` ran once at c3967474, on a machine that other work overloaded many times over. The audit's relays lost 65 million datagrams, so **this run cannot judge deadlines**, and every fleet missed some.
+Of the other checks, all held in all 24 parts, but for these two.
+
+| Check | What it saw |
+|---|---|
+| `evidence_kept`, in `31-seats`, `large-inputs` and `races-lossy` | Eight hosts did not give evidence that they owed. Four had not finished copying it when the audit's wait ran out, and had joined the committee 2 to 60 s before. Four had it, and left ten requests for one candidate unanswered. All eight had it on their disks at the end. In `31-seats`, `cordon audit` also failed, saying that it could not read the current log. The overload is the likely cause |
+| `complete`, in `traitor` | [The audit's own fault](bug-audit-waited-and-hid-losses.md), which is fixed |
+
+`races-lossy`, the smallest of those three, was run once more with the same seed at 1d176edf. **No evidence was lost.** Within 40 s of the load's end every host had all that it owed, and it then gave every copy: 45,186 in all.
+Every deadline and every other check held, but `evidence_kept` still broke once. The closing `cordon audit` said that it could not read the current log, and named no missing evidence.
+By then other work had overloaded the cores again, and the committee was handing over. The other two fleets have not been repeated.
+
+These parts of `full --seed 7` had failed at b254e36. `31-seats` and `races-lossy` were run once each at 8f4cb389, one after the other, on 22 cores of their own. Other work used the machine's ten other cores and its disk.
+
+| Part | Result |
+|---|---|
+| `31-seats` | **Every check of safety held, and five deadlines broke**, all in the 25 s after a flood of 1,100 bugs, which two rotations and a cut of the committee followed. Of 368 outbreaks, 28 took over 1 s to confirm, and the worst 4.05 s. The worst reached the last host in 4.43 s, and the last log in 8.10 s ([outside-7](bug-outbreak-behind-backlog.md)). **For about 6 s none of the 72 hosts was ready**, and four took 17 to 19 s to be ready after the cut ([outside-13](bug-backlog-isolates-hosts.md)). The other faults made nothing late |
+| `races-lossy` | Every check held. Of 390 outbreaks, the worst was confirmed in 0.44 s, and on every host in 0.48 s. The worst of 205 catch-ups took 3.28 s. This fleet holds the log up on purpose, so it times no entries |
+| `races` | At 6482e29a, on too few cores, every check of safety held. Its deadlines have yet to be judged on an idle machine |
+| `proxy` | At 95ba2828, every check held |
+
+So B7, B8, B9, D1 and D17 were breached in `31-seats` at 8f4cb389, and B15 with them. The symptoms are those of the two bugs, but the cause is not proved:
+the audit's relay drops what it cannot forward in time, and did not then count it. Each fleet's `output` now gives that count.
