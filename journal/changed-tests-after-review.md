@@ -467,3 +467,5 @@ The wait cannot hide a stall, since a handover that does not end is noted as stu
 | d5004fde `trimmed_through_a_small_build.py` becomes a regression test that gates CI | As strict in its workload and its expectation. The reader saw it fail before the fix, and pass after it. The fix made its first control looser: with the detector up the upgrade is now refused, so the exploit stayed blocked on the old build. The reader restored that control, which now forces the upgrade and requires it to succeed. That change passes, and has had no further reader |
 | b83d640b `machine.c` loses `mark_last_byte` | **Looser, and accepted.** It tested the change that was undone, and the sandbox's runtime and this file are again exactly as they were before that change. Its case is listed as open under sandbox-22, whose expected failure shows only another case |
 | b83d640b `last_byte_then_another.py` is new | Sound. Native runs say which requests fault, and the plain exploit must be blocked. The reader saw its control for the legitimate request fail before the change was undone, and hold after it. The variant gets a plain `allow`, as expected |
+
+The second reader's own change to `trimmed_through_a_small_build.py` was read by the fix's author. Its control now forces the upgrade and requires it to succeed, which is stricter. The trigger and the expectation are the same.

@@ -1,10 +1,22 @@
 # What the fixes after the review cost
 
-With no faults, a signature is as quick as it was at b254e36. Under load it is up to about twice as slow, and a fleet in the lab takes half as much processor time again.
-One scenario that used to hold, `thirty-bugs`, [now misses its deadlines](bug-overload-does-not-end.md).
+With no faults, the median outbreak takes 6 to 48% longer than at b254e36. A fleet in the lab takes about 70% more processor time.
+One scenario that used to hold, `thirty-bugs`, [now misses its deadlines by seconds](bug-overload-does-not-end.md), because that work fills the cores that its 2,000 hosts share.
 
 Each run had 2,000 hosts on an otherwise idle virtual machine of 32 EPYC cores, and the two commits ran in turn. The commands were `cordon bench` and `cordon lab run testing/scenarios/NAME.toml --hosts 2000`.
 A cell has the worst time to confirm and the worst time to immunity, in ms. Semicolons separate runs, and bold marks a run that broke a promise. A star marks a series in which the hypervisor kept the cores waiting for over 100 s in all.
+
+This is the last comparison. Two small changes to the sandbox and to `cordon upgrade` came after it.
+
+| Scenario | b254e36 | cfe21155 |
+|---|---|---|
+| `cordon bench`, the median outbreak | 50, 132; 52, 166\*; 50, 135 | 52, 140\*; 61, 188; 63, 200\* |
+| `cordon bench` | 56, 172; 60, 222\*; 61, 189 | 64, 155\*; 88, 241; 119, 315\* |
+| `thirty-bugs`, the median outbreak | 181, 320; 243, 492\*; 211, 369 | 377, 962\*; 338, 956; 326, 758\* |
+| `thirty-bugs` | 439, 575; 788, 1,166\*; 452, 657 | **3,851, 6,549**\*; **3,022, 4,375**; **4,372, 5,560**\* |
+| Processor seconds for each pair of runs | 608; 701; 687 | 1,180; 1,232; 1,153 |
+
+The rest were made as the fixes came in.
 
 | Scenario | b254e36 | 8f4cb389 |
 |---|---|---|
