@@ -83,7 +83,7 @@ class Pair:
         host, folder = await join(self.t, self.token)
         if host is not None:
             async with self.harming:
-                start(self.t, host, folder)
+                await start(self.t, host, folder)
         return host is not None
 
     async def power_cut(self, _):
@@ -98,6 +98,8 @@ class Pair:
 
     async def check(self, succeeded):
         t, registry = self.t, self.t.chain.registry
+        # After a power cut, an agent that has yet to answer would pass for one with an empty log.
+        await asyncio.gather(*map(t.answering, t.fleet.hosts))
         added = [entry for entry in (await t.follow())[self.before :] if entry.effective]
         for kind, argument in self.effects:
             saved = any(entry.kind == kind and argument in (None, entry.fields[2]) for entry in added)
