@@ -144,6 +144,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](bug-large-exploit-is-late.md) |
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](bug-stand-in-for-a-capture.md) |
+| outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
@@ -355,6 +356,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | none | [Liars could keep a host from copying the old log](bug-copy-of-log-held-up.md) |
 | none | [The audit saw an entry late because it was spoiling disks](bug-audit-stood-still.md) |
 | none | [The audit waited for a detection that was not owed, and could not show its own delays](bug-audit-waited-and-hid-losses.md) |
+| none | [The audit's pairs did not start the hosts that joined, and read the log too soon](bug-audit-pairs.md) |
 
 ## Earlier results
 

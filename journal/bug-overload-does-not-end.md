@@ -36,7 +36,9 @@ With 1,000 hosts on 12 cores the fleet then recovered after each burst, in three
 | 18 | 2,012, 3,228 | 3,968, 4,910 |
 | 12 | 8,643, 16,770 | It did not recover |
 
-A run now takes about half as much processor time again. When that exceeds the machine, three loops add to it. Hosts whose members are slow probe a sample as well, which took the probes from 9,000 a second to over 60,000.
+On 32 idle cores, [the last comparison](cost-of-the-fixes.md) was late in all three runs, by seconds. In four more runs, in turn, 1d176edf gave 2,596, 3,294 and 891, 1,355, and 9fe8e970 gave 3,822, 5,403 and 1,058, 1,311.
+
+A run now takes at least half as much processor time again. When that exceeds the machine, three loops add to it. Hosts whose members are slow probe a sample as well, which took the probes from 9,000 a second to over 60,000.
 Submitters with no candidate keep offering, 60,000 times a second. And a starved submitter spends each turn on a wave of its search, and reads too few datagrams to learn that its bug has been confirmed.
 
 **Tried without success.** Each of these was built, and run on 12 cores, alone or with others, in 25 runs. Some ended their own loop. No combination recovered from all five bursts, so none was kept.

@@ -469,3 +469,8 @@ The wait cannot hide a stall, since a handover that does not end is noted as stu
 | b83d640b `last_byte_then_another.py` is new | Sound. Native runs say which requests fault, and the plain exploit must be blocked. The reader saw its control for the legitimate request fail before the change was undone, and hold after it. The variant gets a plain `allow`, as expected |
 
 The second reader's own change to `trimmed_through_a_small_build.py` was read by the fix's author. Its control now forces the upgrade and requires it to succeed, which is stricter. The trigger and the expectation are the same.
+
+### The audit's pairs
+
+`pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.
+Members now have a moment to commit a block again from their saved locks, so the check shows that an entry survives a power cut, and not that it was on disk when its command returned.

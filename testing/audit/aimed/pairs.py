@@ -80,7 +80,7 @@ class Pair:
         return self.command(operator, "update", None, "host", "update", self.member, "--eligible", "false")
 
     async def join(self, _):
-        host, folder = await join(self.t, self.token)
+        host, folder = await join(self.t, self.token, amid_power_cut="power_cut" in self.names)
         if host is not None:
             async with self.harming:
                 await start(self.t, host, folder)
