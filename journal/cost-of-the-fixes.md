@@ -1,7 +1,7 @@
 # What the fixes after the review cost
 
 With no faults, the median outbreak takes 6 to 48% longer than at b254e36. A fleet in the lab takes about 70% more processor time.
-One scenario that used to hold, `thirty-bugs`, [now misses its deadlines by seconds](bug-overload-does-not-end.md), because that work fills the cores that its 2,000 hosts share.
+Two scenarios that used to hold no longer do: `disks/committee-wiped` [is a little late](bug-late-after-committee-is-wiped.md), and `thirty-bugs` [now misses its deadlines by seconds](bug-overload-does-not-end.md), because that work fills the cores that its 2,000 hosts share.
 
 Each run had 2,000 hosts on an otherwise idle virtual machine of 32 EPYC cores, and the two commits ran in turn. The commands were `cordon bench` and `cordon lab run testing/scenarios/NAME.toml --hosts 2000`.
 A cell has the worst time to confirm and the worst time to immunity, in ms. Semicolons separate runs, and bold marks a run that broke a promise. A star marks a series in which the hypervisor kept the cores waiting for over 100 s in all.

@@ -27,6 +27,21 @@ The two deepest had few: 32,079 for `host`, and 126,643 for `store`.
 
 **The review's reproductions** are in [an entry of their own](first-reproductions.md#the-reproductions-that-are-patches).
 
+## The lab
+
+Eight of the 74 scenarios ran once each at 9fe8e970, with 2,000 hosts on 32 idle cores. Safety held in all of them. The times are the worst, in ms.
+
+| Scenario | Confirmed | Last host | Result |
+|---|---|---|---|
+| `bench` | 66 | 157 | Held |
+| `power-cut-before-ordering` | 60 | 164 | Held |
+| `traitors/mixed` | 345 | 478 | Held |
+| `traitors/fork` | 60 | 202 | Held |
+| `handover` | 472 | 1,286 | Held |
+| `partitions` | 61 | 155 | Held |
+| `disks/committee-wiped` | 1,222 | 1,756 | [Late](bug-late-after-committee-is-wiped.md) |
+| `thirty-bugs` | 1,192 | 1,798 | [Late](bug-overload-does-not-end.md) |
+
 ## A fresh clone
 
 `scripts/check` passed from a fresh clone of cfe21155, in 25 minutes beside the checks above. `scripts/demo` passed in that clone at b1c092b3. The machine already had the Debian packages, and could not reach the database of advisories.

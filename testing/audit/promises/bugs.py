@@ -51,6 +51,7 @@ ROWS_OF = {
     "outside-23": "B7 B8 B9 B10 D1 D17 D23",
     "outside-26": "D56",
     "outside-27": "B7 B8 B9 D1 D17 D28 D37",
+    "outside-28": "D1 D17",
     "sandbox-4": "D2 D10 D70",
     "sandbox-7": "D2 D70",
     "sandbox-11": "D2",

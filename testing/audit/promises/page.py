@@ -68,6 +68,6 @@ def summary(seen):
     breached = [row for row, (check, _) in seen.items() if check.startswith("Breached")]
     unexplained = [row for row in breached if not seen[row][1]]
     words = f"Of the {len(seen)} rows, {count['Holds']} hold and {count['Unknown']} are unknown."
-    words += f" **{len(breached)} were seen to break** in their latest check" + f" ({', '.join(breached)})" * bool(breached)
+    words += f" **{len(breached)} {'was' if len(breached) == 1 else 'were'} seen to break** in their latest check" + f" ({', '.join(breached)})" * bool(breached)
     words += f". **Another {count[OPEN_BUG]} are broken by an open bug**, though their latest check saw no breach."
     return words + f" No open bug is known to explain the breach of {', '.join(unexplained)}." * bool(unexplained)
