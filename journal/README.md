@@ -358,6 +358,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | none | [The audit saw an entry late because it was spoiling disks](bug-audit-stood-still.md) |
 | none | [The audit waited for a detection that was not owed, and could not show its own delays](bug-audit-waited-and-hid-losses.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](bug-audit-pairs.md) |
+| none | [The audit emptied disks without waiting for the evidence to be copied](bug-audit-did-not-wait-for-copies.md) |
 
 ## Earlier results
 

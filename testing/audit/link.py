@@ -95,8 +95,8 @@ class Link:
         if not (answer := await self.ask(b"\3\1", b"\4\1")):
             return 1
         r = Reader(answer[2:])
-        # Three numbers, seven flags, two numbers and two more flags come first.
-        return [r.number() for _ in range(15)][-1]
+        # Three numbers, seven flags, two numbers and the flag `stalled` come first.
+        return [r.number() for _ in range(14)][-1]
 
     async def pull(self, first):
         """Yields each block that the host has from this height on, as (height, bytes)."""
