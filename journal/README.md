@@ -146,6 +146,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](bug-stand-in-for-a-capture.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
+| outside-29 | [A host's status shows blocks that it is holding back](bug-status-ahead-of-guard.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |

@@ -362,3 +362,46 @@ These parts of `full --seed 7` had failed at b254e36. `31-seats` and `races-loss
 
 So B7, B8, B9, D1 and D17 were breached in `31-seats` at 8f4cb389, and B15 with them. The symptoms are those of the two bugs, but the cause is not proved:
 the audit's relay drops what it cannot forward in time, and did not then count it. Each fleet's `output` now gives that count.
+
+## The long runs at 9fe8e970
+
+`full --cores 32` ran once with each of the seeds 1, 7 and 4116, with the product code of 9fe8e970. **All three runs failed, nearly always on deadlines.**
+They showed no lost data, false signature, fork or confirmed exploit that passed. Of the 72 parts, 71 reached a verdict.
+
+All 24 parts of a seed ran at once, and each seed started while the last was still reading its evidence. That overloaded the 32 cores: the median load was 3 to 6 for each core, and the audit's relays lost 65 million datagrams.
+So these runs cannot tell Cordon's delays from the machine's. **The misses still count, and no run shows that this code keeps the full audit's deadlines.** Each cell has the number of misses and the worst time.
+
+| Check | Seed 1 | Seed 7 | Seed 4116 |
+|---|---|---|---|
+| Fleets that missed a deadline, of 11 | 4 | 11 | 11 |
+| `confirmed_in_1s` (B7, D1) | 263; 19.4 s | 483; 12.3 s | 425; 14.1 s\* |
+| `installed_in_2s` (B8) | 256; 19.8 s | 420; 14.5 s | 308; 18.0 s\* |
+| `ordered_in_1s` (D17) | 274; 77.2 s | 531; 21.1 s | 499; 32.7 s\* |
+| `logged_in_2s` (D17) | 259; 78.0 s | 451; 22.6 s | 360; 33.8 s\* |
+| `caught_up_in_5s` (B9, D28) | 9; 11.1 s | 31; 13.4 s | 6; 53.7 s |
+| `enforced_in_5s` (B9) | 4; 8.7 s | 5; 6.1 s | Held |
+
+\* Two of these misses, in `hostile`, have no time, because their bugs were never confirmed. They were reported 5 and 7 s after a flood. Each got `busy` twice, and the audit's detector then gave up. Neither got 202.
+
+- **The worst times were all in `31-seats` and `large-inputs`, after a flood of 1,100 bugs.** They have the symptoms of [outside-7](bug-outbreak-behind-backlog.md), [outside-13](bug-backlog-isolates-hosts.md)
+  and [outside-23](bug-overload-does-not-end.md), but the cause is not proved. In `31-seats` with seed 1, outbreaks were late for two minutes after the flood, and **for 94 s none of the 72 hosts was ready**. With seed 7, none was for 28 s in all.
+- **Many misses followed no flood, and their cause is unknown.** The overload is the likely one. With seed 4116, `31-seats` met no flood, and took up to 4.4 s to confirm and 11.9 s to reach every log.
+
+Every other check held, but for these three.
+
+| Check | What the record shows |
+|---|---|
+| `evidence_kept` (D37), in `races-lossy` with seed 7 | One host left ten requests for one candidate unanswered, so the audit did not ask it for its other 136. **No evidence was lost.** That host had all 136 on its disk, other hosts gave them, and it answered a later request. The cause is unknown. The same happened on an overloaded machine at c3967474 |
+| `returned_is_saved` (D50), in `pairs` with seed 7 | It said that an `allow` had succeeded and was not in the log after a power cut. **The audit was wrong.** It asked for the log 11 ms after it had started the agents, before any of them answered. The block was on disk, and all ten hosts showed its entry 0.1 s later |
+| `complete`, in `pairs` with seed 1 | **The part has no verdict, by the audit's own fault.** Since 795986b8, `pairs` has not started the hosts that its operation `join` enrols. Such hosts could not take the seat of a member that was leaving, so it left later than the audit expected. The part stopped in the 52nd of its 78 pairs, and its expectations had held until then. With every seed, the pairs with `join` show less than they should |
+
+[Both faults of `pairs` have since been mended](bug-audit-pairs.md), and it then held with both seeds, on an idle machine.
+
+## The check of every row at c5de2795
+
+The check ran once, in ten minutes, on twelve cores of its own. Other work overloaded the machine's other cores. All 29 parts finished. It saw no breach of 93 rows, and a breach of D17. The four rows that need `--slow` were not checked.
+
+| What it saw | Likely cause |
+|---|---|
+| D17, in `liars`: one signature took 1.07 s to reach a log, with no stall, while the next leaders were splitting their votes | [committee-14](bug-split-rounds.md) |
+| D17, doubtful, in `padded`: four signatures took 1.11 to 1.47 s to reach a log, after a cut with a backlog | [outside-7](bug-outbreak-behind-backlog.md) |
