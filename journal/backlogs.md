@@ -42,5 +42,5 @@ what it happened to hold.
 Real processes did worse than that, at 1.5 s a height. Such a ballot is up to 15 packets, and it went to 30 members again after
 5 ms and 25. It carries parity, so it now waits longer the larger it is. The two changes were measured together.
 
-**Left.** A batch takes the lowest 256 entries, so a new detection can wait a height for each 256 true bugs that are pending. Newest
-first would need members to agree on what is newest.
+**Left.** A batch holds 256 entries, so a new detection can wait a height for each 256 true bugs that are pending. It took the lowest then,
+and now [takes the oldest](bug-starved-commands.md).

@@ -12,6 +12,29 @@ Ids: committee-8. Partly fixed.
 
 **Cost.** None was seen.
 
-**What stays open.** Lower signatures keep a higher one out of the log for as long as 256 of them arrive for each block. It is enforced meanwhile, but promise D17 is broken.
-In a simulation in which two traitors of seven kept 600 true bugs waiting and split the rounds, it was not in the log after 3 s, while a signature that sorts first took under 1 s. No fix was tried.
-The test in `testing/sim/src/adversary/known_bugs/starved_signature.rs` is expected to fail.
+## Lower signatures kept a higher one out
+
+**How it showed.** While two traitors of seven kept 600 true bugs waiting, a signature that sorted after them was not in the log after 3 s. It would have waited for as long as 256 lower ones came for each block.
+
+**Fix.** A member notes the height at which each signature entered its pool. In round 0, and as a leader, it proposes the oldest. Members' ages differ, so the other leaderless rounds all prefer the signatures in
+one prevote of round 0, that of the seat which leads soonest (`committee/src/precedence.rs`). At two heights in three that seat is correct, and traitors cannot displace its signatures with their own.
+A leader whose batch is full may now leave out any signature, where before it could leave out only higher ones. No voting rule or format changes, and nothing changes while the signatures fit a batch.
+
+Shuffling the order for each height would have been simpler. But a signature's wait would then still grow with the number of bugs that liars know, and not only with those that came before it.
+
+These are the times to the log in the simulator, with 7 seats and 600 bugs kept waiting. The liars' bugs come in a scattered order, and all sort before the genuine one. Each row has four seeds.
+
+| Traitors | Before | After | Blocks in 4 s, before and after |
+|---|---|---|---|
+| None; an ordinary host has the bugs | 1.1 s once, and otherwise over 3 s | 0.4 to 0.5 s | 23 and 24 |
+| Two that are silent | Over 3 s | 0.5 to 0.6 s | 24 and 24 |
+| Two that split the rounds | Over 3 s | 0.7 to 1.5 s | 6 and 11 |
+
+**Test.** `testing/sim/src/adversary/starved_signature.rs`, and `crates/protocol/host/tests/host/full_batches.rs` for the rounds after the first.
+
+**Cost.** A signature that sorts first no longer overtakes a backlog. A full block takes more rounds, since members differ on what is oldest: with 13 seats and a burst of thousands of bugs, 0.4 more on average,
+and the backlog took 1.02 s to clear instead of 0.96 s. If traitors split the rounds and their bugs come in ascending order, the log makes a sixth to a third fewer blocks.
+
+**What stays open.** A signature waits for those that came before it, and for the heights at which a traitor leads first. With traitors who split the rounds it took up to 1.5 s behind 600, and 2.5 s behind 2,000, so promise D17 is still broken.
+Members cannot tell a liar's true bug from any other, so no order is prompt for every signature. That would take larger blocks, and a fix for [split rounds](bug-split-rounds.md).
+The test in `testing/sim/src/adversary/known_bugs/long_backlog.rs` is expected to fail.

@@ -16,7 +16,8 @@
 //!   height. A silent leader costs a timeout, after which the round goes on without it. A leader that
 //!   leaves out what a quorum has just prevoted is not followed.
 //!
-//! No rule takes a large candidate before 2f+1 members hold it (`Pool::may_propose`).
+//! No rule takes a large candidate before 2f+1 members hold it (`Pool::may_propose`). If a rule yields more
+//! signatures than a batch can hold, `precedence` says which it takes.
 //!
 //! This file holds the rules, and `agreement/propose.rs` picks the one that applies.
 
@@ -26,6 +27,7 @@ use cordon_ledger::{Batch, Context, Entry, Round, Signature, Time};
 
 use crate::config::PROOFS_PER_ASK_MAX;
 use crate::pool::Pool;
+use crate::precedence::Precedence;
 
 pub(crate) enum Choice {
     Propose(Batch),
@@ -54,13 +56,21 @@ impl NamedEntries {
     ///
     /// An entry that is first named long after this member `entered` the round does not lengthen the wait
     /// for proofs. Traitors could otherwise prolong the wait by taking turns to name something new.
-    pub fn union(&self, cx: Context, pool: &Pool, round: Round, entered: Time) -> Choice {
+    pub fn union(
+        &self,
+        cx: Context,
+        pool: &Pool,
+        precedence: &Precedence,
+        round: Round,
+        entered: Time,
+    ) -> Choice {
         let earlier = || self.0.iter().filter(|&(_, &first)| first < round).map(|(entry, _)| entry);
         let latest_start = entered + cx.chain.fleet().genesis().round_trip / 2;
         if let Some(until) = pool.fetcher.awaited_until(cx, earlier(), latest_start) {
             return Choice::Wait(until);
         }
-        Batch::select(earlier().filter(|entry| pool.may_propose(entry)))
+        precedence
+            .select(earlier().filter(|entry| pool.may_propose(entry)))
             .map_or_else(|| own(cx, pool), Choice::Propose)
     }
 }
@@ -70,6 +80,7 @@ impl NamedEntries {
 pub(crate) fn common<'a>(
     cx: Context,
     pool: &Pool,
+    precedence: &Precedence,
     batches: impl Iterator<Item = &'a Batch>,
     entered: Time,
 ) -> Option<Choice> {
@@ -77,7 +88,9 @@ pub(crate) fn common<'a>(
     if let Some(until) = pool.fetcher.awaited_until(cx, entries.iter().copied(), entered) {
         return Some(Choice::Wait(until));
     }
-    Batch::select(entries.into_iter().filter(|entry| pool.may_propose(entry))).map(Choice::Propose)
+    precedence
+        .select(entries.into_iter().filter(|entry| pool.may_propose(entry)))
+        .map(Choice::Propose)
 }
 
 /// A leader's rule: the entries that are in f+1 of `batches`, and as many others as a member can fetch
@@ -100,7 +113,7 @@ pub(crate) fn lead<'a>(
     let fits = |entry: &Entry| !(is_late_round && pool.has_large(entry));
     known.retain(|entry| pool.may_propose(entry) && fits(entry));
     let more = pool.due(cx).filter(|entry| fits(entry) && known.binary_search(entry).is_err());
-    Batch::select(more.take(PROOFS_PER_ASK_MAX).chain(known.iter().copied()))
+    pool.select_oldest(more.take(PROOFS_PER_ASK_MAX).chain(known.iter().copied()))
         .or_else(|| Batch::select(pool.oldest(pool.due(cx))))
         .map_or(Choice::Nothing, Choice::Propose)
 }
@@ -117,7 +130,7 @@ pub(crate) fn named_by<'a>(
 
 /// Round 0's rule: everything in the pool that is due.
 pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {
-    Batch::select(pool.due(cx)).map_or(Choice::Nothing, Choice::Propose)
+    pool.select_oldest(pool.due(cx)).map_or(Choice::Nothing, Choice::Propose)
 }
 
 /// Takes the activation out of `batch` if this member holds a signature of the build that it would

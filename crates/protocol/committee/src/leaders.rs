@@ -16,11 +16,15 @@ use crate::config::FIRST_LED_ROUND;
 /// of the first round that has a leader if `round` has none.
 pub fn leaders(chain: &Chain, round: Round) -> Vec<Seat> {
     let mut seats: Vec<Seat> = chain.committee().seats().collect();
-    let height = chain.height().next();
-    seats.sort_by_cached_key(|seat| Digest::of("cordon leaders", &(chain.seated(), height, seat)));
-    let turn = round.0.saturating_sub(FIRST_LED_ROUND.0) as usize % seats.len();
-    seats.rotate_left(turn);
+    seats.sort_by_cached_key(|&seat| turn(chain, seat));
+    let first = round.0.saturating_sub(FIRST_LED_ROUND.0) as usize % seats.len();
+    seats.rotate_left(first);
     seats
+}
+
+/// At the next height, seats lead in ascending order of this.
+pub(crate) fn turn(chain: &Chain, seat: Seat) -> Digest {
+    Digest::of("cordon leaders", &(chain.seated(), chain.height().next(), seat))
 }
 
 pub(crate) fn leader(chain: &Chain, round: Round) -> Option<Seat> {

@@ -30,6 +30,7 @@
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
 //! | | `rules`, `malachite` | Tendermint's votes and locks, on which alone the log's safety rests |
 //! | | `choice`, `leaders` | What to propose, and who leads once leaderless rounds have failed |
+//! | | `precedence` | Which signatures to propose when they do not all fit |
 //! | | `pacemaker` | When to give up on a step or a round |
 //! | | `batches`, `own_votes` | The batches that votes name, and this member's own votes |
 //! | Reconfiguration | `peers` | Which members are alive or have lied, and what they vote for |
@@ -61,6 +62,7 @@ mod pacemaker;
 mod pacing;
 mod peers;
 mod pool;
+mod precedence;
 mod reconfiguration_votes;
 mod rules;
 mod wal;

@@ -29,6 +29,7 @@ use crate::own_votes::OwnVotes;
 use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::pool::Pool;
+use crate::precedence::Precedence;
 use crate::rules::{CastVote, Rules, Step};
 use crate::wal::{UnsealedVote, WalRecord};
 
@@ -37,6 +38,7 @@ pub(crate) struct Agreement {
     rules: Rules,
     pacemaker: Pacemaker,
     named: NamedEntries,
+    precedence: Precedence,
     /// The leader of the current round, if that round has one.
     leader: Option<Seat>,
     /// The last led round for which this member has fetched proofs, and that round's leader.
@@ -78,6 +80,7 @@ impl Agreement {
             rules: Rules::new(seats, me),
             pacemaker: Pacemaker::new(seats, cx.now),
             named: NamedEntries::default(),
+            precedence: Precedence::default(),
             leader: None,
             fetched_for: None,
             batches: Batches::default(),
@@ -216,6 +219,9 @@ impl Agreement {
         }
         if let Some(batch) = batch {
             self.batches.remember(cx, cast.round, batch);
+            if (cast.round, cast.phase) == (Round(0), Phase::Prevote) {
+                self.precedence.on_first_prevote(cx.chain, seat, batch);
+            }
             self.to_tally.extend((cast.phase == Phase::Precommit).then_some(cast.round));
         }
         self.contested |= batch.is_none() || self.batches.len() > 1;

@@ -118,12 +118,17 @@ impl Agreement {
                 choice::lead(cx, pool, self.prevoted(Round(round.0 - 1)), entered, is_late)
             }
             None if round == Round(2)
-                && let Some(choice) =
-                    choice::common(cx, pool, self.prevoted(Round(1)), entered) =>
+                && let Some(choice) = choice::common(
+                    cx,
+                    pool,
+                    &self.precedence,
+                    self.prevoted(Round(1)),
+                    entered,
+                ) =>
             {
                 choice
             }
-            None => self.named.union(cx, pool, round, entered),
+            None => self.named.union(cx, pool, &self.precedence, round, entered),
         }
     }
 
@@ -134,7 +139,9 @@ impl Agreement {
         let Some(proposed) = self.batches.get(head) else { return false };
         let before = self.prevoted(Round(self.round().0 - 1));
         let required = choice::named_by(cx.chain.committee().quorum(), before);
-        let both = Batch::select(required.into_iter().chain(proposed.entries()));
+        // Members differ on which signatures are oldest, so the leader may choose any that fill its batch.
+        let is_left_out = |signature| !proposed.has_signature(signature);
+        let both = Batch::select_by(required.into_iter().chain(proposed.entries()), is_left_out);
         let has_polka = self.rules.polkas().any(|polka| polka.1 == head);
         both.as_ref() != Some(proposed) && !has_polka && !self.pacemaker.is_late_round()
     }

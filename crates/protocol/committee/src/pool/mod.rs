@@ -26,6 +26,8 @@ struct PoolEntry {
     proof: Proof,
     /// From this time on, the entry is reason enough to start a height.
     due: Time,
+    /// The height of the log when the entry came.
+    since: Height,
     /// Whether the proof has been written to the disk for the current height.
     saved: bool,
     /// Whether the other members can soon have the proof, because it is small or 2f+1 of them hold it.
@@ -163,6 +165,14 @@ impl Pool {
         entries.min_by_key(|&entry| self.checked.get(entry).map(|pooled| pooled.due))
     }
 
+    /// Makes a batch of as many of `entries` as fit, taking first the signatures that most blocks have left
+    /// out. Ages are counted in blocks because members would seldom agree on anything finer.
+    pub fn select_oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Option<Batch> {
+        Batch::select_by(entries, |signature| {
+            self.checked.get(&Entry::Signature(signature)).map(|pooled| pooled.since)
+        })
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = &Entry> + Clone {
         self.checked.keys()
     }
@@ -202,7 +212,8 @@ impl Pool {
         let expires = cx.chain.expiry(&entry, cx.me);
         self.bytes[size_class(size(&proof))] += size(&proof);
         let is_spread = size(&proof) <= SMALL_INPUT_BYTES_MAX;
-        self.checked.insert(entry, PoolEntry { proof, due, saved: false, is_spread, expires });
+        let (since, saved) = (cx.chain.height(), false);
+        self.checked.insert(entry, PoolEntry { proof, due, since, saved, is_spread, expires });
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of

@@ -19,6 +19,14 @@ impl Batch {
     /// If they do not all fit, the command comes first, and signatures and the other kinds each have a
     /// right to half of the rest. A backlog of one kind therefore cannot keep another out of the log.
     pub fn select<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<Self> {
+        Self::select_by(entries, |_| ())
+    }
+
+    /// As [`Batch::select`]. If the signatures do not all fit, it takes those of the lowest `rank`.
+    pub fn select_by<'a, Rank: Ord>(
+        entries: impl IntoIterator<Item = &'a Entry>,
+        rank: impl Fn(Signature) -> Rank,
+    ) -> Option<Self> {
         let mut sorted: Vec<&Entry> = entries.into_iter().collect();
         sorted.sort();
         sorted.dedup_by(|a, b| a == b || are_from_one_nominee(a, b));
@@ -34,7 +42,13 @@ impl Batch {
         let command = commands.first();
         let room = BATCH_ENTRIES_MAX - usize::from(command.is_some());
         let others = &others[..others.len().min(room - signatures.len().min(room / 2))];
-        let chosen = signatures.iter().take(room - others.len()).chain(others).chain(command);
+        let mut signatures = signatures.to_vec();
+        if signatures.len() > room - others.len() {
+            signatures.sort_by_cached_key(|entry| entry.signature().map(&rank));
+            signatures.truncate(room - others.len());
+            signatures.sort();
+        }
+        let chosen = signatures.iter().chain(others).chain(command);
         (!sorted.is_empty()).then(|| Self(chosen.map(|&entry| entry.clone()).collect()))
     }
 

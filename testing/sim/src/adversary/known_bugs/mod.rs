@@ -2,8 +2,8 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod leaving_member;
+mod long_backlog;
 mod padded_few;
 mod padded_proofs;
 mod slow_counterparts;
 mod split_rounds;
-mod starved_signature;

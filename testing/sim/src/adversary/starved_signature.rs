@@ -1,4 +1,4 @@
-//! Traitors keep more true bugs waiting than a block can hold, and a block takes the lowest signatures.
+//! Traitors keep more true bugs waiting than a block can hold, all of which sort before a genuine one.
 
 use cordon_ledger::{Height, Time};
 
@@ -8,7 +8,7 @@ use crate::{Broken, Plan, Tactics, World, ms};
 const LIMIT: Time = ms(2000);
 
 /// How long a detection of `bug` takes to reach the log, or [`LIMIT`]. It must be enforced by then.
-fn ordered_behind_a_backlog(bug: u32) -> Result<Time, Broken> {
+pub(super) fn ordered_behind_a_backlog(backlog: usize, bug: u32) -> Result<Time, Broken> {
     let mut world = World::new(Plan::new(7, 0));
     world.start_all()?;
     world.expect("every host is ready", ms(30_000), |world| world.all_have(Height(0)))?;
@@ -17,7 +17,7 @@ fn ordered_behind_a_backlog(bug: u32) -> Result<Time, Broken> {
     world.set_tactics(Tactics { splits_rounds: true, ..Tactics::default() });
     let began = world.now() + ms(1000);
     while !world.is_certified(bug) && world.now() < began + LIMIT {
-        if world.host(members[2]).unwrap().status().pending < 600 {
+        if world.host(members[2]).unwrap().status().pending < backlog {
             (0..20).for_each(|_| _ = world.release_bug(&members));
         }
         world.run_for(ms(10))?;
@@ -30,10 +30,9 @@ fn ordered_behind_a_backlog(bug: u32) -> Result<Time, Broken> {
 }
 
 #[test]
-#[should_panic(expected = "committee-8: a high signature waits")]
 fn a_backlog_of_lower_signatures_does_not_keep_a_higher_one_out_of_the_log() {
-    let lowest = ordered_behind_a_backlog(1).unwrap();
+    let lowest = ordered_behind_a_backlog(600, 1).unwrap();
     assert!(lowest <= ms(1000), "the control, whose signature sorts first: {lowest:?}");
-    let took = ordered_behind_a_backlog(FIRST_OWN_BUG + 100_000).unwrap();
+    let took = ordered_behind_a_backlog(600, FIRST_OWN_BUG + 100_000).unwrap();
     assert!(took <= ms(1000), "committee-8: a high signature waits for {took:?}");
 }
