@@ -13,8 +13,9 @@ The lead then becomes a fixed ceiling, which lapses once the clock has passed it
 **What remains.** The note is written after the datagram has been accepted: at once, or a second or two later if another was just written. A crash in between forgets that the peer was ahead, or further ahead than before.
 Waiting for the write would lose the first message of every such peer, and make a host with a stuck disk deaf to them. Nor does the note help if the host's own clock is set back, or for a peer that only discovery has found.
 
-No rule about timestamps alone can close this. A datagram that is sent again just as the receiver's clock reaches its timestamp looks like a new one from a correct clock.
+No rule about timestamps alone can close this, as long as a host must hear peers whose clocks are ahead by any amount. A datagram that is sent again just as the receiver's clock reaches its timestamp looks like a new one from a correct clock.
 So the receiver must either write before it accepts, or make the sender prove that the datagram is new.
+A fixed limit on the lead would need neither, but it would cut off every host whose clock is further out, and would not help if the receiver's clock is set back.
 
 The complete fix is to have each datagram name a random number that its receiver drew at its start (RFC 8446, section 8). That adds a round trip to every first contact, of which an outbreak has
 [three in a row](replays.md), and senders must keep their messages until then. In virtual time, a round trip before each first contact

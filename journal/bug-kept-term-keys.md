@@ -11,7 +11,7 @@ It is ready, and allows the attacks that have been confirmed since. With 2f keys
 since rotation may stall for any time. In the second the keys' holders send exactly the same messages, and other packets are lost or late. The host's disk, its clock and
 what it receives are the same in both, so it becomes ready in the second too. Only knowledge from outside can tell them apart, and a newer anchor in `keys/anchors` is that.
 
-Nor would it help to distrust a disk that is older than some period, as proof-of-stake systems do. `cordon rotate` can end a term at any moment, so the disk may be only seconds old.
+To distrust a disk that is older than some period, as proof-of-stake systems do, would narrow the attack but not end it. `cordon rotate` can end a term at any moment, so the disk may be only seconds old.
 Asking ordinary hosts too does not tell the two fleets apart either, since any number of them may lie. Keys that evolve help only if their holders erase the old ones.
 
 **Test.** `crates/protocol/host/tests/host/known_bugs/kept_term_keys.rs`.

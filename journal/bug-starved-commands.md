@@ -32,9 +32,18 @@ These are the times to the log in the simulator, with 7 seats and 600 bugs kept 
 
 **Test.** `testing/sim/src/adversary/starved_signature.rs`, and `crates/protocol/host/tests/host/full_batches.rs` for the rounds after the first.
 
+A second reader tried these, and found no new fault.
+
+- 1,500 seeds of the sweep with the batch limit lowered to between 2 and 4 entries, and 4 to 10 seats. None failed. With 7 seats and a limit of 2, 41% of blocks needed more than one round, against 29% before.
+- Traitors who prevote their newest bugs, to all members or to half of them. The signature was in the log within 1.3 s. With traitors who split the rounds, a command took under 0.5 s.
+- A power cut of all the correct members, which makes them forget the ages. The signature took 2.1 s. With f traitors and one more member restarting twice a second, it took up to 11 s.
+- 16 real hosts with three bursts of 800 bugs, one during a partition and one followed by two members' crashes. All the running hosts ended with the same 2,400 entries. The machine was too busy to judge times.
+
 **Cost.** A signature that sorts first no longer overtakes a backlog. A full block takes more rounds, since members differ on what is oldest: with 13 seats and a burst of thousands of bugs, 0.4 more on average,
 and the backlog took 1.02 s to clear instead of 0.96 s. If traitors split the rounds and their bugs come in ascending order, the log makes a sixth to a third fewer blocks.
 
-**What stays open.** A signature waits for those that came before it, and for the heights at which a traitor leads first. With traitors who split the rounds it took up to 1.5 s behind 600, and 2.5 s behind 2,000, so promise D17 is still broken.
+**What stays open.** A signature waits for those that came before it, and for the heights at which a traitor leads first. With 7 seats and traitors who split the rounds it took up to 1.5 s behind 600, and 2.5 s behind 2,000, so promise D17 is still broken.
+With 31 seats it took up to 2.4 s behind 600. Ages count only in the pool. While liars keep that full, at 4,096, a new candidate gets `Busy` until it wins a free place, as [the threat model](../docs/threat-model.md) says.
+In one of two such runs it was enforced after 8.3 s, and in the log after 13.4 s. That is not new: before this fix, one of three runs took 4.7 s to enforce it.
 Members cannot tell a liar's true bug from any other, so no order is prompt for every signature. That would take larger blocks, and a fix for [split rounds](bug-split-rounds.md).
 The test in `testing/sim/src/adversary/known_bugs/long_backlog.rs` is expected to fail.

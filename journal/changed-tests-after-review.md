@@ -474,3 +474,10 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.
 Members now have a moment to commit a block again from their saved locks, so the check shows that an entry survives a power cut, and not that it was on disk when its command returned.
+
+### The oldest signatures first
+
+| Change | Verdict |
+|---|---|
+| 6475522c `starved_signature.rs` becomes a regression test, and takes the size of the backlog | As strict. It passes 600, as before, with the same seed, traitors, control and limit. With the ranks ignored it fails at its last assertion, and so do the three tests in `full_batches.rs`. Its limit of 1 s holds for this seed, and not for all, as the README says |
+| 6475522c `long_backlog.rs` is new | Sound. With the ranks ignored its control fails, so it cannot pass on the old bug |
