@@ -146,7 +146,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](bug-stand-in-for-a-capture.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
-| outside-29 | [A host's status shows blocks that it is holding back](bug-status-ahead-of-guard.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
@@ -283,6 +282,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-22 | [An upgrade dropped a signature if the new build needed the padding that was trimmed](bug-trimmed-padding-at-upgrade.md) |
 | outside-24 | [Liars could pass a trimmed exploit off as the whole one, although its host was up](bug-withheld-capture.md) |
 | outside-25 | [An upgrade passed over a capture that did not arrive](bug-capture-that-never-came.md) |
+| outside-29, storage-30 | [The agent counted blocks that it was holding back](bug-status-ahead-of-guard.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](bug-request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](bug-proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](bug-watch-loses-inputs.md) |

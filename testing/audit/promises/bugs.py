@@ -52,7 +52,6 @@ ROWS_OF = {
     "outside-26": "D56",
     "outside-27": "B7 B8 B9 D1 D17 D28 D37",
     "outside-28": "D1 D17",
-    "outside-29": "D21",
     "sandbox-4": "D2 D10 D70",
     "sandbox-7": "D2 D70",
     "sandbox-11": "D2",

@@ -2,18 +2,18 @@
 
 Trigger: two hosts start from old `data` folders, one a block newer than the other, and reach only each other.
 Control: each blocks the last bug that its own disk has, and the older blocks both once the fleet is back.
-Expected failure: the older host's `height` reaches the newer entry, but its guard does not block by that entry.
+Without the fix: the older host's `height` reaches the newer entry, but its guard does not block by that entry.
 """
 
 import shutil
 
 from rig.fleet import FoundedFleet
-from rig.program import WORK, wait_for
+from rig.program import WORK
 from rig.services import bug
-from rig.verdict import expect, never, open_bug, say
+from rig.verdict import expect, fixed_bug, never, say
 
 
-@open_bug("outside-29")
+@fixed_bug("outside-29", gates=True)
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", 4])
     older, newer = fleet.split()[1][-2:]

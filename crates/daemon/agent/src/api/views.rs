@@ -68,8 +68,12 @@ struct MemberStatus {
 }
 
 /// The host judges itself by the time of its last step, which may be long ago if its engine has stopped.
+/// It also counts the blocks that it is holding back, which the guard and the store do not have.
 fn status_now(agent: &Agent, host: &Host) -> Status {
-    let status = host.status();
+    let (mut status, chain) = (host.status(), host.installed_chain());
+    status.presence.height = chain.height();
+    status.presence.entries = chain.last().0;
+    status.presence.epoch = chain.committee().epoch();
     let lapsed =
         if agent.lease.is_connected() { NotReady::NoCommittee } else { NotReady::Isolated };
     Status {
@@ -80,7 +84,7 @@ fn status_now(agent: &Agent, host: &Host) -> Status {
 
 pub(crate) fn status(agent: &Agent) -> StatusView {
     let protocol = lock_mutex(&agent.protocol);
-    let (host, chain) = (protocol.host(), protocol.host().chain());
+    let (host, chain) = (protocol.host(), protocol.host().installed_chain());
     let committee: Vec<HostId> = chain.committee().hosts().collect();
     let status = status_now(agent, host);
     let member = chain.committee().has(host.id()).then(|| {
@@ -126,7 +130,7 @@ pub(crate) fn metrics(agent: &Agent) -> String {
     let tallies = agent.event_log.tallies();
     let (status, member, blocks) = {
         let protocol = lock_mutex(&agent.protocol);
-        let (host, chain) = (protocol.host(), protocol.host().chain());
+        let (host, chain) = (protocol.host(), protocol.host().installed_chain());
         let blocks = tallies.into_iter().filter(|(_, tally)| tally.blocks > 0).filter_map(
             |(signature, tally)| Some((service_name(chain, signature)?, signature, tally.blocks)),
         );
@@ -183,7 +187,7 @@ pub(crate) enum Missing {
 pub(crate) fn log(agent: &Agent, from: LogIndex) -> Result<LogPage, Missing> {
     // The engine appends each block to the store before it unlocks the protocol, so the store has
     // every block of this copy of the chain.
-    let chain = lock_mutex(&agent.protocol).host().chain().clone();
+    let chain = lock_mutex(&agent.protocol).host().installed_chain().clone();
     let (from, mut entries) = (from.max(LogIndex(1)), Vec::new());
     if from > chain.last().0 {
         return Ok(LogPage { entries });

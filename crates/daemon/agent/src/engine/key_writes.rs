@@ -56,7 +56,8 @@ impl Engine {
     /// Lets the guard block again, once the log has the lifts that this host had obeyed. A host that
     /// is ready without them belongs to a fleet that has given up the end of its log.
     pub(super) fn follow_lifts(&self, host: &Host) {
-        if host.is_ready() || host.chain().height().0 >= self.agent.missing_lift.load(SeqCst) {
+        let height = host.installed_chain().height();
+        if host.is_ready() || height.0 >= self.agent.missing_lift.load(SeqCst) {
             self.agent.missing_lift.store(0, SeqCst);
         }
         if host.is_ready() && !self.agent.may_allow() {

@@ -94,6 +94,11 @@ impl Storage {
         }
     }
 
+    /// `chain` without the blocks that are held back.
+    pub fn installed<'a>(&'a self, chain: &'a Chain) -> &'a Chain {
+        self.unmatched.as_ref().map_or(chain, |it| &it.base)
+    }
+
     /// Whether a block may be added to `chain`. Otherwise a committee that retired long ago, and
     /// whose keys have leaked, could lead a host that is below its anchor along another history.
     pub fn allows_next_block(&self, chain: &Chain) -> bool {
