@@ -7,6 +7,8 @@ info:
     Anyone who can write to the socket can make any call, so no call can weaken the guard.
     A host serves 768 connections at once, or fewer if it may open fewer than 1,024 files, and further clients wait.
     While they do, a client that takes over 50 ms to send its request may be disconnected, or be answered with 400.
+    A second socket, at the same path with `.policy` added, never makes a client wait. It is not HTTP, and reads nothing. It sends one JSON object, such as
+    `{"mailgate":"block"}`, and closes. That gives `allow` or `block` for each service for which `unchecked` would answer a plain `allow`, or `block`.
     Later versions may add fields to replies. No reply ever includes a captured input.
     The terms are defined in glossary.md.
 servers:
@@ -83,7 +85,7 @@ paths:
       operationId: unchecked
       summary: Ask what to do with a request that the guard has not seen
       description: >
-        A proxy asks this if it cannot have a request checked, or if a check took too long.
+        A proxy asks this if it cannot have a request checked, or if a check took too long, unless it can read the policy socket.
       parameters: [{ $ref: "#/components/parameters/Name" }]
       responses:
         "200": { description: "A verdict, as from `check`. It is a plain `allow` if the service has no signature or only observes. Otherwise it is `unchecked`, with the reason `not_replayed`" }

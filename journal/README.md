@@ -120,7 +120,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
-| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
@@ -177,6 +176,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
 | agent-23 | [A client could pass an exploit by making the sandbox fail](bug-sandbox-failure-passes.md) |
 | agent-24 | [An override did not help a proxy that did not fit its service](bug-override-and-wrong-kind.md) |
+| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |

@@ -2,7 +2,7 @@
 
 Trigger: bursts of costly requests through thirty other proxies fill the agent's API. The exploit is sent 16 times meanwhile.
 Control: the exploit gets 403 before the flood, and during the same floods through five proxies.
-Expected failure: the proxy takes the agent to be down, and the exploit reaches the server.
+Before the fix: the proxy takes the agent to be down, and the exploit reaches the server.
 """
 
 import time
@@ -11,7 +11,7 @@ from rig.fleet import LabFleet
 from rig.program import background, each, wait_for
 from rig.proxy import ask, dial, post, send, serve_http, start_proxy
 from rig.services import COSTLY, bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 EXPLOIT = post(bug(1))
 # Not every flood lets an exploit pass, and an attacker can repeat it.
@@ -46,7 +46,7 @@ def passes_in_any_flood(host, proxies):
     return has_passed
 
 
-@open_bug("agent-25", alone=True)
+@fixed_bug("agent-25", alone=True)
 def case():
     budget = "budget = { steps = 200_000_000, steps_per_byte = 0 }"
     fleet = LabFleet(services=[toy(settings=f"block_unchecked = true\n{budget}")])

@@ -272,7 +272,7 @@ pub const LOG_PAGE_ENTRIES: usize = 500;
 pub const CHECK_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// While the API is full, a check whose connection closes after it waits only this long, for a worker or
-/// for its client. Those connections then let in 5,000 clients in the second for which a proxy waits for its policy.
+/// for its client. Those connections then let in 5,000 clients a second.
 pub const CROWDED_QUEUE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// This many clients may be slower than that to send their requests. Further ones are disconnected.

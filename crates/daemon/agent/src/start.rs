@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::unix::net::UnixListener;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -17,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 use tracing_subscriber::prelude::*;
 
-use crate::api::{self, scrape, threads};
+use crate::api::{self, policy, scrape, threads};
 use crate::clock::wall_clock;
 use crate::engine::renewal::Renewal;
 use crate::engine::{Engine, EngineState};
@@ -52,13 +53,14 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     crate::allocator::keep_freed_memory();
     let outcome = assemble(config, hooks, None)?.run(|_| false);
     std::fs::remove_file(&config.api).ok();
+    std::fs::remove_file(policy::path(&config.api)).ok();
     tracing::info!("stopped");
     outcome
 }
 
 /// Starts the API, the writer of event lines and the metrics port. Returns the pool of workers.
-fn start_serving(agent: &Arc<Agent>, listener: &UnixListener) -> Result<Handle> {
-    let workers = start_api(agent, listener)?;
+fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
+    let workers = start_api(agent, listeners)?;
     workers.spawn(event_lines::keep_writing(agent.clone()));
     if let Some(address) = agent.config.metrics {
         scrape::start(agent.clone(), address)?;
@@ -76,7 +78,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let identities = keys.identities()?;
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
-    let listener = workers.is_none().then(|| listen(config)).transpose()?;
+    let listeners = workers.is_none().then(|| listen(config)).transpose()?;
     let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public()));
     let me = me.or_else(|| keys.host()).context(
@@ -159,8 +161,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
-    let workers = match listener {
-        Some(listener) => start_serving(&agent, &listener)?,
+    let workers = match listeners {
+        Some(listeners) => start_serving(&agent, listeners)?,
         None => workers.expect("it has no listener only if it was given workers"),
     };
     tracing::info!(host = me.0, %address, "started");
@@ -217,17 +219,27 @@ pub fn start_logging() {
         .ok();
 }
 
-/// Binds the API's socket. This is done before the store is read, so that clients which connect in
+struct Listeners {
+    api: UnixListener,
+    policy: UnixListener,
+}
+
+/// Binds the API's sockets. This is done before the store is read, so that clients which connect in
 /// the meantime wait and are not refused.
-fn listen(config: &Config) -> Result<UnixListener> {
-    // This process holds the store's file lock, so no running agent owns an existing socket file.
-    std::fs::remove_file(&config.api).ok();
+fn listen(config: &Config) -> Result<Listeners> {
     // If this fails, binding fails too, and that error says what to do.
     config.api.parent().map(std::fs::create_dir_all);
-    let listener = UnixListener::bind(&config.api).with_context(|| {
+    let policy = bind(&policy::path(&config.api))?;
+    Ok(Listeners { api: bind(&config.api)?, policy })
+}
+
+fn bind(path: &Path) -> Result<UnixListener> {
+    // This process holds the store's file lock, so no running agent owns an existing socket file.
+    std::fs::remove_file(path).ok();
+    let listener = UnixListener::bind(path).with_context(|| {
         format!(
-            "cannot listen on {}; `api` must be a path of under 108 bytes in a writable folder",
-            config.api.display()
+            "cannot listen on {}; `api` must be a path of at most 100 bytes in a writable folder",
+            path.display()
         )
     })?;
     listener.set_nonblocking(true)?;
@@ -235,13 +247,15 @@ fn listen(config: &Config) -> Result<UnixListener> {
 }
 
 /// Starts the first API thread. Returns its pool of workers, which the engine uses too.
-fn start_api(agent: &Arc<Agent>, listener: &UnixListener) -> Result<Handle> {
+fn start_api(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let runtime = threads::runtime()?;
     let workers = runtime.handle().clone();
     stop_on_signal(&runtime, agent)?;
-    let listener =
-        runtime.block_on(async { tokio::net::UnixListener::from_std(listener.try_clone()?) })?;
-    threads::run_on_a_thread(runtime, api::serve(agent.clone(), listener))?;
+    let register = |it| runtime.block_on(async { tokio::net::UnixListener::from_std(it) });
+    let policy = policy::serve(agent.clone(), register(listeners.policy)?);
+    let api = api::serve(agent.clone(), register(listeners.api)?);
+    // Neither is spawned, so neither queues behind the tasks of the connections.
+    threads::run_on_a_thread(runtime, async { _ = tokio::join!(policy, api) })?;
     Ok(workers)
 }
 

@@ -188,7 +188,7 @@ impl Client {
         asker.ask().map(Result::ok)
     }
 
-    /// Makes the call behind [`Client::verdict_without_replay`].
+    /// Asks the API for the service's policy, for a proxy that cannot reach the policy socket.
     pub async fn call_for_policy(&self, service: &ServiceName) -> Option<Verdict> {
         let path = format!("/v1/services/{}/unchecked", service.0);
         let deadline = Instant::now() + limits::SKIPPED_TIMEOUT;

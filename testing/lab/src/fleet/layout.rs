@@ -14,8 +14,8 @@ use crate::history::HostId;
 const FIRST_PORT: u32 = 4000;
 const HOSTS_PER_ADDRESS: u32 = 16384 - FIRST_PORT;
 
-/// The longest folder in which a host's socket still fits a `sockaddr_un`.
-const SOCKET_FOLDER_BYTES_MAX: usize = 90;
+/// The longest folder in which a host's sockets still fit a `sockaddr_un`.
+const SOCKET_FOLDER_BYTES_MAX: usize = 88;
 
 pub struct Layout {
     pub hosts: u32,

@@ -1,7 +1,7 @@
 //! Tells when a connection should make room, because the API is full.
 //!
-//! A proxy that could not get in to ask for its service's policy would take the agent to be down. Only a
-//! connection that closes after one request can make room by ending its call.
+//! Checks that wait would otherwise keep out detectors, operators and other proxies. Only a connection
+//! that closes after one request can make room by ending its call.
 
 use std::future::pending;
 use std::sync::atomic::Ordering::Relaxed;

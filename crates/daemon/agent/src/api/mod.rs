@@ -7,6 +7,7 @@ mod body;
 mod caller;
 mod checks;
 mod crowding;
+pub mod policy;
 mod query;
 mod responses;
 pub mod scrape;
