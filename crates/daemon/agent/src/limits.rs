@@ -282,6 +282,10 @@ pub const STALLED_CLIENTS_MAX: usize = 4;
 /// longer probably has no quorum, and the request is answered as unchecked.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// An answer that shows a signature as lifted waits this long at most for the lift to be synced. It is
+/// half of the time within which a host must obey a revocation.
+pub const LIFT_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Each held request occupies a connection, so held requests may take only a third of
 /// [`API_CONNECTIONS_MAX`]. A further one is not reported, and is answered as unchecked.
 pub const HELD_REQUESTS_MAX: usize = 256;

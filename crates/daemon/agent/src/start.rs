@@ -156,6 +156,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         ready_at_us: 0.into(),
         lease: SharedLease::new(started),
         missing_lift: missing_lift.0.into(),
+        unsynced_lifts: Default::default(),
         reloads: Lane::new(1),
         events: Mutex::new(failures),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,

@@ -19,6 +19,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use cordon_host::Reply;
 use cordon_ledger::LogIndex;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode};
@@ -37,6 +38,7 @@ use crate::api::responses::{
     Response, catching_up, checked, cut_short, detected, metrics, refuse, reply, wrong_method,
 };
 use crate::api::threads::ApiThreads;
+use crate::guard::detection::DetectionOutcome;
 use crate::guard::sessions::SessionId;
 use crate::guard::verdict::Reason;
 use crate::limits::{
@@ -139,7 +141,11 @@ async fn route(
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
             let read = read_body(body, 0, bytes_max, &agent.detections.reading, pending()).await;
             let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
-            detected(service, agent.detect(service, &body).await)
+            let outcome = agent.detect(service, &body).await;
+            if matches!(outcome, DetectionOutcome::HostReply(Reply::Revoked)) {
+                agent.unsynced_lifts.wait().await;
+            }
+            detected(service, outcome)
         }
         (&Method::GET, ["v1", "log"]) => {
             let query = query.to_owned();
@@ -182,7 +188,11 @@ async fn view(
     show: impl FnOnce(&Agent) -> Response + Send + 'static,
 ) -> Response {
     let shared = agent.clone();
-    let shown = async { agent.views.turn().await.run(move || show(&shared)).await };
+    let shown = async {
+        let shown = agent.views.turn().await.run(move || show(&shared)).await;
+        agent.unsynced_lifts.wait().await;
+        shown
+    };
     tokio::select! {
         biased;
         () = caller.has_gone() => cut_short(),

@@ -15,7 +15,8 @@ impl Engine {
     pub(super) fn write_beside_keys(&self, write: KeyWrite) {
         let (agent, keys) = (self.agent.clone(), self.keys.clone());
         self.workers.spawn_blocking(move || match write.run(&keys) {
-            Ok(answer) => answer.into_iter().for_each(|it| agent.post(EngineEvent::Input(it))),
+            Ok(Some(answer)) => agent.post(EngineEvent::Input(answer)),
+            Ok(None) => agent.unsynced_lifts.on_synced(write),
             Err(error) => agent.post(EngineEvent::KeyWriteFailed(write, error)),
         });
     }
@@ -39,7 +40,7 @@ impl Engine {
 
     /// Notes the lifts among `actions` before the guard obeys them. A later start with a shorter log
     /// then knows what it must not block by that log. A note is only written here, which is enough to
-    /// outlast a crash. A worker syncs it.
+    /// outlast a crash. A worker syncs it, and the API's answers that show the lift wait for that.
     pub(super) fn note_lifts(&mut self, chain: &Chain, actions: &[Action]) {
         for lift in actions.iter().flat_map(|action| lifts_in(chain, action)) {
             // If this fails, so does the worker's write, which reports the failure.
@@ -48,6 +49,7 @@ impl Engine {
                 KeyWrite::LastLift(at) => self.keys.last_lift.raise_unsynced(at),
                 _ => continue,
             };
+            self.agent.unsynced_lifts.add(lift);
             self.write_beside_keys(lift);
             self.state.flusher.sync_unasked();
         }

@@ -109,6 +109,10 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
+    pub fn trips_bugs(&self) -> bool {
+        !self.outcome.bugs.is_empty()
+    }
+
     /// What to report for the request: itself, with its date if its bug needs that.
     pub fn evidence(&self) -> Bytes {
         self.outcome.evidence(&self.request).map_or_else(|| self.request.clone(), Into::into)

@@ -20,6 +20,8 @@ pub(crate) struct CheckOutcome {
     pub undecided: Option<Replay>,
     /// An input to try as a detection, as `detect` in the configuration asks.
     pub sample: Option<Body>,
+    /// Whether the request might have been blocked before some signature was lifted.
+    pub may_show_lift: bool,
 }
 
 impl Agent {
@@ -123,7 +125,13 @@ impl Agent {
             verdict => verdict,
         };
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
-        CheckOutcome { verdict, undecided: replay.ok().filter(|_| must_report), sample: None }
+        let may_show_lift = match &replay {
+            Ok(replay) => replay.trips_bugs(),
+            // Nothing is replayed once a service's last signature has been revoked.
+            Err(_) => self.guard.has_revocations(service),
+        };
+        let undecided = replay.ok().filter(|_| must_report);
+        CheckOutcome { verdict, undecided, sample: None, may_show_lift }
     }
 
     /// Records in the event log which signature blocked the request, or which read left it
