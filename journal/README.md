@@ -117,7 +117,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 
 | Ids | Bug |
 |---|---|
-| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
@@ -164,6 +163,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-1 | [Lying ordinary hosts kept correct hosts from getting a module](bug-slow-false-module.md) |
 | agent-2 | [A host that was catching up told a detector to drop an exploit](bug-stale-answer-to-detector.md) |
 | agent-3 | [An upgrade turned a harmless read into a signature](bug-overtaken-harmless-read.md) |
+| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-5, proxy-2, agent-7, agent-13 | [Costly requests stopped a host from checking and from reporting](bug-costly-checks-stop-a-host.md) |
 | agent-6, agent-14 | [A full log pipe stopped the engine, and a costly log line delayed its exit](bug-full-log-stops-engine.md) |
 | agent-8 | [A host that was told to allow everything refused everything after a restart](bug-override-while-catching-up.md) |

@@ -1,18 +1,21 @@
 # The guard went on reading a module from `data` after it had checked it
 
-Ids: agent-4. Partly fixed.
+Ids: agent-4. Fixed.
 
 **How it showed.** After 8 KB of `data/modules/DIGEST.module` were zeroed in place, a confirmed attack got a plain `allow`. Writing the same bytes over the module or the roster, as `cp` does, killed the agent with SIGBUS.
 
 **Cause.** Both files were checked once and stayed mapped, and the guard read the module again for every fault's name.
 
-**Fix.** The agent maps only files in its code cache, which is trusted already. A module and the roster are copied there under their hash, and the copy is what is checked and used.
-If the cache cannot be written, the copy is kept in memory. The operator's commands read the roster into memory.
+**Fix.** A module and the roster are copied into the code cache under their hash, and the copy is what is checked and used. The operator's commands read the roster into memory.
 
-**Test.** `a_loaded_program_does_not_change_with_its_module_s_file` in `crates/sandbox/tests/building.rs`, and `an_agent_survives_its_roster_being_rewritten` in `crates/tools/cordon/tests/holding.rs`.
+At first the agent mapped the cache's files, so a read error on one of their pages still killed it with SIGBUS. It now maps sealed copies in memory (memfds), which can neither fail nor change.
+A copy for each agent would not do for a lab with thousands of them. So the agent that makes one notes its process id and descriptor in a `.offer` file, and others open it through `/proc` and check its hash.
+Locking the files' pages would have shared them too, but needs a privilege, and does not survive a file being cut short.
 
-**Cost.** One more copy of each live module and of the roster on each machine, and each is hashed twice when it is loaded.
+**Test.** `testing/known-bugs/run agent-4`, and the tests in `crates/sandbox/src/replay/cache.rs`.
+Also `a_loaded_program_does_not_change_with_its_module_s_file` in `crates/sandbox/tests/building.rs`, and `an_agent_survives_its_roster_being_rewritten` in `crates/tools/cordon/tests/holding.rs`.
 
-**What stays open.** The files in the code cache are still mapped, so a read error on one of their pages kills the agent with SIGBUS. That breaks promise D35, by which a host with a failing disk goes on guarding.
-No fix was tried. Reading them into memory would cost each agent its own copy, and the agent's own program is mapped in the same way.
-[`unreadable_code_cache.py`](../testing/known-bugs/cases/unreadable_code_cache.py) is expected to fail. It cuts the files short, which gives the same signal. A real read error was not tried.
+**Cost.** Each machine holds the cache's live files in memory that can be swapped but not dropped, which is hundreds of megabytes for a large server. Each file is hashed once more when a copy is shared, and each module and the roster keep a descriptor open.
+In a lab of 300 hosts all shared the same copies, and each host's own memory stayed at 1.41 MB.
+Once the agent that made a copy has gone, the next to start makes another. Agents share nothing if they cannot write to the cache, or cannot see each other in `/proc`.
+An agent whose limit on the size of files forbids the copy maps the file itself, as before.

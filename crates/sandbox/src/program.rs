@@ -13,7 +13,7 @@ use crate::guesses::Guesses;
 use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS, REQUEST_BYTES_MAX};
 use crate::module::{Manifest, Module};
 use crate::outcome::Outcome;
-use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation};
+use crate::replay::{Attempt, Conditions, Image, Run, Runner, TrustedCopy, Violation, with_note};
 
 /// A loaded module. It uses little more than a mapped file until its first request, and threads may
 /// share it.
@@ -35,8 +35,8 @@ impl Program {
     pub fn load(module: &Path, code_cache: &Path) -> Result<Program, Error> {
         let bytes = TrustedCopy::of(module, code_cache)?;
         // The copy of a module that cannot be used would otherwise stay in the cache for good.
-        let copy = bytes.path().to_path_buf();
-        Program::from_copy(module, bytes, code_cache).inspect_err(|_| _ = fs::remove_file(copy))
+        let copy = with_note(bytes.path().into());
+        Program::from_copy(module, bytes, code_cache).inspect_err(|_| _ = copy.map(fs::remove_file))
     }
 
     fn from_copy(module: &Path, bytes: TrustedCopy, code_cache: &Path) -> Result<Program, Error> {
@@ -60,7 +60,8 @@ impl Program {
     /// Returns this program's files in the code cache. Builds that differ only in their benign
     /// requests share most of them. They may be removed at any time, and the next `load` makes them again.
     pub fn cached_files(&self) -> Vec<PathBuf> {
-        [vec![self.bytes.path().into()], self.runner.cached_files()].concat()
+        let files = self.runner.cached_files().into_iter().chain([self.bytes.path().into()]);
+        files.flat_map(with_note).collect()
     }
 
     pub fn name(&self) -> &str {

@@ -6,7 +6,6 @@ from plan import SERVICES
 
 # A bug with no id goes by the name of its file in the journal. A line for a bug that is fixed has no effect.
 ROWS_OF = {
-    "agent-4": "D35",
     "agent-11": "D55",
     "agent-16": "B4",
     "agent-18": "B10 D14",

@@ -3,7 +3,7 @@
 Trigger: the files there are cut short under a running agent. That stands in for a read error on a page that is no longer
 in memory, since the kernel answers both with SIGBUS. Then the agent is given requests.
 Control: it goes on blocking if the same happens to its roster, which is outside that cache.
-Expected failure: it dies, and its service has no guard.
+Before the fix: it dies, and its service has no guard.
 """
 
 import os
@@ -13,7 +13,7 @@ import tomllib
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def survives_losing(host, files):
@@ -24,7 +24,7 @@ def survives_losing(host, files):
     return host.is_alive()
 
 
-@open_bug("agent-4")
+@fixed_bug("agent-4", gates=True)
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

@@ -1,16 +1,18 @@
-//! The code cache holds files that are made once on each machine and then mapped by every host on
-//! it: a copy of a module, its native code, and its memory after start-up.
+//! The code cache holds files that are made once on each machine and then used by every host on
+//! it: a copy of a module, its native code, and its memory after start-up. Hosts map them from memory,
+//! and not from the disk: see [`resident`].
 //!
 //! Whoever can write to the cache can run code as the host, so it must be as private as the host's
 //! keys. The hash at the end of each file only detects damage.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use memmap2::Mmap;
-use rustix::fs::{MemfdFlags, memfd_create};
+use memmap2::{Mmap, MmapOptions};
 
+use super::resident;
 use crate::Error;
 
 pub const HASH_BYTES: usize = blake3::OUT_LEN;
@@ -22,6 +24,8 @@ pub const HASH_BYTES: usize = blake3::OUT_LEN;
 pub struct TrustedCopy {
     /// The contents, followed by their hash.
     map: Mmap,
+    /// Other hosts can share the copy while this is open.
+    _file: File,
     path: PathBuf,
     digest: blake3::Hash,
 }
@@ -39,7 +43,7 @@ impl TrustedCopy {
         })?;
         let map = map(&file).map_err(Error::file(&path))?;
         match map.ends_with(digest.as_bytes()) {
-            true => Ok(TrustedCopy { map, path, digest }),
+            true => Ok(TrustedCopy { map, _file: file, path, digest }),
             false => Err(changed()),
         }
     }
@@ -59,30 +63,61 @@ impl AsRef<[u8]> for TrustedCopy {
     }
 }
 
-/// Opens a file of the cache, and calls `make` for its contents if it is missing or damaged. If the
-/// disk is full or read-only, the file is kept in memory, and is made again at the next start.
+/// Opens a copy in memory of a file of the cache, and calls `make` for its contents if the file is
+/// missing or damaged. If the disk is full or read-only, the file is made again at the next start.
 pub fn open(path: &Path, make: impl FnOnce() -> Result<Vec<u8>, Error>) -> Result<File, Error> {
-    if let Some(file) = open_intact(path) {
-        return Ok(file);
+    if let Some(shared) = open_shared(path) {
+        return Ok(shared);
     }
     let lock = lock(path);
-    if let Some(file) = open_intact(path) {
-        return Ok(file);
+    if let Some(shared) = open_shared(path) {
+        return Ok(shared);
     }
-    let mut bytes = make()?;
-    bytes.extend(blake3::hash(&bytes).as_bytes());
-    let saved = lock.and_then(|_held| save(path, &bytes));
-    saved.or_else(|_| keep_in_memory(&bytes)).map_err(Error::file(path))
+    let file = match load(path) {
+        Some(file) => file,
+        None => {
+            let mut bytes = make()?;
+            bytes.extend(blake3::hash(&bytes).as_bytes());
+            if lock.is_ok() {
+                save(path, &bytes).ok();
+            }
+            resident::copy(&bytes[..]).map_err(Error::file(path))?
+        }
+    };
+    lock.and_then(|_held| resident::offer(&file, path)).ok();
+    Ok(file)
 }
 
-fn open_intact(path: &Path) -> Option<File> {
-    let file = File::open(path).ok()?;
-    let bytes = map(&file).ok()?;
-    let (contents, hash) = bytes.split_last_chunk::<HASH_BYTES>()?;
-    (blake3::hash(contents) == *hash).then_some(file)
+/// Opens the copy that another host has made, if it is the same as the intact file on the disk.
+fn open_shared(path: &Path) -> Option<File> {
+    let (shared, saved) = (resident::offered(path)?, File::open(path).ok()?);
+    let has_same_size = shared.metadata().ok()?.len() == saved.metadata().ok()?.len();
+    (has_same_size && checked_hash(&shared)? == checked_hash(&saved)?).then_some(shared)
 }
 
-/// Locks a file of the cache, which waits for any other host that is making the same file.
+/// Copies an intact file into memory. A limit on the size of files forbids that too, and the file itself
+/// is then used, so that the host still starts.
+fn load(path: &Path) -> Option<File> {
+    let saved = File::open(path).ok()?;
+    let file = resident::copy(&saved).unwrap_or(saved);
+    checked_hash(&file).map(|_| file)
+}
+
+/// The hash at the end of a file, if the rest matches it.
+fn checked_hash(mut file: &File) -> Option<blake3::Hash> {
+    let (size, mut hash) =
+        (file.metadata().ok()?.len().checked_sub(HASH_BYTES as u64)?, [0; HASH_BYTES]);
+    file.read_exact_at(&mut hash, size).and_then(|()| file.rewind()).ok()?;
+    let actual = blake3::Hasher::new().update_reader(file.take(size)).ok()?.finalize();
+    (actual == hash).then_some(actual)
+}
+
+/// A file of the cache, and the note that offers its copy.
+pub fn with_note(path: PathBuf) -> [PathBuf; 2] {
+    [resident::note(&path), path]
+}
+
+/// Locks a file of the cache, which waits for any other host that is making or copying the same file.
 fn lock(path: &Path) -> io::Result<File> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let lock = File::create(path.with_extension("lock"))?;
@@ -90,23 +125,53 @@ fn lock(path: &Path) -> io::Result<File> {
     Ok(lock)
 }
 
-/// Saves a file by renaming a new one over it, because other hosts may have the old one mapped.
-fn save(path: &Path, bytes: &[u8]) -> io::Result<File> {
+/// Saves a file by renaming a new one over it, because other hosts may be reading the old one.
+fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
     let saved = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path));
-    saved.inspect_err(|_| _ = fs::remove_file(&draft))?;
-    File::open(path)
+    saved.inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
-fn keep_in_memory(bytes: &[u8]) -> io::Result<File> {
-    let mut file = File::from(memfd_create("cordon", MemfdFlags::CLOEXEC)?);
-    file.write_all(bytes)?;
-    Ok(file)
-}
-
-/// Maps a file of the cache, so that all the hosts on a machine share one copy.
+/// Maps a file that [`open`] has returned. Older kernels allow only a private mapping of a sealed file,
+/// but its pages are shared all the same.
 #[expect(unsafe_code)]
 pub fn map(file: &File) -> io::Result<Mmap> {
-    // SAFETY: such files are replaced by renaming, and never changed in place.
-    unsafe { Mmap::map(file) }
+    // SAFETY: such files are sealed, or else are replaced by renaming and never changed in place.
+    unsafe { MmapOptions::new().map_copy_read_only(file) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    fn open_as(path: &Path, contents: &[u8]) -> File {
+        let file = open(path, || Ok(contents.to_vec())).unwrap();
+        assert!(map(&file).unwrap().starts_with(contents));
+        file
+    }
+
+    #[test]
+    fn hosts_share_one_copy_which_outlasts_the_file_on_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("a.code");
+        let [first, second] = [(); 2].map(|()| open_as(&path, b"code"));
+        assert_eq!(first.metadata().unwrap().ino(), second.metadata().unwrap().ino());
+        fs::write(&path, b"").unwrap();
+        assert_eq!(second.metadata().unwrap().len(), 4 + HASH_BYTES as u64);
+        assert!(first.set_len(0).is_err() && first.write_all_at(b"x", 0).is_err());
+    }
+
+    #[test]
+    fn a_note_that_leads_to_other_contents_or_to_nothing_is_ignored() {
+        let folder = tempfile::tempdir().unwrap();
+        let [a, b] = ["a.code", "b.code"].map(|name| folder.path().join(name));
+        let _open = [open_as(&a, b"this"), open_as(&b, b"that")];
+        for note in [fs::read(resident::note(&b)).unwrap(), b"0 0".to_vec(), vec![255]] {
+            fs::write(resident::note(&a), note).unwrap();
+            let file = open(&a, || panic!("the file is intact")).unwrap();
+            assert!(map(&file).unwrap().starts_with(b"this"));
+        }
+    }
 }

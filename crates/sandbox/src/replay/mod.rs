@@ -18,12 +18,13 @@ mod numbers;
 mod out_of_bounds;
 mod recorder;
 mod region;
+mod resident;
 mod runner;
 mod snapshot;
 mod termination;
 mod violation;
 
-pub use cache::TrustedCopy;
+pub use cache::{TrustedCopy, with_note};
 pub use failure_oblivious::Attempt;
 pub use incremental::{Image, IncrementalRun};
 pub use instance::{Conditions, Run};

@@ -1,0 +1,44 @@
+//! Sealed copies in memory of the code cache's files, which are what a host maps.
+//!
+//! A read error on a page of a mapped file kills a process with SIGBUS, and so does cutting the file
+//! short. Neither can happen to a sealed memfd. The hosts of one machine still share one copy: the host
+//! that makes it leaves its process id and descriptor in a note, and others open that through `/proc`.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
+
+const SEALS: SealFlags = SealFlags::SHRINK.union(SealFlags::GROW).union(SealFlags::WRITE);
+
+pub fn copy(mut contents: impl Read) -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut file = File::from(memfd_create("cordon", flags)?);
+    io::copy(&mut contents, &mut file)?;
+    fcntl_add_seals(&file, SEALS)?;
+    Ok(file)
+}
+
+/// Where the copy of the file at `original` is offered.
+pub fn note(original: &Path) -> PathBuf {
+    original.with_extension("offer")
+}
+
+/// Offers a copy to other processes, for as long as this one keeps that descriptor open.
+pub fn offer(copy: &File, original: &Path) -> io::Result<()> {
+    fs::write(note(original), format!("{} {}\n", std::process::id(), copy.as_raw_fd()))
+}
+
+/// Opens the copy that a note offers. The note may be stale, so the caller must check the contents.
+pub fn offered(original: &Path) -> Option<File> {
+    let note = fs::read_to_string(note(original)).ok()?;
+    let mut numbers = note.split_whitespace().map(|word| word.parse::<u32>().ok());
+    let path = format!("/proc/{}/fd/{}", numbers.next()??, numbers.next()??);
+    // Opening anything else, such as a pipe or a device, might block or have an effect.
+    if fs::read_link(&path).ok()? != Path::new("/memfd:cordon (deleted)") {
+        return None;
+    }
+    File::open(path).ok().filter(|file| fcntl_get_seals(file).is_ok_and(|it| it.contains(SEALS)))
+}
