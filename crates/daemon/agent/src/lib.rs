@@ -79,4 +79,4 @@ pub use guard::programs::chunk_of;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use join::{OwnRecord, catch_up};
 pub use seals::parallel::ParallelVerifier;
-pub use start::{run, start_logging};
+pub use start::{keep_program_in_memory, run, start_logging};
