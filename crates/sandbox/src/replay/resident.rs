@@ -7,9 +7,13 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
+use rustix::fs::{
+    MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create, open,
+};
+use rustix::process::geteuid;
 
 const SEALS: SealFlags = SealFlags::SHRINK.union(SealFlags::GROW).union(SealFlags::WRITE);
 
@@ -36,8 +40,13 @@ pub fn offered(original: &Path) -> Option<File> {
     let note = fs::read_to_string(note(original)).ok()?;
     let mut numbers = note.split_whitespace().map(|word| word.parse::<u32>().ok());
     let path = format!("/proc/{}/fd/{}", numbers.next()??, numbers.next()??);
-    // Opening anything else, such as a pipe or a device, might block or have an effect.
-    if fs::read_link(&path).ok()? != Path::new("/memfd:cordon (deleted)") {
+    // Any user may have that process id by now, and opening a pipe or a file with a lease would block.
+    // So the file is pinned without being opened, and is opened only if this user made it as a copy.
+    let pinned = File::from(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?);
+    let path = format!("/proc/self/fd/{}", pinned.as_raw_fd());
+    if fs::read_link(&path).ok()? != Path::new("/memfd:cordon (deleted)")
+        || !pinned.metadata().is_ok_and(|it| it.is_file() && it.uid() == geteuid().as_raw())
+    {
         return None;
     }
     File::open(path).ok().filter(|file| fcntl_get_seals(file).is_ok_and(|it| it.contains(SEALS)))
