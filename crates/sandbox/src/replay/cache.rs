@@ -81,7 +81,8 @@ pub fn open(path: &Path, make: impl FnOnce() -> Result<Vec<u8>, Error>) -> Resul
             if lock.is_ok() {
                 save(path, &bytes).ok();
             }
-            resident::copy(&bytes[..]).map_err(Error::file(path))?
+            let copy = resident::copy(&bytes[..], bytes.len() as u64);
+            copy.or_else(|error| load(path).ok_or(error)).map_err(Error::file(path))?
         }
     };
     lock.and_then(|_held| resident::offer(&file, path)).ok();
@@ -95,11 +96,11 @@ fn open_shared(path: &Path) -> Option<File> {
     (has_same_size && checked_hash(&shared)? == checked_hash(&saved)?).then_some(shared)
 }
 
-/// Copies an intact file into memory. A limit on the size of files forbids that too, and the file itself
-/// is then used, so that the host still starts.
+/// Copies an intact file into memory. If a limit or a policy forbids that, the file itself
+/// is used, so that the host still starts.
 fn load(path: &Path) -> Option<File> {
     let saved = File::open(path).ok()?;
-    let file = resident::copy(&saved).unwrap_or(saved);
+    let file = resident::copy(&saved, saved.metadata().ok()?.len()).unwrap_or(saved);
     checked_hash(&file).map(|_| file)
 }
 

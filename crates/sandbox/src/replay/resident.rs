@@ -13,11 +13,15 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{
     MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create, open,
 };
-use rustix::process::geteuid;
+use rustix::process::{Resource, geteuid, getrlimit};
 
 const SEALS: SealFlags = SealFlags::SHRINK.union(SealFlags::GROW).union(SealFlags::WRITE);
 
-pub fn copy(mut contents: impl Read) -> io::Result<File> {
+pub fn copy(mut contents: impl Read, size: u64) -> io::Result<File> {
+    // The limit holds for a memfd too, and a write beyond it would kill the process with SIGXFSZ.
+    if getrlimit(Resource::Fsize).current.is_some_and(|size_max| size > size_max) {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let mut file = File::from(memfd_create("cordon", flags)?);
     io::copy(&mut contents, &mut file)?;
