@@ -189,6 +189,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](bug-stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](bug-no-copy-in-memory.md) |
+| agent-41 | [Agents that started one after another each kept their own copy of the code cache](bug-offer-dropped-on-reload.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |

@@ -156,7 +156,12 @@ impl Programs {
         if vet {
             program.check_tolerance()?;
         }
-        write_lock(&self.loaded).insert(module.digest, (Arc::new(program), File::open(path)?));
+        let (program, file) = (Arc::new(program), File::open(path)?);
+        // A program that is loaded again stays as it is, since the code cache's notes offer its copies.
+        let mut loaded = write_lock(&self.loaded);
+        let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
+        loaded.insert(module.digest, (kept, file));
+        drop(loaded);
         Ok(())
     }
 
@@ -293,6 +298,20 @@ mod tests {
         assert!(!programs.load(&module, None, true).unwrap());
         fs::remove_file(&folder).unwrap();
         assert!(programs.load(&module, Some(bytes), true).unwrap());
+    }
+
+    #[test]
+    fn a_module_that_is_loaded_again_keeps_the_copies_that_it_has_offered() {
+        let cache = tempfile::tempdir().unwrap();
+        let service = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../services/mailgate");
+        let module =
+            crate::files::setup::module_of(&cordon_sandbox::build(&service).unwrap()).unwrap();
+        let programs = programs_in(&service.join("build"), cache.path());
+        let [first, second] = [(); 2].map(|()| {
+            assert!(programs.load(&module, None, false).unwrap());
+            programs.get(module.digest).unwrap()
+        });
+        assert!(Arc::ptr_eq(&first, &second));
     }
 
     #[test]
