@@ -13,6 +13,7 @@ A switch to observe-only mode and a state transfer may lift many signatures. The
 
 A power cut before those syncs ended could still lose both the note and the block. So an answer that may show a lift now waits until its notes are synced, or for 1 s, since a host whose disk fails or hangs must obey too.
 Those answers are the API's views, `revoked` for a detection, and a verdict other than `block` on a request that trips a bug, or that is not replayed in a service with a revocation. The engine waits for nothing.
+Nor do the host's datagrams, its metrics port or a service's policy, so these can show a lift a moment before it is synced, on a sound disk too.
 
 A first version stopped all blocking after any lost revocation or upgrade, so that a proxy with `--fail open` passed confirmed attacks.
 

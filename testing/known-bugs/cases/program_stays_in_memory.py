@@ -17,7 +17,7 @@ from rig.verdict import expect, fixed_bug, say
 
 
 def may_lock():
-    """Root may not in some containers. The agent must then say so."""
+    """Root may not in some containers. The agent, which needs less, must then lock all the same or say that it cannot."""
     libc, memory = ctypes.CDLL(None), ctypes.create_string_buffer(128 << 20)
     return libc.mlock(memory, ctypes.c_size_t(len(memory))) == 0
 
@@ -32,7 +32,7 @@ def case():
     assert os.path.realpath(CORDON) in dict(files)
     unlocked = {path for path, flags in files if "lo" not in flags.split()}
     say("not locked:", unlocked)
-    is_safe = not unlocked if may_lock() else wait_for(lambda: "ulimit -l" in host.said())
+    is_safe = not unlocked or not may_lock() and wait_for(lambda: "ulimit -l" in host.said())
     expect(is_safe, "no page of the agent depends on a disk")
 
     host.stop()
