@@ -483,3 +483,4 @@ Members now have a moment to commit a block again from their saved locks, so the
 | 9859d359 `unreadable_code_cache.py` becomes a regression test that gates CI | As strict. Only its mark and its docstring changed. The reader saw it fail before the fix, and pass after it |
 | The four new cases of agent-25, storage-18 and agent-38 | Sound. The reader saw each fail before its fix, and pass after it. `revocation_shown_before_sync.py` excuses a host that takes over 1 s, so on a very slow machine it shows nothing |
 | `program_stays_in_memory.py` accepts an agent that has locked its program where the case could not lock 128 MB | The reader's own change, which has had no further reader. With a limit between the agent's 40 MB and that, such as the common 64 MB, the case would have waited for a complaint that a safe agent does not make. That was found by reading, since the limit could not be raised so far. An unlocked program fails as before |
+| `revocation_shown_before_sync.py` waits for a `revoke` entry, and not for any new entry | The reader's own change, which has had no further reader. Any other entry would have made the case cut the power too early, and fail. It still fails before the fix |

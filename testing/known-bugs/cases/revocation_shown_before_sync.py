@@ -49,7 +49,7 @@ def case():
     fleet.confirm(bug(2))
     ways = {
         "a verdict": lambda host: host.check(bug(1)).get("verdict") == "allow",
-        "the log": lambda host: len(host.log()) > entries,
+        "the log": lambda host: any(it["kind"] == "revoke" for it in host.log()),
         "a detection's answer": lambda host: host.detect(bug(1))[1].get("status") == "revoked",
     }
     hosts = dict(zip(ways, fleet.split()[1]))
@@ -59,7 +59,6 @@ def case():
             shutil.copytree(folder, f"{folder}.backup")
         host.start(env=os.environ | {"LD_PRELOAD": str(WORK / "slow.so"), "SYNCED": str(host.home / "synced")})
     fleet.settle()
-    entries = len(fleet.hosts[0].log())
 
     def cut_power(way):
         host = hosts[way]
