@@ -117,10 +117,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 
 | Ids | Bug |
 |---|---|
-| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
-| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
@@ -165,6 +163,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-1 | [Lying ordinary hosts kept correct hosts from getting a module](bug-slow-false-module.md) |
 | agent-2 | [A host that was catching up told a detector to drop an exploit](bug-stale-answer-to-detector.md) |
 | agent-3 | [An upgrade turned a harmless read into a signature](bug-overtaken-harmless-read.md) |
+| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-5, proxy-2, agent-7, agent-13 | [Costly requests stopped a host from checking and from reporting](bug-costly-checks-stop-a-host.md) |
 | agent-6, agent-14 | [A full log pipe stopped the engine, and a costly log line delayed its exit](bug-full-log-stops-engine.md) |
 | agent-8 | [A host that was told to allow everything refused everything after a restart](bug-override-while-catching-up.md) |
@@ -177,6 +176,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
 | agent-23 | [A client could pass an exploit by making the sandbox fail](bug-sandbox-failure-passes.md) |
 | agent-24 | [An override did not help a proxy that did not fit its service](bug-override-and-wrong-kind.md) |
+| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
@@ -186,6 +186,10 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-32 | [A host that was catching up excused a proxy by a mode that had since changed](bug-stale-observe-excuses.md) |
 | agent-33 | [While the key folder could not be read, one reload stopped the guard](bug-reload-stops-checks.md) |
 | agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](bug-starved-proxies-fail-open.md) |
+| agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
+| agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](bug-stale-offer.md) |
+| agent-40 | [An agent that could not copy its code cache into memory did not start](bug-no-copy-in-memory.md) |
+| agent-41 | [Agents that started one after another each kept their own copy of the code cache](bug-offer-dropped-on-reload.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |

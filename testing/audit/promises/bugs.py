@@ -6,11 +6,9 @@ from plan import SERVICES
 
 # A bug with no id goes by the name of its file in the journal. A line for a bug that is fixed has no effect.
 ROWS_OF = {
-    "agent-4": "D35",
     "agent-11": "D55",
     "agent-16": "B4",
     "agent-18": "B10 D14",
-    "agent-25": "D6",
     "committee-3": "B7 B8 B14 D17 D25 D45",
     "committee-5": "B7 B8 D1 D17",
     "committee-8": "D17",

@@ -272,7 +272,7 @@ pub const LOG_PAGE_ENTRIES: usize = 500;
 pub const CHECK_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// While the API is full, a check whose connection closes after it waits only this long, for a worker or
-/// for its client. Those connections then let in 5,000 clients in the second for which a proxy waits for its policy.
+/// for its client. Those connections then let in 5,000 clients a second.
 pub const CROWDED_QUEUE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// This many clients may be slower than that to send their requests. Further ones are disconnected.
@@ -281,6 +281,10 @@ pub const STALLED_CLIENTS_MAX: usize = 4;
 /// A request is held for at most the deadline for confirming a signature. A committee that takes
 /// longer probably has no quorum, and the request is answered as unchecked.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An answer that shows a signature as lifted waits this long at most for the lift to be synced. It is
+/// half of the time within which a host must obey a revocation.
+pub const LIFT_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Each held request occupies a connection, so held requests may take only a third of
 /// [`API_CONNECTIONS_MAX`]. A further one is not reported, and is answered as unchecked.
