@@ -10,13 +10,21 @@ signature after 2 s, and 3 after two minutes. All said that they were ready. Rec
 **Fix.** Each host [probes the committee](bug-cut-off-host-allows.md) and pulls what the answers show, which catches it up after a cut. That alone was late when it probed several
 traitors in a row. So f+1 members now also send each host a `Have`, from 0.3 to 0.8 s after a new signature or a handover (`gossip/src/sweep.rs`).
 
-**Test.** `crates/protocol/host/tests/host/quiet_liars.rs`. What remains is expected to fail, in `known_bugs/greedy_liars.rs` beside it.
+**Test.** `crates/protocol/host/tests/host/quiet_liars.rs`. The second fix, below, has its tests in `greedy_liars.rs` beside it, whose module `known_bugs` is expected to fail.
 
 **Cost.** Each host gets f+1 more small datagrams for an outbreak. By calculation, each of 31 members sends 14,200 at 40,000 hosts, and at most 28,400 a second however many
 [outbreaks](bug-stream-draws-pulls.md) there are. That has not been measured at that size. After a handover, old and new members alike must first derive most of those link keys, which by
 calculation takes about a second, so that sweep is slower.
 
-**What remains.** A member limits the pages and the large certificates that it sends to ordinary hosts. They share one account, whose reserve has room for 64 hosts at most, so liars that keep asking can crowd out a host that has no correct neighbour.
-In virtual time, every page was charged as 9 ms of reading, which is [the slowest that has been measured](bug-costly-pulls.md), and each member got 1,000 requests a second. A host that had missed ten blocks caught up in 1.6 s if one liar sent those,
-and in 3.1 s if 32 did. With 100 it had not caught up after 20 s, and with 300 it took 7.2 s. The time depends on luck, and at other rates 100 or 300 liars made it 1.3 to 6 s. With a short log that cost nothing to read, 300 liars caused no delay.
-The host does not call itself ready at the deadline. No fix has been tried, and nor has the case of large certificates.
+**Liars could then shut a host out of the members' pages.** Ordinary hosts share one account at a member, and a request over its rate was dropped. So the pages went to whoever asked at the right moment.
+In virtual time, every page was charged as 9 ms of reading, which is [the slowest that has been measured](bug-costly-pulls.md), and each member got 1,000 requests a second from 100 liars. A host with no correct neighbour had not caught up on ten blocks after 20 s.
+
+**The second fix.** A member now keeps such a request for 3 s, one for each host however often it asks, and answers them by lot (`host/src/serving/waiting_line.rs`). Certificates and gaps of up to 64 blocks have a line of their own.
+That case now takes 4.2 s. Among 2,000 liars who ask for a long log, a gap of ten blocks takes 2.5 s and a large certificate 4.0 s, and neither came within 5 s before. With one liar it takes 0.7 to 3.8 s, with or without the fix.
+
+**Its cost.** No host sends more requests, and a member's rate is the same: the lines take at most half of it. An answer may come after its host has been served elsewhere. If all of 40,000 hosts wait in both lines, those take about 6 MB by calculation.
+A request costs one lookup in a map. When all the requests of a full line have expired, dropping them takes one step of some tens of milliseconds, by estimate.
+
+**What remains.** An equal share of a bounded rate is small if many ask. 21 correct members draw 145 of the slowest pages a second, or half as many if liars fill both lines. So a host that needs such pages waits, for each one, at least 7 ms for each liar on average.
+For one page, six hosts took 0.9 to 2.7 s among 100 liars, 1.1 to 6.4 s among 300, and 1.9 to 14 s among 1,000. Before the fix the same six took 0.7 to 3.0 s, 1.1 to 4.8 s, and 1.4 to over 20 s. The lot thus ends starvation, and does not shorten the usual wait.
+To prefer hosts that have asked less was rejected, since liars who each ask only once would then all go first. Requests for modules and for a state transfer do not wait in line, and can still be crowded out. That has not been tested.

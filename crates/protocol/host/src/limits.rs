@@ -253,6 +253,18 @@ pub const READING_FACTOR: u32 = 3;
 pub const RESERVE_SHARES_MAX: usize = 64;
 /// One host may run this far ahead of its share, which is too little to crowd out the others.
 pub const RESERVE_SHARE_BURST: Time = Time::from_millis(60);
+/// Bounds each of a member's two waiting lines, at about 7 MB. Every host of 40,000 has room for both of its
+/// requests. A further request is dropped.
+pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
+/// A waiting request is dropped after this long, since its sender has probably been served elsewhere. A host
+/// that is still behind has asked again by then, after its next probe.
+pub const WAITING_REQUEST_LASTS: Time = Time::from_secs(3);
+/// Requests for pages that come this close together are one window of a catch-up.
+pub const PULLS_TOGETHER_WITHIN: Time = Time::from_millis(100);
+/// The least time between two answers from one line, however little they cost.
+pub const TURN_GAP_MIN: Time = Time::from_micros(500);
+/// A page that reaches the end of the log within this many blocks is usually quick to read.
+pub const SHORT_PAGE_BLOCKS_MAX: u64 = 64;
 /// To say how it is, a host looks at each confirmed signature that its log lacks, for about this long.
 pub const PRESENCE_COST_PER_SIGNATURE: Time = Time::from_nanos(200);
 /// With up to this many, that costs no more than a seal, and is not charged for.

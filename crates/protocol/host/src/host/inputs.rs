@@ -21,6 +21,7 @@ impl Host {
                 let neighbours = &self.gossip.overlay().neighbours;
                 self.storage.on_tick(cx, neighbours, &mut self.rng, &mut out.actions);
                 self.detections.on_tick(cx.now, out);
+                self.server.on_tick(cx, &mut self.rng, out);
                 self.look_ahead();
             }
             Input::Message { from, message } => self.on_message(from, message),

@@ -3,19 +3,26 @@
 //! A request is a few bytes, and its answer may take megabytes to send or to read. Each answer is therefore
 //! charged to the peer's account, and a request from a peer that is over its rate is dropped: the peer asks
 //! again, or asks another host. Most answers come from the disk, by way of [`Action::Serve`].
+//!
+//! A host may have no correct peer but the members. So a member does not drop an ordinary host's request for
+//! a page or the certificate, but has it wait in a [`waiting_line`].
 
 mod reply_limiter;
+mod waiting_line;
 
 use cordon_committee::{self as committee, Proof};
 use cordon_gossip as gossip;
 use cordon_ledger::{Block, Context, Handover, HostId, Time};
+use rand::rngs::StdRng;
 
 use crate::interface::{Action, Message, Query};
 use crate::limits::{
-    PRESENCE_COST_PER_SIGNATURE, PRESENCE_FREE_SIGNATURES_MAX, SMALL_CERTIFICATE_SIGNATURES_MAX,
+    PRESENCE_COST_PER_SIGNATURE, PRESENCE_FREE_SIGNATURES_MAX, SHORT_PAGE_BLOCKS_MAX,
+    SMALL_CERTIFICATE_SIGNATURES_MAX,
 };
 use crate::outbox::Outbox;
-use reply_limiter::ReplyRateLimiter;
+use reply_limiter::{ReplyRateLimiter, shares_account};
+use waiting_line::{WaitingLine, Wanted};
 
 #[derive(Default)]
 pub(crate) struct Server {
@@ -26,26 +33,63 @@ pub(crate) struct Server {
     small_proofs: ReplyRateLimiter,
     /// So have the answers to members' recovery queries.
     unordered: ReplyRateLimiter,
+    /// The first is for certificates and short pages, which would otherwise wait behind slow reads. The
+    /// second is for other pages. Together they use at most half of the shared account's rate.
+    lines: [WaitingLine; 2],
 }
 
 impl Server {
     /// Has the shell read the answer to `query`, which comes back to [`Server::on_served`].
-    pub fn serve(&self, cx: Context, to: HostId, query: Query, out: &mut Outbox) {
+    pub fn serve(&mut self, cx: Context, to: HostId, query: Query, out: &mut Outbox) {
         // The newest block is small and urgent, and a flood of catch-ups must not hold it back.
         let urgent = matches!(query, Query::Blocks { first, last } if first == last);
         if urgent || self.limiter.allows(cx, to) {
             out.actions.push(Action::Serve { to, query });
+        } else if let Query::Blocks { first, .. } = query {
+            self.put_in_line(cx, to, Wanted::Page(first));
         }
     }
 
     /// Sends the newest certificate of confirmation. A small one is as urgent as the newest block.
     pub fn serve_certificate(&mut self, cx: Context, to: HostId, out: &mut Outbox) {
-        if let Some(newest) = cx.confirmed.newest(cx.chain)
-            && (newest.confirmation.signatures.len() <= SMALL_CERTIFICATE_SIGNATURES_MAX
-                || self.limiter.allows(cx, to))
+        let Some(newest) = cx.confirmed.newest(cx.chain) else { return };
+        if newest.confirmation.signatures.len() <= SMALL_CERTIFICATE_SIGNATURES_MAX
+            || self.limiter.allows(cx, to)
         {
-            self.answer(cx, to, Message::Gossip(gossip::Message::Certificate(newest.clone())), out);
+            self.send_certificate(cx, to, out);
+        } else {
+            self.put_in_line(cx, to, Wanted::Certificate);
         }
+    }
+
+    fn send_certificate(&mut self, cx: Context, to: HostId, out: &mut Outbox) {
+        let newest = cx.confirmed.newest(cx.chain).cloned().map(gossip::Message::Certificate);
+        self.on_served(cx, to, newest.map(Message::Gossip), Time::ZERO, out);
+    }
+
+    fn put_in_line(&mut self, cx: Context, host: HostId, wanted: Wanted) {
+        if cx.chain.committee().has(cx.me) && shares_account(cx, host) {
+            let is_long = matches!(wanted, Wanted::Page(first)
+                if first.0 + SHORT_PAGE_BLOCKS_MAX <= cx.chain.height().0);
+            self.lines[usize::from(is_long)].join(cx.now, host, wanted);
+        }
+    }
+
+    /// Answers one waiting request, if a turn is due.
+    pub fn on_tick(&mut self, cx: Context, rng: &mut StdRng, out: &mut Outbox) {
+        let line = self.lines.iter_mut().min_by_key(|line| line.next_tick().unwrap_or(Time::MAX));
+        match line.and_then(|line| line.draw(cx.now, rng)) {
+            Some((to, Wanted::Certificate)) => self.send_certificate(cx, to, out),
+            Some((to, Wanted::Page(first))) => {
+                let query = Query::Blocks { first, last: cx.chain.height() };
+                out.actions.push(Action::Serve { to, query });
+            }
+            None => {}
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.lines.iter().filter_map(WaitingLine::next_tick).min()
     }
 
     /// Sends a proof to a member or a nominee, if that peer is within its rate.
@@ -112,7 +156,14 @@ impl Server {
         took: Time,
         out: &mut Outbox,
     ) {
-        self.limiter.charge(cx, to, message.as_ref().map_or(0, charged_bytes), took);
+        let bytes = message.as_ref().map_or(0, charged_bytes);
+        if let Some(at) = self.lines.iter_mut().position(|line| line.take_drawn(to)) {
+            let cost = self.limiter.charge_shared_account(cx, bytes, took);
+            let busy_lines = 1 + u32::from(self.lines[1 - at].is_busy(cx.now));
+            self.lines[at].pause_until(cx.now + cost * 2 * busy_lines);
+        } else {
+            self.limiter.charge(cx, to, bytes, took);
+        }
         message.into_iter().for_each(|message| out.send(vec![to], message));
     }
 }

@@ -43,15 +43,26 @@ impl ReplyRateLimiter {
             return;
         }
         let account = account(cx, peer);
-        let is_member = account.is_some_and(|peer| peer.as_operator().is_none());
-        let rate = if is_member { MEMBER_REPLY_BYTES_PER_US } else { REPLY_BYTES_PER_US };
-        let cost = Time::from_micros(bytes as u64 / rate).max(self.reading_cost(cx, account, took));
+        let cost = self.cost(cx, account, bytes, took);
         if self.debt(cx, account) > REPLY_BURST {
             let hosts =
                 self.reserve_shares.len() + usize::from(!self.reserve_shares.contains_key(&peer));
             *self.reserve_shares.entry(peer).or_insert(cx.now) += cost * 2 * hosts as u32;
         }
         *self.paid_at.entry(account).or_insert(cx.now) += cost;
+    }
+
+    /// Charges the shared account whatever its debt, and returns the cost. The caller keeps below its rate.
+    pub fn charge_shared_account(&mut self, cx: Context, bytes: usize, took: Time) -> Time {
+        let cost = self.cost(cx, None, bytes, took);
+        self.paid_at.insert(None, cx.now + self.debt(cx, None) + cost);
+        cost
+    }
+
+    fn cost(&self, cx: Context, account: Option<HostId>, bytes: usize, took: Time) -> Time {
+        let is_member = account.is_some_and(|peer| peer.as_operator().is_none());
+        let rate = if is_member { MEMBER_REPLY_BYTES_PER_US } else { REPLY_BYTES_PER_US };
+        Time::from_micros(bytes as u64 / rate).max(self.reading_cost(cx, account, took))
     }
 
     /// The accounts of members and operators divide one share of the processor between those that are in
@@ -67,6 +78,10 @@ impl ReplyRateLimiter {
     fn debt(&self, cx: Context, account: Option<HostId>) -> Time {
         self.paid_at.get(&account).map_or(Time::ZERO, |paid| paid.saturating_sub(cx.now))
     }
+}
+
+pub(super) fn shares_account(cx: Context, peer: HostId) -> bool {
+    account(cx, peer).is_none()
 }
 
 fn account(cx: Context, peer: HostId) -> Option<HostId> {

@@ -2,7 +2,6 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod crowds_of_liars;
-mod greedy_liars;
 mod kept_term_keys;
 mod lone_detector;
 mod lying_aggregators;
