@@ -24,7 +24,7 @@ impl Intake {
     ) {
         if self.submits(signature) {
             out.push(Output::reply(from, Message::Adopted(signature)));
-        } else if self.want_limiter.allows(cx.now, signature) {
+        } else if self.want_limiter.allows(cx, from, signature) {
             out.push(Output::reply(from, Message::Want(signature)));
         }
     }

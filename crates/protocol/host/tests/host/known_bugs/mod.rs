@@ -4,6 +4,5 @@
 mod crowds_of_liars;
 mod kept_term_keys;
 mod lone_detector;
-mod lying_aggregators;
 mod withheld_polka;
 pub mod world;
