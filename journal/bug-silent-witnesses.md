@@ -21,5 +21,20 @@ A host that is cut off sends up to 2,000 small messages a second, and not 200. A
 
 **Test.** The tests in `crates/protocol/host/tests/host/admission/silence.rs`.
 
-**What stays open.** A lone detector is late if thousands of the hosts that it asks first are silent, which breaks promises D1 and D45. In virtual time, with 7,800 of 8,000 silent, confirmation took 1.8 s.
-No fix was tried, and a faster search would add to the load of a storm. The test in `crates/protocol/host/tests/host/known_bugs/lone_detector.rs` is expected to fail.
+**A second fix.** The search followed the public list of witnesses, so an attacker could leave the correct hosts for last. With the first 7,800 of 8,000 silent, a lone detector took 1.8 s.
+Only the first 64 places count towards a rank, so each host now searches the rest in a secret order of its own (`search_order` in `intake/src/assign.rs`). The search is no faster, and ends sooner.
+Each cell has five detectors in virtual time, with the correct hosts at the end of the public list.
+
+| Correct witnesses | Before | After | `Ask`s before | After |
+|---|---|---|---|---|
+| 169 of 8,000 | 1,755 ms | 485 to 550 ms | 8,478 | up to 1,326 |
+| 10 of 8,000 | 1,885 to 1,915 ms | 1,435 to 1,720 ms | 9,056 | up to 8,262 |
+| 1,000 of 40,000 | 18.5 s | 515 to 585 ms | 41,786 | up to 1,326 |
+| 200 of 40,000 | 18.8 s | 665 to 850 ms | 42,364 | up to 3,060 |
+| 100 of 40,000 | 18.9 s | 785 to 1,200 ms | 42,364 | up to 5,372 |
+
+Members do no more. Each wave of a search costs the submitter a list of the fleet's positions, which is 160 KB at 40,000 hosts. In ten storms in virtual time, intake's messages changed by 0.3% at most.
+
+**What stays open.** A lone detector can ask about 4,000 hosts in time, so it is late if fewer than ten of those are correct, which breaks promises D1 and D45. A faster search would add to the load of a storm.
+An attacker who watches one search learns the order until the host restarts. Liars who answer `Willing` and never report slow the search more than silent ones do, and that has not been measured for a lone detector.
+The test in `crates/protocol/host/tests/host/known_bugs/lone_detector.rs` is expected to fail.

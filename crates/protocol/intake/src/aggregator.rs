@@ -47,7 +47,8 @@ impl Intake {
             return self.on_detected(cx, signature, input, took, out);
         }
         self.submissions.entry(signature).or_insert_with(|| {
-            Submission::new(cx, &self.identity, signature, input, took).adopted(took, &mut self.rng)
+            Submission::new(cx, &self.identity, self.search_secret, signature, input, took)
+                .adopted(took, &mut self.rng)
         });
     }
 }

@@ -1,13 +1,16 @@
 //! Which witnesses the roster assigns to a submitter, and which aggregators to a bug.
 //!
-//! Any host can compute these lists, so the receiver of a request can tell whether it was assigned.
+//! Any host can compute these lists, so the receiver of a request can tell whether it was assigned. Only the
+//! order of a search is private.
 
 use cordon_ledger::{Chain, Digest, HostId, Shuffle, Signature};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
-use crate::config::{AGGREGATORS, NEAR_WITNESSES};
+use crate::config::{AGGREGATORS, DIRECT_WAVES, NEAR_WITNESSES, wave_size};
 
-/// All hosts but `submitter` and the members, in the order in which it asks them for reports.
-/// The first are in the submitter's own datacenter.
+/// All hosts but `submitter` and the members, as its list of witnesses. It asks the first of them for
+/// reports, and those are in its own datacenter.
 ///
 /// The order depends on the submitter and not on the bug. A liar could invent a million bugs in search
 /// of a list that starts with its accomplices, but it has only one identity. A draw does not reshuffle
@@ -21,6 +24,30 @@ pub fn witnesses(chain: &Chain, submitter: HostId) -> impl Iterator<Item = HostI
     let far = far
         .filter(move |host| !listed.contains(host) && is_other_ordinary(chain, submitter, *host));
     near.into_iter().chain(far)
+}
+
+/// The same hosts, in the order in which `submitter` searches them. The first waves, and the places that count
+/// towards a rank, come first. The order of the rest is its `secret`, so that an attacker cannot
+/// silence the hosts that come next.
+pub(crate) fn search_order(
+    chain: &Chain,
+    submitter: HostId,
+    secret: Digest,
+) -> impl Iterator<Item = HostId> {
+    let fleet = chain.fleet();
+    let first_waves = DIRECT_WAVES * wave_size(chain.committee().weak_quorum());
+    let ranked = Vec::from_iter(witnesses(chain, submitter).take(NEAR_WITNESSES.max(first_waves)));
+    // Two hosts could work out a `Shuffle` from their places in it, so each is drawn in turn.
+    let (mut left, mut rng) =
+        (Vec::from_iter(0..fleet.count() as u32), StdRng::from_seed(secret.0));
+    let draw =
+        move || (!left.is_empty()).then(|| left.swap_remove(rng.random_range(0..left.len())));
+    let rest = std::iter::from_fn(draw).map(|position| fleet.nth(position));
+    ranked.clone().into_iter().chain(
+        rest.filter(move |host| {
+            !ranked.contains(host) && is_other_ordinary(chain, submitter, *host)
+        }),
+    )
 }
 
 /// The hosts that `submitter` contacts first. All the submitters of one bug in one datacenter get the

@@ -14,7 +14,7 @@ use cordon_host::intake::{self, aggregators, witnesses};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
-pub use silence::{among_false_detectors, with_silent_witnesses};
+pub use silence::among_false_detectors;
 
 pub const DEADLINE: Time = ms(1000);
 

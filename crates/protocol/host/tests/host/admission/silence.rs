@@ -14,7 +14,7 @@ fn eleven_correct_reports_are_enough_however_many_hosts_are_silent() {
 }
 
 /// One detector's aggregators and its first `silent` witnesses say nothing.
-pub fn with_silent_witnesses(hosts: u32, silent: usize) -> Time {
+fn with_silent_witnesses(hosts: u32, silent: usize) -> Time {
     let chain = genesis(hosts, HOUR);
     let detector = ordinary(&chain).next().unwrap();
     let mut liars = aggregators(&chain, detector, signature(1));
@@ -28,6 +28,14 @@ pub fn with_silent_witnesses(hosts: u32, silent: usize) -> Time {
 fn silencing_a_detectors_first_witnesses_does_not_make_it_late() {
     assert!(with_silent_witnesses(1200, 0) <= DEADLINE, "the control");
     assert!(with_silent_witnesses(1200, 512) <= DEADLINE, "network-7: late with silent witnesses");
+}
+
+#[test]
+fn thousands_of_silent_witnesses_do_not_make_a_lone_detector_late() {
+    assert!(with_silent_witnesses(8000, 512) <= DEADLINE, "the control");
+    let took = with_silent_witnesses(8000, 7800);
+    assert!(took < ms(3000), "the control, which is that it is confirmed at all");
+    assert!(took <= DEADLINE, "network-7: a lone detector is late, at {took:?}");
 }
 
 /// The only correct hosts are the members and eleven detectors, each with a variant of its own. The
