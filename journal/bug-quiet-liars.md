@@ -22,7 +22,7 @@ In virtual time, every page was charged as 9 ms of reading, which is [the slowes
 **The second fix.** A member now keeps such a request for 3 s, one for each host however often it asks, and answers them by lot (`host/src/serving/waiting_line.rs`). Certificates and gaps of up to 64 blocks have a line of their own.
 That case now takes 4.2 s. Among 2,000 liars who ask for a long log, a gap of ten blocks takes 2.5 s and a large certificate 4.0 s, and neither came within 5 s before. With one liar it takes 0.7 to 3.8 s, with or without the fix.
 
-**Its cost.** No host sends more requests, and a member's rate is the same: the lines take at most half of it. An answer may come after its host has been served elsewhere. If all of 40,000 hosts wait in both lines, those take about 6 MB by calculation.
+**Its cost.** No host sends more requests, and a member's rate is the same: the lines take at most half of it. An answer may come after its host has been served elsewhere. If all of 40,000 hosts wait in both lines, those take about 10 MB by calculation.
 A request costs one lookup in a map. When all the requests of a full line have expired, dropping them takes one step of some tens of milliseconds, by estimate.
 
 **What remains.** An equal share of a bounded rate is small if many ask. 21 correct members draw 145 of the slowest pages a second, or half as many if liars fill both lines. So a host that needs such pages waits, for each one, at least 7 ms for each liar on average.

@@ -253,7 +253,7 @@ pub const READING_FACTOR: u32 = 3;
 pub const RESERVE_SHARES_MAX: usize = 64;
 /// One host may run this far ahead of its share, which is too little to crowd out the others.
 pub const RESERVE_SHARE_BURST: Time = Time::from_millis(60);
-/// Bounds each of a member's two waiting lines, at about 7 MB. Every host of 40,000 has room for both of its
+/// Bounds each of a member's two waiting lines, at about 10 MB. Every host of 40,000 has room for both of its
 /// requests. A further request is dropped.
 pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 /// A waiting request is dropped after this long, since its sender has probably been served elsewhere. A host
