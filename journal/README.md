@@ -234,6 +234,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-26 | [A host whose clock was behind forgot the corrections](bug-forgotten-clock-notice.md) |
 | network-27 | [One host could keep a member with a backlog busy saying how it is](bug-costly-presence.md) |
 | network-28 | [A detector sent a large input to every host that posed as a detector](bug-large-input-to-every-poser.md) |
+| network-32 | [The waiting lines let four liars use up a member's reserve](bug-waiting-lines-take-the-reserve.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](bug-upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](bug-leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](bug-audit-of-short-log.md) |

@@ -158,9 +158,12 @@ impl Server {
     ) {
         let bytes = message.as_ref().map_or(0, charged_bytes);
         if let Some(at) = self.lines.iter_mut().position(|line| line.take_drawn(to)) {
-            let cost = self.limiter.charge_shared_account(cx, bytes, took);
+            let cost = self.limiter.cost(cx, None, bytes, took);
             let busy_lines = 1 + u32::from(self.lines[1 - at].is_busy(cx.now));
             self.lines[at].pause_until(cx.now + cost * 2 * busy_lines);
+        } else if shares_account(cx, to) && self.lines.iter().any(|line| line.is_paused(cx.now)) {
+            // The lines have half of the rate. To charge their answers instead would use up the reserve.
+            self.limiter.charge(cx, to, bytes * 2, took.saturating_mul(2));
         } else {
             self.limiter.charge(cx, to, bytes, took);
         }

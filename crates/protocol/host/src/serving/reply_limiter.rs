@@ -52,14 +52,8 @@ impl ReplyRateLimiter {
         *self.paid_at.entry(account).or_insert(cx.now) += cost;
     }
 
-    /// Charges the shared account whatever its debt, and returns the cost. The caller keeps below its rate.
-    pub fn charge_shared_account(&mut self, cx: Context, bytes: usize, took: Time) -> Time {
-        let cost = self.cost(cx, None, bytes, took);
-        self.paid_at.insert(None, cx.now + self.debt(cx, None) + cost);
-        cost
-    }
-
-    fn cost(&self, cx: Context, account: Option<HostId>, bytes: usize, took: Time) -> Time {
+    /// How long `account` takes to pay for an answer.
+    pub fn cost(&self, cx: Context, account: Option<HostId>, bytes: usize, took: Time) -> Time {
         let is_member = account.is_some_and(|peer| peer.as_operator().is_none());
         let rate = if is_member { MEMBER_REPLY_BYTES_PER_US } else { REPLY_BYTES_PER_US };
         Time::from_micros(bytes as u64 / rate).max(self.reading_cost(cx, account, took))

@@ -78,9 +78,13 @@ impl WaitingLine {
         self.next_turn = self.next_turn.max(until);
     }
 
-    /// Whether a request is waiting, or the last answer has yet to be paid for.
+    /// Whether the last answer has yet to be paid for.
+    pub fn is_paused(&self, now: Time) -> bool {
+        now < self.next_turn
+    }
+
     pub fn is_busy(&self, now: Time) -> bool {
-        !self.places.is_empty() || now < self.next_turn
+        !self.places.is_empty() || self.is_paused(now)
     }
 
     pub fn next_tick(&self) -> Option<Time> {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use cordon_host::Message::Gossip;
+use cordon_host::Message::{Gossip, WantModule};
 use cordon_host::gossip::Message::{Blocks, Pull};
 use cordon_ledger::*;
 
@@ -119,6 +119,30 @@ fn waiting_requests_take_no_more_of_a_members_time() {
     assert!((ms(2400)..ms(2650)).contains(&reading), "it spent {reading:?} on reading");
 }
 
+/// How many of 200 requests for a module, in 20 s, a member grants while `liars` ask it for pages. Such a
+/// request does not wait in line, and nor do those of a state transfer.
+fn module_reads_among(liars: usize) -> usize {
+    let mut siege = Siege::new(400);
+    siege.submit(1..=MISSED_BUGS);
+    let Siege { mut world, members, others, away, .. } = siege;
+    world.page_takes = SLOWEST_PAGE;
+    for (at, &liar) in (0..20_000).zip(others[..liars].iter().cycle()) {
+        world.send(liar, members[0], ms(at), Gossip(Pull { first: Height(1) }));
+    }
+    for at in (0..20_000).step_by(100) {
+        world.send(away, members[0], ms(at), WantModule { digest: Digest::default(), offset: 0 });
+    }
+    world.run(ms(20_100));
+    world.module_reads
+}
+
+#[test]
+fn the_waiting_lines_leave_the_reserve_to_a_host_that_asks_for_a_module() {
+    assert!(module_reads_among(1) >= 160, "the control");
+    let reads = module_reads_among(4);
+    assert!(reads >= 160, "network-32: four liars left a host {reads} of 200 answers");
+}
+
 /// An open bug: see `testing/known-bugs/README.md`.
 mod known_bugs {
     use super::*;
@@ -136,5 +160,13 @@ mod known_bugs {
             is_in_time_among(2000),
             "network-5: thousands of greedy liars made a catch-up late"
         );
+    }
+
+    #[test]
+    #[should_panic(expected = "network-5: a hundred liars crowded out the requests for a module")]
+    fn a_hundred_liars_do_not_keep_a_module_from_a_host() {
+        assert!(module_reads_among(1) >= 160, "the control");
+        let reads = module_reads_among(100);
+        assert!(reads >= 20, "network-5: a hundred liars crowded out the requests for a module");
     }
 }

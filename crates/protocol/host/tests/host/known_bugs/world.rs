@@ -93,6 +93,8 @@ pub struct World {
     pub proofs: usize,
     /// The processor time that a host is said to have spent on reading each page that it serves.
     pub page_takes: Time,
+    /// How many requests for a part of a module have been granted.
+    pub module_reads: usize,
     /// These members get no candidate but as a proof.
     pub miss_candidates: BTreeSet<HostId>,
     /// Whether every ballot is lost, so that nothing is ordered.
@@ -132,6 +134,7 @@ impl World {
             proof_takes: Time::ZERO,
             proofs: 0,
             page_takes: Time::ZERO,
+            module_reads: 0,
             miss_candidates: BTreeSet::new(),
             loses_ballots: false,
             sent: BTreeMap::new(),
@@ -294,6 +297,7 @@ impl World {
                         },
                     );
                 }
+                Action::Serve { query: Query::Module { .. }, .. } => self.module_reads += 1,
                 Action::Replay { job, input, .. } => {
                     let (bugs, takes) = replay(&input);
                     let takes = self.on_a_core(takes);
