@@ -36,5 +36,8 @@ Each cell has five detectors in virtual time, with the correct hosts at the end 
 Members do no more. Each wave of a search costs the submitter a list of the fleet's positions, which is 160 KB at 40,000 hosts. In ten storms in virtual time, intake's messages changed by 0.3% at most.
 
 **What stays open.** A lone detector can ask about 4,000 hosts in time, so it is late if fewer than ten of those are correct, which breaks promises D1 and D45. A faster search would add to the load of a storm.
-An attacker who watches one search learns the order until the host restarts. Liars who answer `Willing` and never report slow the search more than silent ones do, and that has not been measured for a lone detector.
-The test in `crates/protocol/host/tests/host/known_bugs/lone_detector.rs` is expected to fail.
+An attacker who watches one search learns the order until the host restarts. Liars who answer `Willing` and never report slow the search more than silent ones do, and among 4,000 hosts they made it late at 99% with a replay of 1 ms (0.9 to 1.5 s), and at 80% with one of 30 ms (0.8 to 1.1 s).
+
+A slow exploit needs far fewer. The waits for the aggregators and for the first two waves grow with the replay, and those hosts are public. With the aggregators and the first 64 witnesses silent, confirmation took 985 ms with a replay of 50 ms,
+1,175 ms with 70 ms, and 1,375 ms with 100 ms, which it also took before the second fix. The first 34 are enough for 1,360 ms. No fix has been tried for that.
+The tests in `crates/protocol/host/tests/host/known_bugs/lone_detector.rs` are expected to fail.

@@ -474,3 +474,14 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.
 Members now have a moment to commit a block again from their saved locks, so the check shows that an entry survives a power cut, and not that it was on disk when its command returned.
+
+### Greedy liars, lying aggregators and the lone detector
+
+A second reader ran these with the fixes of network-5, network-7 and network-10 taken out, and saw each regression test fail for its bug.
+
+| Change | Verdict |
+|---|---|
+| 03877da0 `greedy_liars.rs` leaves `known_bugs`, and its steps become `Siege` | As strict. The fleet, the liars, their rate, the 5 s and the check of readiness are the same. A bug that is only confirmed counts only where ballots are lost, which is in a new test. The seed is fixed, so the result repeats, but a change to the hosts' use of random numbers draws the lots anew |
+| 4135e0e5 `two_lying_aggregators_do_not_make_a_costly_outbreak_late` moves | As strict. It only loses `should_panic` |
+| 9f3373d4 `thousands_of_silent_witnesses_do_not_make_a_lone_detector_late` moves | As strict. It only loses `should_panic` |
+| 9f3373d4 `a_lone_detector_finds_the_only_ten_witnesses_in_time` is new | Sound. Its control has 80 correct witnesses, and holds only with the fix |
