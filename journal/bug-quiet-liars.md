@@ -23,7 +23,7 @@ In virtual time, every page was charged as 9 ms of reading, which is [the slowes
 That case now takes 4.2 s. Over 200 seeds it took 0.7 to 5.0 s, and a lot has no upper bound. Before the fix, 19 of 40 seeds took over 5 s. Among 2,000 liars who ask for a long log, a gap of ten blocks takes 2.5 s and a large certificate 4.0 s, and neither came within 5 s before. With one liar it takes 0.7 to 3.8 s, with or without the fix.
 
 **Its cost.** No host sends more requests, and a member's rate is the same: the lines take at most half of it. An answer may come after its host has been served elsewhere, so members send up to twice as many pages in a mass catch-up.
-In virtual time, a datacenter of 100 hosts caught up on seven slow pages in 0.7 to 1.0 s, against 0.8 to 1.0 s before. When nearly all of 1,200 hosts were behind, so that only members had the log, that took 3.0 to 4.7 s, against 2.2 to 2.6 s.
+In virtual time, a datacenter of 100 hosts caught up on seven slow pages in 0.7 to 1.0 s, against 0.8 to 1.0 s before. When nearly all of 1,200 hosts were behind, so that only members had the log, that took 2.5 to 4.2 s, against 2.2 to 2.6 s.
 With pages of 2 ms it took 1.8 s against 1.6 s, with ten slow pages 4.9 s either way, and with fourteen 5.5 s against 5.2 s. With 2,400 hosts and seven it took 2.8 to 3.1 s, against 2.4 to 4.5 s.
 If all of 40,000 hosts wait in both lines, those take about 10 MB by calculation.
 A request costs one lookup in a map. When all the requests of a full line have expired, dropping them takes one step of some tens of milliseconds, by estimate.
@@ -33,3 +33,5 @@ For one page, six hosts took 0.9 to 2.7 s among 100 liars, 1.1 to 6.4 s among 30
 Four such pages took 3.4 to 9.8 s among 100 liars in twelve runs, and always over 11 s before. The liars choose their line, so a short gap is safe only from those who ask for a long log.
 To prefer hosts that have asked less was rejected, since liars who each ask only once would then all go first. Requests for modules and for a state transfer do not wait in line, and can still be crowded out.
 Among 100 liars a member granted 1 of 200 requests for a module, and 2 before the fix. The lines at first [made that much easier](bug-waiting-lines-take-the-reserve.md).
+
+The runs over 200 seeds and most of the mass catch-ups had a first form of that last fix, which also doubled the cost while a line's turn was overdue. The runs of four pages and of modules gave the same results with both.
