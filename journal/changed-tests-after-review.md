@@ -490,3 +490,13 @@ Members now have a moment to commit a block again from their saved locks, so the
 | The four new cases of agent-25, storage-18 and agent-38 | Sound. The reader saw each fail before its fix, and pass after it. `revocation_shown_before_sync.py` excuses a host that takes over 1 s, so on a very slow machine it shows nothing |
 | `program_stays_in_memory.py` accepts an agent that has locked its program where the case could not lock 128 MB | The reader's own change, which has had no further reader. With a limit between the agent's 40 MB and that, such as the common 64 MB, the case would have waited for a complaint that a safe agent does not make. That was found by reading, since the limit could not be raised so far. An unlocked program fails as before |
 | `revocation_shown_before_sync.py` waits for a `revoke` entry, and not for any new entry | The reader's own change, which has had no further reader. Any other entry would have made the case cut the power too early, and fail. It still fails before the fix |
+### Greedy liars, lying aggregators and the lone detector
+
+A second reader ran these with the fixes of network-5, network-7 and network-10 taken out, and saw each regression test fail for its bug.
+
+| Change | Verdict |
+|---|---|
+| 03877da0 `greedy_liars.rs` leaves `known_bugs`, and its steps become `Siege` | As strict. The fleet, the liars, their rate, the 5 s and the check of readiness are the same. A bug that is only confirmed counts only where ballots are lost, which is in a new test. The seed is fixed, so the result repeats, but a change to the hosts' use of random numbers draws the lots anew |
+| 4135e0e5 `two_lying_aggregators_do_not_make_a_costly_outbreak_late` moves | As strict. It only loses `should_panic` |
+| 9f3373d4 `thousands_of_silent_witnesses_do_not_make_a_lone_detector_late` moves | As strict. It only loses `should_panic` |
+| 9f3373d4 `a_lone_detector_finds_the_only_ten_witnesses_in_time` is new | Sound. Its control has 80 correct witnesses, and holds only with the fix |

@@ -24,7 +24,7 @@ impl Intake {
     ) {
         if self.submits(signature) {
             out.push(Output::reply(from, Message::Adopted(signature)));
-        } else if self.want_limiter.allows(cx.now, signature) {
+        } else if self.want_limiter.allows(cx, from, signature) {
             out.push(Output::reply(from, Message::Want(signature)));
         }
     }
@@ -47,7 +47,8 @@ impl Intake {
             return self.on_detected(cx, signature, input, took, out);
         }
         self.submissions.entry(signature).or_insert_with(|| {
-            Submission::new(cx, &self.identity, signature, input, took).adopted(took, &mut self.rng)
+            Submission::new(cx, &self.identity, self.search_secret, signature, input, took)
+                .adopted(took, &mut self.rng)
         });
     }
 }
