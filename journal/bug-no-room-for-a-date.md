@@ -11,3 +11,5 @@ Ids: sandbox-17. Fixed.
 **Test.** `an_exploit_that_has_no_room_for_its_date_is_too_large_and_not_clean` in `crates/sandbox/tests/clock.rs`.
 
 **Cost.** One more replay of such an input.
+
+A date [no longer counts towards `max_request_bytes`](bug-stand-in-for-a-capture.md), so such an exploit is now reported, unless it comes that close to 4 MiB.

@@ -16,25 +16,19 @@ A liar that offers another capture is ignored, where it could make the upgrade n
 **Cost.** The header takes 48 of the 65,536 bytes that are kept, and trimming hashes the capture once more. Another tool that replays evidence must skip the header.
 If two captures trim to the same bytes, an upgrade tries only those that the members' copies name.
 
-**A bug that the fix added.** A request that comes within 24 bytes of `max_request_bytes` has no room for a date, so its start passed for a header. If the new build needed those bytes too,
-the upgrade called the bug fixed. The header of dated evidence had the same flaw. Before an upgrade calls a bug fixed, it now also replays such evidence with nothing skipped, and says that it cannot tell if that still faults.
+**Bugs that the fix added.** Headers counted towards `max_request_bytes`. So a request that came within 24 bytes of that limit had no room for a date, and its start passed for a header.
+The upgrade had to guess which headers were real, from the limit. One wrong guess called a bug fixed: that for trimmed evidence which an earlier upgrade had carried to a build with a small limit. The other made an upgrade need `--force`.
+
+The limit now counts only the request, a request that begins like a header is always dated, and all of a detector's input is taken for a request. So every header from a correct host is real, and the guesses are gone.
+An upgrade also replays a capture that is over the old build's limit, for which it used to need `--force`.
+
+That has two costs. An exploit that begins like a header, and comes within 24 bytes of 4 MiB, is refused as too large, as any longer one is. One that needs a date and comes that close to 64 KiB is trimmed.
 
 **What stays open.** An upgrade judges a bug by the inputs that the members hold. A liar whose candidate reaches them first chooses that input, and a witness may race with one that it has just been shown.
 If it leaves the header out, the upgrade takes the part for the whole, and calls the bug fixed even while the detector is up. That was possible before this fix too.
 No fix was built. The part is a true exploit, so members cannot refuse it. Every host would have to keep a capture of every bug that it meets, and an upgrade would still not know whether one that is down has any.
 
-This was read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
-That breaks no promise, because the old build stays active and guarded, and `--force` finishes the upgrade (D57).
-
-**A second way, now mostly fixed.** It needed no liar. An upgrade took evidence for whole if the active build took no request of over 64 KiB, although an earlier upgrade may have carried trimmed evidence to that build.
-With the detector down, it then called the bug fixed. The header now counts on such a build too, unless the limit is under 64 KiB and the evidence comes within 24 bytes of it, as a request with no room for a date does.
-The cost is that an upgrade then needs `--force` unless the trimmed input still trips the new build, even with the detector up, since the active build cannot replay the capture.
-With the detector up, `--force` keeps the signature. With it down, `--force` drops it.
-A service with the default limit can now need `--force` too, for the upgrade that really fixes a bug. That takes no lying host, only a client whose exploit begins like the header and comes within 24 bytes of the limit. The other signatures are still carried over.
-[`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) shows the fix.
-The exception stays open: trimmed evidence that comes that close to a limit of under 64 KiB is still taken for whole, and with the detector down its bug is called fixed. No fix was tried.
-[`trimmed_to_fill_a_small_build.py`](../testing/known-bugs/cases/trimmed_to_fill_a_small_build.py) is expected to fail.
-
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
-[`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py) shows the added bug. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) is expected to fail.
+[`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
+as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) is expected to fail.

@@ -10,9 +10,12 @@
 //!
 //! Evidence that was cut from a longer *capture* is *trimmed*: a header before all else gives the
 //! capture's digest. A replay skips it. Reports seal the whole input, so they seal that digest too.
+//!
+//! A client's request may begin like either header. It is then always dated, so a header at the start of
+//! a correct host's evidence is never a client's bytes. Headers do not count towards `max_request_bytes`.
 
 use crate::Error;
-use crate::limits::{EVIDENCE_DATES, FIXED_TIME_SECONDS};
+use crate::limits::{EVIDENCE_BYTES_MAX, EVIDENCE_DATES, FIXED_TIME_SECONDS};
 use crate::replay::Run;
 
 /// The first bytes of dated evidence.
@@ -38,14 +41,19 @@ pub fn dated(request: &[u8], time: u64) -> Vec<u8> {
     [MARK, &time.to_le_bytes()[..], request].concat()
 }
 
+/// Whether a request is short enough that hosts can still pass it on with a date before it.
+pub fn has_room_for_date(request: &[u8]) -> bool {
+    request.len() + HEADER_BYTES <= EVIDENCE_BYTES_MAX
+}
+
 /// Whether a replay would take the start of `input` for a header. A date before such a request prevents that.
 pub fn has_header(input: &[u8]) -> bool {
     input.starts_with(MARK) || trimmed_from(input).is_some()
 }
 
-/// If `input` begins like a header, returns evidence whose request is all of `input`.
-pub fn escaped(input: &[u8]) -> Option<Vec<u8>> {
-    has_header(input).then(|| dated(input, FIXED_TIME_SECONDS))
+/// The date that a request needs even if its bug needs none, so that its start is not taken for a header.
+pub fn escaping_date(request: &[u8]) -> Option<u64> {
+    has_header(request).then_some(FIXED_TIME_SECONDS)
 }
 
 /// Replays some evidence with `run`, which takes a request and a time. A date counts only if start-up

@@ -9,6 +9,9 @@
 /// The largest request that the sandbox can run, for any service. Every instance reserves space for
 /// one of this size.
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
+
+/// The most evidence that hosts pass on for one bug, headers included.
+pub const EVIDENCE_BYTES_MAX: usize = 4 << 20;
 /// The total size of a service's `files`. Every host fetches the module, which holds each file
 /// twice.
 pub const FILES_BYTES_MAX: usize = 16 << 20;

@@ -51,6 +51,11 @@ impl Outcome {
         }
     }
 
+    /// Whether this outcome has every bug of `other`.
+    pub(crate) fn covers(&self, other: &Outcome) -> bool {
+        other.bugs.iter().all(|bug| self.bugs.contains(bug))
+    }
+
     /// Returns what to report for the request, if that is not the request itself.
     pub fn evidence(&self, request: &[u8]) -> Option<Vec<u8>> {
         self.date.map(|time| evidence::dated(request, time))

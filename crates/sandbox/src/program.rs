@@ -116,35 +116,52 @@ impl Program {
     /// Runs a request, or dated evidence, in the thorough copy, from the state that start-up left.
     /// Every host gets the same outcome, unless its own machine fails, which is an error.
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
-        fits(input.len(), self.manifest.max_request_bytes)?;
+        self.check_size(input)?;
+        self.run_any_size(input)
+    }
+
+    /// Like [`Program::run`], but the request may be over `max_request_bytes`, as one that the guard checks may.
+    pub fn run_any_size(&self, input: &[u8]) -> Result<Outcome, Error> {
         self.outcome(input, &self.replay(input)?)
     }
 
-    /// Like [`Program::run`], for a detector's input. If that trips further bugs at the present time,
-    /// the outcome is that of its dated [evidence](Outcome::evidence), which may be too large to report.
-    pub fn detect(&self, input: &[u8]) -> Result<Outcome, Error> {
-        fits(input.len(), self.manifest.max_request_bytes)?;
-        let run = self.replay(input)?;
-        let undated = self.outcome(input, &run)?;
-        let may_differ =
-            evidence::has_header(input) || (run.has_read_time && !run.start_up_read_time);
-        if !may_differ || !(undated.bugs.is_empty() || self.has_room_for_date(input)) {
-            return Ok(undated);
-        }
-        let time = date_for(&run, present());
-        let evidence = evidence::dated(input, time);
-        let dated =
-            Outcome { date: Some(time), ..self.outcome(&evidence, &self.replay(&evidence)?)? };
-        let covers = |a: &Outcome, b: &Outcome| b.bugs.iter().all(|bug| a.bugs.contains(bug));
-        // A client must not be able to make its request pass for a part of another.
-        let hides_header = evidence::trimmed_from(input).is_some()
-            && !dated.bugs.is_empty()
-            && covers(&dated, &undated);
-        Ok(if covers(&undated, &dated) && !hides_header { undated } else { dated })
+    /// Fails if the request in some evidence is over `max_request_bytes`.
+    pub fn check_size(&self, input: &[u8]) -> Result<(), Error> {
+        fits(evidence::split(input).0.len(), self.manifest.max_request_bytes)
     }
 
-    fn has_room_for_date(&self, request: &[u8]) -> bool {
-        request.len() + evidence::HEADER_BYTES <= self.manifest.max_request_bytes
+    /// Like [`Program::run`], for a detector's input, all of which is a request. The outcome is that of its
+    /// [evidence](Outcome::evidence), which has the present time if the request trips further bugs then.
+    pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
+        fits(request.len(), self.manifest.max_request_bytes)?;
+        let (fixed, run) = self.replay_at(request, evidence::escaping_date(request))?;
+        let may_differ = run.has_read_time && !run.start_up_read_time;
+        if !may_differ || !(fixed.bugs.is_empty() || evidence::has_room_for_date(request)) {
+            return Ok(fixed);
+        }
+        let (dated, _) = self.replay_at(request, Some(date_for(&run, present())))?;
+        Ok(if fixed.covers(&dated) { fixed } else { dated })
+    }
+
+    /// Like [`Program::detect_request`], for a file that may instead hold evidence with a header.
+    pub fn detect(&self, input: &[u8]) -> Result<Outcome, Error> {
+        if !evidence::has_header(input) {
+            return self.detect_request(input);
+        }
+        let as_evidence = self.run(input)?;
+        match self.detect_request(input) {
+            Ok(it) if !it.bugs.is_empty() && it.covers(&as_evidence) => Ok(it),
+            Ok(_) | Err(Error::TooLarge { .. }) => Ok(as_evidence),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Replays the evidence that has this request and this date.
+    fn replay_at(&self, request: &[u8], date: Option<u64>) -> Result<(Outcome, Run), Error> {
+        let dated = date.map(|time| evidence::dated(request, time));
+        let input = dated.as_deref().unwrap_or(request);
+        let run = self.replay(input)?;
+        Ok((Outcome { date, ..self.outcome(input, &run)? }, run))
     }
 
     /// Returns whether some evidence has a date that this program cannot replay it at.
@@ -224,14 +241,14 @@ impl Program {
         if outcome.reportable.is_empty() {
             return Ok(());
         }
-        let mut agreed = self.outcome(request, &self.replay(request)?)?.bugs;
-        let date = date_for(run, time);
-        let is_agreed = outcome.reportable.iter().all(|bug| agreed.contains(bug));
-        if (!is_agreed || evidence::trimmed_from(request).is_some())
-            && self.has_room_for_date(request)
-            && (date == time || evidence::has_header(request))
+        outcome.date = evidence::escaping_date(request);
+        let mut agreed = self.replay_at(request, outcome.date)?.0.bugs;
+        if !outcome.reportable.iter().all(|bug| agreed.contains(bug))
+            && date_for(run, time) == time
+            && request.len() <= self.manifest.max_request_bytes
+            && evidence::has_room_for_date(request)
         {
-            (agreed, outcome.date) = (self.run(&evidence::dated(request, date))?.bugs, Some(date));
+            (agreed, outcome.date) = (self.replay_at(request, Some(time))?.0.bugs, Some(time));
         }
         outcome.reportable.retain(|bug| agreed.contains(bug));
         Ok(())
@@ -241,7 +258,7 @@ impl Program {
     /// of a second, and several hosts do so one after another. So this first tries a replay that
     /// stops after a few failed checks, which usually finds the bug.
     pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
-        fits(input.len(), self.manifest.max_request_bytes)?;
+        self.check_size(input)?;
         let start = self.replay_evidence(input, Attempt::Brief)?;
         let found = self.outcome(input, &start)?.bugs.contains(&bug);
         Ok(found || (start.checks_left == 0 && self.run(input)?.bugs.contains(&bug)))

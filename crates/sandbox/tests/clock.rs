@@ -137,6 +137,25 @@ fn an_exploit_that_looks_like_trimmed_evidence_is_reported_as_whole() {
     }
 }
 
+#[test]
+fn a_header_does_not_count_towards_the_limit_on_requests() {
+    let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        volatile char name[32];
+        return name[size == 65536 ? 32 : 0] = 1;
+    }";
+    let program = common::load_with(source, &[], "");
+    for mut request in [trimmed_header(b"capture"), dated(b"", present())] {
+        request.resize(program.max_request_bytes(), b'x');
+        for outcome in [program.screen(&request), program.detect_request(&request)] {
+            let outcome = outcome.unwrap();
+            let mut evidence = outcome.evidence(&request).expect("outside-26: it has no date");
+            assert!(program.proves(&evidence, outcome.reportable[0]).unwrap());
+            evidence.push(b'x');
+            assert!(program.run(&evidence).is_err());
+        }
+    }
+}
+
 /// Each request reads past a buffer, harmlessly: by one byte in 2023, and later by two. A request that
 /// carries the present time can go further.
 static YEARLY: LazyLock<Program> = LazyLock::new(|| {

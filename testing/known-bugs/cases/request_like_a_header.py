@@ -1,6 +1,6 @@
 """An upgrade skips the start of a request that looks like a header of evidence, and calls its bug fixed.
 
-Trigger: two exploits fill `max_request_bytes`, so there is no room for a date before them. One begins like trimmed evidence
+Trigger: two exploits fill `max_request_bytes`, which once left no room for a date before them. One begins like trimmed evidence
 and one like dated evidence. The new build has their bugs only for requests of that size.
 Control: both are blocked before the upgrade. A build that does fix them needs no `--force`.
 Before the fix: the upgrade calls both bugs fixed, and the exploits are allowed.
@@ -27,8 +27,8 @@ def case():
     fleet.settle()
     assert other.blocks(trimmed) and other.blocks(dated)
 
-    refused = fleet.attempt("upgrade", new)
+    upgrade = fleet.attempt("upgrade", new)
     fleet.settle()
-    expect(refused.stderr.count("like a header") == 2, "the upgrade cannot tell")
+    expect(upgrade.returncode == 0, "the upgrade carries both over without `--force`")
     expect(other.blocks(trimmed) and other.blocks(dated), "the exploits stay blocked")
     fleet.command("upgrade", mended)

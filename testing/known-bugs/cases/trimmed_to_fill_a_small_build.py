@@ -3,13 +3,13 @@
 Trigger: an exploit of 300 KB is trimmed to 32,816 bytes. One upgrade lowers `max_request_bytes` to 4 bytes more than that.
 The next raises it again while the detector is down, and its build has the bug only for requests of over 100 KB. No host lies.
 Control: the exploit stays blocked if the lower limit leaves room for a date, which takes 24 bytes.
-Expected failure: the second upgrade calls the bug fixed, and its exploit is allowed.
+Before the fix: the second upgrade calls the bug fixed, and its exploit is allowed.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
 from rig.services import bug, changed_toy, replay
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 ATTACK = (b"." * 100_000 + bug(1)).ljust(300_000, b".")
 TRIMMED_BYTES = 32_816
@@ -30,7 +30,7 @@ def is_blocked_after_upgrades(old, between, new):
     return is_blocked
 
 
-@open_bug("outside-26")
+@fixed_bug("outside-26")
 def case():
     changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
     old, new = (changed_toy(*it, max_request_bytes=1 << 20) for it in changes)

@@ -288,6 +288,7 @@ pub const HELD_REQUESTS_MAX: usize = 256;
 
 /// The guard can check a larger input, but a candidate must fit in one message with its reports.
 pub const REPORTABLE_BYTES_MAX: usize = cordon_ledger::INPUT_BYTES_MAX;
+const _: () = assert!(REPORTABLE_BYTES_MAX == cordon_sandbox::EVIDENCE_BYTES_MAX);
 const _: () = assert!(cordon_host::Message::BYTES_MAX <= cordon_link::MESSAGE_BYTES_MAX);
 
 /// Trimming starts no replay after this long, which leaves most of the deadline for confirmation.

@@ -37,7 +37,7 @@ pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)
         }
         Some(trips)
     });
-    // A cut that is shorter than the header could take the evidence over the service's limit.
+    // A cut that is shorter than the header would only make the evidence longer.
     Some((Bytes::from(evidence(&shortest)), took?)).filter(|it| it.0.len() < input.len())
 }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
-use cordon_ledger::{BugId, Build, TRIMMED_BYTES};
-use cordon_sandbox::{Fault, HEADER_BYTES, Outcome, Program, escaped, trimmed_from};
+use cordon_ledger::{BugId, Build};
+use cordon_sandbox::{Fault, Outcome, Program, trimmed_from};
 
 use crate::client::copies::Copies;
 
@@ -37,19 +37,14 @@ impl Comparison<'_> {
         mut original: impl FnMut(&[u8]) -> Option<Bytes>,
     ) -> Result<Successors> {
         let found = self.successors_in(bug, copies)?;
-        // An upgrade carries trimmed evidence to builds that take no long inputs, too. On those, a header
-        // may instead be the start of a request that fills the limit, and so had no room for a date.
-        let limit = self.old.max_request_bytes();
-        let is_request = |input: &[u8]| limit < TRIMMED_BYTES.min(input.len() + HEADER_BYTES);
-        let is_unsure = |input: &&Bytes| trimmed_from(input).is_some() && !is_request(input);
-        let unsure = Vec::from_iter(copies.0.keys().filter(is_unsure));
-        if !found.bugs.is_empty() || unsure.is_empty() {
+        let trimmed = Vec::from_iter(copies.0.keys().filter(|it| trimmed_from(it).is_some()));
+        if !found.bugs.is_empty() || trimmed.is_empty() {
             return Ok(found);
         }
         // No member vouches for an original, so it has no holders.
         let (mut all, mut has_all) = (copies.clone(), true);
-        for evidence in unsure {
-            match original(evidence).filter(|it| self.old.proves(it, bug).unwrap_or(false)) {
+        for evidence in trimmed {
+            match original(evidence).filter(|it| self.trips_old(bug, it)) {
                 Some(input) => _ = all.0.entry(input).or_default(),
                 None => has_all = false,
             }
@@ -63,6 +58,11 @@ impl Comparison<'_> {
         Ok(found)
     }
 
+    /// Whether a capture trips `bug` on the old build. It may date from a build that took longer requests.
+    fn trips_old(&self, bug: BugId, capture: &[u8]) -> bool {
+        self.old.run_any_size(capture).is_ok_and(|it| it.bugs.contains(&bug))
+    }
+
     /// A bug whose fault looks the same on the new build has that as its only successor. Otherwise its
     /// successors are among the faults that its exploit trips on the new build and not on the old. So
     /// no other bug that the exploit happens to trip is signed or revoked in its place.
@@ -70,7 +70,7 @@ impl Comparison<'_> {
         let (mut found, mut support) = (Successors::default(), BTreeMap::<BugId, usize>::new());
         let is_in_force = self.known.ordered.contains_key(&bug);
         for (input, holders) in &copies.0 {
-            if input.len() > self.new.max_request_bytes() {
+            if self.new.check_size(input).is_err() {
                 found.doubt = Some("its exploit is over the new max_request_bytes");
                 continue;
             }
@@ -79,11 +79,6 @@ impl Comparison<'_> {
                 Some(same) => vec![(same, !is_in_force)],
                 None => {
                     found.doubt = doubt(is_in_force, &before, &after).or(found.doubt);
-                    if found.doubt.is_none() && self.may_survive_in_header(bug, input)? {
-                        found.doubt = Some(
-                            "its exploit begins like a header, and still faults if that is not skipped",
-                        );
-                    }
                     self.changed_faults(bug, &before, &after)
                 }
             };
@@ -103,17 +98,6 @@ impl Comparison<'_> {
                 Some("fewer than f+1 members' exploits trip the same bug on the new build");
         }
         Ok(found)
-    }
-
-    /// Whether `input` trips `bug`, and may still do so on the new build, if its header is not skipped. What
-    /// looks like a header may be the start of a client's request that had no room for a date before it.
-    fn may_survive_in_header(&self, bug: BugId, input: &[u8]) -> Result<bool> {
-        let Some(whole) = escaped(input) else { return Ok(false) };
-        let (before, after) =
-            (Replay::faults(self.old, &whole)?, Replay::faults(self.new, &whole)?);
-        Ok(before.counterpart(bug, &after).is_some()
-            || (before.bugs.iter().any(|it| it.0 == bug)
-                && !after.without_counterpart(&before).is_empty()))
     }
 
     /// The bugs that `bug` may have become. Each comes with whether f+1 members' inputs must show it.
@@ -165,12 +149,7 @@ struct Replay {
 
 impl Replay {
     fn of(program: &Program, input: &[u8]) -> Result<Self> {
-        let (outcome, ignores_date) = (program.run(input)?, program.ignores_date(input)?);
-        Ok(Self { outcome, ignores_date, ..Self::faults(program, input)? })
-    }
-
-    /// Finds only the faults, for which the input may be over `max_request_bytes`.
-    fn faults(program: &Program, input: &[u8]) -> Result<Self> {
+        let (outcome, ignores_date) = (program.run_any_size(input)?, program.ignores_date(input)?);
         let (mut bugs, mut tolerated) = (Vec::new(), BTreeSet::new());
         for Fault { bug, kind, write, function, object, tolerated: is_tolerated, .. } in
             program.explain(input)?
@@ -183,7 +162,7 @@ impl Replay {
                 bugs.push((bug, format!("{kind} {write} {function} {object}")));
             }
         }
-        Ok(Self { outcome: Outcome::default(), bugs, tolerated, ignores_date: false })
+        Ok(Self { outcome, bugs, tolerated, ignores_date })
     }
 
     /// The bug of `other` whose fault looks like that of `bug`. Several that look alike are paired in
