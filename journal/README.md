@@ -136,7 +136,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
-| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -263,6 +262,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
 | operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
 | operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |
+| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | operator-41 | [`cordon override` commands at once undid each other](bug-overrides-race.md) |
 | operator-42 | [A crafted draft could rewrite the approver's terminal](bug-crafted-draft.md) |
 | operator-43 | [Traitors and one fast clock prolonged a command for the next committee](bug-command-prolonged-for-next-committee.md) |

@@ -1,16 +1,17 @@
 # `cordon join` told a removed founder that it had joined
 
-Ids: operator-40. Partly fixed.
+Ids: operator-40. Fixed.
 
 **How it showed.** A founder was removed. Its original command was run again, and exited with 0.
 
-**Cause.** With the token of `cordon init`, the command looked only at the roster.
+**Cause.** With the token of `cordon init`, the command looked only at the roster. A first fix also read the host's own log, but a founder that was down when it was removed never gets that entry.
 
-**Fix.** It also reads the host's own log, if there is one. It cannot wait for that to be current, because the fleet may not have started.
+**Fix.** Unless the host's log is known to be current, the command asks other hosts whether the fleet is running. If one says so, it succeeds only once that log is current and has the host, as it does with any other token.
+A removed host cannot get a current log, and no liar's word replaces one.
 
-**Test.** [`removed_founder_joins.py`](../testing/known-bugs/cases/removed_founder_joins.py).
+If no running host answers, the command warns and succeeds. It cannot tell a fleet that is out of reach from one that has not started, and the founders of a new fleet must be able to repeat their command.
 
-**Cost.** Once the agent has run, the command must be run as the agent's user.
+**Test.** [`removed_founder_joins.py`](../testing/known-bugs/cases/removed_founder_joins.py) and [`founder_removed_while_down.py`](../testing/known-bugs/cases/founder_removed_while_down.py).
 
-**What stays open.** A founder that was down when it was removed never gets that entry, so the command still exits with 0, and the agent stays at `catching_up`. That breaks promise D65. No fix was tried.
-[`founder_removed_while_down.py`](../testing/known-bugs/cases/founder_removed_while_down.py) is expected to fail.
+**Cost.** Once the fleet is running, the command must be run as the agent's user. A repeated command takes 2 s longer while the fleet is not running. It takes 30 s to fail for a founder that was removed while it was down.
+It can also fail for an enrolled founder, if the committee is paused or a liar says that a stopped fleet is running.

@@ -38,7 +38,6 @@ ROWS_OF = {
     "operator-21": "D69",
     "operator-24": "D55",
     "operator-29": "D61",
-    "operator-40": "D65",
     "outside-5": "B9",
     "outside-6": "B8 D1 D17 D45",
     "outside-7": "B7 B8 B15 D1 D17",

@@ -2,15 +2,15 @@
 
 Trigger: a founder is stopped and removed, and the command with which it once joined is run again. The fleet is running.
 Control: that command succeeds for a founder that is still enrolled, and fails for one that was removed while it ran.
-Expected failure: it exits with 0.
+Before the fix: it exits with 0.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary, wait_for
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("operator-40")
+@fixed_bug("operator-40", gates=True)
 def case():
     fleet = FoundedFleet()
     running, stopped, stayer, *_ = fleet.split()[1]

@@ -138,6 +138,9 @@ pub const ROSTER_BYTES_MAX: usize = 256 << 20;
 /// given. Two matching replies are enough to go on.
 pub const JOIN_HOSTS_PER_ROUND: usize = 2;
 
+/// How many other founders a founder asks whether the fleet is running, besides the peers that it has saved.
+pub const FOUNDER_CHECK_HOSTS: usize = 64;
+
 /// The length of one round. It is random, so that hosts which boot together do not stay in step.
 pub const JOIN_ROUND_MS: std::ops::Range<u64> = 200..300;
 
