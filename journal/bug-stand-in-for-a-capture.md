@@ -24,11 +24,21 @@ An upgrade also replays a capture that is over the old build's limit, for which 
 
 That has two costs. An exploit that begins like a header, and comes within 24 bytes of 4 MiB, is refused as too large, as any longer one is. One that needs a date and comes that close to 64 KiB is trimmed.
 
-**What stays open.** An upgrade judges a bug by the inputs that the members hold. A liar whose candidate reaches them first chooses that input, and a witness may race with one that it has just been shown.
-If it leaves the header out, the upgrade takes the part for the whole, and calls the bug fixed even while the detector is up. That was possible before this fix too.
-No fix was built. The part is a true exploit, so members cannot refuse it. Every host would have to keep a capture of every bug that it meets, and an upgrade would still not know whether one that is down has any.
+**A liar that goes first.** A liar whose candidate reaches the members first chooses the evidence, and a witness may race with an input that it has just been shown. If it left the header out, the upgrade took the part for the whole,
+and called the bug fixed even while the detector was up. The part is a true exploit, so members cannot refuse it.
+
+Now each host keeps the first exploit that it detects for each bug, even one that is confirmed already. Before an upgrade drops a signature, it asks every host for those, and replays up to sixteen.
+One that trips the same fault on both builds carries the signature over, and any later revocation of it too. Any other is ignored, or else every host could make an upgrade need `--force`.
+
+This costs two messages and a record, and up to 4 MiB of disk on a host for each bug that it detects, for good. The record is not synced, and is skipped while 32 MiB are unwritten. An upgrade surveys the fleet once for every 64 signatures
+that it would drop from one build, earlier builds included. A liar that withholds what it offered delays it by a few seconds for each build. If commands need several operators, a host with an exploit that still works can make
+an approver refuse the activation, by showing that exploit to only one of them.
+
+**What stays open.** The bug is still called fixed if every host that has the whole exploit is down. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
+It is also called fixed if the correct capture is not among the sixteen, or if its host had detected the part first, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
 [`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
-as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) is expected to fail.
+as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/capture_keeps_revocation.py) show the detectors' captures at work.
+[`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) is expected to fail.

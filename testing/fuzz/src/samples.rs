@@ -266,6 +266,8 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::WantSealedPresence { nonce: 1, padding: [0; 32] },
         Message::FindOriginal(Default::default()),
         Message::HasOriginal { evidence: Default::default(), original: Default::default() },
+        Message::FindCaptures { nonce: 1, signatures: vec![candidate(1).signature] },
+        Message::Captures { nonce: 1, digests: vec![None, Some(Digest::default())] },
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
         Message::LeaveNotice { nonce: 1 },

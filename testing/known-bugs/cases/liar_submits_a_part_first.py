@@ -3,16 +3,16 @@
 Trigger: the members get the first 64 KiB of an exploit of 300 KB, with no header, before they get its detector's evidence.
 A witness can race the detector for that. Here the liar simply goes first. The new build has the bug only for requests of over 100 KB.
 Control: another such exploit, which only its detector submits, is carried over two upgrades, of which the first keeps its trimmed evidence.
-Expected failure: the second upgrade calls the liar's bug fixed, and its exploit is allowed.
+Before the fix: the second upgrade calls the liar's bug fixed, and its exploit is allowed.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
 from rig.services import bug, changed_toy, replay
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("outside-26", gates=True)
+@fixed_bug("outside-26", gates=True)
 def case():
     changes = [0], [1], [2, ("    sink = 2;", "    if (size < 100000) return 0;")]
     old, same, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)

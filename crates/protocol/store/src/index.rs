@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use cordon_host::{Candidates, Record};
-use cordon_ledger::{CertificateKind, Digest, Epoch, Height, LogIndex};
+use cordon_ledger::{CertificateKind, Digest, Epoch, Height, LogIndex, Signature};
 
 use crate::disk::Disk;
 use crate::frame::{DiskFrame, FrameKey};
@@ -36,6 +36,8 @@ pub(crate) struct Index {
     pub candidates: Candidates<FileSpan>,
     /// The digest and the position of each capture, under both that digest and its trimmed input's.
     pub originals: BTreeMap<Digest, (Digest, FileSpan)>,
+    /// The digest of the capture that is kept for each signature that this host has detected.
+    pub captured: BTreeMap<Signature, Digest>,
 }
 
 impl Index {
@@ -51,10 +53,18 @@ impl Index {
                     let digest = Digest::of_bytes(&input);
                     self.originals.extend([trimmed, digest].map(|key| (key, (digest, span))));
                 }
+                Record::Captured(signatures, digest) => {
+                    self.captured.extend(signatures.into_iter().map(|it| (it, digest)));
+                }
                 record => self.candidates.add(&record, span),
             },
         }
         Ok(())
+    }
+
+    /// The digest of the capture that is kept for `signature`, unless damage has taken the capture itself.
+    pub fn capture_for(&self, signature: &Signature) -> Option<Digest> {
+        self.captured.get(signature).copied().filter(|it| self.originals.contains_key(it))
     }
 
     /// Finds the last block that passes `test`, by binary search. The test must hold for a prefix

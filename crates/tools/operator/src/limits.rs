@@ -93,7 +93,7 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// 64 KiB, the replies about fill the socket's buffer.
 pub const COPIES_AT_ONCE: usize = 4;
 
-/// How many hosts an upgrade asks to send the capture behind one trimmed input. Their answers take 64 MiB at most.
+/// How many hosts an upgrade asks to send a capture for one trimmed input, or for one bug. Their answers take 64 MiB at most.
 pub const ORIGINALS_MAX: usize = 16;
 
 /// The time that a host has to send one of them, which is 4 MiB at about 30 Mbit/s.

@@ -186,6 +186,9 @@ impl Host {
             Message::WantActivity if operator => self.serve(from, Query::Activity),
             Message::WantTimes(first) if operator => self.serve(from, Query::Times(first)),
             Message::FindOriginal(it) if operator => self.serve(from, Query::FindOriginal(it)),
+            Message::FindCaptures { nonce, signatures } if operator => {
+                self.serve(from, Query::FindCaptures(nonce, signatures))
+            }
             Message::WantOriginal(it) if operator => self.serve(from, Query::Original(it)),
             Message::LeaveNotice { nonce } if operator => {
                 let count = self.detections.on_leave_notice(cx) as u64;
@@ -196,10 +199,10 @@ impl Host {
             Message::Freshness(_) | Message::LeaveNotice { .. } => {}
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
-            Message::FindOriginal(_) | Message::WantOriginal(_) => {}
+            Message::FindOriginal(_) | Message::WantOriginal(_) | Message::FindCaptures { .. } => {}
             // These are meant for an operator, or for the shell.
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
-            Message::HasOriginal { .. } | Message::Original(_) => {}
+            Message::HasOriginal { .. } | Message::Original(_) | Message::Captures { .. } => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Unconfirmed { .. } => {}
         }
     }

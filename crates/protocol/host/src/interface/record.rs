@@ -29,10 +29,12 @@ pub enum Record {
     /// A certificate of confirmation, so that a restart does not forget what it enforces.
     Certificate(Certificate),
     /// An exploit as it was captured, after the digest of the trimmed input that this host submitted in its
-    /// place. It is never dropped, because any later build may need the bytes that were cut out.
+    /// place, or else its own. It is never dropped, because any later build may need bytes that the evidence lacks.
     Original(Digest, Bytes),
     /// The loss was of a block or a vote, which no power cut can cause. It holds until `Lost(false)`.
     Forgotten,
+    /// The first exploit that this host detected for each of these signatures is the `Original` with this digest.
+    Captured(Vec<Signature>, Digest),
 }
 
 impl Record {

@@ -156,7 +156,7 @@ impl Recovery {
             Record::Forgotten => (self.lost, self.has_forgotten) = (true, true),
             Record::TermAge(age) => self.term_age = age,
             Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
-            Record::Original(..) => {}
+            Record::Original(..) | Record::Captured(..) => {}
         }
     }
 

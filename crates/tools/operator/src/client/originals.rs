@@ -42,7 +42,7 @@ fn collect(
     trimmed_from(&original).is_none().then_some(original)
 }
 
-fn fetch(session: &mut Session, holder: HostId, digest: Digest) -> Option<Bytes> {
+pub(super) fn fetch(session: &mut Session, holder: HostId, digest: Digest) -> Option<Bytes> {
     for _ in 0..limits::THOROUGH_PASSES {
         session.send([holder], Message::WantOriginal(digest));
         let until = Instant::now() + session.reply_timeout() + limits::ORIGINAL_TRANSFER_TIME;

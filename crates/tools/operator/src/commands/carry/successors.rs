@@ -58,6 +58,15 @@ impl Comparison<'_> {
         Ok(found)
     }
 
+    /// The successor of a bug, if a detector's `capture` trips the same fault on both builds. Any
+    /// host may offer a capture, so one that shows anything else is ignored, and raises no doubt.
+    pub fn survivor(&self, bug: BugId, capture: Bytes) -> Option<Successors> {
+        self.new.check_size(&capture).ok()?;
+        let replay = |program| Replay::of(program, &capture).ok();
+        let same = replay(self.old)?.counterpart(bug, &replay(self.new)?)?;
+        Some(Successors { bugs: BTreeMap::from([(same, capture)]), doubt: None })
+    }
+
     /// Whether a capture trips `bug` on the old build. It may date from a build that took longer requests.
     fn trips_old(&self, bug: BugId, capture: &[u8]) -> bool {
         self.old.run_any_size(capture).is_ok_and(|it| it.bugs.contains(&bug))
