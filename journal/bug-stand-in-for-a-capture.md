@@ -28,17 +28,21 @@ That has two costs. An exploit that begins like a header, and comes within 24 by
 and called the bug fixed even while the detector was up. The part is a true exploit, so members cannot refuse it.
 
 Now each host keeps the first exploit that it detects for each bug, even one that is confirmed already. Before an upgrade drops a signature, it asks every host for those, and replays up to sixteen.
-One that trips the same fault on both builds carries the signature over, and any later revocation of it too. Any other is ignored, or else every host could make an upgrade need `--force`.
+If one trips the same fault on both builds, the upgrade stops, unless it is forced. Any other is ignored, or else every host could make an upgrade need `--force`.
+At first such an exploit carried the signature over, which [gave one liar too much say](bug-captures-steer-an-upgrade.md).
 
-This costs two messages and a record, and up to 4 MiB of disk on a host for each bug that it detects, for good. The record is not synced, and is skipped while 32 MiB are unwritten. An upgrade surveys the fleet once for every 64 signatures
-that it would drop from one build, earlier builds included. A liar that withholds what it offered delays it by a few seconds for each build. If commands need several operators, a host with an exploit that still works can make
-an approver refuse the activation, by showing that exploit to only one of them.
+This costs two messages and a record, and up to 4 MiB of disk on a host for each bug of each build that it detects, for good. That includes a bug that is confirmed or revoked, and a detection that is answered with busy.
+Viewers can fetch those inputs. The record is not synced by itself, but the next sync covers it, so a 202 for an input that cannot be trimmed may wait for two copies of it. It is skipped while 32 MiB are unwritten.
+On a disk with no room for it, the host goes on guarding, but does not vote or accept new detections until there is room, as after any failed write.
+An upgrade surveys the fleet once for every 64 signatures that it would drop or that those were carried over from. By calculation, that takes 0.3 s with 40,000 hosts, and about 1 s if any is down.
+Each liar that withholds what it offered adds over 3 s, for up to sixteen liars a signature. `--force` skips all of it.
 
 **What stays open.** The bug is still called fixed if every host that has the whole exploit is down. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
 It is also called fixed if the correct capture is not among the sixteen, or if its host had detected the part first, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
+Nobody is asked about a signature that an earlier upgrade dropped, so a build that brings its bug back only for the whole exploit lacks it too.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
 [`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
-as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/capture_keeps_revocation.py) show the detectors' captures at work.
+as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) shows the detectors' captures at work.
 [`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) is expected to fail.

@@ -474,3 +474,13 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.
 Members now have a moment to commit a block again from their saved locks, so the check shows that an entry survives a power cut, and not that it was on disk when its command returned.
+
+### Headers, detectors' captures and removed founders
+
+| Change | Verdict |
+|---|---|
+| 5cf7b6c4 `request_like_a_header.py` expects the upgrade to succeed, where it expected a refusal | Stricter. The exploits had stayed blocked because the old build stayed active, and now the new build must block them. The workload and the controls are the same |
+| 5cf7b6c4 `trimmed_to_fill_a_small_build.py`, 0377790a `liar_submits_a_part_first.py` and 847d51b6 `founder_removed_while_down.py` become regression tests | As strict. Only their marks changed. The last gates CI, and needs one of six hosts to answer within 2 s. It passed on a machine with a load of over 100 |
+| For [operator-51](bug-captures-steer-an-upgrade.md), `liar_submits_a_part_first.py` also expects the upgrade to say why it stops, and forces it before its last control | The second reader's own change. Its trigger and its expectation are kept. Without `--force`, the control would have held on the old build |
+| `part_first_and_detector_down.py` has one bug where it had two, and its control is now that the upgrade stops while the detector is up | The second reader's own change. The old control needed a capture to carry a signature over. The trigger and the expectation are the same |
+| `capture_keeps_revocation.py` is deleted | The second reader's own change. It tested how captures carried revocations, which they no longer do. `liar_undoes_revocation.py` has the same steps and expectation, with an input that the old code failed on |

@@ -3,6 +3,7 @@
 Trigger: the members get the first 64 KiB of an exploit of 300 KB, with no header, before they get its detector's evidence.
 A witness can race the detector for that. Here the liar simply goes first. The new build has the bug only for requests of over 100 KB.
 Control: another such exploit, which only its detector submits, is carried over two upgrades, of which the first keeps its trimmed evidence.
+The second takes `--force`.
 Before the fix: the second upgrade calls the liar's bug fixed, and its exploit is allowed.
 """
 
@@ -28,7 +29,10 @@ def case():
     fleet.settle()
     assert other.blocks(attack) and other.blocks(control)
 
-    fleet.attempt("upgrade", new)
+    entry, upgrade = other.check(attack)["entry"], fleet.attempt("upgrade", new)
+    fleet.settle()
+    expect(other.blocks(attack), "the exploit stays blocked")
+    expect(f"entry {entry}: its evidence no longer works" in upgrade.stderr, "the upgrade says why it stops")
+    fleet.command("upgrade", new, "--force")
     fleet.settle()
     assert other.blocks(control)
-    expect(other.blocks(attack), "the exploit stays blocked")

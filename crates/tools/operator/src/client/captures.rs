@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use cordon_host::Message;
 use cordon_ledger::{Digest, HostId, Signature};
 use rand::seq::SliceRandom;
@@ -17,11 +16,11 @@ use crate::limits;
 /// The digests of the inputs that have been tried for each signature.
 pub(crate) type Tried = BTreeMap<Signature, BTreeSet<Digest>>;
 
-/// Passes further captures for each signature of `tried` to `settles`, until that returns `true`.
+/// Passes further captures for each signature of `tried` to `settles`, with their senders, until that returns `true`.
 pub(crate) fn try_captures(
     session: &mut Session,
     tried: Tried,
-    settles: &mut dyn FnMut(Signature, Bytes) -> bool,
+    mut settles: impl FnMut(Signature, HostId, &[u8]) -> bool,
 ) {
     let (hosts, mut withholders) =
         (Vec::from_iter(session.chain().fleet().hosts()), BTreeSet::new());
@@ -38,7 +37,7 @@ pub(crate) fn try_captures(
         for (position, (signature, tried)) in batch.iter_mut().enumerate() {
             let offers = answers.iter().filter_map(|(&host, it)| Some((host, it[position]?)));
             try_offers(offers.collect(), tried, &mut withholders, |host, digest| {
-                fetch(session, host, digest).map(|capture| settles(*signature, capture))
+                fetch(session, host, digest).map(|capture| settles(*signature, host, &capture))
             });
         }
     }

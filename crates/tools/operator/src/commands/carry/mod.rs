@@ -7,6 +7,7 @@
 mod plan;
 pub mod report;
 mod successors;
+mod variants;
 
 use std::time::Instant;
 
@@ -23,6 +24,7 @@ use crate::commands::submit::{submit_command, submit_with_module};
 use crate::{file, limits};
 use plan::{Findings, Plan, State, plan};
 use report::Report;
+use variants::check_variants;
 
 /// Returns once the service's active build has `module`, and all that its earlier builds and `export`
 /// have decided. The module must be active or staged. If this is interrupted, running it again
@@ -90,6 +92,9 @@ fn activate(
          Fix the new build, or run `cordon upgrade` with --force",
         plan.report
     );
+    if !force {
+        check_variants(session, build, &mut findings.dropped)?;
+    }
     apply(session, build, &plan)?;
     let successors = send_ahead(session, build, &successors(session, build, &plan))?;
     submit_command(session, Command::Activate { build, carried_through, successors })?;

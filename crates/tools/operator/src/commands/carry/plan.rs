@@ -10,8 +10,8 @@ use cordon_sandbox::Program;
 
 use super::report::{Fate, Report};
 use super::successors::{Comparison, Successors};
+use super::variants::Dropped;
 use crate::audit::export::OpenExport;
-use crate::client::captures::{Tried, try_captures};
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::load_program;
 use crate::client::originals::fetch_original;
@@ -62,8 +62,8 @@ pub(super) struct Findings {
     successors: BTreeMap<(bool, LogIndex, State), Successors>,
     /// The service's revocations when those were found, since a finding can depend on them.
     revoked: Vec<LogIndex>,
-    /// The detectors' captures that have shown a bug to survive.
-    captures: BTreeSet<Bytes>,
+    /// The active build's signatures that look fixed, and that no detector has been asked about.
+    pub dropped: Dropped,
 }
 
 /// Plans for `target`, which is the active or the staged build. An active build keeps its own decisions.
@@ -97,7 +97,6 @@ pub(super) fn plan(
             Ok((fetch_copies(session, signatures, trips), old))
         },
         |evidence| fetch_original(&mut session.borrow_mut(), evidence),
-        |tried, settles| try_captures(&mut session.borrow_mut(), tried, settles),
     )?;
     if let Some(export) = export {
         let (services, weak_quorum) =
@@ -110,7 +109,6 @@ pub(super) fn plan(
             (&new, weak_quorum, force),
             |build, signatures| Ok((export.copies(signatures), export.program(build)?)),
             |_| None,
-            |_, _| {},
         )?;
         decisions.extend(imported);
     }
@@ -139,7 +137,7 @@ fn all_decisions(services: &Services, name: &str, imported: bool) -> Vec<Decisio
 }
 
 /// Finds each decision's successors on the `new` program. `evidence` gives one build's inputs and program,
-/// `original` gives the capture behind a trimmed input, and `captures` offers what detectors have kept.
+/// and `original` gives the capture behind a trimmed input.
 fn replay(
     decisions: &mut [Decision],
     services: &Services,
@@ -147,7 +145,6 @@ fn replay(
     (new, weak_quorum, force): (&Program, usize, bool),
     mut evidence: impl FnMut(BuildId, Vec<Signature>) -> Result<(BTreeMap<Signature, Copies>, Program)>,
     mut original: impl FnMut(&[u8]) -> Option<Bytes>,
-    mut captures: impl FnMut(Tried, &mut dyn FnMut(Signature, Bytes) -> bool),
 ) -> Result<()> {
     let mut unknown = Vec::new();
     for decision in decisions {
@@ -170,39 +167,24 @@ fn replay(
             }
         };
         let comparison = Comparison { known, old: &old, new, weak_quorum, force };
-        let (mut tried, mut survivors) = (Tried::new(), BTreeMap::new());
-        for Decision { signature, state, successors, .. } in decisions.iter_mut() {
-            let copies = &copies[signature];
-            *successors = comparison.successors(signature.bug, copies, &mut original)?;
-            if !successors.bugs.is_empty() {
-                continue;
-            }
-            if *state != State::InForce {
-                // A capture that carries a signature from an earlier build must carry its revocation too.
-                let survivor = |it: &Bytes| comparison.survivor(signature.bug, it.clone());
-                survivors
-                    .extend(findings.captures.iter().find_map(survivor).map(|it| (*signature, it)));
-            } else {
-                tried.insert(*signature, copies.0.keys().map(|it| Digest::of_bytes(it)).collect());
-            }
-        }
-        captures(tried, &mut |signature, capture| {
-            survivors.extend(comparison.survivor(signature.bug, capture).map(|it| (signature, it)));
-            survivors.contains_key(&signature)
-        });
         for decision in decisions {
             let key = decision.key();
             let Decision { signature, is_current, successors, .. } = decision;
-            if let Some(survivor) = survivors.remove(signature) {
-                findings.captures.extend(survivor.bugs.values().cloned());
-                *successors = survivor;
-            }
+            let copies = &copies[signature];
+            *successors = comparison.successors(signature.bug, copies, &mut original)?;
             // An operator has already accepted such a doubt, in the upgrade that replaced the build.
             successors.doubt.take_if(|_| !*is_current);
-            if copies[signature].holders() < weak_quorum {
+            if copies.holders() < weak_quorum {
                 successors.doubt = Some("fewer than f+1 members that answer have its evidence");
             }
             if successors.doubt.is_none() {
+                if let (false, entry, State::InForce) = key
+                    && *is_current
+                    && successors.bugs.is_empty()
+                {
+                    let tried = copies.0.keys().map(|it| Digest::of_bytes(it)).collect();
+                    findings.dropped.insert(entry, (*signature, tried));
+                }
                 findings.successors.insert(key, successors.clone());
             }
         }

@@ -58,15 +58,6 @@ impl Comparison<'_> {
         Ok(found)
     }
 
-    /// The successor of a bug, if a detector's `capture` trips the same fault on both builds. Any
-    /// host may offer a capture, so one that shows anything else is ignored, and raises no doubt.
-    pub fn survivor(&self, bug: BugId, capture: Bytes) -> Option<Successors> {
-        self.new.check_size(&capture).ok()?;
-        let replay = |program| Replay::of(program, &capture).ok();
-        let same = replay(self.old)?.counterpart(bug, &replay(self.new)?)?;
-        Some(Successors { bugs: BTreeMap::from([(same, capture)]), doubt: None })
-    }
-
     /// Whether a capture trips `bug` on the old build. It may date from a build that took longer requests.
     fn trips_old(&self, bug: BugId, capture: &[u8]) -> bool {
         self.old.run_any_size(capture).is_ok_and(|it| it.bugs.contains(&bug))
@@ -128,6 +119,13 @@ impl Comparison<'_> {
         };
         new.into_iter().filter_map(name).collect()
     }
+}
+
+/// Whether `input` trips `bug` on the `old` build, and a fault that looks the same on the `new` one.
+pub(super) fn survives(bug: BugId, input: &[u8], old: &Program, new: &Program) -> bool {
+    let replay = |program| Replay::of(program, input).ok();
+    new.check_size(input).is_ok()
+        && replay(old).and_then(|before| before.counterpart(bug, &replay(new)?)).is_some()
 }
 
 /// Says why a bug may not be fixed, although its fault is not among those `after` the upgrade.
