@@ -12,6 +12,7 @@ A removed host cannot get a current log, and no liar's word replaces one.
 If no running host answers, the command warns and succeeds. It cannot tell a fleet that is out of reach from one that has not started, and the founders of a new fleet must be able to repeat their command.
 
 **Test.** [`removed_founder_joins.py`](../testing/known-bugs/cases/removed_founder_joins.py) and [`founder_removed_while_down.py`](../testing/known-bugs/cases/founder_removed_while_down.py).
+The second needs a host to answer within 2 s, so it does not gate CI. `a_founder_of_a_running_fleet_needs_a_current_log`, in `crates/tools/operator/src/join/founder.rs`, does. It tests the decision, but not the query.
 
 **Cost.** Once the fleet is running, the command must be run as the agent's user. A repeated command takes 2 s longer while the fleet is not running. It takes 30 s to fail for a founder that was removed while it was down.
 It can also fail for an enrolled founder, if the committee is paused or a liar says that a stopped fleet is running.

@@ -3,6 +3,8 @@
 Trigger: a founder is stopped and removed, and the command with which it once joined is run again. The fleet is running.
 Control: that command succeeds for a founder that is still enrolled, and fails for one that was removed while it ran.
 Before the fix: it exits with 0.
+
+A host must answer within 2 s, so this does not gate CI. `a_founder_of_a_running_fleet_needs_a_current_log` does.
 """
 
 from rig.fleet import FoundedFleet
@@ -10,7 +12,7 @@ from rig.program import summary, wait_for
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-40", gates=True)
+@fixed_bug("operator-40")
 def case():
     fleet = FoundedFleet()
     running, stopped, stayer, *_ = fleet.split()[1]

@@ -7,6 +7,7 @@
 //! written that file.
 
 mod application;
+mod founder;
 mod moves;
 pub mod token;
 
@@ -22,10 +23,10 @@ use cordon_ledger::{
     Applicant, Digest, HostId, Join, LogIndex, PublicKey, Roster, check_address, check_host_name,
 };
 use cordon_link::Bootstrap;
-use rand::seq::IteratorRandom;
 
-use crate::client::peer::{Peer, Received, Socket};
+use crate::client::peer::{Peer, Socket};
 use crate::join::application::{Application, JoinGrant};
+use crate::join::founder::check_founder;
 use crate::join::token::{JoinToken, Trust, founding_id};
 use crate::{file, limits};
 
@@ -200,67 +201,6 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
         save(&config, path)?;
     }
     Ok(host)
-}
-
-/// Fails if a founder has been removed or moved. One that was down at the time never gets that entry, so its
-/// log must also be current. That can be required only if the fleet is running, and it may not have started yet.
-fn check_founder(
-    options: &Options,
-    token: &JoinToken,
-    config: &Config,
-    roster: &Roster,
-) -> Result<()> {
-    let (address, listen) = (options.address, options.listen.unwrap_or(options.address));
-    let is_settled = |record: &OwnRecord| record.is_at(address) || record.address != Some(address);
-    let follow = |timeout| OwnRecord::follow(config, listen, timeout, is_settled);
-    let known = config.data.exists().then(|| follow(Duration::ZERO)).transpose()?;
-    let record = match known.filter(is_settled) {
-        Some(record) => record,
-        None if is_fleet_running(options, token, config, roster)? => {
-            follow(catch_up_timeout(options.deadline(token)))?
-        }
-        None => {
-            eprintln!(
-                "warning: no running host answers, so only this host's own files were checked"
-            );
-            return Ok(());
-        }
-    };
-    ensure!(
-        record.address == Some(address),
-        "this host has been removed or moved since the founding; use a token from `cordon token create`"
-    );
-    ensure!(
-        record.is_at(address),
-        "the fleet is running, but this host cannot get its current log. If `cordon host list` lacks it, it has \
-         been removed. Otherwise see that UDP reaches {address} and that the committee is not paused, and run this again"
-    );
-    Ok(())
-}
-
-/// Whether any host says that its log is current. A liar that says so only makes the check stricter.
-fn is_fleet_running(
-    options: &Options,
-    token: &JoinToken,
-    config: &Config,
-    roster: &Roster,
-) -> Result<bool> {
-    let keys = KeyFolder::at(&config.keys);
-    let mut peer = options.peer(token, &keys, 0)?;
-    let founders = roster.hosts().iter().map(|host| host.address());
-    let mut seeds = founders.sample(&mut rand::rng(), limits::FOUNDER_CHECK_HOSTS);
-    seeds.extend(peers::resolve(&token.seeds).into_iter().chain(keys.peers().addresses()));
-    peer.bootstrap = Bootstrap::new(roster.id(), seeds);
-    for _ in 0..limits::THOROUGH_PASSES {
-        peer.discover(limits::FOUNDER_CHECK_HOSTS);
-        let until = Instant::now() + limits::JOIN_CHUNK_TIMEOUT;
-        while let Some(received) = peer.receive(None, until) {
-            if matches!(received, Received::Answer(_, answer) if answer.state.is_some()) {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }
 
 /// Returns once the host's own log is current, and gives it the address that was asked for. No
