@@ -14,4 +14,5 @@ Ids: operator-51, operator-52. Fixed.
 **Test.** [`liar_undoes_revocation.py`](../testing/known-bugs/cases/liar_undoes_revocation.py) and [`liar_blocks_approval.py`](../testing/known-bugs/cases/liar_blocks_approval.py).
 
 **Cost.** A build that stops a signature's evidence, but not a variant that a host has kept, needs `--force`. The signature is then dropped until that variant is detected again.
-Any host that has such a variant can cause that, but only by showing that the bug is not fixed.
+Any host that has such a variant can cause that, but only with an input that trips a like fault on the new build: one of the same kind, function and object. That may be another bug.
+This fix left [two more ways to push an operator to `--force`](bug-pushed-to-force.md).

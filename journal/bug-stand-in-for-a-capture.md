@@ -38,11 +38,12 @@ An upgrade surveys the fleet once for every 64 signatures that it would drop or 
 Each liar that withholds what it offered adds over 3 s, for up to sixteen liars a signature. `--force` skips all of it.
 
 **What stays open.** The bug is still called fixed if every host that has the whole exploit is down. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
-It is also called fixed if the correct capture is not among the sixteen, or if its host had detected the part first, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
+It is also called fixed if the correct capture is not among the sixteen, or if its host had first detected another exploit that the new build stops, such as the part, or failed to save it, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
+Even a capture that arrives only stops the upgrade. No option moves to that build and keeps the signature.
 Nobody is asked about a signature that an earlier upgrade dropped, so a build that brings its bug back only for the whole exploit lacks it too.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
 [`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
-as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) shows the detectors' captures at work.
+as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/capture_keeps_revocation.py) show the detectors' captures at work.
 [`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) is expected to fail.

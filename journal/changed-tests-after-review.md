@@ -484,3 +484,14 @@ Members now have a moment to commit a block again from their saved locks, so the
 | For [operator-51](bug-captures-steer-an-upgrade.md), `liar_submits_a_part_first.py` also expects the upgrade to say why it stops, and forces it before its last control | The second reader's own change. Its trigger and its expectation are kept. Without `--force`, the control would have held on the old build |
 | `part_first_and_detector_down.py` has one bug where it had two, and its control is now that the upgrade stops while the detector is up | The second reader's own change. The old control needed a capture to carry a signature over. The trigger and the expectation are the same |
 | `capture_keeps_revocation.py` is deleted | The second reader's own change. It tested how captures carried revocations, which they no longer do. `liar_undoes_revocation.py` has the same steps and expectation, with an input that the old code failed on |
+
+A third reader checked the last three rows.
+
+| Change | Verdict |
+|---|---|
+| `liar_submits_a_part_first.py` | As strict. The expected failure also accepted an upgrade that stops, and its expectation is still judged before `--force`. It no longer shows that the exploit is blocked on the new build, as it did at 0377790a, because it is not: the README says so |
+| `part_first_and_detector_down.py` | As strict. Its trigger and expectation are the same, and its control shows that only the detector's absence lets the upgrade through |
+| `capture_keeps_revocation.py` | Its deletion lost a little: the variant in `liar_undoes_revocation.py` does not trip the build on which the signature was revoked. It is back with the same trigger and expectation, and a control that needs no capture |
+| `founder_removed_while_down.py` no longer gates CI | The third reader's own change. Its steps are the same. A unit test of the decision gates CI in its place |
+
+The first two cases gate CI, and need their detector to answer a survey within 0.4 s, as `trimmed_padding_is_kept.py` does.

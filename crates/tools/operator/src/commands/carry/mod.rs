@@ -24,7 +24,7 @@ use crate::commands::submit::{submit_command, submit_with_module};
 use crate::{file, limits};
 use plan::{Findings, Plan, State, plan};
 use report::Report;
-use variants::check_variants;
+use variants::find_variants;
 
 /// Returns once the service's active build has `module`, and all that its earlier builds and `export`
 /// have decided. The module must be active or staged. If this is interrupted, running it again
@@ -86,14 +86,15 @@ fn activate(
     session.poll_log();
     let carried_through = session.chain().last().0;
     let plan = plan(session, build, export, force, findings)?;
-    ensure!(
-        force || plan.report.own.doubtful.is_empty(),
-        "the old build stays active, because of these entries:\n{}\
-         Fix the new build, or run `cordon upgrade` with --force",
-        plan.report
-    );
     if !force {
-        check_variants(session, build, &mut findings.dropped)?;
+        // `--force` overrides both reasons to stop, so the operator is told of both at once.
+        let variants = find_variants(session, build, &plan, &mut findings.dropped)?;
+        ensure!(
+            plan.report.own.doubtful.is_empty() && variants.is_empty(),
+            "the old build stays active, because of these entries:\n{}{variants}\
+             Fix the new build, or run `cordon upgrade` with --force",
+            plan.report
+        );
     }
     apply(session, build, &plan)?;
     let successors = send_ahead(session, build, &successors(session, build, &plan))?;

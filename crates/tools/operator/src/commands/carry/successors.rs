@@ -121,11 +121,11 @@ impl Comparison<'_> {
     }
 }
 
-/// Whether `input` trips `bug` on the `old` build, and a fault that looks the same on the `new` one.
-pub(super) fn survives(bug: BugId, input: &[u8], old: &Program, new: &Program) -> bool {
+/// What `bug` is called on the `new` build, if `input` trips it on the `old` one, and a fault that looks the same there.
+pub(super) fn survivor(bug: BugId, input: &[u8], old: &Program, new: &Program) -> Option<BugId> {
+    new.check_size(input).ok()?;
     let replay = |program| Replay::of(program, input).ok();
-    new.check_size(input).is_ok()
-        && replay(old).and_then(|before| before.counterpart(bug, &replay(new)?)).is_some()
+    replay(old)?.counterpart(bug, &replay(new)?)
 }
 
 /// Says why a bug may not be fixed, although its fault is not among those `after` the upgrade.

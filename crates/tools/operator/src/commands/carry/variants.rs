@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use cordon_ledger::{BuildId, Digest, LogIndex, Signature};
 
-use super::successors::survives;
+use super::plan::{Plan, State};
+use super::successors::survivor;
 use crate::client::captures::{Tried, try_captures};
 use crate::client::evidence::load_program;
 use crate::client::session::Session;
@@ -16,13 +17,15 @@ use crate::client::session::Session;
 /// Signatures of one build, by their entries, each with the digests of the members' evidence for it.
 pub(super) type Dropped = BTreeMap<LogIndex, (Signature, BTreeSet<Digest>)>;
 
-/// Fails if a capture shows that the `staged` build has a `dropped` signature's bug. Otherwise it empties `dropped`.
-pub(super) fn check_variants(
+/// Returns a line for each `dropped` signature whose bug a capture trips on the `staged` build, where the `plan`
+/// would not block it. If there is none, it empties `dropped`.
+pub(super) fn find_variants(
     session: &mut Session,
     staged: BuildId,
+    plan: &Plan,
     dropped: &mut Dropped,
-) -> Result<()> {
-    let Some((active, _)) = dropped.values().next() else { return Ok(()) };
+) -> Result<String> {
+    let Some((active, _)) = dropped.values().next() else { return Ok(String::new()) };
     let (old, new) = (load_program(session, active.build)?, load_program(session, staged)?);
     let services = session.chain().shared_services();
     let name = &services.build(staged).expect("its module was loaded").module.name;
@@ -37,22 +40,20 @@ pub(super) fn check_variants(
             heirs.entry(origin).or_default().push((entry, signature.bug));
         }
     }
+    let is_unblocked = |bug| plan.wanted.get(&bug).is_none_or(|it| it.0 != State::InForce);
     let mut survivors = BTreeMap::new();
     try_captures(session, tried, |origin, host, capture| {
-        let found = heirs[&origin].iter().find(|it| survives(it.1, capture, &old, &new));
+        let survives = |bug| survivor(bug, capture, &old, &new).is_some_and(is_unblocked);
+        let found = heirs[&origin].iter().find(|it| survives(it.1));
         found.map(|it| survivors.insert(it.0, host)).is_some()
     });
     if survivors.is_empty() {
         dropped.clear();
-        return Ok(());
     }
-    let lines = String::from_iter(survivors.iter().map(|(entry, host)| {
+    Ok(String::from_iter(survivors.iter().map(|(entry, host)| {
         format!(
-            "  entry {entry}: its evidence no longer works, but an exploit from host {host} does\n"
+            "  entry {entry}: its evidence no longer works, but an exploit from host {host} does; \
+             --force drops its signature\n"
         )
-    }));
-    bail!(
-        "the old build stays active, because of these entries:\n{lines}\
-         Fix the new build, or run `cordon upgrade` with --force, which drops those signatures"
-    )
+    })))
 }
