@@ -134,7 +134,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
-| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -268,6 +267,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
 | operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
 | operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |
+| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | operator-41 | [`cordon override` commands at once undid each other](bug-overrides-race.md) |
 | operator-42 | [A crafted draft could rewrite the approver's terminal](bug-crafted-draft.md) |
 | operator-43 | [Traitors and one fast clock prolonged a command for the next committee](bug-command-prolonged-for-next-committee.md) |
@@ -277,6 +277,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-47 | [`cordon host update --card` took the committee's quorum away](bug-new-card-takes-quorum.md) |
 | operator-49 | [A founder that had lost its `agent.toml` waited half an hour for `cordon init`](bug-founder-without-config.md) |
 | operator-50 | [One liar could make `cordon join` report an address that the log did not have](bug-join-believes-a-liar.md) |
+| operator-51, operator-52 | [One ordinary host could make an upgrade undo a revocation, or keep it from being approved](bug-captures-steer-an-upgrade.md) |
+| operator-53, operator-54 | [An upgrade advised `--force` without naming all that it would drop, or without need](bug-pushed-to-force.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |

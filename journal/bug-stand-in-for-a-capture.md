@@ -16,25 +16,34 @@ A liar that offers another capture is ignored, where it could make the upgrade n
 **Cost.** The header takes 48 of the 65,536 bytes that are kept, and trimming hashes the capture once more. Another tool that replays evidence must skip the header.
 If two captures trim to the same bytes, an upgrade tries only those that the members' copies name.
 
-**A bug that the fix added.** A request that comes within 24 bytes of `max_request_bytes` has no room for a date, so its start passed for a header. If the new build needed those bytes too,
-the upgrade called the bug fixed. The header of dated evidence had the same flaw. Before an upgrade calls a bug fixed, it now also replays such evidence with nothing skipped, and says that it cannot tell if that still faults.
+**Bugs that the fix added.** Headers counted towards `max_request_bytes`. So a request that came within 24 bytes of that limit had no room for a date, and its start passed for a header.
+The upgrade had to guess which headers were real, from the limit. One wrong guess called a bug fixed: that for trimmed evidence which an earlier upgrade had carried to a build with a small limit. The other made an upgrade need `--force`.
 
-**What stays open.** An upgrade judges a bug by the inputs that the members hold. A liar whose candidate reaches them first chooses that input, and a witness may race with one that it has just been shown.
-If it leaves the header out, the upgrade takes the part for the whole, and calls the bug fixed even while the detector is up. That was possible before this fix too.
-No fix was built. The part is a true exploit, so members cannot refuse it. Every host would have to keep a capture of every bug that it meets, and an upgrade would still not know whether one that is down has any.
+The limit now counts only the request, a request that begins like a header is always dated, and all of a detector's input is taken for a request. So every header from a correct host is real, and the guesses are gone.
+An upgrade also replays a capture that is over the old build's limit, for which it used to need `--force`.
 
-This was read, and not run. A client whose request begins like the header, and trips its bug only without it, makes the upgrade that fixes the bug need `--force`, if a detector reports that request.
-That breaks no promise, because the old build stays active and guarded, and `--force` finishes the upgrade (D57).
+That has two costs. An exploit that begins like a header, and comes within 24 bytes of 4 MiB, is refused as too large, as any longer one is. One that needs a date and comes that close to 64 KiB is trimmed.
 
-**A second way, now mostly fixed.** It needed no liar. An upgrade took evidence for whole if the active build took no request of over 64 KiB, although an earlier upgrade may have carried trimmed evidence to that build.
-With the detector down, it then called the bug fixed. The header now counts on such a build too, unless the limit is under 64 KiB and the evidence comes within 24 bytes of it, as a request with no room for a date does.
-The cost is that an upgrade then needs `--force` unless the trimmed input still trips the new build, even with the detector up, since the active build cannot replay the capture.
-With the detector up, `--force` keeps the signature. With it down, `--force` drops it.
-A service with the default limit can now need `--force` too, for the upgrade that really fixes a bug. That takes no lying host, only a client whose exploit begins like the header and comes within 24 bytes of the limit. The other signatures are still carried over.
-[`trimmed_through_a_small_build.py`](../testing/known-bugs/cases/trimmed_through_a_small_build.py) shows the fix.
-The exception stays open: trimmed evidence that comes that close to a limit of under 64 KiB is still taken for whole, and with the detector down its bug is called fixed. No fix was tried.
-[`trimmed_to_fill_a_small_build.py`](../testing/known-bugs/cases/trimmed_to_fill_a_small_build.py) is expected to fail.
+**A liar that goes first.** A liar whose candidate reaches the members first chooses the evidence, and a witness may race with an input that it has just been shown. If it left the header out, the upgrade took the part for the whole,
+and called the bug fixed even while the detector was up. The part is a true exploit, so members cannot refuse it.
+
+Now each host keeps the first exploit that it detects for each bug, even one that is confirmed already. Before an upgrade drops a signature, it asks every host for those, and replays up to sixteen.
+If one trips the same fault on both builds, the upgrade stops, unless it is forced. Any other is ignored, or else every host could make an upgrade need `--force`.
+At first such an exploit carried the signature over, which [gave one liar too much say](bug-captures-steer-an-upgrade.md).
+
+This costs two messages and a record, and up to 4 MiB of disk on a host for each bug of each build that it detects, for good. That includes a bug that is confirmed or revoked, and a detection that is answered with busy.
+Viewers can fetch those inputs. The record is not synced by itself, but the next sync covers it, so a 202 for an input that cannot be trimmed may wait for two copies of it. It is skipped while 32 MiB are unwritten.
+On a disk with no room for it, the host goes on guarding, but does not vote or accept new detections until there is room, as after any failed write.
+An upgrade surveys the fleet once for every 64 signatures that it would drop or that those were carried over from. By calculation, that takes 0.3 s with 40,000 hosts, and about 1 s if any is down.
+Each liar that withholds what it offered adds over 3 s, for up to sixteen liars a signature. `--force` skips all of it.
+
+**What stays open.** The bug is still called fixed if every host that has the whole exploit is down. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
+It is also called fixed if the correct capture is not among the sixteen, or if its host had first detected another exploit that the new build stops, such as the part, or failed to save it, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
+Even a capture that arrives only stops the upgrade. No option moves to that build and keeps the signature.
+Nobody is asked about a signature that an earlier upgrade dropped, so a build that brings its bug back only for the whole exploit lacks it too.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
-[`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py) shows the added bug. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) is expected to fail.
+[`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
+as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/capture_keeps_revocation.py) show the detectors' captures at work.
+[`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) is expected to fail.

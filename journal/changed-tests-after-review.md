@@ -500,3 +500,23 @@ A second reader ran these with the fixes of network-5, network-7 and network-10 
 | 4135e0e5 `two_lying_aggregators_do_not_make_a_costly_outbreak_late` moves | As strict. It only loses `should_panic` |
 | 9f3373d4 `thousands_of_silent_witnesses_do_not_make_a_lone_detector_late` moves | As strict. It only loses `should_panic` |
 | 9f3373d4 `a_lone_detector_finds_the_only_ten_witnesses_in_time` is new | Sound. Its control has 80 correct witnesses, and holds only with the fix |
+### Headers, detectors' captures and removed founders
+
+| Change | Verdict |
+|---|---|
+| 5cf7b6c4 `request_like_a_header.py` expects the upgrade to succeed, where it expected a refusal | Stricter. The exploits had stayed blocked because the old build stayed active, and now the new build must block them. The workload and the controls are the same |
+| 5cf7b6c4 `trimmed_to_fill_a_small_build.py`, 0377790a `liar_submits_a_part_first.py` and 847d51b6 `founder_removed_while_down.py` become regression tests | As strict. Only their marks changed. The last gates CI, and needs one of six hosts to answer within 2 s. It passed on a machine with a load of over 100 |
+| For [operator-51](bug-captures-steer-an-upgrade.md), `liar_submits_a_part_first.py` also expects the upgrade to say why it stops, and forces it before its last control | The second reader's own change. Its trigger and its expectation are kept. Without `--force`, the control would have held on the old build |
+| `part_first_and_detector_down.py` has one bug where it had two, and its control is now that the upgrade stops while the detector is up | The second reader's own change. The old control needed a capture to carry a signature over. The trigger and the expectation are the same |
+| `capture_keeps_revocation.py` is deleted | The second reader's own change. It tested how captures carried revocations, which they no longer do. `liar_undoes_revocation.py` has the same steps and expectation, with an input that the old code failed on |
+
+A third reader checked the last three rows.
+
+| Change | Verdict |
+|---|---|
+| `liar_submits_a_part_first.py` | As strict. The expected failure also accepted an upgrade that stops, and its expectation is still judged before `--force`. It no longer shows that the exploit is blocked on the new build, as it did at 0377790a, because it is not: the README says so |
+| `part_first_and_detector_down.py` | As strict. Its trigger and expectation are the same, and its control shows that only the detector's absence lets the upgrade through |
+| `capture_keeps_revocation.py` | Its deletion lost a little: the variant in `liar_undoes_revocation.py` does not trip the build on which the signature was revoked. It is back with the same trigger and expectation, and a control that needs no capture |
+| `founder_removed_while_down.py` no longer gates CI | The third reader's own change. Its steps are the same. A unit test of the decision gates CI in its place |
+
+The first two cases gate CI, and need their detector to answer a survey within 0.4 s, as `trimmed_padding_is_kept.py` does.

@@ -91,6 +91,9 @@ pub const FLUSH_RETRY_BYTES_PER_MS: usize = 32 << 10;
 /// dropped, and the host cannot vote again until it is restarted.
 pub const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
+/// While this much is unwritten, a host keeps no further exploits for the sake of later upgrades.
+pub const CAPTURE_BACKLOG_BYTES_MAX: usize = 32 << 20;
+
 // The network.
 
 /// Each socket asks for buffers of this size, to absorb bursts. The system may grant less, and uses
@@ -292,6 +295,7 @@ pub const HELD_REQUESTS_MAX: usize = 256;
 
 /// The guard can check a larger input, but a candidate must fit in one message with its reports.
 pub const REPORTABLE_BYTES_MAX: usize = cordon_ledger::INPUT_BYTES_MAX;
+const _: () = assert!(REPORTABLE_BYTES_MAX == cordon_sandbox::EVIDENCE_BYTES_MAX);
 const _: () = assert!(cordon_host::Message::BYTES_MAX <= cordon_link::MESSAGE_BYTES_MAX);
 
 /// Trimming starts no replay after this long, which leaves most of the deadline for confirmation.

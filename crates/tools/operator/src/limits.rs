@@ -93,7 +93,7 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// 64 KiB, the replies about fill the socket's buffer.
 pub const COPIES_AT_ONCE: usize = 4;
 
-/// How many hosts an upgrade asks to send the capture behind one trimmed input. Their answers take 64 MiB at most.
+/// How many hosts an upgrade asks to send a capture for one trimmed input, or for one bug. Their answers take 64 MiB at most.
 pub const ORIGINALS_MAX: usize = 16;
 
 /// The time that a host has to send one of them, which is 4 MiB at about 30 Mbit/s.
@@ -137,6 +137,9 @@ pub const ROSTER_BYTES_MAX: usize = 256 << 20;
 /// Each round of a join asks this many of the token's addresses, and as many that replies have
 /// given. Two matching replies are enough to go on.
 pub const JOIN_HOSTS_PER_ROUND: usize = 2;
+
+/// How many other founders a founder asks whether the fleet is running, besides the peers that it has saved.
+pub const FOUNDER_CHECK_HOSTS: usize = 64;
 
 /// The length of one round. It is random, so that hosts which boot together do not stay in step.
 pub const JOIN_ROUND_MS: std::ops::Range<u64> = 200..300;

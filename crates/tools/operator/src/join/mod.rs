@@ -7,6 +7,7 @@
 //! written that file.
 
 mod application;
+mod founder;
 mod moves;
 pub mod token;
 
@@ -25,6 +26,7 @@ use cordon_link::Bootstrap;
 
 use crate::client::peer::{Peer, Socket};
 use crate::join::application::{Application, JoinGrant};
+use crate::join::founder::check_founder;
 use crate::join::token::{JoinToken, Trust, founding_id};
 use crate::{file, limits};
 
@@ -190,15 +192,7 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
             !moves::has_other(&config.keys, options.address)?,
             "an earlier run asked for another address; to cancel that, use a token from `cordon token create`"
         );
-        // No host may be running yet, so this cannot wait for a current log.
-        if config.data.exists() {
-            let listen = options.listen.unwrap_or(options.address);
-            ensure!(
-                OwnRecord::follow(&config, listen, Duration::ZERO, |_| true)?.address
-                    == Some(options.address),
-                "this host has been removed or moved since the founding; use a token from `cordon token create`"
-            );
-        }
+        check_founder(options, token, &config, &roster)?;
         return Ok(host);
     }
     move_host(options, token, &config, host)?;

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
-use cordon_ledger::{BugId, Build, BuildId, LogIndex, Services, Signature};
+use cordon_ledger::{BugId, Build, BuildId, Digest, LogIndex, Services, Signature};
 use cordon_sandbox::Program;
 
 use super::report::{Fate, Report};
 use super::successors::{Comparison, Successors};
+use super::variants::Dropped;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::load_program;
@@ -61,6 +62,8 @@ pub(super) struct Findings {
     successors: BTreeMap<(bool, LogIndex, State), Successors>,
     /// The service's revocations when those were found, since a finding can depend on them.
     revoked: Vec<LogIndex>,
+    /// The active build's signatures that look fixed, and that no detector has been asked about.
+    pub dropped: Dropped,
 }
 
 /// Plans for `target`, which is the active or the staged build. An active build keeps its own decisions.
@@ -175,6 +178,13 @@ fn replay(
                 successors.doubt = Some("fewer than f+1 members that answer have its evidence");
             }
             if successors.doubt.is_none() {
+                if let (false, entry, State::InForce) = key
+                    && *is_current
+                    && successors.bugs.is_empty()
+                {
+                    let tried = copies.0.keys().map(|it| Digest::of_bytes(it)).collect();
+                    findings.dropped.insert(entry, (*signature, tried));
+                }
                 findings.successors.insert(key, successors.clone());
             }
         }
