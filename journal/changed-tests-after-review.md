@@ -481,3 +481,9 @@ Members now have a moment to commit a block again from their saved locks, so the
 |---|---|
 | 6475522c `starved_signature.rs` becomes a regression test, and takes the size of the backlog | As strict. It passes 600, as before, with the same seed, traitors, control and limit. With the ranks ignored it fails at its last assertion, and so do the three tests in `full_batches.rs`. Its limit of 1 s holds for this seed, and not for all, as the README says |
 | 6475522c `long_backlog.rs` is new | Sound. With the ranks ignored its control fails, so it cannot pass on the old bug |
+
+### Blocks that are held back
+
+| Change | Verdict |
+|---|---|
+| 7fcfc58a `status_ahead_of_guard.py` becomes a regression test that gates CI | As strict in its workload, its controls and its expectation. Like every regression test here, it watches for 4 s. The reader saw it and the new `lift_held_back.py` fail before the fix, and pass after it |

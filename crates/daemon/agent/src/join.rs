@@ -43,8 +43,8 @@ pub fn catch_up(config: &Config, timeout: Duration) -> Result<bool> {
     let identity = KeyFolder::at(&config.keys).identity()?.signing().public();
     let (mut is_enrolled, deadline) = (false, Instant::now() + timeout);
     run_until(config, None, |host| {
-        is_enrolled =
-            host.chain().fleet().get(host.id()).is_some_and(|it| it.identity() == identity);
+        let fleet = host.installed_chain().fleet();
+        is_enrolled = fleet.get(host.id()).is_some_and(|it| it.identity() == identity);
         is_enrolled || deadline < Instant::now()
     })?;
     Ok(is_enrolled)
@@ -86,10 +86,11 @@ impl OwnRecord {
         }
         let mut last = None;
         run_until(config, Some(listen), |host| {
+            let chain = host.installed_chain();
             may_stop(last.insert(Self {
-                height: host.chain().last().0,
-                address: host.chain().fleet().get(host.id()).map(|it| it.address()),
-                record_changed_at: host.chain().fleet().changed_at(host.id()),
+                height: chain.last().0,
+                address: chain.fleet().get(host.id()).map(|it| it.address()),
+                record_changed_at: chain.fleet().changed_at(host.id()),
                 not_ready_because: (!host.has_current_log()).then(|| "catching_up".into()),
             }))
         })?;

@@ -74,6 +74,7 @@ fn status_now(agent: &Agent, host: &Host) -> Status {
     status.presence.height = chain.height();
     status.presence.entries = chain.last().0;
     status.presence.epoch = chain.committee().epoch();
+    status.unordered = host.confirmed().iter(chain).count();
     let lapsed =
         if agent.lease.is_connected() { NotReady::NoCommittee } else { NotReady::Isolated };
     Status {
@@ -263,14 +264,15 @@ struct ConfirmedSignature {
 /// The signatures that this host enforces, and that are not in its log yet.
 pub(crate) fn confirmed(agent: &Agent) -> ConfirmedList {
     let protocol = lock_mutex(&agent.protocol);
-    let (cx, stage_times) = (protocol.host().context(), lock_mutex(&agent.stage_times));
-    let signatures = cx.confirmed.iter(cx.chain).filter_map(|(signature, signers)| {
+    let (chain, confirmed) = (protocol.host().installed_chain(), protocol.host().confirmed());
+    let stage_times = lock_mutex(&agent.stage_times);
+    let signatures = confirmed.iter(chain).filter_map(|(signature, signers)| {
         Some(ConfirmedSignature {
-            service: service_name(cx.chain, signature)?,
+            service: service_name(chain, signature)?,
             build: signature.build,
             bug: hex::encode(signature.bug),
             signers: signers.to_vec(),
-            epoch: cx.confirmed.epoch_of(signature)?,
+            epoch: confirmed.epoch_of(signature)?,
             enforced_at_us: stage_times.enforced_at_us(signature),
         })
     });
