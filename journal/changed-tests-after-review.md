@@ -520,3 +520,9 @@ A third reader checked the last three rows.
 | `founder_removed_while_down.py` no longer gates CI | The third reader's own change. Its steps are the same. A unit test of the decision gates CI in its place |
 
 The first two cases gate CI, and need their detector to answer a survey within 0.4 s, as `trimmed_padding_is_kept.py` does.
+
+### Blocks that are held back
+
+| Change | Verdict |
+|---|---|
+| 7fcfc58a `status_ahead_of_guard.py` becomes a regression test that gates CI | As strict in its workload, its controls and its expectation. Like every regression test here, it watches for 4 s. The reader saw it and the new `lift_held_back.py` fail before the fix, and pass after it |
