@@ -53,6 +53,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 ## The sandbox and its signatures
 
 - [Finding faults](finding-faults.md): each pointer carries the number of its object, and a program goes on after a fault. *Superseded in part.*
+- [The top bytes of a pointer](top-bytes.md): a fault counts only if it also happens with the server's zeros there.
 - [Offsets of 64 bits](far-pointers.md): a huge offset no longer turns a pointer into a pointer to another object.
 - [Overruns that AddressSanitizer misses](far-overruns.md): why the guard blocks them all the same.
 - [Naming a bug](naming-bugs.md): a bug is named after the object that it misuses. *Superseded in part.*

@@ -1,18 +1,24 @@
 # The watch on a pointer's top bytes ends replays that it could follow
 
-Ids: sandbox-22. Open.
+Ids: sandbox-22. Partly fixed.
 
-**How it shows.** [The watch](bug-unnoticed-differences.md) makes these over budget, with or without an overflow after them. The sandbox had followed each before. None got a plain `allow` or a false signature.
+**How it showed.** [A watch](bug-unnoticed-differences.md) ended the replay when a program tested a stored pointer's top bytes as a field. That made these over budget, with or without an overflow after them. None got a plain `allow` or a false signature.
 
 1. A correct program stored a pointer in a union, set the union's last byte to zero, and tested it. No bug behind that test could be confirmed.
 2. A request overwrote a pointer in a union with a number that equals it, and the program tested the number's top bytes. A client can work out that number, since every host has the same addresses. A confirmed exploit was then unchecked, not blocked.
 3. An over-read went through a struct eight bytes at a time, and tested a top byte of each step, one of which was a pointer's. It could not be confirmed.
 
-**Cause.** The watch did not ask whether the byte differs from a server's. It also takes a word for a pointer for as long as its bytes are the same, and takes each step of such a loop for a record.
+**Cause.** The watch did not ask whether the byte made any difference. It also took a word for a pointer for as long as its bytes were the same.
 
-**Tried without success.** Following a last byte that is zero in the sandbox too mended the first case. But a program that went on to read the byte before it, in a way that is not watched, then got a false signature.
-That is worse than being unchecked, so the change was undone. For the other two cases every write, a library's too, would have to clear the watch. We did not try that.
-We kept the watch, because it prevents a false signature, and most programs already give an attacker [a way to be unchecked](bug-exploit-behind-budget.md).
+**Fix.** The watch is gone. [A second replay](top-bytes.md) reads those bytes as zeros, and a fault that both replays have counts. Every write ends a pointer. All three cases are now followed.
+An earlier attempt followed only the first case, and was undone because a later read that was not watched then got a false signature.
 
-**Test.** `an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked`, in `crates/sandbox/tests/fidelity.rs`, is expected to fail.
-A control in [`last_byte_then_another.py`](../testing/known-bugs/cases/last_byte_then_another.py) fails with the change that was undone.
+**Still open.** The second replay can miss a real fault in two ways. The request is then unchecked. The watch had followed most such requests, but it let false signatures through, which is worse.
+
+- A 64-bit number that equals an address is taken for one, unless it was loaded in the same function. The client can send such a number in decimal, and its exploit can need that number's top bytes. Marking fewer numbers would bring back false signatures in programs that pass addresses as `uintptr_t`.
+- A pointer is lost if its bytes go through a function or through arithmetic, one at a time, and are put together again.
+
+Most programs already give an attacker [a way to be unchecked](bug-exploit-behind-budget.md).
+
+**Test.** In `crates/sandbox/tests`, the last two cases of `top_bytes.c`, and in `fidelity.rs`, `an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked` and `an_over_read_that_tests_a_top_byte_of_each_word_is_confirmed`.
+Each open part is an expected failure in `fidelity.rs`.

@@ -26,23 +26,24 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 | The sign of a NaN | It is x86-64's and glibc's |
 | The size of `struct stat` or another system type | The headers that define them are compiled as for x86-64 |
 | The top bits of an address, in a variable or in another function | Taking them with a shift or a mask ends the replay, unless they only go into a hash or a field |
-| A pointer's top bytes, as a field of a union | The thorough copy remembers where the latest pointers were stored, and follows copies of 8 or 16 bytes. Comparing a field of one or two of those top bytes with a constant ends the replay |
+| A pointer's top bytes, read from memory in any way | [A fault counts only if it also happens with zeros there](top-bytes.md) |
 | A file that `files` lacks in one of the service's own folders | Start-up's search for it counts like any other: `build` warns, or with `unlisted` it fails. The warning no longer needs a benign request |
 
-**Still open.** Only the thorough copy has that watch, and the guard runs it only after a fault. So an exploit that needs those bytes to be zero gets a plain `allow` ([`last_byte_then_another.py`](../testing/known-bugs/cases/last_byte_then_another.py)).
-A pointer here has 63 bits, and on a server 47. A program that requires a pointer's top two bytes to be zero still gets a false fault if it reads them in another way: by a library call, a scan or a wider load,
-in a function that only returns them, after a longer copy, or after the pointer has left the table of 2,048. Each wider rule that we considered would leave real exploits unchecked.
+**Still open.** A pointer here has 63 bits, and on a server 47. Loads are now covered, but these remain:
 
-- A rule that looks only at the bytes would let any client avoid the check, by sending the bytes of a live address. Every host has the same addresses.
-- A rule for every narrow load would stop a scan that runs over a pointer on its way out of a struct, which is a real over-read. It would also stop a program that hashes or swaps pointers a byte at a time.
-- A second layout cannot give those bytes the server's value. With them at zero, a pointer has room for only 64 slots. Narrower pointers would need a table beside memory for their objects, which is another sandbox.
+- Only the thorough copy knows which bytes are a pointer's, and the guard runs it only after a fault. So an exploit that needs those bytes to be zero gets a plain `allow` ([`last_byte_then_another.py`](../testing/known-bugs/cases/last_byte_then_another.py)).
+- A whole address in a 64-bit number keeps its top bits, since it may become a pointer again. Taking them by anything but a constant shift, mask or comparison can give a false fault.
+- Writing zeros over a stored pointer's top bytes, or copying only the other six, changes nothing on a server. Here it gives a wild pointer.
+- Top bytes are not followed through vectors, floating-point numbers, integers of over 64 bits or the out-of-bounds store.
+
+Narrower pointers would end all of these. They would have room for only 64 slots, and so need a table beside memory for their objects, which is another sandbox.
 
 No list of differences can be known to be complete, and [the reference](../docs/signatures.md#differences-that-remain) has those that we know.
 In a service without `unlisted`, a start-up that needs a file which `files` lacks gets only a warning, and its requests may then have false faults. [No build can prevent that](bug-unlisted-was-required.md) while the key is optional.
 With or without the key, a request that looks in one of the service's own folders, and a listing of such a folder, rest on the owner's word that `files` has all of it.
 
-**Test.** `library.c`, `system.c`, `machine.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open parts are expected failures in `fidelity.rs`.
+**Test.** `library.c`, `system.c`, `machine.c`, `top_bytes.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open parts are expected failures in `fidelity.rs`.
 
 **Cost.** The requests in the table that end the replay were checked before, and are now unchecked. In a server with a crash handler, that includes a null pointer inside an interpreter that uses `setjmp`.
-A harness must open `/dev/null` for its client's socket. Each floating-point operation and variadic argument has a further check, as does each write in a program that calls `mmap`. The thorough copy records each pointer that it stores.
-An exploit that first tests a pointer's top bytes as a field, as a confusion of types might, is unchecked, [as are some others](bug-pointer-watch-stops-too-much.md). With `unlisted`, a path that start-up misses in the service's own folders must be named there, and a request that looks for it is then unchecked. Modules have a new format.
+A harness must open `/dev/null` for its client's socket. Each floating-point operation and variadic argument has a further check, as does each write in a program that calls `mmap`.
+The second replay has [costs of its own](top-bytes.md#cost), and leaves [some exploits unchecked](bug-pointer-watch-stops-too-much.md). With `unlisted`, a path that start-up misses in the service's own folders must be named there, and a request that looks for it is then unchecked. Modules have a new format.

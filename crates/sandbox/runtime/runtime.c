@@ -52,6 +52,8 @@ struct {
     u32 jump_targets;
     /* See cordon_note_unknown_path. */
     u32 has_unknown_path;
+    /* Whether the program has loaded a pointer's top bytes, and whether it gets zeros for them. See top_bytes.h. */
+    u32 has_read_top_bytes, zeroes_top_bytes;
     /* See cordon_trace. */
     u64 trace;
     /* The bytes of output so far, and a ring buffer that holds the last of them. */
@@ -130,6 +132,7 @@ static INLINE void *add_object(u32 address, u64 size, u32 label) {
 #include "checks/depth.h"
 #include "checks/distant.h"
 #include "checks/addresses.h"
+#include "checks/top_bytes.h"
 #include "checks/poison.h"
 #include "checks/access.h"
 #include "checks/attribution.h"
@@ -156,6 +159,7 @@ void cordon_spend(size_t steps) {
 /* Runs start-up, once. The host then takes a snapshot of the variables and the heap, but not of the
  * stack. */
 void cordon_start(void) {
+    if (cordon_thorough) mark_initializers();
     heap_slot = cordon_static_slots;
     heap_floor = cordon_state.heap_top = (u64)__heap_base + 16;
     /* No attacker chooses the offsets of start-up, so it runs without distant pointers. */
@@ -173,7 +177,8 @@ void cordon_start(void) {
     rezeroed_bytes = spare_slots = 0, next_grant = RECURSION_GRANT_BYTES;
     cordon_state = (typeof(cordon_state)){
         .heap_top = cordon_state.heap_top, .has_shadow = cordon_state.has_shadow, .handled_signals = cordon_state.handled_signals,
-        .time_readers = cordon_state.time_readers, .has_unknown_path = cordon_state.has_unknown_path};
+        .time_readers = cordon_state.time_readers, .has_unknown_path = cordon_state.has_unknown_path,
+        .has_read_top_bytes = cordon_state.has_read_top_bytes};
 }
 
 /* Runs one request, which the host has written after the blocks of start-up. */

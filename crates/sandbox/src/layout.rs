@@ -11,7 +11,7 @@
 //! pointer   zero: 1 bit | slot: 22 | generation: 7 | bias: 2 | address: 32
 //! object    pointer to its start: 64 bits | size: 32 | label: 32
 //! memory    scratch, stack <- | object table <- | constants | variables | heap -> |
-//!           shadow bytes | distant pointers | card table
+//!           shadow bytes | distant pointers | marks | card table
 //! heap      blocks from start-up | the request | blocks from this request ->
 //! ```
 //!
@@ -66,10 +66,12 @@ pub const COPY_OFFSET: u64 = REQUEST_ROOM / 2;
 pub const HEAP_END: u64 = DATA_START + (288 << 20) + REQUEST_ROOM;
 pub const SHADOW_START: u64 = HEAP_END;
 pub const DISTANT_START: u64 = SHADOW_START + HEAP_END / 8;
+/// Each byte below [`HEAP_END`] has a mark at this distance from it. See `runtime/checks/top_bytes.h`.
+pub const MARKS_START: u64 = DISTANT_START + 16 * (FIRST_STACK_SLOT - FIRST_DISTANT_SLOT);
 /// The card table has a byte for each KB of memory, which is set when that KB is written to. After
 /// a request, the host restores only the marked parts. (Generational garbage collectors use the
 /// same technique, and call it card marking.)
-pub const CARDS_START: u64 = DISTANT_START + 16 * (FIRST_STACK_SLOT - FIRST_DISTANT_SLOT);
+pub const CARDS_START: u64 = MARKS_START + HEAP_END;
 pub const CARD_SHIFT: u32 = 10;
 pub const MEMORY_BYTES: u64 = CARDS_START + (1 << 20);
 const _: () = assert!(CARDS_START >> CARD_SHIFT < MEMORY_BYTES - CARDS_START);
@@ -170,6 +172,7 @@ pub fn defines() -> Vec<String> {
         QUARANTINE_BYTES QUARANTINE_AFTER_FAULT_BYTES REZEROED_BYTES_MAX RUNAWAY_ITERATIONS_MIN
         SLOTS FRAME_SLOT NATIVE_ADDRESS_BITS SAFE_STACK_BYTES OVERFLOWED_STACK_BYTES DEEP_BYTES
         DEEP_FRAMES ESTIMATED_STACK_BYTES_MAX FRAMES_MAX FIXED_TIME_SECONDS CALLEE_BYTES
+        MARKS_START
     );
     let narrow = define!("u":
         DEAD HUGE_BLOCK REQUEST NAME_FINAL CONSTANT_SIZE SITE_MASK WRITE IN_HELPER RANGE SITE_SHIFT

@@ -11,7 +11,7 @@ use crate::sites::Sites;
 
 /// The first bytes of the file. A verdict depends on the module and on how `replay` and `bug` treat
 /// it, so the number must be raised for any change to them that could alter a verdict.
-pub const FORMAT: &[u8] = b"cordon module 35\n";
+pub const FORMAT: &[u8] = b"cordon module 36\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Module<'a> {
@@ -70,6 +70,8 @@ pub struct MemoryMap {
     pub heap: u32,
     /// Whether the code marks the card table. If not, the whole snapshot is copied after a request.
     pub marks_cards: bool,
+    /// Whether the code marks the top bytes of pointers, as the thorough copy does. See `top_bytes.h`.
+    pub marks_top_bytes: bool,
 }
 
 impl MemoryMap {

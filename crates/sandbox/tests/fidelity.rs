@@ -62,6 +62,11 @@ fn pointers_arguments_and_jumps_work_as_on_x86_64_or_end_the_replay() {
 }
 
 #[test]
+fn a_fault_that_needs_the_top_bytes_of_a_stored_pointer_does_not_count() {
+    check_cases(include_str!("cases/fidelity/top_bytes.c"), Native::with_sanitizer);
+}
+
+#[test]
 fn recursion_that_fits_a_native_stack_is_never_a_fault() {
     check_cases(include_str!("cases/fidelity/stack.c"), Native::with_tail_calls);
 }
@@ -140,35 +145,154 @@ fn the_top_bytes_of_a_pointer_may_be_read_from_memory() {
     agrees("/* top bits */", false);
 }
 
+#[test]
+fn the_top_bytes_of_a_pointer_may_be_read_by_a_library_call() {
+    agrees("/* top bits in a library call */", false);
+}
+
+/// A request is a number, and then a name. The number takes the place of a pointer in a union, and
+/// the `memcpy` stands for a client that has worked out that pointer.
+#[test]
+fn an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked() {
+    let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        static volatile union { char *pointer; long number; uint16_t parts[4]; } value;
+        for (int turn = 0; turn < 300; turn++) value.pointer = malloc(8);
+        char *name = value.pointer;
+        long number = *data;
+        if (*data == '=') memcpy(&number, &name, 8);
+        value.number = number;
+        return value.parts[3] == 0xffff ? 0 : (((volatile char *)name)[size] = 1);
+    }";
+    let program = common::load_with(source, &[b"1 short"], "");
+    assert!(common::blocks(&program, b"1 too long", b"2 too long"));
+    let outcome = program.screen(b"= too long").unwrap();
+    assert!(outcome.over_budget || !outcome.bugs.is_empty(), "it must not pass as clean");
+    let is_blocked = common::blocks(&program, b"1 too long", b"= too long");
+    assert!(is_blocked, "sandbox-22: a confirmed exploit is only unchecked");
+}
+
+#[test]
+fn an_over_read_that_tests_a_top_byte_of_each_word_is_confirmed() {
+    let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        union word { char *pointer; uint8_t bytes[8]; } *words = calloc(4, 8);
+        for (int turn = 0; turn < 300; turn++) words[1].pointer = malloc(8);
+        while (size-- && words->bytes[6] != 0xff) words++;
+        return 0;
+    }";
+    let program = common::load_with(source, &[b"1234"], "");
+    assert_eq!(program.run(b"1234").unwrap(), Outcome::default());
+    assert!(common::blocks(&program, b"12345", b"123456"));
+}
+
+/// A request is a word, and then a name, which is copied only if the word's top bytes are not zeros.
+#[test]
+fn a_client_cannot_hide_an_exploit_by_sending_the_bytes_of_an_address() {
+    let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        static volatile union { char *pointer; uint16_t parts[4]; } value;
+        for (int turn = 0; turn < 300; turn++) value.pointer = malloc(8);
+        char *name = value.pointer;
+        if (size < 8) return ((volatile char *)name)[8 + ((uintptr_t)name >> 8 * *data & 255)];
+        memcpy((void *)&value, data, 8);
+        return value.parts[3] ? ((volatile char *)name)[size] = 1 : 0;
+    }";
+    let program = common::load_with(source, &[], "");
+    // The extent of an over-read tells the test each byte of the pointer.
+    let byte = |index| program.explain(&[index]).unwrap()[0].extent as u8 - 1;
+    let address: Vec<_> = (0..8).map(byte).collect();
+    assert_ne!(address[6], 0);
+    assert!(common::blocks(&program, b"xxxxxxxx", &address));
+}
+
+#[test]
+fn a_fault_that_needs_the_top_bytes_that_start_up_read_does_not_count() {
+    let source = "static char *block;
+    static volatile int room;
+    int LLVMFuzzerInitialize(int *count, char ***words) {
+        for (int turn = 0; turn < 300; turn++) block = malloc(8);
+        room = ((volatile uint8_t *)&block)[6] ? 16 : 8;
+        return 0;
+    }
+    int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        if (*data == 'f') memset(block, 0, room);
+        if (*data == '!') ((volatile char *)malloc(1))[1] = 1;
+        return 0;
+    }";
+    let program = common::load_with(source, &[b"-"], "");
+    assert_eq!(program.run(b"f").unwrap(), Outcome { over_budget: true, ..Outcome::default() });
+    assert!(common::blocks(&program, b"!1", b"!2"));
+}
+
+/// Marks that outlived their request would make a verdict depend on a host's earlier requests.
+#[test]
+fn a_pointer_that_one_request_stores_is_forgotten_by_the_next() {
+    let source = "static volatile union { char *pointer; uint8_t bytes[8]; } global = {(char *)-1};
+    int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+        char *volatile block;
+        for (int turn = 0; turn < 300; turn++) block = malloc(8);
+        if (((volatile uint8_t *)&block)[6] == 0xff || global.bytes[6] != 0xff) return 0;
+        global.pointer = block;
+        return block[8] = 1;
+    }";
+    for start_up in ["", "int LLVMFuzzerInitialize(int *count, char ***words) { return 0; }"] {
+        let program = common::load_with(&format!("{source}{start_up}"), &[], "");
+        let outcomes = [(); 3].map(|()| program.run(b"x").unwrap());
+        assert!(outcomes.iter().all(|it| it.bugs.len() == 1 && !it.over_budget), "{outcomes:?}");
+    }
+}
+
 mod known_bugs {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
-    fn the_top_bytes_of_a_pointer_may_be_read_by_a_library_call() {
-        agrees("/* top bits in a library call */", false);
+    /// Returns whether the sandbox finds an overflow that comes after `before` and needs `condition`.
+    fn finds_an_overflow(before: &str, condition: &str) -> bool {
+        let source = format!(
+            "static union {{ char *pointer; long number; uint8_t bytes[8]; }} value, copy;
+            static int same(int byte) {{ return byte; }}
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{
+                for (int turn = 0; turn < 300; turn++) value.pointer = calloc(1, 8);
+                {before};
+                return {condition} ? value.pointer[8] = 1 : 0;
+            }}"
+        );
+        let outcome = common::load_with(&source, &[], "").run(b"x").unwrap();
+        assert!(outcome.over_budget || !outcome.bugs.is_empty(), "it must not pass as clean");
+        !outcome.bugs.is_empty()
     }
 
-    /// A request is a number, and then a name. The number takes the place of a pointer in a union, and
-    /// the `memcpy` stands for a client that has worked out that pointer.
+    /// The text stands for a client that has worked out the pointer, and sends it in decimal.
     #[test]
-    #[should_panic(expected = "sandbox-22: a confirmed exploit is only unchecked")]
-    fn an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked() {
-        let source = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
-            static volatile union { char *pointer; long number; uint16_t parts[4]; } value;
-            for (int turn = 0; turn < 300; turn++) value.pointer = malloc(8);
-            char *name = value.pointer;
-            long number = *data;
-            if (*data == '=') memcpy(&number, &name, 8);
-            value.number = number;
-            return value.parts[3] == 0xffff ? 0 : (((volatile char *)name)[size] = 1);
-        }";
-        let program = common::load_with(source, &[b"1 short"], "");
-        assert!(common::blocks(&program, b"1 too long", b"2 too long"));
-        let outcome = program.screen(b"= too long").unwrap();
-        assert!(outcome.over_budget || !outcome.bugs.is_empty(), "it must not pass as clean");
-        let is_blocked = common::blocks(&program, b"1 too long", b"= too long");
-        assert!(is_blocked, "sandbox-22: a confirmed exploit is only unchecked");
+    #[should_panic(expected = "sandbox-22: an exploit is only unchecked")]
+    fn an_exploit_may_rely_on_the_top_bytes_of_a_parsed_number_that_equals_an_address() {
+        let parse = |sign| {
+            format!(
+                "char text[24];
+                sprintf(text, \"%ld\", -value.number), copy.number = {sign}atol(text)"
+            )
+        };
+        assert!(finds_an_overflow(&parse("+"), "copy.bytes[6]"));
+        let is_found = finds_an_overflow(&parse("-"), "copy.bytes[6]");
+        assert!(is_found, "sandbox-22: an exploit is only unchecked");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-22: an exploit is only unchecked")]
+    fn an_exploit_may_follow_a_pointer_whose_bytes_went_through_a_function() {
+        let copy = |by| format!("for (int i = 0; i < 8; i++) copy.bytes[i] = {by}(value.bytes[i])");
+        assert!(finds_an_overflow(&copy(""), "!*copy.pointer"));
+        let is_found = finds_an_overflow(&copy("same"), "!*copy.pointer");
+        assert!(is_found, "sandbox-22: an exploit is only unchecked");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
+    fn the_top_bits_of_an_address_may_be_taken_by_any_arithmetic() {
+        agrees("/* top bits in arithmetic */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
+    fn the_top_bytes_of_a_pointer_may_be_overwritten_with_zeros() {
+        agrees("/* top bits overwritten */", false);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 """A program tests a pointer's last byte, and then gets the byte before it from a function.
 
-Trigger: a union holds a pointer to the 300th block. The sandbox notices only the first test, and only in its thorough copy.
+Trigger: a union holds a pointer to the 300th block. Only the sandbox's thorough copy notices either read.
 Control: natively, the legitimate request is clean and both exploits fault. The plain exploit is confirmed and blocked.
 The legitimate request gets no signature, as it did when the sandbox followed the first test.
 Expected failure: the variant gets a plain `allow`.

@@ -147,6 +147,7 @@ INLINE size_t cordon_find(const void *from, int byte, size_t size) {
     const u64 ones = 0x0101010101010101;
     for (u64 done = 0, word; done < size; done += 8) {
         __builtin_memcpy(&word, address_of((u64)from + done), 8);
+        word = cordon_marks_apply(word, 1, cordon_marks_at((char *)from + done, 8, word));
         if (cordon_thorough && byte) trace_searched(word, byte, size - done);
         word ^= ones * (uint8_t)byte;
         if (!(word = (word - ones) & ~word & ones << 7)) continue;
@@ -159,11 +160,18 @@ INLINE size_t cordon_find(const void *from, int byte, size_t size) {
 void cordon_fill(void *to, int byte, size_t size) {
     u64 room = check_range(to, size, WRITE);
     if (cordon_thorough && room < size) cordon_transfer((u64)to, room, 0, 0, byte, size);
-    else if (size) fill(address_of((u64)to), byte, size);
+    else if (size) fill(address_of((u64)to), byte, size), cordon_marks_clear(to, size);
+}
+
+/* Has the host copy a range that is not all ordinary memory. The host clears the marks of what it writes. */
+static void transfer(void *to, u64 room, const void *from, u64 readable, u64 size) {
+    u64 both = least(least(room, readable), size);
+    cordon_transfer((u64)to, room, (u64)from, readable, 0, size);
+    if (both) cordon_marks_copy(to, from, both);
 }
 
 void cordon_copy_unchecked(void *to, const void *from, size_t size) {
-    if (cordon_thorough) cordon_transfer((u64)to, cordon_room(to), (u64)from, cordon_room(from), 0, size);
+    if (cordon_thorough) transfer(to, cordon_room(to), from, cordon_room(from), size);
 }
 
 void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
@@ -171,8 +179,8 @@ void cordon_copy(void *to, const void *from, size_t size, int may_overlap) {
     u64 readable = check_range(from, size, 0), room = check_range(to, size, WRITE), both = least(readable, room);
     if (!may_overlap && target != source && (target - source < both || source - target < both))
         cordon_misuse(OVERLAP, target);
-    if (cordon_thorough && both < size) cordon_transfer(target, room, source, readable, 0, size);
-    else if (size) __builtin_memmove(address_of(target), address_of(source), size);
+    if (cordon_thorough && both < size) transfer(to, room, from, readable, size);
+    else if (size) __builtin_memmove(address_of(target), address_of(source), size), cordon_marks_copy(to, from, size);
     /* Many harnesses parse a private copy of the request. Such a copy is treated as the request
      * when a bug is named. */
     if (cordon_thorough && room && source == request && size == request_size) {

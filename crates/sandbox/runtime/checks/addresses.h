@@ -44,38 +44,6 @@ INLINE void cordon_look_at_top_bits(u64 number) {
     if (is_address(number) && number - object_of(number)->start <= size_of(number)) cordon_diverge("looking at the top bits of a pointer");
 }
 
-/* The pointers that the program has stored lately, and where. A test of the bytes alone would not do:
- * a client could send the bytes of an address, and so have any exploit left unchecked. A `place` says
- * which object it is in, so an entry means nothing for another that later has the same memory. */
-static struct stored { u64 place, pointer; } stored_pointers[2048];
-
-static INLINE struct stored *stored_at(u64 place) { return &stored_pointers[(place / 8 + (place >> 32) * 127) % 2048]; }
-
-INLINE void cordon_watch_store(u64 place, void *pointer) {
-    if (cordon_thorough) *stored_at(place) = (struct stored){place, (u64)pointer};
-}
-
-static INLINE void copy_stored(u64 to, u64 from) {
-    if (stored_at(from)->place == from) cordon_watch_store(to, (void *)stored_at(from)->pointer);
-}
-
-INLINE void cordon_watch_copy(u64 to, u64 from, u64 size) {
-    if (cordon_thorough) copy_stored(to, from);
-    if (cordon_thorough && size > 8) copy_stored(to + 8, from + 8);
-}
-
-/* Called when the program has loaded a field of one or two bytes, which it compares with a constant.
- * Only a field of a `record` that holds the whole pointer counts. A scan that runs over a pointer on its
- * way out of an object is an exploit, which must be followed. */
-INLINE void cordon_watch_test(u64 record, u64 place, char *loaded, char *redirected) {
-    u64 before = place % 8, word;
-    struct stored *stored = stored_at(place - before);
-    if (!cordon_thorough || (int64_t)(place - record) < 6 || before < 6) return;
-    if (LIKELY(stored->place != place - before) || *redirected) return;
-    __builtin_memcpy(&word, loaded - before, 8);
-    if (word == stored->pointer && word >> 48 && is_address(word)) cordon_diverge("looking at the top bits of a pointer");
-}
-
 /* Returns an address as it must look to a test of its top bits. */
 INLINE u64 cordon_native_bits(u64 number) { return is_address(number) ? number % (1ull << NATIVE_ADDRESS_BITS) : number; }
 

@@ -102,6 +102,7 @@ static INLINE void *allocate(u64 size, u64 alignment, int zeroed, u64 kept) {
     u32 untouched = cordon_state.heap_top, address = take_memory(backed, alignment < 16 ? 16 : alignment);
     if (!zeroed) fill(address_of(address), 0xbe, backed < FILLED_BYTES ? backed : FILLED_BYTES);
     else if (address < untouched) fill(address_of(address), 0, backed);
+    if (address < untouched) cordon_marks_clear(address_of(address), zeroed ? backed : least(backed, FILLED_BYTES));
     void *block = add_object(address, backed, label);
     if (label & HUGE_BLOCK) *true_size(object_of((u64)block)) = size;
     return block;
@@ -175,14 +176,14 @@ static INLINE void *resize(void *block, size_t size) {
     }
     if (size <= BACKED_BYTES && class_of(size) == class_of(old->size)) {
         u64 filled = size < FILLED_BYTES ? size : FILLED_BYTES;
-        if (kept < filled) __builtin_memset(address_of(old->start + kept), 0xbe, filled - kept);
+        if (kept < filled) __builtin_memset(address_of(old->start + kept), 0xbe, filled - kept), cordon_marks_clear((char *)block + kept, filled - kept);
         end_lifetime(old);
         return add_object(old->start, size, label);
     }
     void *moved = allocate(size, 0, 0, kept);
     if (!moved) return 0;
     object_of((u64)moved)->label = label | (object_of((u64)moved)->label & HUGE_BLOCK);
-    __builtin_memcpy(address_of((u64)moved), address_of((u64)block), kept);
+    __builtin_memcpy(address_of((u64)moved), address_of((u64)block), kept), cordon_marks_copy(moved, block, kept);
     cordon_release((void *)old->start);
     return moved;
 }

@@ -34,8 +34,9 @@ pub fn finish(
     wasm: &[u8],
     static_slots: u64,
     starts_up: bool,
+    is_thorough: bool,
 ) -> std::result::Result<(Vec<u8>, MemoryMap), Error> {
-    let mut finisher = Finisher { starts_up, ..Finisher::default() };
+    let mut finisher = Finisher { starts_up, is_thorough, ..Finisher::default() };
     let mut module = wasm_encoder::Module::new();
     finisher.read_signatures(wasm).map_err(Error::engine)?;
     finisher.parse_core_module(&mut module, Parser::new(0), wasm).map_err(Error::engine)?;
@@ -49,6 +50,7 @@ pub fn finish(
         variables: finisher.segment_ends.first().copied().unwrap_or(0),
         heap: symbol("__heap_base"),
         marks_cards: finisher.marks_cards(),
+        marks_top_bytes: is_thorough,
     };
     Ok((module.finish(), map))
 }
@@ -56,6 +58,7 @@ pub fn finish(
 #[derive(Default)]
 struct Finisher {
     starts_up: bool,
+    is_thorough: bool,
     /// The number of parameters of each function that has yet to be rewritten.
     parameters: std::collections::VecDeque<u32>,
     globals: Vec<u32>,
@@ -119,7 +122,10 @@ impl Finisher {
             [0, spare_local::SIZE, 2, spare_local::ADDRESS, 4, 5].map(|index| spare + index);
         match (operator, opcode) {
             (Operator::MemoryCopy { .. } | Operator::MemoryFill { .. }, _) => {
-                code.local_tee(size).i64_const(-BYTES_PER_STEP).i64_div_s();
+                // The thorough copy repeats each copy and fill for the marks of `top_bytes.h`. The two
+                // together must cost no more than the one does in the quick copy.
+                let bytes_per_step = BYTES_PER_STEP * if self.is_thorough { 2 } else { 1 };
+                code.local_tee(size).i64_const(-bytes_per_step).i64_div_s();
                 self.charge(code, wide);
                 if let Operator::MemoryCopy { .. } = operator {
                     code.i32_wrap_i64();

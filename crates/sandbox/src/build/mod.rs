@@ -128,8 +128,10 @@ fn assemble(
 ) -> Result<(Vec<u8>, Vec<String>), Error> {
     let [quick, thorough] = toolchain.back_end(&program)?;
     (toolchain.progress)("compiling for this machine, and starting up");
-    let finish = |wasm| finish::finish(wasm, program.static_slots, program.starts_up);
-    let copies = [finish(&quick)?, finish(&thorough)?];
+    let finish = |wasm, is_thorough| {
+        finish::finish(wasm, program.static_slots, program.starts_up, is_thorough)
+    };
+    let copies = [finish(&quick, false)?, finish(&thorough, true)?];
     let [quick, thorough] =
         [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
     let runner = Runner::new(quick, thorough, &program.sites.sites(), toolchain.folder())?;

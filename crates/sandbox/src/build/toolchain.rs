@@ -30,7 +30,7 @@ pub const RUNTIME: &[(&str, &str)] = embed!(
     "libc/address.c" "libc/locale.c" "libc/number.c" "libc/print.c" "libc/process.c" "libc/scan.c"
     "libc/path.c" "libc/stdlib.c" "libc/string.c" "libc/time.c" "libc/complex.c" "libc/iconv.c"
     "libc/regex.c" "libc/search.c" "libc/files.c" "libc/folders.c" "libc/streams.c"
-    "libc/arguments.c" "libc/names.c" "libc/pages.c" "libc/sockets.c"
+    "libc/arguments.c" "libc/names.c" "libc/pages.c" "libc/sockets.c" "checks/top_bytes.h"
 );
 
 /// The system's headers that lay out a type differently unless they see `__x86_64__`. The service

@@ -19,9 +19,6 @@ pub struct Frame<'a> {
     /// distant pointers.
     pub large_offsets: HashSet<&'a str>,
     pub has_dynamic: bool,
-    /// Maps each address that was computed with small constant offsets, as a field's is, to the address
-    /// before all of them.
-    pub records: HashMap<&'a str, &'a str>,
     /// The base of each `getelementptr`.
     bases: HashMap<&'a str, &'a str>,
 }
@@ -37,10 +34,6 @@ impl<'a> Frame<'a> {
                 }
                 (Some(name), Op::Offset { base, indices, .. }) => {
                     frame.bases.insert(name, base);
-                    if !may_be_large(indices) {
-                        let record = frame.records.get(base.as_str()).copied();
-                        frame.records.insert(name, record.unwrap_or(base));
-                    }
                     if indexed.contains(base.as_str()) || may_be_large(indices) {
                         indexed.insert(name.as_str());
                     }

@@ -43,6 +43,8 @@ use syntax::{Function, Global, Instruction, Op, Operand};
 /// touch the object table, and telling LLVM so lets it keep bounds in registers.
 const PROGRAM_MEMORY: &str = "!tbaa !3";
 const RUNTIME_MEMORY: &str = "!tbaa !4";
+/// The same for the marks of `top_bytes.h`, which only the runtime's `marks_load` and `marks_store` access.
+const MARKS_MEMORY: &str = "!tbaa !6";
 
 const PREAMBLE: &str = r#"
 target triple = "wasm64-unknown-unknown"
@@ -51,6 +53,8 @@ target triple = "wasm64-unknown-unknown"
 !2 = !{!"runtime", !0, i64 0}
 !3 = !{!1, !1, i64 0}
 !4 = !{!2, !2, i64 0}
+!5 = !{!"marks", !0, i64 0}
+!6 = !{!5, !5, i64 0}
 attributes #0 = { nounwind noredzone "no-builtins" }
 attributes #1 = { nounwind cold memory(read, inaccessiblemem: readwrite) }
 @__heap_base = external global i8
@@ -299,6 +303,8 @@ fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> Stri
         };
         return format!("define {linkage} {signature} {noinline} #0 {limit} {{\n{body}\n}}");
     }
+    let accesses_marks = ["marks_load", "marks_store"].contains(&function.source_name.as_str());
+    let memory = if accesses_marks { MARKS_MEMORY } else { RUNTIME_MEMORY };
     let body = function.body.iter().map(|instruction| {
         let result =
             instruction.result.as_ref().map(|name| format!("{name} = ")).unwrap_or_default();
@@ -307,7 +313,7 @@ fn define(function: &Function, context: &Context, sites: &mut SiteTable) -> Stri
                 format!("{call}, {PROGRAM_MEMORY}\n")
             }
             Op::Call(call) => format!("{result}{call}\n"),
-            Op::Access { .. } => format!("{result}{}, {RUNTIME_MEMORY}\n", instruction.text),
+            Op::Access { .. } => format!("{result}{}, {memory}\n", instruction.text),
             _ => format!("{result}{}\n", instruction.text),
         }
     });

@@ -43,13 +43,15 @@ pub struct Run {
     pub start_up_read_time: bool,
     /// Whether start-up used a path that `service.toml` does not describe.
     pub has_unknown_path: bool,
+    /// Whether start-up or the request read a pointer's top bytes from memory.
+    pub has_read_top_bytes: bool,
 }
 
 impl Run {
     /// Returns whether the program did something that the sandbox cannot follow as a server would.
     pub fn has_diverged(&self) -> bool {
         let cause = self.termination.as_ref().map(|termination| termination.cause);
-        matches!(cause, Some(Cause::Diverged(_) | Cause::Handled))
+        matches!(cause, Some(Cause::Diverged(_) | Cause::Handled | Cause::TopBytes))
     }
 
     pub fn is_out_of_steps(&self) -> bool {
@@ -86,6 +88,8 @@ pub struct Instance {
     stack: Global,
     lowest_stack: Global,
     steps: Global,
+    /// Whether the program reads a stored pointer's top bytes as zeros. See `top_bytes.rs`.
+    pub zeroes_top_bytes: bool,
 }
 
 impl Instance {
@@ -111,6 +115,7 @@ impl Instance {
             stack: instance.get_global(&mut store, "stack").ok_or_else(missing)?,
             lowest_stack: instance.get_global(&mut store, "lowest_stack").ok_or_else(missing)?,
             steps: instance.get_global(&mut store, "steps").ok_or_else(missing)?,
+            zeroes_top_bytes: false,
             memory,
             store,
         })
@@ -183,6 +188,9 @@ impl Instance {
         for (global, value) in [(self.stack, top), (self.lowest_stack, top), (self.steps, steps)] {
             global.set(&mut self.store, value.into()).map_err(Error::engine)?;
         }
+        if self.zeroes_top_bytes {
+            self.memory().count(Counter::ZeroesTopBytes);
+        }
         self.store.data_mut().recorder = recorder;
         Ok(())
     }
@@ -235,6 +243,7 @@ impl Instance {
             has_read_time: state.has_read_time,
             start_up_read_time: state.start_up_read_time,
             has_unknown_path: state.has_unknown_path,
+            has_read_top_bytes: state.has_read_top_bytes,
         }))
     }
 }

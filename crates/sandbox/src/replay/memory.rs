@@ -4,7 +4,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CARD_SHIFT, CARDS_START, FIRST_DISTANT_SLOT, SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
+    CARD_SHIFT, CARDS_START, FIRST_DISTANT_SLOT, HEAP_END, MARKS_START, SCRATCH, SHADOW_START,
+    SLOTS, STACK_TOP, label,
 };
 use crate::limits::{OUTPUT_BYTES, RESIDENT_BYTES};
 use crate::module::MemoryMap;
@@ -12,7 +13,7 @@ use crate::module::MemoryMap;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
 /// The number of 32-bit words in `cordon_state` before its output fields.
-const STATE_WORDS: usize = 20;
+const STATE_WORDS: usize = 22;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -43,6 +44,7 @@ pub struct State {
     pub has_read_time: bool,
     pub start_up_read_time: bool,
     pub has_unknown_path: bool,
+    pub has_read_top_bytes: bool,
     /// A bit for each signal whose handler could jump back into the program.
     pub recoverable_signals: u32,
     pub trace: u64,
@@ -54,6 +56,7 @@ pub enum Counter {
     Runaways = 4,
     Redirects = 5,
     Restarts = 10,
+    ZeroesTopBytes = 19,
 }
 
 /// Returns the addresses of the shadow bytes that say which parts of a range are poisoned. See
@@ -62,11 +65,19 @@ pub fn shadow_of(range: Range<usize>) -> Range<usize> {
     SHADOW_START as usize + range.start / 8..SHADOW_START as usize + range.end.div_ceil(8)
 }
 
+/// Returns the addresses of a range's marks. See `top_bytes.h`.
+pub fn marks_of(range: Range<usize>) -> Range<usize> {
+    MARKS_START as usize + range.start..MARKS_START as usize + range.end
+}
+
+/// The offset in `cordon_state` of `has_read_top_bytes`.
+pub const HAS_READ_TOP_BYTES: usize = 4 * 18;
+
 impl Memory<'_> {
     /// Returns the bytes at a pointer's address, ignoring its slot.
     pub fn at(&mut self, pointer: u64, size: u64) -> Option<&mut [u8]> {
         let start = pointer as u32 as usize;
-        self.marked(start..start.checked_add(size as usize)?)
+        self.for_writing(start..start.checked_add(size as usize)?)
     }
 
     /// Returns a range of the stack, the variables or the heap. Constants are not restored between
@@ -74,7 +85,15 @@ impl Memory<'_> {
     pub fn writable(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
         let on_the_stack = (SCRATCH.end..STACK_TOP as usize).contains(&range.start);
         let allowed = on_the_stack || range.start >= self.map.variables as usize;
-        self.marked(range).filter(|_| allowed)
+        if allowed { self.for_writing(range) } else { None }
+    }
+
+    /// Returns a range for writing, after clearing its marks as the program's own stores do.
+    fn for_writing(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
+        if self.map.marks_top_bytes && range.end <= HEAP_END as usize {
+            self.marked(marks_of(range.clone()))?.fill(0);
+        }
+        self.marked(range)
     }
 
     /// Returns a range for writing, after marking its cards as the program's own stores do.
@@ -106,7 +125,7 @@ impl Memory<'_> {
         ] = self.words::<STATE_WORDS>(self.map.state as usize);
         let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
         let [may_overflow, time_readers, handled_signals, jump_targets, rest @ ..] = rest;
-        let [has_unknown_path, low, high] = rest;
+        let [has_unknown_path, has_read_top_bytes, _, low, high] = rest;
         State {
             call_site: call_site & label::SITE_MASK,
             responsible_site,
@@ -123,6 +142,7 @@ impl Memory<'_> {
             has_read_time: time_readers & 1 != 0,
             start_up_read_time: time_readers & 2 != 0,
             has_unknown_path: has_unknown_path != 0,
+            has_read_top_bytes: has_read_top_bytes != 0,
             recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
             trace: u64::from(high) << 32 | u64::from(low),
         }

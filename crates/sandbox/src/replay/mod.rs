@@ -21,6 +21,7 @@ mod region;
 mod runner;
 mod snapshot;
 mod termination;
+mod top_bytes;
 mod violation;
 
 pub use cache::TrustedCopy;

@@ -2,7 +2,7 @@
 //! thorough copy finds the violations in the rest.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::cache;
 use super::code::{Code, Stack};
@@ -10,6 +10,7 @@ use super::failure_oblivious::Attempt;
 use super::incremental::Image;
 use super::instance::{Conditions, Instance, Run, StartUp, Undecided};
 use super::snapshot::Snapshot;
+use super::top_bytes;
 use super::violation::Violation;
 use crate::Error;
 use crate::limits::IDLE_INSTANCES_MAX;
@@ -19,6 +20,8 @@ use crate::sites::Sites;
 pub struct Runner {
     quick: InstancePool,
     thorough: InstancePool,
+    /// The thorough copy again, in which a stored pointer's top bytes read as zeros.
+    zeroed: InstancePool,
 }
 
 impl Runner {
@@ -29,7 +32,8 @@ impl Runner {
         cache: &Path,
     ) -> Result<Runner, Error> {
         let thorough = InstancePool::new(thorough, sites, cache)?;
-        Ok(Runner { quick: InstancePool::new(quick, sites, cache)?, thorough })
+        let zeroed = thorough.zeroed()?;
+        Ok(Runner { quick: InstancePool::new(quick, sites, cache)?, thorough, zeroed })
     }
 
     /// Returns `None` if the quick copy got through start-up. Otherwise returns the violations of
@@ -51,7 +55,9 @@ impl Runner {
 
     pub fn cached_files(&self) -> Vec<PathBuf> {
         let paths = |pool: &InstancePool| [pool.code.path.clone(), pool.snapshot_path()];
-        [&self.quick, &self.thorough].into_iter().flat_map(paths).collect()
+        let has_own_start_up = self.thorough.start_up_read_top_bytes();
+        let all = [&self.quick, &self.thorough].into_iter().flat_map(paths);
+        all.chain(has_own_start_up.then(|| self.zeroed.snapshot_path())).collect()
     }
 
     pub fn screen(&self, request: &[u8], conditions: Conditions) -> Result<Run, Error> {
@@ -71,17 +77,26 @@ impl Runner {
         conditions: Conditions,
         attempt: Attempt,
     ) -> Result<Run, Error> {
-        let run = self.thorough.run(request, conditions, attempt)?;
-        run.ok_or_else(|| Error::engine("the request recurses too deeply"))
+        let run = |pool: &InstancePool| {
+            let run = pool.run(request, conditions, attempt)?;
+            run.ok_or_else(|| Error::engine("the request recurses too deeply"))
+        };
+        let first = run(&self.thorough)?;
+        // A probe can only withhold a fault that the first attempt has found.
+        match first.has_read_top_bytes && !matches!(attempt, Attempt::Probe { .. }) {
+            true => Ok(top_bytes::agreed(first, &run(&self.zeroed)?)),
+            false => Ok(first),
+        }
     }
 }
 
 /// One copy's code, and its instances that are waiting for a request.
 struct InstancePool {
-    code: Code,
+    code: Arc<Code>,
     memory: MemoryMap,
     /// `None` for a quick copy that gave up during start-up.
-    snapshot: Option<Snapshot>,
+    snapshot: Option<Arc<Snapshot>>,
+    zeroes_top_bytes: bool,
     idle: Mutex<Vec<Instance>>,
 }
 
@@ -91,19 +106,45 @@ impl InstancePool {
         sites: &Sites,
         cache: &Path,
     ) -> Result<InstancePool, Error> {
-        let code = Code::cached(wasm, cache)?;
-        let pool = InstancePool { code, memory, snapshot: None, idle: Mutex::default() };
+        let code = Arc::new(Code::cached(wasm, cache)?);
+        let pool = InstancePool {
+            code,
+            memory,
+            snapshot: None,
+            zeroes_top_bytes: false,
+            idle: Mutex::default(),
+        };
         let file = cache::open(&pool.snapshot_path(), || match pool.start_up()? {
             Some(StartUp { run, snapshot }) => {
                 snapshot.ok_or_else(|| Error::StartUp(run.why_it_ended(sites)))
             }
             None => Ok(Vec::new()),
         })?;
-        Ok(InstancePool { snapshot: Snapshot::open(file, memory)?, ..pool })
+        Ok(InstancePool { snapshot: Snapshot::open(file, memory)?.map(Arc::new), ..pool })
+    }
+
+    /// Returns a pool of the same code that reads top bytes as zeros. If start-up reads any, it is run
+    /// again in that way. Should it then go wrong, it has lost a pointer, and the first one stands.
+    fn zeroed(&self) -> Result<InstancePool, Error> {
+        let (code, snapshot, idle) = (self.code.clone(), self.snapshot.clone(), Mutex::default());
+        let mut pool = InstancePool { code, snapshot, idle, zeroes_top_bytes: true, ..*self };
+        if self.start_up_read_top_bytes() {
+            let file = cache::open(&pool.snapshot_path(), || {
+                let clean = pool.start_up()?.filter(|it| it.run.violations.is_empty());
+                Ok(clean.and_then(|it| it.snapshot).unwrap_or_default())
+            })?;
+            pool.snapshot = Snapshot::open(file, self.memory)?.map(Arc::new).or(pool.snapshot);
+        }
+        Ok(pool)
+    }
+
+    fn start_up_read_top_bytes(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(|it| it.has_read_top_bytes(self.memory))
     }
 
     fn snapshot_path(&self) -> PathBuf {
-        self.code.path.with_extension(format!("{}.snapshot", self.memory.digest()))
+        let kind = if self.zeroes_top_bytes { "-zeroed" } else { "" };
+        self.code.path.with_extension(format!("{}{kind}.snapshot", self.memory.digest()))
     }
 
     /// Runs start-up in a new instance. Returns `None` if this copy gave up.
@@ -155,7 +196,10 @@ impl InstancePool {
     }
 
     fn instantiate(&self, stack: Stack) -> Result<Instance, Error> {
-        Instance::new(&self.code.module(stack)?, self.memory).map_err(Error::engine)
+        let module = self.code.module(stack)?;
+        let mut instance = Instance::new(&module, self.memory).map_err(Error::engine)?;
+        instance.zeroes_top_bytes = self.zeroes_top_bytes;
+        Ok(instance)
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Instance>> {

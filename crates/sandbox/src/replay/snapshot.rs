@@ -12,7 +12,7 @@ use memmap2::Mmap;
 use rustix::mm::{MapFlags, ProtFlags};
 
 use super::cache;
-use super::memory::{Memory, shadow_of};
+use super::memory::{HAS_READ_TOP_BYTES, Memory, marks_of, shadow_of};
 use crate::Error;
 use crate::layout::{
     CARD_SHIFT, CARDS_START, COPY_OFFSET, DATA_START, DISTANT_START, FIRST_DISTANT_SLOT,
@@ -30,7 +30,7 @@ pub struct Snapshot {
     bytes: Mmap,
     heap_use: HeapUse,
     /// Each part of the memory, with the offset in the file of its first byte.
-    parts: [(Range<usize>, usize); 3],
+    parts: [(Range<usize>, usize); 4],
 }
 
 /// How much of the heap the start-up used.
@@ -41,14 +41,21 @@ struct HeapUse {
 }
 
 impl HeapUse {
-    /// Returns the three ranges that a snapshot holds: the heap blocks' entries in the object
-    /// table, the variables and the heap, and their shadow bytes.
-    fn parts(self, map: MemoryMap) -> [Range<usize>; 3] {
+    /// Returns the four ranges that a snapshot holds: the heap blocks' entries in the object
+    /// table, the variables and the heap, their shadow bytes, and their marks.
+    fn parts(self, map: MemoryMap) -> [Range<usize>; 4] {
         let heap_top = self.heap_top as usize;
         [
             map.objects(map.static_slots.into()..self.next_slot.into()),
             map.variables as usize..heap_top,
             shadow_of(DATA_START as usize..heap_top),
+            marks_of(
+                DATA_START as usize..if map.marks_top_bytes {
+                    heap_top
+                } else {
+                    DATA_START as usize
+                },
+            ),
         ]
     }
 }
@@ -95,6 +102,13 @@ impl Snapshot {
         self.heap_use.heap_top as usize
     }
 
+    /// Returns whether start-up read a pointer's top bytes from memory.
+    pub fn has_read_top_bytes(&self, map: MemoryMap) -> bool {
+        let (variables, first) = &self.parts[1];
+        let offset = (map.state as usize + HAS_READ_TOP_BYTES).checked_sub(variables.start);
+        offset.and_then(|offset| self.bytes.get(first + offset)).is_some_and(|flag| *flag != 0)
+    }
+
     /// Maps the snapshot into a new instance's memory.
     #[expect(unsafe_code)]
     pub fn map_into(&self, memory: &mut [u8]) -> std::io::Result<()> {
@@ -130,6 +144,9 @@ impl Snapshot {
             if state.has_shadow {
                 memory.clear(shadow_of(used.clone()));
             }
+            if memory.map.marks_top_bytes {
+                memory.clear(marks_of(used.clone()));
+            }
             memory.clear(used);
         }
         let heap_slots = self.heap_use.next_slot.into()..FIRST_DISTANT_SLOT;
@@ -140,15 +157,24 @@ impl Snapshot {
             DISTANT_START as usize..DISTANT_START as usize + 16 * state.distant_count as usize,
         );
 
-        let [objects, data, shadow] = &self.parts;
-        for (part, first) in [objects, data].into_iter().chain(state.has_shadow.then_some(shadow)) {
-            let original = &self.bytes[*first..][..part.len()];
-            match memory.map.marks_cards {
-                true => used_bytes += restore_marked(memory.bytes, part.start, original),
-                false => memory.bytes[part.clone()].copy_from_slice(original),
-            }
+        let [objects, data, shadow, marks] = &self.parts;
+        for part in [objects, data].into_iter().chain(state.has_shadow.then_some(shadow)) {
+            used_bytes += self.restore_part(memory, part);
+        }
+        if memory.map.marks_top_bytes {
+            self.restore_part(memory, marks);
         }
         used_bytes
+    }
+
+    /// Returns how many bytes it copied back from marked cards.
+    fn restore_part(&self, memory: &mut Memory, (part, first): &(Range<usize>, usize)) -> usize {
+        let original = &self.bytes[*first..][..part.len()];
+        if memory.map.marks_cards {
+            return restore_marked(memory.bytes, part.start, original);
+        }
+        memory.bytes[part.clone()].copy_from_slice(original);
+        0
     }
 }
 

@@ -24,6 +24,8 @@ pub enum Cause {
     DeepStack,
     /// A server would have got a signal here, and its handler may recover with `longjmp`.
     Handled,
+    /// The faults depend on a pointer's top bytes. See `top_bytes.rs`.
+    TopBytes,
 }
 
 impl Cause {
@@ -54,6 +56,10 @@ impl Termination {
         Termination { cause, site, output, divergence }
     }
 
+    pub fn without_a_place(cause: Cause) -> Termination {
+        Termination { cause, site: 0, output: String::new(), divergence: String::new() }
+    }
+
     /// Returns the explanation, worded to complete a sentence that has said what was being run.
     pub fn describe(&self, sites: &Sites) -> String {
         let mut text = match self.cause {
@@ -68,6 +74,9 @@ impl Termination {
             Cause::Diverged(_) => {
                 format!("the sandbox cannot follow what the program did: {}", self.divergence)
             }
+            Cause::TopBytes => "the sandbox cannot follow what the program did: relying on the \
+                top bytes of a pointer in memory"
+                .to_string(),
             Cause::DeepStack => "the program may have overflowed a server's stack".to_string(),
             Cause::Handled => "the program would get a signal, and its handler may recover".into(),
             Cause::Exhausted => "the program needed more memory, or tripped more faults, than the \

@@ -186,11 +186,12 @@ impl<'a> Rewriter<'a> {
         let to = self.check(to, size, access::WRITE);
         let operands = format!("ptr {to}, i8 {from}, i64 {size}, i1 false");
         self.lines.push(format!("call void @llvm.memset.p0.i64({operands})"));
+        self.clear_marks(&to, size);
         self.commit_store();
     }
 
     fn fixed_copy(&mut self, to: &'a str, from: &'a str, size: &str) {
-        self.watch_copy(to, from, size);
+        let source = from;
         let is_pointer = matches!(self.frame.variables.get(from), Some(&"ptr" | &"i64"));
         let (from, to) = (self.check(from, size, 0), self.check(to, size, access::WRITE));
         if is_pointer && matches!(size, "6" | "7") {
@@ -199,6 +200,7 @@ impl<'a> Rewriter<'a> {
         }
         let operands = format!("ptr {to}, ptr {from}, i64 {size}, i1 false");
         self.lines.push(format!("call void @llvm.memmove.p0.p0.i64({operands})"));
+        self.copy_marks(source, [&to, &from], size);
         self.commit_store();
     }
 }

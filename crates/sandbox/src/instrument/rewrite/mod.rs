@@ -4,7 +4,7 @@ mod arithmetic;
 mod attribution;
 mod calls;
 mod pointers;
-mod stored_pointers;
+mod top_bytes;
 mod trace;
 
 use std::collections::{BTreeSet, HashMap};
@@ -29,6 +29,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         context,
         sites,
         addresses: Addresses::new(function, &frame.whole(function, "i64")),
+        plain: top_bytes::plain_variables(function, &frame),
         frame,
         bounds: declared_bounds::fields(function, &context.linked.types),
         records_bad_bound: false,
@@ -38,7 +39,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
         lines: Vec::new(),
         trace_lines: 0,
         masked: trace::masked_values(function),
-        tested: stored_pointers::tested_values(function),
+        marks: HashMap::new(),
         line: function.line,
         column: 0,
     };
@@ -59,7 +60,7 @@ pub fn rewrite(function: &Function, context: &Context, sites: &mut SiteTable) ->
 }
 
 fn is_check(line: &str) -> bool {
-    let is_dropped = line.contains(trace::FUNCTION) || line.contains(stored_pointers::FUNCTIONS);
+    let is_dropped = line.contains(trace::FUNCTION) || line.contains(top_bytes::FUNCTIONS);
     line.contains(" @cordon_") && line.ends_with(')') && !is_dropped
 }
 
@@ -89,12 +90,14 @@ struct Rewriter<'a> {
     /// Maps each integer that was derived from a pointer to that pointer.
     origins: HashMap<&'a str, String>,
     lines: Vec<String>,
-    /// How many of the lines only add to the trace or watch stored pointers. The quick copy drops them.
+    /// How many of the lines only add to the trace or keep marks. The quick copy drops them.
     trace_lines: usize,
     /// See [`trace::masked_values`].
     masked: BTreeSet<&'a str>,
-    /// See [`stored_pointers::tested_values`].
-    tested: BTreeSet<&'a str>,
+    /// See [`top_bytes::plain_variables`].
+    plain: BTreeSet<&'a str>,
+    /// Maps each integer that was loaded, or cast from such an integer, to its marks.
+    marks: HashMap<&'a str, String>,
     line: u32,
     column: u32,
 }
@@ -154,6 +157,7 @@ impl<'a> Rewriter<'a> {
             self.lines
                 .push(format!("{base_variable} = alloca ptr\nstore ptr null, ptr {base_variable}"));
         }
+        self.declare_marks();
         let loops = self.function.body.iter().filter_map(|branch| loop_condition(&branch.text));
         for streak in loops.map(|(_, body)| derived(body, "streak")).collect::<BTreeSet<_>>() {
             self.lines.push(format!("{streak} = alloca i64\nstore i64 0, ptr {streak}"));
@@ -277,12 +281,22 @@ impl<'a> Rewriter<'a> {
             _ => self.check(address, &text::stored_size_of(ty), flags),
         };
         let (before, after) = (self.context.tagged(before), self.context.tagged(after));
-        self.define(result, format!("{before}{checked}{after}, {PROGRAM_MEMORY}"));
-        self.watch_access(result, op, &checked);
+        let access = |before: &str| format!("{before}{checked}{after}, {PROGRAM_MEMORY}");
         match (result, stored) {
-            (Some(loaded), None) => self.check_bound_field(address, &checked, ty, loaded),
-            _ => self.commit_store(),
+            (Some(loaded), None) => {
+                self.load_with_marks(loaded, access(&before), ty, [address, &checked]);
+                return self.check_bound_field(address, &checked, ty, loaded);
+            }
+            (None, Some(value)) => {
+                let value = self.mark_store(value, ty, [address, &checked]);
+                self.lines.push(access(&format!("store {ty} {value}, ptr ")));
+            }
+            _ => {
+                self.define(result, access(&before));
+                self.mark_update(ty, &checked);
+            }
         }
+        self.commit_store();
     }
 
     /// Rewrites a branch. A loop's condition is passed through the runtime, which can end a runaway

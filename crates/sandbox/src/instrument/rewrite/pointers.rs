@@ -77,6 +77,7 @@ impl<'a> Rewriter<'a> {
         let changed = self.cast(name, text).or_else(|| self.compare(text));
         let changed = changed.or_else(|| self.distance(text)).or_else(|| self.top_bits(name, text));
         self.define(result, self.context.tagged(changed.as_deref().unwrap_or(text)));
+        self.cast_marks(name, text);
         self.trace_comparison(name, text);
         self.trace_sum(name, text);
         if addresses::drops_top_bits(text) {

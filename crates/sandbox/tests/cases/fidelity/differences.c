@@ -31,6 +31,8 @@ static void run(int line, char *text) {
     /* start-up */ CASE(sink = getc(status))
     /* top bits */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); CHECK(!((volatile uint16_t *)&text)[3]))
     /* top bits in a library call */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); CHECK(!memcmp((char *)&text + 6, "\0", 2)))
+    /* top bits in arithmetic */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); sink = 48, CHECK(!((uintptr_t)text >> sink)))
+    /* top bits overwritten */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); ((volatile uint16_t *)&text)[3] = 0, *text = 1)
     /* protected */ CASE(sink = *protected_page)
     }
 }
