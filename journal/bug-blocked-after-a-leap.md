@@ -1,14 +1,14 @@
-# A legitimate request is blocked if the leap of years makes it trip a confirmed bug
+# A legitimate request was blocked if the leap of years made it trip a confirmed bug
 
-Ids: sandbox-21. Open.
+Ids: sandbox-21. Fixed.
 
 **How it showed.** A program counted some requests in a table, by the days since its start-up. An exploit that gave the index itself had a signature.
 A legitimate request that used the table then matched that signature, although it is clean on any server that has run for under a year.
 
-**Cause.** Start-up runs in 2023, and [the guard's replay at the present time](bug-silent-other-path.md). A fault that needs that leap is never reported, but it does match a signature that its object already has.
-It is [excused](bug-date-excuses-an-exploit.md) only if a benign request goes as far on the same line.
+**Cause.** Start-up runs in 2023, and [the guard's replay at the present time](bug-silent-other-path.md). A fault that needs that leap is never reported, but it did match a signature that its object already has.
+It was [excused](bug-date-excuses-an-exploit.md) only if a benign request goes as far on the same line.
 
-**What we tried.** Three rules for such a program, each of which calls the request unchecked and does not block it. Each fixed this case, and none gave an exploit a plain `allow`.
+**What we tried first.** Three rules for such a program, each of which calls the request unchecked and does not block it. Each fixed this case, and none gave an exploit a plain `allow`.
 But each stopped blocking a variant of a confirmed exploit, which a proxy that fails open would then forward.
 
 | The request is unchecked if its fault | Variants that are no longer blocked |
@@ -17,9 +17,15 @@ But each stopped blocking a variant of a confirmed exploit, which a proxy that f
 | Also occurs 400 days from now | The last two |
 | Also goes farther 400 days from now | The last one |
 
-**Why it is open.** If that last variant carries the date of the sandbox's start-up, it computes the same index as the legitimate request at every date. So no choice of dates to replay at can tell them apart.
-We kept the block, because an owner can end it by adding the request to `benign/`, and could stop the variant only by failing closed, which refuses the legitimate request too.
-The guard would have to run start-up again at the present time, and keep a second snapshot. We did not try that.
+If that last variant carries the date of the sandbox's start-up, it computes the same index as the legitimate request at every date. So no choice of dates to replay at can tell them apart. Only the date of start-up can.
 
-**Test.** `a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked` in `crates/sandbox/tests/clock.rs` is expected to fail.
-`a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_clock` has the three variants, and failed with each rule.
+**Fix.** If start-up reads the clock, a host runs it again when it first loads the module, at the time of that load, and caches a second snapshot.
+A request whose faults need the present time is replayed from there too. A fault that occurs neither there nor at the fixed time matches no signature, and the request is unchecked. If that start-up or that replay does not finish, the fault still matches.
+The snapshot differs between machines, so it is never used to confirm a bug. It is made at the load, because a start-up can take seconds, and a variant must not wait for it.
+
+**Test.** In `crates/sandbox/tests/clock.rs`: `a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked` and `a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_other`.
+`a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_clock` has the three variants, which are still blocked.
+
+**Cost.** One more start-up and one more snapshot on each machine, for such a service. nginx and Redis are such services. A request whose faults need the present time takes two more replays.
+The guard takes a server to have run since its machine first loaded the module. A variant that works only on a server that has run for longer is unchecked, where it was blocked.
+A request that faults after that much time is still blocked on a server that has been restarted since. That is a real bug which [the server's state makes harmless](bug-blocked-for-want-of-state.md).

@@ -94,7 +94,7 @@ static INLINE void give_up_if_quick(void) {
 static u32 heap_slot, stack_slots, spare_slots;
 static u64 next_grant = RECURSION_GRANT_BYTES;
 static u64 request, request_size; /* Both are 0 during start-up. */
-static long start_time = FIXED_TIME_SECONDS;
+static long start_time;
 extern char __heap_base[];
 
 static INLINE struct object *in_slot(u64 slot) {
@@ -158,7 +158,8 @@ void cordon_spend(size_t steps) {
 
 /* Runs start-up, once. The host then takes a snapshot of the variables and the heap, but not of the
  * stack. */
-void cordon_start(void) {
+void cordon_start(long time) {
+    start_time = time;
     if (cordon_thorough) mark_initializers();
     heap_slot = cordon_static_slots;
     heap_floor = cordon_state.heap_top = (u64)__heap_base + 16;

@@ -16,7 +16,8 @@ pub struct Outcome {
     /// the faults that depend on a guess, or on a date that evidence cannot carry.
     pub reportable: Vec<BugId>,
     /// For each fault, its bug and then the names that the bug could have in other variants. A
-    /// signature for any of these blocks the request.
+    /// signature for any of these blocks the request. The guard leaves out a fault that comes only of
+    /// the years that seem to pass after start-up.
     pub aliases: Vec<[BugId; 4]>,
     /// The sandbox cannot know what an out-of-bounds read would return on a real server, so it
     /// guesses 0. [`Program::screen`](crate::Program::screen) then runs the request again with 1, and

@@ -48,7 +48,7 @@ impl Program {
         }
         let Module { sites, manifest, quick, thorough, .. } =
             Module::decode(bytes.as_ref()).map_err(bad)?;
-        let runner = Runner::new(quick, thorough, &sites, code_cache)?;
+        let runner = Runner::new(quick, thorough, &sites, code_cache, present())?;
         let (path, image) = (module.to_path_buf(), OnceLock::new());
         Ok(Program { path, bytes, manifest, runner, image, dated_tolerance: Mutex::default() })
     }
@@ -237,6 +237,30 @@ impl Program {
         Ok(())
     }
 
+    /// Takes from an outcome's names those of the faults that come only of the leap of years since
+    /// start-up, and so leaves the request unchecked and not blocked. The request trips them neither at
+    /// the fixed time nor after a recent start-up.
+    fn excuse_leap(
+        &self,
+        request: &[u8],
+        conditions: Conditions,
+        outcome: &mut Outcome,
+    ) -> Result<(), Error> {
+        let recent = self.runner.run_after_recent_start_up(request, conditions)?;
+        let Some(recent) = recent.filter(|run| run.finished) else { return Ok(()) };
+        let fixed =
+            self.runner.run(request, Conditions { time: FIXED_TIME_SECONDS, ..conditions })?;
+        let classifier = self.classifier()?;
+        let real = [&recent, &fixed]
+            .map(|run| Outcome::classified(run, &classifier, &self.manifest).aliases.concat())
+            .concat();
+        let excused: Vec<_> =
+            outcome.aliases.extract_if(.., |names| !real.contains(&names[0])).flatten().collect();
+        outcome.guesses.retain(|name| !excused.contains(name));
+        outcome.over_budget |= !excused.is_empty();
+        Ok(())
+    }
+
     /// Returns whether a request trips `bug`. Following a runaway loop to its end can take a tenth
     /// of a second, and several hosts do so one after another. So this first tries a replay that
     /// stops after a few failed checks, which usually finds the bug.
@@ -287,16 +311,17 @@ impl Program {
         // The sandbox cannot know what lies beside an object on a server. If reading a zero there
         // ends the parse, a request could hide a confirmed bug behind an out-of-bounds read. So the
         // request is run again with other values.
-        if !run.finished {
-            return Ok((outcome, None));
-        } else if outcome.bugs.is_empty() {
+        if run.finished && outcome.bugs.is_empty() {
             outcome.depends_on_guess = !guesses.are_harmless()?;
-        } else if run.guessed {
+        } else if run.finished && run.guessed {
             let attempt = Attempt::Second { checks_left: run.checks_left };
             let second = self.runner.attempt(request, conditions, attempt)?;
             outcome.over_budget |= !second.finished;
             outcome.guesses =
                 Outcome::classified(&second, classifier, &self.manifest).aliases.concat();
+        }
+        if needs_time && !outcome.aliases.is_empty() {
+            self.excuse_leap(request, conditions, &mut outcome)?;
         }
         Ok((outcome, None))
     }

@@ -257,26 +257,46 @@ fn a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_c
     assert_eq!(passed, [false; 3]);
 }
 
+/// Only a request of two bytes can overflow the table on a server that has run for under a year.
+#[test]
+fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked() {
+    let source = "#include <time.h>
+        static long started;
+        static volatile char days[366];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            return size > 2 ? 0 : days[size == 2 ? *data * 2 : (time(0) - started) / 86400]++;
+        }";
+    let program = common::load_with(source, &[b"benign"], "");
+    assert!(common::blocks(&program, &[190, 0], &[200, 0]));
+    assert_eq!(program.run(b"x").unwrap(), Outcome::default());
+    let is_blocked = common::blocks(&program, &[190, 0], b"x");
+    assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
+    assert!(program.screen(b"x").unwrap().over_budget, "an old server would have the fault");
+}
+
+/// Every request overflows the first table after a year. One of two bytes also overflows the second, at any
+/// time after 2023.
+#[test]
+fn a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_other() {
+    let source = "#include <time.h>
+        static long started;
+        static volatile char first[8], second[8];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            if (size > 4) return 0;
+            first[size == 3 || time(0) - started > 365 * 86400 ? 8 : 0] = 1;
+            return second[size == 4 || (size == 2 && time(0) > 1704067200) ? 8 : 0] = 1;
+        }";
+    let program = common::load_with(source, &[b"benign"], "");
+    let [first, second] = [&b"333"[..], b"4444"].map(|it| program.run(it).unwrap().bugs[0]);
+    let names = |request| program.screen(request).unwrap().names(|_| false).collect::<Vec<_>>();
+    assert!(names(b"1").is_empty() && names(b"333").contains(&first));
+    assert!(names(b"22").contains(&second) && !names(b"22").contains(&first));
+}
+
 mod known_bugs {
     use super::*;
-
-    /// Only a request of two bytes can overflow the table on a server that has run for under a year.
-    #[test]
-    #[should_panic(expected = "sandbox-21: a legitimate request is blocked")]
-    fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked() {
-        let source = "#include <time.h>
-            static long started;
-            static volatile char days[366];
-            int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
-            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
-                return size > 2 ? 0 : days[size == 2 ? *data * 2 : (time(0) - started) / 86400]++;
-            }";
-        let program = common::load_with(source, &[b"benign"], "");
-        assert!(common::blocks(&program, &[190, 0], &[200, 0]));
-        assert_eq!(program.run(b"x").unwrap(), Outcome::default());
-        let is_blocked = common::blocks(&program, &[190, 0], b"x");
-        assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
-    }
 
     #[test]
     #[should_panic(expected = "sandbox-4: an exploit that needs the present time")]

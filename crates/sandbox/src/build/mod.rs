@@ -134,7 +134,13 @@ fn assemble(
     let copies = [finish(&quick, false)?, finish(&thorough, true)?];
     let [quick, thorough] =
         [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
-    let runner = Runner::new(quick, thorough, &program.sites.sites(), toolchain.folder())?;
+    let runner = Runner::new(
+        quick,
+        thorough,
+        &program.sites.sites(),
+        toolchain.folder(),
+        FIXED_TIME_SECONDS,
+    )?;
     (toolchain.progress)("replaying the benign requests");
     let runs = replay_benign(&runner, &program.sites.sites(), config, benign)?;
 

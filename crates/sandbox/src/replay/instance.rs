@@ -83,7 +83,7 @@ pub enum Undecided {
 pub struct Instance {
     store: Store<Host>,
     memory: wasmtime::Memory,
-    start: TypedFunc<(), ()>,
+    start: TypedFunc<u64, ()>,
     entry: TypedFunc<(u32, u64), ()>,
     stack: Global,
     lowest_stack: Global,
@@ -121,10 +121,10 @@ impl Instance {
         })
     }
 
-    /// Runs the constructors and `LLVMFuzzerInitialize`.
-    pub fn start_up(mut self) -> Result<Result<StartUp, Undecided>, Error> {
+    /// Runs the constructors and `LLVMFuzzerInitialize`, with the calendar clock at `time`.
+    pub fn start_up(mut self, time: u64) -> Result<Result<StartUp, Undecided>, Error> {
         self.prepare(START_UP_STEPS_MAX, Recorder::new(0, Attempt::First))?;
-        let mut result = self.start.call(&mut self.store, ());
+        let mut result = self.start.call(&mut self.store, time);
         // A snapshot does not include the out-of-bounds store, so it could not hold a huge block.
         if self.store.data().recorder.oblivious.holds_a_huge_block() {
             result = Err(Stop::Exhausted.into());

@@ -70,8 +70,50 @@ pub fn marks_of(range: Range<usize>) -> Range<usize> {
     MARKS_START as usize + range.start..MARKS_START as usize + range.end
 }
 
-/// The offset in `cordon_state` of `has_read_top_bytes`.
-pub const HAS_READ_TOP_BYTES: usize = 4 * 18;
+/// Returns the 32-bit words at an address. Those beyond the end of `bytes` are zeros.
+fn words<const N: usize>(bytes: &[u8], address: usize) -> [u32; N] {
+    let (words, _) = bytes.get(address..).unwrap_or_default().as_chunks();
+    std::array::from_fn(|index| words.get(index).map_or(0, |word| u32::from_le_bytes(*word)))
+}
+
+impl State {
+    pub fn at(bytes: &[u8], address: usize) -> State {
+        let [
+            call_site,
+            responsible_site,
+            heap_top,
+            has_shadow,
+            _,
+            _,
+            bad_bound_site,
+            bad_bound_end,
+            rest @ ..,
+        ] = words::<STATE_WORDS>(bytes, address);
+        let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
+        let [may_overflow, time_readers, handled_signals, jump_targets, rest @ ..] = rest;
+        let [has_unknown_path, has_read_top_bytes, _, low, high] = rest;
+        State {
+            call_site: call_site & label::SITE_MASK,
+            responsible_site,
+            heap_top,
+            has_shadow: has_shadow != 0,
+            bad_bound_site,
+            bad_bound_end,
+            suppressed: suppressed != 0,
+            loop_ended_early: ended_early != 0,
+            restarted: restarts != 0,
+            distant_count,
+            has_copy: has_copy != 0,
+            may_overflow: may_overflow != 0,
+            has_read_time: time_readers & 1 != 0,
+            start_up_read_time: time_readers & 2 != 0,
+            has_unknown_path: has_unknown_path != 0,
+            has_read_top_bytes: has_read_top_bytes != 0,
+            recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
+            trace: u64::from(high) << 32 | u64::from(low),
+        }
+    }
+}
 
 impl Memory<'_> {
     /// Returns the bytes at a pointer's address, ignoring its slot.
@@ -106,52 +148,14 @@ impl Memory<'_> {
         Some(bytes)
     }
 
-    fn words<const N: usize>(&self, address: usize) -> [u32; N] {
-        let (words, _) = self.bytes.get(address..).unwrap_or_default().as_chunks();
-        std::array::from_fn(|index| words.get(index).map_or(0, |word| u32::from_le_bytes(*word)))
-    }
-
     pub fn state(&self) -> State {
-        let [
-            call_site,
-            responsible_site,
-            heap_top,
-            has_shadow,
-            _,
-            _,
-            bad_bound_site,
-            bad_bound_end,
-            rest @ ..,
-        ] = self.words::<STATE_WORDS>(self.map.state as usize);
-        let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
-        let [may_overflow, time_readers, handled_signals, jump_targets, rest @ ..] = rest;
-        let [has_unknown_path, has_read_top_bytes, _, low, high] = rest;
-        State {
-            call_site: call_site & label::SITE_MASK,
-            responsible_site,
-            heap_top,
-            has_shadow: has_shadow != 0,
-            bad_bound_site,
-            bad_bound_end,
-            suppressed: suppressed != 0,
-            loop_ended_early: ended_early != 0,
-            restarted: restarts != 0,
-            distant_count,
-            has_copy: has_copy != 0,
-            may_overflow: may_overflow != 0,
-            has_read_time: time_readers & 1 != 0,
-            start_up_read_time: time_readers & 2 != 0,
-            has_unknown_path: has_unknown_path != 0,
-            has_read_top_bytes: has_read_top_bytes != 0,
-            recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
-            trace: u64::from(high) << 32 | u64::from(low),
-        }
+        State::at(self.bytes, self.map.state as usize)
     }
 
     /// Returns the contents of the ring buffer that `output.h` fills, oldest byte first.
     pub fn last_output(&self) -> String {
         let start = self.map.state as usize + 4 * STATE_WORDS;
-        let ([output_bytes], size) = (self.words(start), OUTPUT_BYTES as usize);
+        let ([output_bytes], size) = (words(self.bytes, start), OUTPUT_BYTES as usize);
         let Some(ring) = self.bytes.get(start + 4..start + 4 + size) else { return String::new() };
         let positions = (output_bytes as usize).saturating_sub(size)..output_bytes as usize;
         let bytes: Vec<_> = positions.map(|at| ring[at % size]).collect();
@@ -168,7 +172,7 @@ impl Memory<'_> {
 
     pub fn count(&mut self, counter: Counter) {
         let address = u64::from(self.map.state) + 4 * counter as u64;
-        let [count] = self.words(address as usize);
+        let [count] = words(self.bytes, address as usize);
         if let Some(word) = self.at(address, 4) {
             word.copy_from_slice(&count.wrapping_add(1).to_le_bytes());
         }
@@ -178,7 +182,7 @@ impl Memory<'_> {
     /// has memory.
     pub fn true_size(&self, partial: &Object) -> u64 {
         let end = u64::from(partial.start as u32).saturating_add(partial.size);
-        let [low, high] = self.words(end as usize);
+        let [low, high] = words(self.bytes, end as usize);
         u64::from(high) << 32 | u64::from(low)
     }
 
@@ -186,7 +190,7 @@ impl Memory<'_> {
         if slot >= SLOTS {
             return Object::default();
         }
-        let [low, high, size, label] = self.words(self.map.objects(slot..slot + 1).start);
+        let [low, high, size, label] = words(self.bytes, self.map.objects(slot..slot + 1).start);
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
     }
 

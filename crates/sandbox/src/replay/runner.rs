@@ -9,11 +9,12 @@ use super::code::{Code, Stack};
 use super::failure_oblivious::Attempt;
 use super::incremental::Image;
 use super::instance::{Conditions, Instance, Run, StartUp, Undecided};
+use super::memory::State;
 use super::snapshot::Snapshot;
 use super::top_bytes;
 use super::violation::Violation;
 use crate::Error;
-use crate::limits::IDLE_INSTANCES_MAX;
+use crate::limits::{FIXED_TIME_SECONDS, IDLE_INSTANCES_MAX};
 use crate::module::{Executable, MemoryMap};
 use crate::sites::Sites;
 
@@ -22,6 +23,8 @@ pub struct Runner {
     thorough: InstancePool,
     /// The thorough copy again, in which a stored pointer's top bytes read as zeros.
     zeroed: InstancePool,
+    /// The thorough copy again, if its start-up reads the clock. See [`Variant::Recent`].
+    recent: Option<InstancePool>,
 }
 
 impl Runner {
@@ -30,10 +33,21 @@ impl Runner {
         thorough: Executable,
         sites: &Sites,
         cache: &Path,
+        now: u64,
     ) -> Result<Runner, Error> {
         let thorough = InstancePool::new(thorough, sites, cache)?;
-        let zeroed = thorough.zeroed()?;
-        Ok(Runner { quick: InstancePool::new(quick, sites, cache)?, thorough, zeroed })
+        let mut zeroed = thorough.variant(Variant::Zeroed);
+        if thorough.start_up_left(|state| state.has_read_top_bytes) {
+            // A start-up that goes wrong with zeros has lost a pointer, so the first one stands.
+            let own = zeroed.own_snapshot(|run| run.violations.is_empty())?;
+            zeroed.snapshot = own.or(zeroed.snapshot);
+        }
+        let mut recent = None;
+        if thorough.start_up_left(|state| state.start_up_read_time) {
+            let pool = thorough.variant(Variant::Recent { time: now });
+            recent = Some(InstancePool { snapshot: pool.own_snapshot(|_| true)?, ..pool });
+        }
+        Ok(Runner { quick: InstancePool::new(quick, sites, cache)?, thorough, zeroed, recent })
     }
 
     /// Returns `None` if the quick copy got through start-up. Otherwise returns the violations of
@@ -55,9 +69,10 @@ impl Runner {
 
     pub fn cached_files(&self) -> Vec<PathBuf> {
         let paths = |pool: &InstancePool| [pool.code.path.clone(), pool.snapshot_path()];
-        let has_own_start_up = self.thorough.start_up_read_top_bytes();
+        let zeroed = self.thorough.start_up_left(|state| state.has_read_top_bytes);
+        let variants = zeroed.then_some(&self.zeroed).into_iter().chain(&self.recent);
         let all = [&self.quick, &self.thorough].into_iter().flat_map(paths);
-        all.chain(has_own_start_up.then(|| self.zeroed.snapshot_path())).collect()
+        all.chain(variants.map(InstancePool::snapshot_path)).collect()
     }
 
     pub fn screen(&self, request: &[u8], conditions: Conditions) -> Result<Run, Error> {
@@ -69,6 +84,16 @@ impl Runner {
 
     pub fn run(&self, request: &[u8], conditions: Conditions) -> Result<Run, Error> {
         self.attempt(request, conditions, Attempt::First)
+    }
+
+    /// Runs a request after a start-up at the time when this machine first loaded the module. Returns
+    /// `None` if start-up does not read the clock, or did not finish at that time.
+    pub fn run_after_recent_start_up(
+        &self,
+        request: &[u8],
+        conditions: Conditions,
+    ) -> Result<Option<Run>, Error> {
+        self.recent.as_ref().map_or(Ok(None), |pool| pool.run(request, conditions, Attempt::First))
     }
 
     pub fn attempt(
@@ -90,13 +115,26 @@ impl Runner {
     }
 }
 
+/// How a pool starts and runs its code.
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    Plain,
+    /// A stored pointer's top bytes read as zeros. See `top_bytes.rs`.
+    Zeroed,
+    /// Start-up runs at this time, unless the cache has a snapshot from an earlier one. That differs
+    /// between machines, so it must play no part in confirming a bug.
+    Recent {
+        time: u64,
+    },
+}
+
 /// One copy's code, and its instances that are waiting for a request.
 struct InstancePool {
     code: Arc<Code>,
     memory: MemoryMap,
     /// `None` for a quick copy that gave up during start-up.
     snapshot: Option<Arc<Snapshot>>,
-    zeroes_top_bytes: bool,
+    variant: Variant,
     idle: Mutex<Vec<Instance>>,
 }
 
@@ -111,7 +149,7 @@ impl InstancePool {
             code,
             memory,
             snapshot: None,
-            zeroes_top_bytes: false,
+            variant: Variant::Plain,
             idle: Mutex::default(),
         };
         let file = cache::open(&pool.snapshot_path(), || match pool.start_up()? {
@@ -123,34 +161,40 @@ impl InstancePool {
         Ok(InstancePool { snapshot: Snapshot::open(file, memory)?.map(Arc::new), ..pool })
     }
 
-    /// Returns a pool of the same code that reads top bytes as zeros. If start-up reads any, it is run
-    /// again in that way. Should it then go wrong, it has lost a pointer, and the first one stands.
-    fn zeroed(&self) -> Result<InstancePool, Error> {
+    /// Returns another pool of the same code, which has this one's snapshot.
+    fn variant(&self, variant: Variant) -> InstancePool {
         let (code, snapshot, idle) = (self.code.clone(), self.snapshot.clone(), Mutex::default());
-        let mut pool = InstancePool { code, snapshot, idle, zeroes_top_bytes: true, ..*self };
-        if self.start_up_read_top_bytes() {
-            let file = cache::open(&pool.snapshot_path(), || {
-                let clean = pool.start_up()?.filter(|it| it.run.violations.is_empty());
-                Ok(clean.and_then(|it| it.snapshot).unwrap_or_default())
-            })?;
-            pool.snapshot = Snapshot::open(file, self.memory)?.map(Arc::new).or(pool.snapshot);
-        }
-        Ok(pool)
+        InstancePool { code, snapshot, idle, variant, memory: self.memory }
     }
 
-    fn start_up_read_top_bytes(&self) -> bool {
-        self.snapshot.as_ref().is_some_and(|it| it.has_read_top_bytes(self.memory))
+    /// Returns the snapshot of this variant's own start-up, if that finishes and `is_usable`.
+    fn own_snapshot(&self, is_usable: fn(&Run) -> bool) -> Result<Option<Arc<Snapshot>>, Error> {
+        let file = cache::open(&self.snapshot_path(), || {
+            let usable = self.start_up()?.filter(|it| is_usable(&it.run));
+            Ok(usable.and_then(|it| it.snapshot).unwrap_or_default())
+        })?;
+        Ok(Snapshot::open(file, self.memory)?.map(Arc::new))
+    }
+
+    fn start_up_left(&self, holds: fn(State) -> bool) -> bool {
+        self.snapshot.as_ref().is_some_and(|it| holds(it.state(self.memory)))
     }
 
     fn snapshot_path(&self) -> PathBuf {
-        let kind = if self.zeroes_top_bytes { "-zeroed" } else { "" };
+        let kind = match self.variant {
+            Variant::Plain => "",
+            Variant::Zeroed => "-zeroed",
+            Variant::Recent { .. } => "-recent",
+        };
         self.code.path.with_extension(format!("{}{kind}.snapshot", self.memory.digest()))
     }
 
     /// Runs start-up in a new instance. Returns `None` if this copy gave up.
     fn start_up(&self) -> Result<Option<StartUp>, Error> {
-        match self.instantiate(Stack::Callers)?.start_up()? {
-            Err(Undecided::TooDeep) => self.on_a_deep_stack(Instance::start_up),
+        let time =
+            if let Variant::Recent { time } = self.variant { time } else { FIXED_TIME_SECONDS };
+        match self.instantiate(Stack::Callers)?.start_up(time)? {
+            Err(Undecided::TooDeep) => self.on_a_deep_stack(|instance| instance.start_up(time)),
             started => Ok(started.ok()),
         }
     }
@@ -198,7 +242,7 @@ impl InstancePool {
     fn instantiate(&self, stack: Stack) -> Result<Instance, Error> {
         let module = self.code.module(stack)?;
         let mut instance = Instance::new(&module, self.memory).map_err(Error::engine)?;
-        instance.zeroes_top_bytes = self.zeroes_top_bytes;
+        instance.zeroes_top_bytes = self.variant == Variant::Zeroed;
         Ok(instance)
     }
 

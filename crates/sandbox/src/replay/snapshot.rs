@@ -12,7 +12,7 @@ use memmap2::Mmap;
 use rustix::mm::{MapFlags, ProtFlags};
 
 use super::cache;
-use super::memory::{HAS_READ_TOP_BYTES, Memory, marks_of, shadow_of};
+use super::memory::{Memory, State, marks_of, shadow_of};
 use crate::Error;
 use crate::layout::{
     CARD_SHIFT, CARDS_START, COPY_OFFSET, DATA_START, DISTANT_START, FIRST_DISTANT_SLOT,
@@ -102,11 +102,10 @@ impl Snapshot {
         self.heap_use.heap_top as usize
     }
 
-    /// Returns whether start-up read a pointer's top bytes from memory.
-    pub fn has_read_top_bytes(&self, map: MemoryMap) -> bool {
+    /// Returns the state that start-up left.
+    pub fn state(&self, map: MemoryMap) -> State {
         let (variables, first) = &self.parts[1];
-        let offset = (map.state as usize + HAS_READ_TOP_BYTES).checked_sub(variables.start);
-        offset.and_then(|offset| self.bytes.get(first + offset)).is_some_and(|flag| *flag != 0)
+        State::at(&self.bytes[*first..], (map.state as usize).wrapping_sub(variables.start))
     }
 
     /// Maps the snapshot into a new instance's memory.
