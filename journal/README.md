@@ -118,7 +118,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | Ids | Bug |
 |---|---|
 | agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
-| agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
@@ -172,6 +171,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-10 | [A guard reported a request whose signature was overridden](bug-override-reports.md) |
 | agent-11, operator-24, agent-22 | [An upgrade silently ended `cordon override --entry`](bug-override-ends-at-upgrade.md) |
 | agent-15 | [One idle session kept a retired build open for ever](bug-session-keeps-retired-build.md) |
+| agent-16 | [The guard could report a fault that only its own guess caused](bug-signature-from-a-guess.md) |
 | agent-19 | [An upgrade dropped a detector's report of a faulting read](bug-overtaken-read-dropped.md) |
 | agent-20 | [A slow reload put a cleared override back](bug-reload-restores-override.md) |
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |

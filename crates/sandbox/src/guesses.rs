@@ -2,8 +2,9 @@
 //!
 //! The sandbox cannot know what a read outside an object, or of a freed one, returns on a server.
 //! The first replay guesses zeros. Each *probe* replays the request with another value in all such
-//! bytes. If a few probes all have the first replay's trace, the program discarded the bytes. If not,
-//! and there is only one such byte, its 256 values are all tried. Otherwise nothing is certain.
+//! bytes. If a few probes all have the first replay's trace, the program seems to discard the bytes, and
+//! a *taint run* tries to prove that. If it cannot, and there is only one such byte, its 256 values are
+//! all tried. Otherwise nothing is certain.
 
 use std::collections::BTreeSet;
 
@@ -13,25 +14,20 @@ use crate::limits::{BYTES_PER_STEP, FAILED_CHECKS_MIN, PROBE_BUDGETS, SPARE_CHEC
 use crate::replay::{Attempt, Conditions, Progress, Run, Runner, Violation};
 
 /// With zero, these give each pair of neighbouring bits all four of its values.
-const FIRST_FILLERS: [u8; 3] = [0xff, 0x55, 0xaa];
+const FIRST_FILLERS: [u8; 3] = [0xff, TAINT_FILLER, 0xaa];
+/// The interpreter does not follow a NaN, and no floating-point number that is made of this byte is one.
+const TAINT_FILLER: u8 = 0x55;
 
-/// What the probes assume of a freed object. A fault that follows from its old bytes is no guess,
-/// but other bytes could lead to further faults.
-enum Freed {
-    KeepsItsBytes,
-    MayBeReused,
-}
-
-/// Whether the probes may take equal traces to mean that one unknown byte is discarded.
-#[derive(PartialEq)]
-enum Trace {
-    Trusted,
-    /// All the byte's values are tried. The trace decides only if that would cost too much.
-    LastResort,
+/// How far a run must get.
+enum Goal {
+    Faults,
+    End,
 }
 
 pub struct Guesses<'a> {
     pub runner: &'a Runner,
+    /// The thorough copy's code.
+    pub wasm: &'a [u8],
     pub classifier: &'a Classifier<'a>,
     pub request: &'a [u8],
     pub conditions: Conditions,
@@ -46,7 +42,7 @@ impl Guesses<'_> {
         if first.end.unknown_bytes == 0 && !first.violations.iter().any(Violation::is_read) {
             return Ok(true);
         }
-        self.always(Freed::MayBeReused, Trace::Trusted, |run| {
+        self.always(Goal::End, |run| {
             let is_same = run.steps == first.steps || run.end.unknown_bytes == 0;
             let is_tolerated = run.violations.iter().all(|it| self.classifier.tolerates(it));
             (run.finished && is_same && is_tolerated).then_some(run.end)
@@ -61,29 +57,38 @@ impl Guesses<'_> {
         reportable: &mut Vec<BugId>,
         short_read_bytes: Option<u64>,
     ) -> Result<(), Error> {
-        let is_reported =
-            |it: &Violation| !self.classifier.tolerates(it) && it.is_reportable(short_read_bytes);
         let violations = &self.first.violations;
-        let Some(index) = violations.iter().position(is_reported) else { return Ok(()) };
-        let follows_a_read = violations[..index].iter().any(Violation::is_read);
-        if !follows_a_read && violations[index].first.unknown_bytes == 0 {
-            return Ok(());
-        }
+        let first_read = violations.iter().position(Violation::is_read).unwrap_or(violations.len());
+        let unguessed =
+            violations.iter().take(first_read + 1).filter(|it| it.first.unknown_bytes == 0);
+        let certain: BTreeSet<_> = unguessed
+            .filter(|it| !self.classifier.tolerates(it) && it.is_reportable(short_read_bytes))
+            .filter(|it| !self.may_begin_tolerated(it))
+            .map(|it| self.classifier.name(it))
+            .collect();
+        // The later bugs matter too, since the guard reports one of them if the earlier are revoked.
+        let mut doubtful: Vec<_> =
+            reportable.extract_if(.., |bug| !certain.contains(bug)).collect();
         // Trying each bug by itself could take a thousand rounds, and the guard reports only one.
-        while !reportable.is_empty()
-            && !self.always(Freed::KeepsItsBytes, Trace::LastResort, |run| {
-                self.trips_all(run, reportable)
-            })?
+        while !doubtful.is_empty()
+            && !self.always(Goal::Faults, |run| self.trips_all(run, &doubtful))?
         {
-            reportable.truncate(usize::from(reportable.len() > 1));
+            doubtful.truncate(usize::from(doubtful.len() > 1));
         }
+        reportable.extend(doubtful);
         Ok(())
+    }
+
+    /// Returns whether a shorter write would be tolerated. It is then unknown at which of its failed
+    /// checks this one became a bug.
+    fn may_begin_tolerated(&self, violation: &Violation) -> bool {
+        violation.place.write && self.classifier.tolerates(&Violation { extent: 0, ..*violation })
     }
 
     /// Returns the names of all the bugs that the probes trip.
     pub fn suspects(&self) -> Result<BTreeSet<BugId>, Error> {
         let mut names = BTreeSet::new();
-        self.always(Freed::MayBeReused, Trace::Trusted, |run| {
+        self.always(Goal::End, |run| {
             let real = run.violations.iter().filter(|it| !self.classifier.tolerates(it));
             names.extend(real.flat_map(|it| self.classifier.names(it)));
             Some(run.end)
@@ -93,58 +98,68 @@ impl Guesses<'_> {
 
     /// Returns the point by which a run has tripped all these bugs, if it does.
     fn trips_all(&self, run: &Run, bugs: &[BugId]) -> Option<Progress> {
-        let mut left = bugs.to_vec();
+        let (mut left, mut needs_end) = (bugs.to_vec(), false);
         let last = run.violations.iter().find(|violation| {
             if !self.classifier.tolerates(violation) {
                 let name = self.classifier.name(violation);
+                needs_end |= left.contains(&name) && self.may_begin_tolerated(violation);
                 left.retain(|bug| *bug != name);
             }
             left.is_empty()
         });
-        last.map(|violation| violation.first)
+        last.map(|violation| if needs_end { run.end } else { violation.first })
     }
 
     /// Returns whether every replay reaches some goal, whatever the unknown bytes are. `reaches`
     /// gives the point at which a run does so.
     fn always(
         &self,
-        freed: Freed,
-        trace: Trace,
+        kind: Goal,
         mut reaches: impl FnMut(&Run) -> Option<Progress>,
     ) -> Result<bool, Error> {
         let Some(goal) = reaches(self.first) else { return Ok(false) };
         let checks_left = goal.failed_checks + SPARE_CHECKS;
-        let fills_freed = matches!(freed, Freed::MayBeReused);
+        let attempt = |filler| Attempt::Probe { filler, checks_left };
         let probe = |filler, steps| {
-            let attempt = Attempt::Probe { filler, fills_freed, checks_left };
             let conditions = Conditions { steps, ..self.conditions };
-            self.runner.attempt(self.request, conditions, attempt)
+            self.runner.attempt(self.request, conditions, attempt(filler))
         };
-        let mut is_discarded = true;
+        let (mut seems_discarded, mut unknown_bytes) = (true, goal.unknown_bytes);
         // The first replay found a freed object's old bytes, so it has not tried zeros there.
-        let zeros = (fills_freed && goal.has_read_freed).then_some(0);
+        let zeros = goal.has_read_freed.then_some(0);
         for filler in FIRST_FILLERS.into_iter().chain(zeros) {
             let Some(other) = reaches(&probe(filler, self.conditions.steps)?) else {
                 return Ok(false);
             };
-            is_discarded &= other.trace == goal.trace || other.unknown_bytes == 0;
+            seems_discarded &= other.trace == goal.trace || other.unknown_bytes == 0;
+            unknown_bytes = unknown_bytes.max(other.unknown_bytes);
         }
-        let is_settled = is_discarded && (trace == Trace::Trusted || goal.unknown_bytes != 1);
-        if is_settled || checks_left > FAILED_CHECKS_MIN / 256 {
-            return Ok(is_discarded);
+        if unknown_bytes == 0 {
+            return Ok(true);
+        } else if seems_discarded {
+            let Guesses { runner, wasm, request, conditions, .. } = *self;
+            let run = runner.taint_run(wasm, request, conditions, attempt(TAINT_FILLER))?;
+            let is_proved = run.is_some_and(|run| match kind {
+                Goal::Faults => reaches(&run).is_some(),
+                // The probe with this filler took the same path, and reached the goal.
+                Goal::End => run.finished,
+            });
+            if is_proved {
+                return Ok(true);
+            }
+        }
+        if checks_left > FAILED_CHECKS_MIN / 256 {
+            return Ok(false);
         }
         let steps = self.conditions.steps / (256 / PROBE_BUDGETS) as i64;
         for filler in 1..=u8::MAX {
             let run = probe(filler, steps)?;
             // The limit on steps alone bounds nothing: recursion earns more, and memory is slow to touch.
             let cost = run.steps + run.used_bytes as u64 / BYTES_PER_STEP as u64;
-            let reached = reaches(&run);
-            if reached.is_none() && !run.is_out_of_steps() {
+            if reaches(&run).is_none_or(|it| it.unknown_bytes > 1) || cost > 2 * steps as u64 {
                 return Ok(false);
-            } else if reached.is_none_or(|it| it.unknown_bytes > 1) || cost > 2 * steps as u64 {
-                return Ok(is_discarded);
             }
         }
-        Ok(true)
+        Ok(unknown_bytes == 1)
     }
 }

@@ -106,6 +106,11 @@ pub const SPARE_CHECKS: u64 = 64;
 /// That is enough for a replay of 30,000 steps, and 8 more for each byte of the request. They
 /// may take as much again in recursion, or in memory at [`BYTES_PER_STEP`].
 pub const PROBE_BUDGETS: u64 = 8;
+/// A taint run (see `replay/taint`) may interpret this many instructions for each step of the request's
+/// budget. It then takes at most about as long as those probes.
+pub const TAINT_INSTRUCTIONS_PER_STEP: u64 = 16;
+/// The registers that a taint run's frames may have in all. They take 16 MB.
+pub const TAINT_REGISTERS_MAX: usize = 1 << 20;
 /// The distinct violations recorded for one request, and so the most bugs in its outcome. This
 /// bounds the host's memory. A request with more counts as over budget.
 pub const VIOLATIONS_MAX: usize = 1024;

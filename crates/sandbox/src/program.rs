@@ -282,7 +282,8 @@ impl Program {
             self.date_or_withhold(request, (&run, time), &mut outcome)?;
         }
         let (runner, classifier) = (&self.runner, &classifier);
-        let guesses = Guesses { runner, classifier, request, conditions, first: &run };
+        let wasm = self.module()?.thorough.wasm;
+        let guesses = Guesses { runner, wasm, classifier, request, conditions, first: &run };
         guesses.withhold_faults(&mut outcome.reportable, self.manifest.short_read_bytes)?;
         // The sandbox cannot know what lies beside an object on a server. If reading a zero there
         // ends the parse, a request could hide a confirmed bug behind an out-of-bounds read. So the
@@ -310,8 +311,9 @@ impl Program {
         let first = &runner.run(request, conditions)?;
         // What the benign requests trip after a leap of years is not known to be harmless.
         let classifier = &self.classifier_at(request, first, date_for(first, time))?.0;
+        let wasm = self.module()?.thorough.wasm;
         match first.end.unknown_bytes > 0 || first.violations.iter().any(Violation::is_read) {
-            true => Guesses { runner, classifier, request, conditions, first }.suspects(),
+            true => Guesses { runner, wasm, classifier, request, conditions, first }.suspects(),
             false => Ok(BTreeSet::new()),
         }
     }

@@ -38,7 +38,14 @@ fn reading_back_a_tolerated_fault_does_not_hide_the_next_bug() {
             SOURCE.lines().nth(line as usize - 1).unwrap().ends_with("/* gone */");
         let expected = Outcome { depends_on_guess, ..Outcome::default() };
         assert_eq!(outcome(&program, &[line, 1]), expected, "line {line}");
-        assert_eq!(outcome(&program, &[line, BUG]), outcome(&program, &[0, BUG]), "line {line}");
+        let mut expected = outcome(&program, &[0, BUG]);
+        assert_eq!(program.run(&[line, BUG]).unwrap(), expected, "line {line}");
+        // A signature still blocks it, but the guard does not report a bug that needs those bytes.
+        if depends_on_guess {
+            expected.reportable.clear();
+        }
+        let screened = Outcome { guesses: Vec::new(), ..program.screen(&[line, BUG]).unwrap() };
+        assert_eq!(screened, expected, "line {line}");
     }
 }
 

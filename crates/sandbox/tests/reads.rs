@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
-    let mut benign = b"mlwcsaeEWTMFqAGHKUSY".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsaeEWTMFqAGHKUSYNCL".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -160,6 +160,83 @@ fn a_fault_that_arithmetic_on_one_guessed_byte_causes_is_not_reported() {
     }
 }
 
+/// These programs test for one value by 64-bit arithmetic or by masks alone, so the probes all have
+/// the same trace.
+#[test]
+fn a_bug_behind_wide_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {
+    assert!(TOLERANT.screen(&request(b'e', 0x21, 400)).unwrap().depends_on_guess);
+    for (letter, moved) in [(b'Y', 0), (b'N', 0), (b'C', 10), (b'C', 1000)] {
+        let outcome = TOLERANT.screen(&request(letter, moved, 400)).unwrap();
+        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
+    }
+    assert!(suspects_the_overflow(b'Y', 0));
+}
+
+#[test]
+fn a_fault_that_wide_arithmetic_on_several_guessed_bytes_causes_is_not_reported() {
+    for letter in *b"Dzk" {
+        let outcome = PROGRAM.screen(&request(letter, 0, 0)).unwrap();
+        assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty(), "{}", letter as char);
+    }
+}
+
+fn withholds_a_division(request: &[u8]) -> bool {
+    let faults = PROGRAM.explain(request).unwrap();
+    let division = faults.iter().find(|fault| fault.kind == "FPE").unwrap().bug;
+    let outcome = PROGRAM.screen(request).unwrap();
+    !outcome.reportable.contains(&division) && outcome.unreported_read(|_| false).is_some()
+}
+
+#[test]
+fn a_guessed_fault_is_not_reported_if_the_request_is_too_costly_to_try_every_value() {
+    assert!(withholds_a_division(&request(b'v', 2000, 0)));
+}
+
+#[test]
+fn a_fault_that_needs_an_unterminated_string_to_be_short_is_not_reported() {
+    assert!(withholds_a_division(&request(b'j', 0, 0)));
+}
+
+#[test]
+fn a_fault_that_needs_a_guessed_byte_to_change_is_not_reported() {
+    assert!(withholds_a_division(&request(b'J', 0, 0)));
+}
+
+#[test]
+fn a_fault_that_needs_a_freed_block_to_keep_its_bytes_is_not_reported() {
+    assert!(withholds_a_division(&request(b'g', 0, 0)));
+}
+
+#[test]
+fn a_fault_that_needs_a_second_byte_only_if_the_first_is_zero_is_not_reported() {
+    assert!(withholds_a_division(&request(b'x', 0, 0)));
+}
+
+#[test]
+fn a_tolerated_write_that_only_a_guess_makes_longer_is_not_reported() {
+    let program = common::load_with(SOURCE, &[&request(b'p', 0, 0)], "");
+    let outcome = program.screen(&request(b'p', 0x2121, 0)).unwrap();
+    assert!(outcome.bugs.len() == 1 && outcome.reportable.is_empty());
+    assert_eq!(program.screen(&request(b'o', 0, 10)).unwrap().reportable, outcome.bugs);
+}
+
+/// The guard would report the second fault if the first were revoked.
+#[test]
+fn a_guessed_fault_is_not_reported_after_a_certain_one() {
+    assert!(withholds_a_division(&request(b'h', 0, 0)));
+    assert_eq!(PROGRAM.screen(&request(b'h', 0, 0)).unwrap().reportable.len(), 1);
+}
+
+#[test]
+fn several_unknown_bytes_that_decide_nothing_hide_no_fault_and_leave_a_request_checked() {
+    for letter in *b"LP" {
+        let outcome = TOLERANT.screen(&request(letter, 3, 8)).unwrap();
+        assert_eq!(outcome, Outcome::default(), "{}", letter as char);
+        let outcome = PROGRAM.screen(&request(letter, 3, 9)).unwrap();
+        assert_eq!(outcome.reportable.len(), 1, "{}", letter as char);
+    }
+}
+
 mod known_bugs {
     use super::*;
 
@@ -168,23 +245,5 @@ mod known_bugs {
     fn a_bug_behind_one_value_of_several_revoked_bytes_is_suspected() {
         assert!(suspects_the_overflow(b'E', 0x5555));
         assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
-    }
-
-    /// This program and the next test for one value by 64-bit arithmetic alone, so the probes all have
-    /// the same trace.
-    #[test]
-    #[should_panic(expected = "sandbox-7: the request is called clean")]
-    fn a_bug_behind_wide_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {
-        assert!(TOLERANT.screen(&request(b'e', 0x21, 400)).unwrap().depends_on_guess);
-        let outcome = TOLERANT.screen(&request(b'Y', 0, 400)).unwrap();
-        assert!(outcome != Outcome::default(), "sandbox-7: the request is called clean");
-    }
-
-    #[test]
-    #[should_panic(expected = "agent-16: the fault is reported")]
-    fn a_fault_that_wide_arithmetic_on_several_guessed_bytes_causes_is_not_reported() {
-        assert!(PROGRAM.screen(&request(b'D', 0, 0)).unwrap().reportable.is_empty());
-        let outcome = PROGRAM.screen(&request(b'z', 0, 0)).unwrap();
-        assert!(outcome.reportable.is_empty(), "agent-16: the fault is reported");
     }
 }

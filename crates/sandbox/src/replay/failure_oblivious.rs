@@ -11,6 +11,7 @@ use super::access::Access;
 use super::memory::{Counter, Memory, State};
 use super::out_of_bounds::OutOfBoundsStore;
 use super::region::{Owner, Region};
+use super::shadow::{Shadow, require_known};
 use super::violation::{Progress, Stop};
 use crate::layout::{self, MANUFACTURED_SLOT, SCRATCH, access};
 use crate::limits::{
@@ -39,11 +40,10 @@ pub enum Attempt {
     Second {
         checks_left: u64,
     },
-    /// Every byte outside an object is `filler`, for the C library too.
+    /// Every byte outside an object is `filler`, for the C library too. So is every byte of a freed one,
+    /// since a server may have reused it.
     Probe {
         filler: u8,
-        /// Whether the bytes of freed objects are too, since a server may have reused them.
-        fills_freed: bool,
         checks_left: u64,
     },
 }
@@ -84,6 +84,8 @@ pub struct FailureOblivious {
     buffer: Vec<u8>,
     /// The location of the store that the program is now making in the scratch memory.
     store: Location,
+    /// Only a taint run has a shadow.
+    pub shadow: Option<Shadow>,
 }
 
 impl FailureOblivious {
@@ -92,9 +94,9 @@ impl FailureOblivious {
             Attempt::First => (FAILED_CHECKS_MIN + FAILED_CHECKS_PER_BYTE * request_bytes, 0, 0),
             Attempt::Brief => (BRIEF_CHECKS, 0, 0),
             Attempt::Second { checks_left } => (checks_left, 1, 0),
-            Attempt::Probe { filler, checks_left, .. } => (checks_left, filler, filler),
+            Attempt::Probe { filler, checks_left } => (checks_left, filler, filler),
         };
-        let fills_freed = matches!(attempt, Attempt::Probe { fills_freed: true, .. });
+        let fills_freed = matches!(attempt, Attempt::Probe { .. });
         FailureOblivious { checks_left, guess, filler, fills_freed, ..FailureOblivious::default() }
     }
 
@@ -114,10 +116,8 @@ impl FailureOblivious {
         let Some((region, offset)) = location else { return self.unknown_bytes = 2 };
         self.has_read_freed |= !region.forbidden.is_empty();
         let sides = [*offset..(offset + size).min(0), region.size.max(*offset)..offset + size];
-        let kept = if self.filler == 0 { 0..0 } else { self.readable(region).forbidden };
         for side in sides.into_iter().filter(|side| !side.is_empty()) {
-            let is_kept = kept.contains(&side.start) && side.end <= kept.end;
-            if is_kept || self.unknown_bytes == 2 {
+            if self.unknown_bytes == 2 {
                 continue;
             }
             for at in self.out_of_bounds.unwritten(region, side).take(2) {
@@ -172,6 +172,12 @@ impl FailureOblivious {
         if !matches!(manufactured, Manufactured::Zeros) {
             self.count_unknown(&location, size as i64);
         }
+        // These values are not the filler, so a probe with each filler would not try all that a byte can be.
+        if matches!(manufactured, Manufactured::Bytes(1..) | Manufactured::Pointer)
+            && self.unknown_bytes == 1
+        {
+            self.unknown_bytes = 2;
+        }
         let readable = location.as_ref().map(|(region, offset)| (self.readable(region), *offset));
         let bytes = &mut self.buffer;
         bytes.clear();
@@ -195,6 +201,10 @@ impl FailureOblivious {
             self.out_of_bounds.read(memory, region, *offset, bytes);
         }
         memory.bytes[start..start + size].copy_from_slice(bytes);
+        if let Some(shadow) = &mut self.shadow {
+            let taint = shadow.of(&self.out_of_bounds, &readable, size);
+            shadow.bytes[start..start + size].copy_from_slice(&taint);
+        }
         match stores {
             true => self.store = location,
             false => self.next_load = (self.next_load + size) % RING_BYTES,
@@ -207,6 +217,10 @@ impl FailureOblivious {
     pub fn commit_store(&mut self, memory: &mut Memory) -> Result<(), Stop> {
         let Some((region, offset)) = self.store.take() else { return Ok(()) };
         let scratch = STORES..STORES + self.buffer.len();
+        if let Some(shadow) = &mut self.shadow {
+            let taint = shadow.bytes[scratch.clone()].to_vec();
+            shadow.write(&region, offset, &taint)?;
+        }
         self.buffer.copy_from_slice(&memory.bytes[scratch]);
         self.out_of_bounds.write(memory, &region, offset, &self.buffer).map(drop)
     }
@@ -217,7 +231,7 @@ impl FailureOblivious {
         &mut self,
         memory: &mut Memory,
         to: Location,
-        from: Location,
+        from: Option<Location>,
         byte: u8,
         size: u64,
     ) -> Result<(), Stop> {
@@ -232,10 +246,11 @@ impl FailureOblivious {
         if size.min(inside) - (to.room - offset).max(0) > OUT_OF_BOUNDS_BYTES_MAX {
             return Err(Stop::Exhausted);
         }
-        if from.is_some() {
-            self.count_unknown(&from, size);
+        if let Some(from) = &from {
+            self.count_unknown(from, size);
         }
-        let from = from.map(|(from, at)| (self.readable(&from), at));
+        let is_fill = from.is_none();
+        let from = from.flatten().map(|(from, at)| (self.readable(&from), at));
         let pieces = (size as u64).div_ceil(PIECE_BYTES as u64);
         let backwards = from.as_ref().is_some_and(|(_, start)| *start < offset);
         for piece in (0..pieces).map(|piece| if backwards { pieces - 1 - piece } else { piece }) {
@@ -245,6 +260,14 @@ impl FailureOblivious {
                 self.fill_outside(from, at + done, bytes);
                 self.out_of_bounds.read(memory, from, at + done, bytes)
             });
+            if let Some(shadow) = &mut self.shadow {
+                let source = from.clone().map(|(from, at)| (from, at + done));
+                let taint = match is_fill {
+                    true => vec![0; bytes.len()],
+                    false => shadow.of(&self.out_of_bounds, &source, bytes.len()),
+                };
+                shadow.write(&to, offset + done, &taint)?;
+            }
             let written = self.out_of_bounds.write(memory, &to, offset + done, bytes)?;
             self.spend(1 + read.unwrap_or(0) + written)?;
         }
@@ -261,19 +284,26 @@ impl FailureOblivious {
     }
 
     /// Returns a range that the program has already read with checks, so this records no fault.
-    pub fn text(&self, memory: &Memory, pointer: u64, size: u64) -> Vec<u8> {
-        let Some((region, offset)) = Region::find(memory, pointer, pointer) else { return vec![] };
-        let mut bytes = vec![0; size.min(memory.bytes.len() as u64) as usize];
-        self.out_of_bounds.read(memory, &self.readable(&region), offset, &mut bytes);
-        bytes
+    pub fn text(&self, memory: &Memory, pointer: u64, size: u64) -> Result<Vec<u8>, Stop> {
+        let Some((region, offset)) = Region::find(memory, pointer, pointer) else {
+            return Ok(vec![]);
+        };
+        let (region, mut bytes) =
+            (self.readable(&region), vec![0; size.min(memory.bytes.len() as u64) as usize]);
+        self.out_of_bounds.read(memory, &region, offset, &mut bytes);
+        if let Some(shadow) = &self.shadow {
+            require_known(&shadow.of(&self.out_of_bounds, &Some((region, offset)), bytes.len()))?;
+        }
+        Ok(bytes)
     }
 
-    /// The C library takes the bytes after these for zeros. So if the filler is not zero, one more
-    /// byte counts, and a string with no terminator grows by that byte.
+    /// The C library takes the bytes after these for zeros. So if the filler is not zero, two more
+    /// bytes count, and a string with no terminator grows by them. With only one, trying its values
+    /// would seem to cover every length that the string can have.
     pub fn valued_bytes(&self, memory: &Memory, pointer: u64) -> u64 {
         let Some((region, offset)) = Region::find(memory, pointer, pointer) else { return 0 };
         self.out_of_bounds.valued_bytes(&self.readable(&region), offset)
-            + u64::from(self.filler != 0)
+            + 2 * u64::from(self.filler != 0)
     }
 
     pub fn reallocated(&mut self, memory: &mut Memory, old: u64, new: u64) -> Result<(), Stop> {

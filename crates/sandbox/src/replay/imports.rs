@@ -98,11 +98,12 @@ fn transfer(
     size: u64,
 ) -> Result<()> {
     let (recorder, mut memory) = enter(&mut guest)?;
+    let is_copy = from != 0;
     let [to, from] = [(to, room), (from, readable)].map(|(pointer, room)| {
         let (region, offset) = Region::find(&memory, pointer, pointer)?;
         Some((region.shortened(offset, room), offset))
     });
-    Ok(recorder.oblivious.transfer(&mut memory, to, from, byte as u8, size)?)
+    Ok(recorder.oblivious.transfer(&mut memory, to, is_copy.then_some(from), byte as u8, size)?)
 }
 
 fn valued_bytes(mut guest: Guest, pointer: u64) -> Result<u64> {
@@ -153,7 +154,7 @@ fn print_double(
 
 fn parse_double(mut guest: Guest, text: u64, size: u64) -> Result<f64> {
     let (recorder, memory) = enter(&mut guest)?;
-    Ok(numbers::parse(&recorder.oblivious.text(&memory, text, size)))
+    Ok(numbers::parse(&recorder.oblivious.text(&memory, text, size)?))
 }
 
 fn math(store: &mut Store<Host>, ty: FuncType, function: numbers::Math, copies_sign: bool) -> Func {

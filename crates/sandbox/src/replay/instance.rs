@@ -1,18 +1,21 @@
 //! One instance of a module's WebAssembly. Its memory is restored after each request, which is much
 //! cheaper than making a new instance.
 
-use wasmtime::{Global, Module, Store, Trap, TypedFunc, ensure, format_err};
+use wasmtime::{Extern, Global, Module, Store, Trap, TypedFunc, ensure, format_err};
 
 use super::failure_oblivious::Attempt;
 use super::imports::{self, Host};
+use super::incremental::Listing;
 use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
+use super::shadow::Shadow;
 use super::snapshot::Snapshot;
+use super::taint::Machine;
 use super::termination::{Cause, Termination};
 use super::violation::{Kind, Progress, Stop, Violation};
 use crate::Error;
 use crate::layout::{MEMORY_BYTES, SCRATCH, STACK_TOP};
-use crate::limits::START_UP_STEPS_MAX;
+use crate::limits::{START_UP_STEPS_MAX, TAINT_INSTRUCTIONS_PER_STEP};
 use crate::module::MemoryMap;
 use crate::sites::Sites;
 
@@ -52,10 +55,6 @@ impl Run {
         matches!(cause, Some(Cause::Diverged(_) | Cause::Handled))
     }
 
-    pub fn is_out_of_steps(&self) -> bool {
-        self.termination.as_ref().is_some_and(|it| it.cause == Cause::OutOfSteps)
-    }
-
     pub fn why_it_ended(&self, sites: &Sites) -> String {
         let too_far = || "the program went too far outside an object to be followed".to_string();
         self.termination.as_ref().map_or_else(too_far, |termination| termination.describe(sites))
@@ -81,6 +80,7 @@ pub enum Undecided {
 pub struct Instance {
     store: Store<Host>,
     memory: wasmtime::Memory,
+    imports: Vec<Extern>,
     start: TypedFunc<(), ()>,
     entry: TypedFunc<(u32, u64), ()>,
     stack: Global,
@@ -112,6 +112,7 @@ impl Instance {
             lowest_stack: instance.get_global(&mut store, "lowest_stack").ok_or_else(missing)?,
             steps: instance.get_global(&mut store, "steps").ok_or_else(missing)?,
             memory,
+            imports,
             store,
         })
     }
@@ -169,6 +170,31 @@ impl Instance {
         Ok(run?.map(|run| Run { used_bytes, ..run }))
     }
 
+    /// Runs a request in the interpreter of `taint`. That counts no steps, and marks no cards, so the
+    /// instance cannot be restored.
+    pub fn taint_run(
+        mut self,
+        code: &Listing,
+        snapshot: &Snapshot,
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+        is_restart: bool,
+    ) -> Result<Result<Run, Undecided>, Error> {
+        let mut recorder = Recorder::new(request.len(), attempt);
+        recorder.oblivious.shadow = Some(Shadow::new().map_err(Error::engine)?);
+        self.prepare(conditions.steps, recorder)?;
+        if is_restart {
+            self.memory().count(Counter::Restarts);
+        }
+        let address = snapshot.request_address();
+        self.memory.write(&mut self.store, address, request).map_err(Error::engine)?;
+        let fuel = (conditions.steps as u64).saturating_mul(TAINT_INSTRUCTIONS_PER_STEP);
+        let machine = Machine::new(code, [request.len() as u64, conditions.time], fuel);
+        let result = machine.run(&mut self.store, self.memory, &self.imports);
+        self.conclude(result, conditions.steps)
+    }
+
     pub fn bytes(&self) -> &[u8] {
         self.memory.data(&self.store)
     }
@@ -212,7 +238,7 @@ impl Instance {
                 (_, Some(Stop::Diverged(what))) => Cause::Diverged(*what),
                 (_, Some(Stop::Handled)) => Cause::Handled,
                 (_, Some(Stop::Exit)) => Cause::Exit,
-                (_, Some(Stop::Exhausted | Stop::Restart)) => Cause::Exhausted,
+                (_, Some(Stop::Exhausted | Stop::Restart | Stop::Uncertain)) => Cause::Exhausted,
                 (None, None) => return Err(Error::engine(error)),
             }),
         };

@@ -3,7 +3,7 @@
 //! `runner` keeps instances of the quick and thorough copies, which `snapshot` restores after each
 //! request. A failed check calls the host through `imports`. `recorder` then records a violation,
 //! and `failure_oblivious` lets the program continue. `incremental` is a separate interpreter for
-//! sessions.
+//! sessions, and `taint` is one that follows the bits whose value on a server is unknown.
 
 mod access;
 mod cache;
@@ -19,7 +19,9 @@ mod out_of_bounds;
 mod recorder;
 mod region;
 mod runner;
+mod shadow;
 mod snapshot;
+mod taint;
 mod termination;
 mod violation;
 

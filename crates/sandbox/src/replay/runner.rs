@@ -2,12 +2,12 @@
 //! thorough copy finds the violations in the rest.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use super::cache;
 use super::code::{Code, Stack};
 use super::failure_oblivious::Attempt;
-use super::incremental::Image;
+use super::incremental::{Image, Listing};
 use super::instance::{Conditions, Instance, Run, StartUp, Undecided};
 use super::snapshot::Snapshot;
 use super::violation::Violation;
@@ -19,6 +19,8 @@ use crate::sites::Sites;
 pub struct Runner {
     quick: InstancePool,
     thorough: InstancePool,
+    /// The thorough copy's code, which is parsed for the first [taint run](Runner::taint_run).
+    listing: OnceLock<Option<Listing>>,
 }
 
 impl Runner {
@@ -29,7 +31,11 @@ impl Runner {
         cache: &Path,
     ) -> Result<Runner, Error> {
         let thorough = InstancePool::new(thorough, sites, cache)?;
-        Ok(Runner { quick: InstancePool::new(quick, sites, cache)?, thorough })
+        Ok(Runner {
+            quick: InstancePool::new(quick, sites, cache)?,
+            thorough,
+            listing: OnceLock::new(),
+        })
     }
 
     /// Returns `None` if the quick copy got through start-up. Otherwise returns the violations of
@@ -46,7 +52,7 @@ impl Runner {
     pub fn image(&self, wasm: &[u8]) -> Option<Image> {
         let snapshot = self.quick.snapshot.as_ref()?;
         let instance = self.quick.instantiate(Stack::Callers).ok()?.started(snapshot).ok()?;
-        Image::new(wasm, instance, snapshot.request_address()).ok()
+        Some(Image::new(Listing::new(wasm).ok()?, instance, snapshot.request_address()))
     }
 
     pub fn cached_files(&self) -> Vec<PathBuf> {
@@ -73,6 +79,27 @@ impl Runner {
     ) -> Result<Run, Error> {
         let run = self.thorough.run(request, conditions, attempt)?;
         run.ok_or_else(|| Error::engine("the request recurses too deeply"))
+    }
+
+    /// Runs an attempt only as far as it would be the same for every value of its unknown bytes.
+    /// `wasm` is the thorough copy's code. Returns `None` if that cannot be interpreted.
+    pub fn taint_run(
+        &self,
+        wasm: &[u8],
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+    ) -> Result<Option<Run>, Error> {
+        let code = self.listing.get_or_init(|| Listing::new(wasm).ok());
+        let (Some(code), Some(snapshot)) = (code, &self.thorough.snapshot) else { return Ok(None) };
+        for is_restart in [false, true] {
+            let instance = self.thorough.instantiate(Stack::Callers)?.started(snapshot)?;
+            match instance.taint_run(code, snapshot, request, conditions, attempt, is_restart)? {
+                Err(Undecided::Restart) => {}
+                run => return Ok(run.ok()),
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -129,6 +129,8 @@ pub enum Stop {
     Diverged(u32),
     #[error("the service may recover from a signal")]
     Handled,
+    #[error("a taint run cannot show that the next instruction is the same on a server")]
+    Uncertain,
     #[error("a check failed in the quick copy")]
     GaveUp,
     #[error("the request must be run again without distant pointers")]

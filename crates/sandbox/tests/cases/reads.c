@@ -22,6 +22,25 @@ EXEMPT long word_at_a_time_length(const char *text) {
 /* Returns all ones for one value, and otherwise 0. The trace has no sum of 64 bits. */
 static long is_exclamation(long value) { return ((value ^ '!') - 1) >> 63; }
 
+/* Picks out one value of 16 bits by masks and constant shifts alone. */
+static unsigned is_two_marks(unsigned value) {
+    value ^= 0x2121, value |= value >> 8, value |= value >> 4, value |= value >> 2, value |= value >> 1;
+    return ~value & 1;
+}
+static unsigned after_tag(void) { return ((volatile struct pair *)(tag() + 8))->both; }
+EXEMPT long last_of_many_peeks(volatile unsigned char *block) {
+    long first = block[8], last = first;
+    for (int turn = 0; turn < 40; turn++) last = block[8];
+    return first == last;
+}
+
+/* As in glibc, the constants are in variables. */
+EXEMPT long portable_length(const char *text) {
+    unsigned long ones = 0x0101010101010101, highs = ones << 7;
+    for (const unsigned long *at = (const unsigned long *)text;; at++)
+        if ((*at - ones) & ~*at & highs) return (const char *)at - text + __builtin_ctzl((*at - ones) & ~*at & highs) / 8;
+}
+
 static int recurse(long depth) {
     volatile char frame[200];
     for (int turn = 0; turn < 100; turn++) frame[turn] = turn;
@@ -66,6 +85,18 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'Y': overflow(is_exclamation(tag()[8]) & b); break;
     case 'y': sink = 1000 / is_exclamation(tag()[8]); break;
     case 'z': sink = 1000 / is_exclamation(((volatile struct pair *)(tag() + 8))->both); break;
+    case 'k': sink = 1000 / is_two_marks(after_tag()); break;
+    case 'j': sink = 1000 / (strlen((char *)tag()) > 9); break;
+    case 'J': sink = 1000 / last_of_many_peeks(tag()); break;
+    case 'g': { volatile long *block = calloc(3, 8); free((void *)block); sink = 1000 / block[0]; break; }
+    case 'h': overflow(9); sink = 1000 / tag()[8]; break;
+    case 'v': sink = is_exclamation(tag()[8]); recurse(a); sink = 1000 / sink; break;
+    case 'N': overflow(-(long)is_two_marks(after_tag()) & b); break;
+    case 'C': memcpy(sent, (void *)tag(), 10); memmove(sent + 1, sent, a); overflow(-(long)is_two_marks(((volatile struct pair *)(sent + 9))->both) & b); break;
+    case 'L': sink = after_tag() >> a; overflow(b); break;
+    case 'P': sink = portable_length(strdup("a short text")); overflow(b); break;
+    case 'x': { volatile unsigned char *t = tag(); sink = 1000 / (!t[8] && t[9]); break; }
+    case 'p': overflow(9); overflow(8 + 2 * is_two_marks(after_tag() ^ a)); break;
     case 'b': if (tag()[8]) { while (a--) sink++; overflow(b); } break;
     }
     return 0;

@@ -19,8 +19,8 @@ impl Machine {
         function: u32,
         first: Register,
     ) -> Result<(), Halt> {
-        let (name, base) = (image.imports[function as usize].as_str(), image.memory());
-        let ty = image.types.of_function(function).ok_or(Halt::Undecided)?;
+        let (name, base) = (image.code.imports[function as usize].as_str(), image.memory());
+        let ty = image.code.types.of_function(function).ok_or(Halt::Undecided)?;
         let arguments =
             (first..).take(ty.params().len()).map(|register| self.fixed_operand(register));
         let arguments = arguments.collect::<Result<Vec<_>, _>>()?;

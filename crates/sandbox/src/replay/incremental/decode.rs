@@ -116,7 +116,7 @@ pub enum Instruction {
     Return {
         from: Register,
     },
-    /// A trap, or something that is not implemented.
+    /// A trap.
     Stop,
 }
 

@@ -55,10 +55,10 @@ impl Machine {
     /// steps.
     pub fn new(image: &Image, time: u64) -> Machine {
         let registers = Registers {
-            frame: Frame { function: image.entry, next: 0, base: 0 },
+            frame: Frame { function: image.code.entry, next: 0, base: 0 },
             callers: Vec::new(),
             values: vec![Value { bits: 0, slope: 1 }, Value::fixed(time)],
-            globals: image.globals.iter().copied().map(Value::fixed).collect(),
+            globals: image.code.globals.iter().copied().map(Value::fixed).collect(),
             granted: 0,
             budget: 0,
             buffers: GrowingBuffers::new(image.request_address),
@@ -87,7 +87,7 @@ impl Machine {
             self.pages.write(image.memory(), buffer.end, new);
             self.pages.write(image.memory(), buffer.end + new.len(), buffer.terminator.as_slice());
         }
-        let left = &mut globals[image.steps].bits;
+        let left = &mut globals[image.code.steps].bits;
         *left = left.wrapping_add_signed(-buffers.advance(new.len()));
         *valid = valid.at(input.len());
         let extra = budget - std::mem::replace(&mut self.registers.budget, budget);
@@ -106,19 +106,19 @@ impl Machine {
     }
 
     pub fn is_within_budget(&self, image: &Image) -> bool {
-        self.registers.globals[image.steps].bits as i64 >= 0
+        self.registers.globals[image.code.steps].bits as i64 >= 0
     }
 
     pub fn grant(&mut self, image: &Image, steps: i64) {
         let Registers { globals, granted, .. } = &mut self.registers;
-        let left = &mut globals[image.steps].bits;
+        let left = &mut globals[image.code.steps].bits;
         (*left, *granted) =
             ((*left as i64).saturating_add(steps) as u64, granted.saturating_add(steps));
     }
 
     /// Returns the steps taken since the start of the input.
     pub fn steps(&self, image: &Image) -> u64 {
-        self.registers.granted.abs_diff(self.registers.globals[image.steps].bits as i64)
+        self.registers.granted.abs_diff(self.registers.globals[image.code.steps].bits as i64)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -134,7 +134,7 @@ impl Machine {
 
     pub fn run(&mut self, image: &Image, fuel: &mut u64) -> Halt {
         loop {
-            let Some(function) = image.function(self.registers.frame.function) else {
+            let Some(function) = image.code.function(self.registers.frame.function) else {
                 return Halt::Undecided;
             };
             let Registers { frame, values, .. } = &mut self.registers;
@@ -240,8 +240,8 @@ impl Machine {
             }
             Instruction::CallIndirect { ty, index, arguments } => {
                 let function =
-                    *image.table.get(&self.fixed_operand(index)?).ok_or(Halt::Undecided)?;
-                if image.types.of_function(function) != image.types.all.get(ty as usize) {
+                    *image.code.table.get(&self.fixed_operand(index)?).ok_or(Halt::Undecided)?;
+                if image.code.types.of_function(function) != image.code.types.all.get(ty as usize) {
                     return Err(Halt::Undecided);
                 }
                 return self.call(image, function, arguments);
@@ -259,12 +259,12 @@ impl Machine {
     }
 
     fn call(&mut self, image: &Image, function: u32, arguments: Register) -> Result<(), Halt> {
-        if (function as usize) < image.imports.len() {
+        if (function as usize) < image.code.imports.len() {
             self.call_import(image, function, arguments)?;
             self.registers.frame.next += 1;
             return Ok(());
         }
-        let callee = image.function(function).ok_or(Halt::Undecided)?;
+        let callee = image.code.function(function).ok_or(Halt::Undecided)?;
         let Registers { frame, callers, values, .. } = &mut self.registers;
         let base = frame.base + arguments as usize;
         values.truncate(base + callee.parameters);
@@ -326,7 +326,7 @@ impl Machine {
     fn pay_for(&mut self, image: &Image, bytes: usize, fuel: &mut u64) -> Result<(), Halt> {
         self.room()?.checked_sub(bytes).ok_or(Halt::OutOfMemory)?;
         *fuel = fuel.checked_sub((bytes / BYTES_PER_FUEL) as u64).ok_or(Halt::OutOfFuel)?;
-        let left = &mut self.registers.globals[image.steps].bits;
+        let left = &mut self.registers.globals[image.code.steps].bits;
         *left = left.wrapping_add_signed(-(bytes as i64 / BYTES_PER_STEP));
         Ok(())
     }

@@ -18,11 +18,15 @@ mod calls;
 mod decode;
 mod growth;
 mod image;
+mod listing;
 mod machine;
 mod numeric;
 mod pages;
 
+pub use decode::{Function, Instruction};
 pub use image::Image;
+pub use listing::Listing;
+pub use numeric::{Numeric, Spread};
 
 use super::instance::Conditions;
 use machine::Machine;
@@ -32,7 +36,7 @@ const INSTRUCTIONS_PER_STEP: u64 = 16;
 
 /// Why the interpreter has stopped. The instruction that it stopped at has had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Halt {
+pub enum Halt {
     /// The harness has returned, or the program has exited.
     Finished,
     /// This instruction could do something else, once the input has grown by more than this many bytes.

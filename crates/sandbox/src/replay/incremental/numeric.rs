@@ -9,9 +9,54 @@ use super::growth::{Integer, Rule, ValidSizes, Value};
 pub struct Numeric {
     /// Computes the result. It returns `None` for a trap or a NaN, which are left to a whole
     /// replay.
-    apply: fn(u64, u64) -> Option<u64>,
+    pub apply: fn(u64, u64) -> Option<u64>,
     rule: Rule,
     pub operands: u8,
+    /// How many bits of each operand count.
+    pub width: u8,
+    pub spread: Spread,
+}
+
+/// Which bits of a result each bit of an operand can change. `taint/value.rs` has the rules.
+#[derive(Clone, Copy)]
+pub enum Spread {
+    Add,
+    Subtract,
+    Multiply,
+    And,
+    Or,
+    Xor,
+    /// Moves, copies or drops the first operand's bits, as a shift or a cast does.
+    Move,
+    /// Counts the leading or the trailing zeros.
+    CountZeros,
+    Equality,
+    Order {
+        signed: bool,
+    },
+    Everywhere,
+}
+
+impl Spread {
+    fn of(operator: &Operator, rule: Rule) -> Spread {
+        use Operator::*;
+        match (operator, rule) {
+            (I32Eqz | I32Eq | I32Ne | I64Eqz | I64Eq | I64Ne, _) => Spread::Equality,
+            (I32Rotl | I32Rotr | I64Rotl | I64Rotr, _) => Spread::Move,
+            (I32Clz | I32Ctz | I64Clz | I64Ctz, _) => Spread::CountZeros,
+            (_, Rule::Add) => Spread::Add,
+            (_, Rule::Subtract) => Spread::Subtract,
+            (_, Rule::Multiply) => Spread::Multiply,
+            (_, Rule::And(_)) => Spread::And,
+            (_, Rule::Or(_)) => Spread::Or,
+            (_, Rule::Xor(_)) => Spread::Xor,
+            (_, Rule::ShiftLeft(_) | Rule::ShiftRight(_) | Rule::Extend(_) | Rule::Wrap) => {
+                Spread::Move
+            }
+            (_, Rule::Compare(Integer { signed, .. })) => Spread::Order { signed },
+            (_, Rule::Other) => Spread::Everywhere,
+        }
+    }
 }
 
 /// Converts an operand or a result to and from the bits of a register.
@@ -50,14 +95,14 @@ impl Bits for bool {
 macro_rules! table {
     ($operator:expr; $([$($name:ident $ty:ty: $rule:expr),*] $operands:tt $result:expr;)*) => {
         match $operator {
-            $($(Operator::$name => Some(table!(@row $ty, $rule, $operands $result)),)*)*
+            $($(Operator::$name => Some(table!(@row $operator, $ty, $rule, $operands $result)),)*)*
             _ => None,
         }
     };
-    (@row $ty:ty, $rule:expr, ($a:ident) $result:expr) => {
-        Numeric { operands: 1, ..table!(@row $ty, $rule, ($a, _unused) $result) }
+    (@row $operator:expr, $ty:ty, $rule:expr, ($a:ident) $result:expr) => {
+        Numeric { operands: 1, ..table!(@row $operator, $ty, $rule, ($a, _unused) $result) }
     };
-    (@row $ty:ty, $rule:expr, ($a:ident, $b:ident) $result:expr) => {
+    (@row $operator:expr, $ty:ty, $rule:expr, ($a:ident, $b:ident) $result:expr) => {
         Numeric {
             apply: |a, b| {
                 let ($a, $b) = (<$ty as Bits>::from_bits(a), <$ty as Bits>::from_bits(b));
@@ -65,6 +110,8 @@ macro_rules! table {
             },
             rule: $rule,
             operands: 2,
+            width: 8 * size_of::<$ty>() as u8,
+            spread: Spread::of($operator, $rule),
         }
     };
 }
