@@ -2,12 +2,12 @@
 //! thorough copy finds the violations in the rest.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use super::cache;
 use super::code::{Code, Stack};
 use super::failure_oblivious::Attempt;
-use super::incremental::Image;
+use super::incremental::{Image, Listing};
 use super::instance::{Conditions, Instance, Run, StartUp, Undecided};
 use super::memory::State;
 use super::snapshot::Snapshot;
@@ -25,6 +25,8 @@ pub struct Runner {
     zeroed: InstancePool,
     /// The thorough copy again, if its start-up reads the clock. See [`Variant::Recent`].
     recent: Option<InstancePool>,
+    /// The thorough copy's code, which is parsed for the first [taint run](Runner::taint_run).
+    listing: OnceLock<Option<Listing>>,
 }
 
 impl Runner {
@@ -47,7 +49,8 @@ impl Runner {
             let pool = thorough.variant(Variant::Recent { time: now });
             recent = Some(InstancePool { snapshot: pool.own_snapshot(|_| true)?, ..pool });
         }
-        Ok(Runner { quick: InstancePool::new(quick, sites, cache)?, thorough, zeroed, recent })
+        let quick = InstancePool::new(quick, sites, cache)?;
+        Ok(Runner { quick, thorough, zeroed, recent, listing: OnceLock::new() })
     }
 
     /// Returns `None` if the quick copy got through start-up. Otherwise returns the violations of
@@ -64,7 +67,7 @@ impl Runner {
     pub fn image(&self, wasm: &[u8]) -> Option<Image> {
         let snapshot = self.quick.snapshot.as_ref()?;
         let instance = self.quick.instantiate(Stack::Callers).ok()?.started(snapshot).ok()?;
-        Image::new(wasm, instance, snapshot.request_address()).ok()
+        Some(Image::new(Listing::new(wasm).ok()?, instance, snapshot.request_address()))
     }
 
     pub fn cached_files(&self) -> Vec<PathBuf> {
@@ -112,6 +115,27 @@ impl Runner {
             true => Ok(top_bytes::agreed(first, &run(&self.zeroed)?)),
             false => Ok(first),
         }
+    }
+
+    /// Runs an attempt only as far as it would be the same for every value of its unknown bytes.
+    /// `wasm` is the thorough copy's code. Returns `None` if that cannot be interpreted.
+    pub fn taint_run(
+        &self,
+        wasm: &[u8],
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+    ) -> Result<Option<Run>, Error> {
+        let code = self.listing.get_or_init(|| Listing::new(wasm).ok());
+        let (Some(code), Some(snapshot)) = (code, &self.thorough.snapshot) else { return Ok(None) };
+        for is_restart in [false, true] {
+            let instance = self.thorough.instantiate(Stack::Callers)?.started(snapshot)?;
+            match instance.taint_run(code, snapshot, request, conditions, attempt, is_restart)? {
+                Err(Undecided::Restart) => {}
+                run => return Ok(run.ok()),
+            }
+        }
+        Ok(None)
     }
 }
 
