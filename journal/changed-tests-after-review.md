@@ -474,3 +474,8 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.
 Members now have a moment to commit a block again from their saved locks, so the check shows that an entry survives a power cut, and not that it was on disk when its command returned.
+
+### A pointer's top bytes
+
+fce0e17c changes five cases of `machine.c` from `STOPS` to `UNSURE`. A second reader found them at least as strict. Their code and their native runs are the same, and alone each must still have no bug and be unchecked, in a replay and in the guard.
+With an overrun after it, each had to miss that overrun, and must now find it. `last_byte_then_another.py` changed only in its description.

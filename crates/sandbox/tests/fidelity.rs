@@ -222,6 +222,46 @@ fn a_fault_that_needs_the_top_bytes_that_start_up_read_does_not_count() {
     assert!(common::blocks(&program, b"!1", b"!2"));
 }
 
+/// A service whose start-up requires a pointer's top bytes to be zeros, and then does `more`.
+fn start_up_that_reads_top_bytes(more: &str) -> tempfile::TempDir {
+    let source = format!(
+        "static volatile union {{ char *pointer; uint8_t bytes[8]; }} value, copy;
+        static volatile int room;
+        static int same(int byte) {{ return byte; }}
+        static void rebuild(void) {{ for (int i = 0; i < 8; i++) copy.bytes[i] = same(value.bytes[i]); }}
+        int LLVMFuzzerInitialize(int *count, char ***words) {{
+            for (int turn = 0; turn < 300; turn++) value.pointer = malloc(8);
+            room = value.bytes[6] ? 16 : 8;
+            {more};
+            return 0;
+        }}
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{
+            if (*data == 'f') memset(value.pointer, 0, room);
+            if (*data == '!') ((volatile char *)malloc(1))[1] = 1;
+            return 0;
+        }}"
+    );
+    common::folder(&source, &[b"-"])
+}
+
+#[test]
+fn a_fault_in_start_up_does_not_make_the_top_bytes_that_it_read_count() {
+    for more in ["copy.bytes[0] = value.pointer[8]", "rebuild(), *copy.pointer = 1"] {
+        let program = common::load(start_up_that_reads_top_bytes(more).path());
+        let unchecked = Outcome { over_budget: true, ..Outcome::default() };
+        assert_eq!(program.run(b"f").unwrap(), unchecked, "{more}");
+        assert!(common::blocks(&program, b"!1", b"!2"));
+    }
+}
+
+#[test]
+fn a_start_up_that_cannot_finish_with_zeros_in_top_bytes_is_refused() {
+    let dir =
+        start_up_that_reads_top_bytes("rebuild(); if (copy.pointer != value.pointer) abort()");
+    let error = cordon_sandbox::build(dir.path()).err().expect("it must be refused");
+    assert!(error.to_string().contains("top bytes"), "{error}");
+}
+
 /// Marks that outlived their request would make a verdict depend on a host's earlier requests.
 #[test]
 fn a_pointer_that_one_request_stores_is_forgotten_by_the_next() {
@@ -293,6 +333,12 @@ mod known_bugs {
     #[should_panic(expected = "sandbox-23: a correct program has a fault")]
     fn the_top_bytes_of_a_pointer_may_be_overwritten_with_zeros() {
         agrees("/* top bits overwritten */", false);
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
+    fn the_top_bytes_of_a_pointer_may_be_copied_in_a_128_bit_integer() {
+        agrees("/* top bits in a wide copy */", false);
     }
 
     #[test]

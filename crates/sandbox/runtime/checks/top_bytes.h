@@ -27,7 +27,12 @@ static INLINE void marks_store(char *marks, u64 size, u64 all) {
 static INLINE u64 top_bytes_of(u64 number) { return number >> 48 << 48; }
 static INLINE int may_be_address(u64 number) { return (number >> 29 & 31) == 16; }
 
-/* Returns the marks for a pointer, or for a 64-bit number that was not just loaded. It must point into
+/* Returns the marks for a pointer, however far it is from the start of its object. */
+INLINE u64 cordon_marks_for_pointer(u64 pointer) {
+    return cordon_thorough && (int64_t)pointer > 0 && is_address(pointer) ? top_bytes_of(pointer) : 0;
+}
+
+/* Returns the marks for a double, or for a 64-bit number that was not just loaded. It must point into
  * its object or near it, since a word of flags can easily have the upper half of an address. */
 INLINE u64 cordon_marks_for(u64 number) {
     if (!cordon_thorough) return 0;

@@ -40,14 +40,12 @@ impl Runner {
         let thorough = InstancePool::new(thorough, sites, cache)?;
         let mut zeroed = thorough.variant(Variant::Zeroed);
         if thorough.start_up_left(|state| state.has_read_top_bytes) {
-            // A start-up that goes wrong with zeros has lost a pointer, so the first one stands.
-            let own = zeroed.own_snapshot(|run| run.violations.is_empty())?;
-            zeroed.snapshot = own.or(zeroed.snapshot);
+            zeroed = zeroed.started(sites)?;
         }
         let mut recent = None;
         if thorough.start_up_left(|state| state.start_up_read_time) {
             let pool = thorough.variant(Variant::Recent { time: now });
-            recent = Some(InstancePool { snapshot: pool.own_snapshot(|_| true)?, ..pool });
+            recent = Some(InstancePool { snapshot: pool.own_snapshot()?, ..pool });
         }
         let quick = InstancePool::new(quick, sites, cache)?;
         Ok(Runner { quick, thorough, zeroed, recent, listing: OnceLock::new() })
@@ -176,13 +174,22 @@ impl InstancePool {
             variant: Variant::Plain,
             idle: Mutex::default(),
         };
-        let file = cache::open(&pool.snapshot_path(), || match pool.start_up()? {
+        pool.started(sites)
+    }
+
+    /// Returns this pool with the snapshot of its own start-up, which must finish.
+    fn started(self, sites: &Sites) -> Result<InstancePool, Error> {
+        let how = match self.variant {
+            Variant::Zeroed => "when it read zeros for the top bytes of its pointers, ",
+            _ => "",
+        };
+        let file = cache::open(&self.snapshot_path(), || match self.start_up()? {
             Some(StartUp { run, snapshot }) => {
-                snapshot.ok_or_else(|| Error::StartUp(run.why_it_ended(sites)))
+                snapshot.ok_or_else(|| Error::StartUp(format!("{how}{}", run.why_it_ended(sites))))
             }
             None => Ok(Vec::new()),
         })?;
-        Ok(InstancePool { snapshot: Snapshot::open(file, memory)?.map(Arc::new), ..pool })
+        Ok(InstancePool { snapshot: Snapshot::open(file, self.memory)?.map(Arc::new), ..self })
     }
 
     /// Returns another pool of the same code, which has this one's snapshot.
@@ -191,11 +198,10 @@ impl InstancePool {
         InstancePool { code, snapshot, idle, variant, memory: self.memory }
     }
 
-    /// Returns the snapshot of this variant's own start-up, if that finishes and `is_usable`.
-    fn own_snapshot(&self, is_usable: fn(&Run) -> bool) -> Result<Option<Arc<Snapshot>>, Error> {
+    /// Returns the snapshot of this variant's own start-up, if that finishes.
+    fn own_snapshot(&self) -> Result<Option<Arc<Snapshot>>, Error> {
         let file = cache::open(&self.snapshot_path(), || {
-            let usable = self.start_up()?.filter(|it| is_usable(&it.run));
-            Ok(usable.and_then(|it| it.snapshot).unwrap_or_default())
+            Ok(self.start_up()?.and_then(|it| it.snapshot).unwrap_or_default())
         })?;
         Ok(Snapshot::open(file, self.memory)?.map(Arc::new))
     }

@@ -44,7 +44,6 @@ impl<'a> Rewriter<'a> {
 
     fn resize(&mut self, value: &str, from: &str, to: &str) -> String {
         let cast = match integer_bytes(from).cmp(&integer_bytes(to)) {
-            _ if from == "ptr" => "ptrtoint",
             std::cmp::Ordering::Equal => return value.to_string(),
             std::cmp::Ordering::Less => "zext",
             std::cmp::Ordering::Greater => "trunc",
@@ -94,7 +93,8 @@ impl<'a> Rewriter<'a> {
     pub(super) fn mark_store(&mut self, value: &str, ty: &str, places: [&str; 2]) -> String {
         let ([address, checked], carried) = (places, self.marks.get(value).cloned());
         let (value, is_plain) = (self.context.tagged(value), self.plain.contains(address));
-        let Some(size) = integer_bytes(ty).or((ty == "ptr" && !is_plain).then_some(8)) else {
+        let is_word = matches!(ty, "ptr" | "double") && !is_plain;
+        let Some(size) = integer_bytes(ty).or(is_word.then_some(8)) else {
             if !is_plain {
                 self.clear_marks(checked, &text::stored_size_of(ty));
             }
@@ -116,11 +116,14 @@ impl<'a> Rewriter<'a> {
 
     /// Returns the marks of a value that has brought none with it.
     fn marks_for(&mut self, value: &str, ty: &str) -> String {
-        if !matches!(ty, "ptr" | "i64") || value == "null" || value.parse::<i64>().is_ok() {
-            return "0".to_string();
-        }
-        let number = self.resize(value, ty, "i64");
-        self.value(format!("call i64 {FUNCTIONS}for(i64 {number})"))
+        let (number, function) = match ty {
+            _ if value == "null" || value.parse::<i64>().is_ok() => return "0".to_string(),
+            "ptr" => (self.value(format!("ptrtoint ptr {value} to i64")), "for_pointer"),
+            "double" => (self.value(format!("bitcast double {value} to i64")), "for"),
+            "i64" => (value.to_string(), "for"),
+            _ => return "0".to_string(),
+        };
+        self.value(format!("call i64 {FUNCTIONS}{function}(i64 {number})"))
     }
 
     /// Sets the marks after an atomic update, from what it has left at `checked`.
@@ -129,8 +132,8 @@ impl<'a> Rewriter<'a> {
             return self.clear_marks(checked, &text::stored_size_of(ty));
         }
         self.thorough_only(|this| {
-            let number = this.value(format!("load i64, ptr {checked}, align 1"));
-            let marks = this.marks_for(&number, "i64");
+            let value = this.value(format!("load {ty}, ptr {checked}, align 1"));
+            let marks = this.marks_for(&value, ty);
             this.lines.push(format!("call void {FUNCTIONS}set(ptr {checked}, i64 8, i64 {marks})"));
         });
     }

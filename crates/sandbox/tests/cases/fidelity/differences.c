@@ -33,6 +33,7 @@ static void run(int line, char *text) {
     /* top bits in a library call */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); CHECK(!memcmp((char *)&text + 6, "\0", 2)))
     /* top bits in arithmetic */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); sink = 48, CHECK(!((uintptr_t)text >> sink)))
     /* top bits overwritten */ CASE(for (int i = 0; i < 100; i++) text = malloc(4); ((volatile uint16_t *)&text)[3] = 0, *text = 1)
+    /* top bits in a wide copy */ CASE(char *pair[2]; for (int i = 0; i < 100; i++) *pair = pair[1] = malloc(4); volatile __int128 wide = *(__int128 *)pair; CHECK(!((volatile uint16_t *)&wide)[3]))
     /* protected */ CASE(sink = *protected_page)
     }
 }

@@ -60,6 +60,9 @@ static void run(int line, char *text) {
     UNSURE(atomic_exchange((char *_Atomic *)other, text), require_zeros(other))
     UNSURE(char **many = malloc(8 << 14); for (int at = 0; at < 1 << 14; at++) many[at] = text; require_zeros(box))
     UNSURE(require_zeros(initialized.kind + (char *)&initialized))
+    UNSURE(other->pointer = (char *)malloc(100 << 20) + (90 << 20), require_zeros(other))
+    UNSURE(other->pointer = text - 10000, require_zeros(other))
+    UNSURE(*(volatile double *)other = *(volatile double *)box, require_zeros(other))
     /* A pointer that is copied in pieces must survive the second replay. */
     FOLLOWS(copy_bytes(other, box, 8), *other->pointer = 0)
     FOLLOWS(other->halves[0] = box->halves[0], other->halves[1] = box->halves[1], *other->pointer = 0)
