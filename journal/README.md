@@ -315,6 +315,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](bug-leap-excuses-a-suspect.md) |
 | sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
 | sandbox-26 | [Some faults still counted that needed a pointer's top bytes](bug-top-bytes-still-counted.md) |
+| sandbox-27 | [The probes read a pointer's top bytes as no server has them](bug-probes-read-top-bytes.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |

@@ -21,6 +21,7 @@ A table of the latest 2,048 stored pointers caught only a plain test of a field,
 - Each byte of memory has a mark, much as in MemorySanitizer. Storing a pointer sets two, and so does storing a 64-bit number or a `double` that equals an address. A copy carries them, and any other write clears them. The C library is treated like the program.
 - A loaded integer keeps its marks through casts and local variables, so a pointer survives a loop that copies or swaps bytes.
 - If start-up loads a marked byte, it too is run again, and the second replay begins from that snapshot. That start-up [must finish](bug-top-bytes-still-counted.md), or `build` refuses the service.
+- The guard's [probes and taint run](bug-probes-read-top-bytes.md) are repeated in the same way.
 - If the replays differ in their faults, or the second does not finish, the request is also over budget.
 
 We first marked any word whose upper half matched an object's. Some of nginx's flags do, and its second start-up then refused its own configuration. A number must now point near its object.

@@ -262,6 +262,42 @@ fn a_start_up_that_cannot_finish_with_zeros_in_top_bytes_is_refused() {
     assert!(error.to_string().contains("top bytes"), "{error}");
 }
 
+/// Returns the guard's outcome for an overflow that needs `condition`. That may use `beside`, which a
+/// tolerated read has found outside an object, and `top`, which is zero on a server.
+fn screen_behind_a_read(beside: &str, condition: &str) -> Outcome {
+    let source = format!(
+        "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{
+            static volatile union {{ char *pointer; uint8_t bytes[8]; }} value;
+            for (int turn = 0; turn < 300; turn++) value.pointer = calloc(1, 8);
+            int beside = *(volatile {beside} *)(value.pointer + 8), top = value.bytes[6];
+            return *data == '!' && ({condition}) ? ((volatile char *)malloc(1))[1] = 1 : 0;
+        }}"
+    );
+    common::load_with(&source, &[b"-"], "").screen(b"!").unwrap()
+}
+
+/// One byte is tried with each of its values, and four need a taint run.
+#[test]
+fn top_bytes_do_not_make_a_guess_seem_to_decide_nothing() {
+    for beside in ["uint8_t", "int"] {
+        assert_eq!(screen_behind_a_read(beside, "top || !top").reportable.len(), 1);
+        let outcome = screen_behind_a_read(beside, "top || !beside");
+        assert!(outcome.reportable.is_empty(), "a fault is reported from a guess: {beside}");
+    }
+    let outcome = screen_behind_a_read("int", "top || !((long)beside << 32 ^ 7l << 32) - 1");
+    assert!(outcome.reportable.is_empty(), "a fault is reported from a guess at one value");
+}
+
+#[test]
+fn top_bytes_do_not_hide_a_bug_behind_a_tolerated_read() {
+    for beside in ["uint8_t", "int"] {
+        assert_eq!(screen_behind_a_read(beside, "top && !top"), Outcome::default());
+        assert!(screen_behind_a_read(beside, "!top && beside").depends_on_guess, "{beside}");
+    }
+    let outcome = screen_behind_a_read("int", "!top && !((long)beside << 32 ^ 7l << 32)");
+    assert!(outcome.depends_on_guess);
+}
+
 /// Marks that outlived their request would make a verdict depend on a host's earlier requests.
 #[test]
 fn a_pointer_that_one_request_stores_is_forgotten_by_the_next() {

@@ -108,8 +108,7 @@ impl Runner {
             run.ok_or_else(|| Error::engine("the request recurses too deeply"))
         };
         let first = run(&self.thorough)?;
-        // A probe can only withhold a fault that the first attempt has found.
-        match first.has_read_top_bytes && !matches!(attempt, Attempt::Probe { .. }) {
+        match first.has_read_top_bytes {
             true => Ok(top_bytes::agreed(first, &run(&self.zeroed)?)),
             false => Ok(first),
         }
@@ -125,15 +124,14 @@ impl Runner {
         attempt: Attempt,
     ) -> Result<Option<Run>, Error> {
         let code = self.listing.get_or_init(|| Listing::new(wasm).ok());
-        let (Some(code), Some(snapshot)) = (code, &self.thorough.snapshot) else { return Ok(None) };
-        for is_restart in [false, true] {
-            let instance = self.thorough.instantiate(Stack::Callers)?.started(snapshot)?;
-            match instance.taint_run(code, snapshot, request, conditions, attempt, is_restart)? {
-                Err(Undecided::Restart) => {}
-                run => return Ok(run.ok()),
+        let Some(code) = code else { return Ok(None) };
+        let run = |pool: &InstancePool| pool.taint_run(code, request, conditions, attempt);
+        Ok(match run(&self.thorough)? {
+            Some(first) if first.has_read_top_bytes => {
+                run(&self.zeroed)?.map(|zeroed| top_bytes::agreed(first, &zeroed))
             }
-        }
-        Ok(None)
+            first => first,
+        })
     }
 }
 
@@ -252,6 +250,24 @@ impl InstancePool {
             }),
             run => Ok(run.ok()),
         }
+    }
+
+    fn taint_run(
+        &self,
+        code: &Listing,
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+    ) -> Result<Option<Run>, Error> {
+        let Some(snapshot) = &self.snapshot else { return Ok(None) };
+        for is_restart in [false, true] {
+            let instance = self.instantiate(Stack::Callers)?.started(snapshot)?;
+            match instance.taint_run(code, snapshot, request, conditions, attempt, is_restart)? {
+                Err(Undecided::Restart) => {}
+                run => return Ok(run.ok()),
+            }
+        }
+        Ok(None)
     }
 
     /// Runs `work` on a thread with a very large stack. How soon a thread's stack runs out depends

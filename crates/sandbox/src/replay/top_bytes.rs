@@ -6,7 +6,7 @@
 
 use super::instance::Run;
 use super::termination::{Cause, Termination};
-use super::violation::Violation;
+use super::violation::{Progress, Violation};
 
 /// Returns `first` with only the violations that `zeroed` has too. It is unfinished unless they agree.
 pub fn agreed(mut first: Run, zeroed: &Run) -> Run {
@@ -21,12 +21,24 @@ pub fn agreed(mut first: Run, zeroed: &Run) -> Run {
         };
         // The lesser extent may be tolerated, though the server's is not.
         agree &= own.extent >= other.extent;
-        first.violations.push(Violation { extent: own.extent.min(other.extent), ..own });
+        let (extent, progress) = (own.extent.min(other.extent), both(own.first, other.first));
+        first.violations.push(Violation { extent, first: progress, ..own });
     }
+    first.end = both(first.end, zeroed.end);
     first.checks_left = first.checks_left.min(zeroed.checks_left);
     if first.finished && !(agree && zeroed.finished) {
         first.finished = false;
         first.termination = Some(Termination::without_a_place(Cause::TopBytes));
     }
     first
+}
+
+/// Returns the first replay's progress, but counts what either replay has had to guess.
+fn both(own: Progress, other: Progress) -> Progress {
+    Progress {
+        trace: own.trace,
+        failed_checks: own.failed_checks.max(other.failed_checks),
+        unknown_bytes: own.unknown_bytes.max(other.unknown_bytes),
+        has_read_freed: own.has_read_freed || other.has_read_freed,
+    }
 }
