@@ -30,6 +30,7 @@ We first marked any word whose upper half matched an object's. Some of nginx's f
 
 The quick copy does nothing new. The thorough copy repeats every store, copy and fill for the marks, so it can touch twice the memory, and its snapshot is twice as large. It takes no more steps for that.
 A request that loads a marked byte is replayed twice, and if start-up does, every request is.
+A taint run cannot tell whether a `double`, or a computed 64-bit number, is an address if its middle bits are unknown. So a request that stores such a value in memory, after a tolerated read of several bytes, is unchecked.
 
 On a busy machine, 1,300 inputs took 8.7 s to replay in the Redis example, where they had taken 5.7 s. Its module grew from 26 to 28 MB, and nginx's from 18 to 21 MB.
 nginx's start-up loads a marked byte, so it has a second snapshot, and every thorough replay of it is made twice. With 300 sites, each thorough snapshot takes 72 MB, and the quick one 40 MB.

@@ -258,7 +258,7 @@ fn a_fault_in_start_up_does_not_make_the_top_bytes_that_it_read_count() {
 fn a_start_up_that_cannot_finish_with_zeros_in_top_bytes_is_refused() {
     let dir =
         start_up_that_reads_top_bytes("rebuild(); if (copy.pointer != value.pointer) abort()");
-    let error = cordon_sandbox::build(dir.path()).err().expect("it must be refused");
+    let error = cordon_sandbox::build(dir.path()).expect_err("it must be refused");
     assert!(error.to_string().contains("top bytes"), "{error}");
 }
 
