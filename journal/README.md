@@ -53,6 +53,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 ## The sandbox and its signatures
 
 - [Finding faults](finding-faults.md): each pointer carries the number of its object, and a program goes on after a fault. *Superseded in part.*
+- [The top bytes of a pointer](top-bytes.md): a fault counts only if it also happens with the server's zeros there.
 - [Offsets of 64 bits](far-pointers.md): a huge offset no longer turns a pointer into a pointer to another object.
 - [Overruns that AddressSanitizer misses](far-overruns.md): why the guard blocks them all the same.
 - [Naming a bug](naming-bugs.md): a bug is named after the object that it misuses. *Superseded in part.*
@@ -117,7 +118,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 
 | Ids | Bug |
 |---|---|
-| agent-16 | [The guard can report a fault that only its own guess causes](bug-signature-from-a-guess.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
@@ -146,7 +146,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
-| sandbox-21 | [A legitimate request is blocked if the leap of years makes it trip a confirmed bug](bug-blocked-after-a-leap.md) |
 | sandbox-22 | [The watch on a pointer's top bytes ends replays that it could follow](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
@@ -170,6 +169,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-10 | [A guard reported a request whose signature was overridden](bug-override-reports.md) |
 | agent-11, operator-24, agent-22 | [An upgrade silently ended `cordon override --entry`](bug-override-ends-at-upgrade.md) |
 | agent-15 | [One idle session kept a retired build open for ever](bug-session-keeps-retired-build.md) |
+| agent-16 | [The guard could report a fault that only its own guess caused](bug-signature-from-a-guess.md) |
 | agent-19 | [An upgrade dropped a detector's report of a faulting read](bug-overtaken-read-dropped.md) |
 | agent-20 | [A slow reload put a cleared override back](bug-reload-restores-override.md) |
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
@@ -321,6 +321,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-18 | [A service that had built before was refused for want of `unlisted`](bug-unlisted-was-required.md) |
 | sandbox-19 | [A fault that was tolerated on some date let a confirmed exploit through](bug-date-excuses-an-exploit.md) |
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](bug-leap-excuses-a-suspect.md) |
+| sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
+| sandbox-26 | [Some faults still counted that needed a pointer's top bytes](bug-top-bytes-still-counted.md) |
+| sandbox-27 | [The probes read a pointer's top bytes as no server has them](bug-probes-read-top-bytes.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |

@@ -526,3 +526,7 @@ The first two cases gate CI, and need their detector to answer a survey within 0
 | Change | Verdict |
 |---|---|
 | 7fcfc58a `status_ahead_of_guard.py` becomes a regression test that gates CI | As strict in its workload, its controls and its expectation. Like every regression test here, it watches for 4 s. The reader saw it and the new `lift_held_back.py` fail before the fix, and pass after it |
+### A pointer's top bytes
+
+fce0e17c changes five cases of `machine.c` from `STOPS` to `UNSURE`. A second reader found them at least as strict. Their code and their native runs are the same, and alone each must still have no bug and be unchecked, in a replay and in the guard.
+With an overrun after it, each had to miss that overrun, and must now find it. `last_byte_then_another.py` changed only in its description.

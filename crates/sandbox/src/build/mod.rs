@@ -128,11 +128,19 @@ fn assemble(
 ) -> Result<(Vec<u8>, Vec<String>), Error> {
     let [quick, thorough] = toolchain.back_end(&program)?;
     (toolchain.progress)("compiling for this machine, and starting up");
-    let finish = |wasm| finish::finish(wasm, program.static_slots, program.starts_up);
-    let copies = [finish(&quick)?, finish(&thorough)?];
+    let finish = |wasm, is_thorough| {
+        finish::finish(wasm, program.static_slots, program.starts_up, is_thorough)
+    };
+    let copies = [finish(&quick, false)?, finish(&thorough, true)?];
     let [quick, thorough] =
         [&copies[0], &copies[1]].map(|(wasm, memory)| Executable { wasm, memory: *memory });
-    let runner = Runner::new(quick, thorough, &program.sites.sites(), toolchain.folder())?;
+    let runner = Runner::new(
+        quick,
+        thorough,
+        &program.sites.sites(),
+        toolchain.folder(),
+        FIXED_TIME_SECONDS,
+    )?;
     (toolchain.progress)("replaying the benign requests");
     let runs = replay_benign(&runner, &program.sites.sites(), config, benign)?;
 

@@ -1,18 +1,21 @@
 //! One instance of a module's WebAssembly. Its memory is restored after each request, which is much
 //! cheaper than making a new instance.
 
-use wasmtime::{Global, Module, Store, Trap, TypedFunc, ensure, format_err};
+use wasmtime::{Extern, Global, Module, Store, Trap, TypedFunc, ensure, format_err};
 
 use super::failure_oblivious::Attempt;
 use super::imports::{self, Host};
+use super::incremental::Listing;
 use super::memory::{Counter, Memory};
 use super::recorder::Recorder;
+use super::shadow::Shadow;
 use super::snapshot::Snapshot;
+use super::taint::Machine;
 use super::termination::{Cause, Termination};
 use super::violation::{Kind, Progress, Stop, Violation};
 use crate::Error;
 use crate::layout::{MEMORY_BYTES, SCRATCH, STACK_TOP};
-use crate::limits::START_UP_STEPS_MAX;
+use crate::limits::{START_UP_STEPS_MAX, TAINT_INSTRUCTIONS_PER_STEP};
 use crate::module::MemoryMap;
 use crate::sites::Sites;
 
@@ -43,17 +46,15 @@ pub struct Run {
     pub start_up_read_time: bool,
     /// Whether start-up used a path that `service.toml` does not describe.
     pub has_unknown_path: bool,
+    /// Whether start-up or the request read a pointer's top bytes from memory.
+    pub has_read_top_bytes: bool,
 }
 
 impl Run {
     /// Returns whether the program did something that the sandbox cannot follow as a server would.
     pub fn has_diverged(&self) -> bool {
         let cause = self.termination.as_ref().map(|termination| termination.cause);
-        matches!(cause, Some(Cause::Diverged(_) | Cause::Handled))
-    }
-
-    pub fn is_out_of_steps(&self) -> bool {
-        self.termination.as_ref().is_some_and(|it| it.cause == Cause::OutOfSteps)
+        matches!(cause, Some(Cause::Diverged(_) | Cause::Handled | Cause::TopBytes))
     }
 
     pub fn why_it_ended(&self, sites: &Sites) -> String {
@@ -81,11 +82,14 @@ pub enum Undecided {
 pub struct Instance {
     store: Store<Host>,
     memory: wasmtime::Memory,
-    start: TypedFunc<(), ()>,
+    imports: Vec<Extern>,
+    start: TypedFunc<u64, ()>,
     entry: TypedFunc<(u32, u64), ()>,
     stack: Global,
     lowest_stack: Global,
     steps: Global,
+    /// Whether the program reads a stored pointer's top bytes as zeros. See `top_bytes.rs`.
+    pub zeroes_top_bytes: bool,
 }
 
 impl Instance {
@@ -111,15 +115,17 @@ impl Instance {
             stack: instance.get_global(&mut store, "stack").ok_or_else(missing)?,
             lowest_stack: instance.get_global(&mut store, "lowest_stack").ok_or_else(missing)?,
             steps: instance.get_global(&mut store, "steps").ok_or_else(missing)?,
+            zeroes_top_bytes: false,
             memory,
+            imports,
             store,
         })
     }
 
-    /// Runs the constructors and `LLVMFuzzerInitialize`.
-    pub fn start_up(mut self) -> Result<Result<StartUp, Undecided>, Error> {
+    /// Runs the constructors and `LLVMFuzzerInitialize`, with the calendar clock at `time`.
+    pub fn start_up(mut self, time: u64) -> Result<Result<StartUp, Undecided>, Error> {
         self.prepare(START_UP_STEPS_MAX, Recorder::new(0, Attempt::First))?;
-        let mut result = self.start.call(&mut self.store, ());
+        let mut result = self.start.call(&mut self.store, time);
         // A snapshot does not include the out-of-bounds store, so it could not hold a huge block.
         if self.store.data().recorder.oblivious.holds_a_huge_block() {
             result = Err(Stop::Exhausted.into());
@@ -169,6 +175,31 @@ impl Instance {
         Ok(run?.map(|run| Run { used_bytes, ..run }))
     }
 
+    /// Runs a request in the interpreter of `taint`. That counts no steps, and marks no cards, so the
+    /// instance cannot be restored.
+    pub fn taint_run(
+        mut self,
+        code: &Listing,
+        snapshot: &Snapshot,
+        request: &[u8],
+        conditions: Conditions,
+        attempt: Attempt,
+        is_restart: bool,
+    ) -> Result<Result<Run, Undecided>, Error> {
+        let mut recorder = Recorder::new(request.len(), attempt);
+        recorder.oblivious.shadow = Some(Shadow::new().map_err(Error::engine)?);
+        self.prepare(conditions.steps, recorder)?;
+        if is_restart {
+            self.memory().count(Counter::Restarts);
+        }
+        let address = snapshot.request_address();
+        self.memory.write(&mut self.store, address, request).map_err(Error::engine)?;
+        let fuel = (conditions.steps as u64).saturating_mul(TAINT_INSTRUCTIONS_PER_STEP);
+        let machine = Machine::new(code, [request.len() as u64, conditions.time], fuel);
+        let result = machine.run(&mut self.store, self.memory, &self.imports);
+        self.conclude(result, conditions.steps)
+    }
+
     pub fn bytes(&self) -> &[u8] {
         self.memory.data(&self.store)
     }
@@ -182,6 +213,9 @@ impl Instance {
         let top = STACK_TOP as i64;
         for (global, value) in [(self.stack, top), (self.lowest_stack, top), (self.steps, steps)] {
             global.set(&mut self.store, value.into()).map_err(Error::engine)?;
+        }
+        if self.zeroes_top_bytes {
+            self.memory().count(Counter::ZeroesTopBytes);
         }
         self.store.data_mut().recorder = recorder;
         Ok(())
@@ -212,7 +246,7 @@ impl Instance {
                 (_, Some(Stop::Diverged(what))) => Cause::Diverged(*what),
                 (_, Some(Stop::Handled)) => Cause::Handled,
                 (_, Some(Stop::Exit)) => Cause::Exit,
-                (_, Some(Stop::Exhausted | Stop::Restart)) => Cause::Exhausted,
+                (_, Some(Stop::Exhausted | Stop::Restart | Stop::Uncertain)) => Cause::Exhausted,
                 (None, None) => return Err(Error::engine(error)),
             }),
         };
@@ -235,6 +269,7 @@ impl Instance {
             has_read_time: state.has_read_time,
             start_up_read_time: state.start_up_read_time,
             has_unknown_path: state.has_unknown_path,
+            has_read_top_bytes: state.has_read_top_bytes,
         }))
     }
 }

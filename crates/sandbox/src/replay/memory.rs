@@ -4,7 +4,8 @@
 use std::ops::Range;
 
 use crate::layout::{
-    CARD_SHIFT, CARDS_START, FIRST_DISTANT_SLOT, SCRATCH, SHADOW_START, SLOTS, STACK_TOP, label,
+    CARD_SHIFT, CARDS_START, FIRST_DISTANT_SLOT, HEAP_END, MARKS_START, SCRATCH, SHADOW_START,
+    SLOTS, STACK_TOP, label,
 };
 use crate::limits::{OUTPUT_BYTES, RESIDENT_BYTES};
 use crate::module::MemoryMap;
@@ -12,7 +13,7 @@ use crate::module::MemoryMap;
 /// A multiple of any machine's page size.
 const PAGE_BYTES: usize = 64 << 10;
 /// The number of 32-bit words in `cordon_state` before its output fields.
-const STATE_WORDS: usize = 20;
+const STATE_WORDS: usize = 22;
 
 pub struct Memory<'a> {
     pub bytes: &'a mut [u8],
@@ -43,6 +44,7 @@ pub struct State {
     pub has_read_time: bool,
     pub start_up_read_time: bool,
     pub has_unknown_path: bool,
+    pub has_read_top_bytes: bool,
     /// A bit for each signal whose handler could jump back into the program.
     pub recoverable_signals: u32,
     pub trace: u64,
@@ -54,6 +56,7 @@ pub enum Counter {
     Runaways = 4,
     Redirects = 5,
     Restarts = 10,
+    ZeroesTopBytes = 19,
 }
 
 /// Returns the addresses of the shadow bytes that say which parts of a range are poisoned. See
@@ -62,37 +65,19 @@ pub fn shadow_of(range: Range<usize>) -> Range<usize> {
     SHADOW_START as usize + range.start / 8..SHADOW_START as usize + range.end.div_ceil(8)
 }
 
-impl Memory<'_> {
-    /// Returns the bytes at a pointer's address, ignoring its slot.
-    pub fn at(&mut self, pointer: u64, size: u64) -> Option<&mut [u8]> {
-        let start = pointer as u32 as usize;
-        self.marked(start..start.checked_add(size as usize)?)
-    }
+/// Returns the addresses of a range's marks. See `top_bytes.h`.
+pub fn marks_of(range: Range<usize>) -> Range<usize> {
+    MARKS_START as usize + range.start..MARKS_START as usize + range.end
+}
 
-    /// Returns a range of the stack, the variables or the heap. Constants are not restored between
-    /// requests, so nothing may be written to them.
-    pub fn writable(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
-        let on_the_stack = (SCRATCH.end..STACK_TOP as usize).contains(&range.start);
-        let allowed = on_the_stack || range.start >= self.map.variables as usize;
-        self.marked(range).filter(|_| allowed)
-    }
+/// Returns the 32-bit words at an address. Those beyond the end of `bytes` are zeros.
+fn words<const N: usize>(bytes: &[u8], address: usize) -> [u32; N] {
+    let (words, _) = bytes.get(address..).unwrap_or_default().as_chunks();
+    std::array::from_fn(|index| words.get(index).map_or(0, |word| u32::from_le_bytes(*word)))
+}
 
-    /// Returns a range for writing, after marking its cards as the program's own stores do.
-    fn marked(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
-        let (bytes, cards) = self.bytes.split_at_mut(CARDS_START as usize);
-        let bytes = bytes.get_mut(range.clone())?;
-        if self.map.marks_cards {
-            cards[range.start >> CARD_SHIFT..=range.end >> CARD_SHIFT].fill(1);
-        }
-        Some(bytes)
-    }
-
-    fn words<const N: usize>(&self, address: usize) -> [u32; N] {
-        let (words, _) = self.bytes.get(address..).unwrap_or_default().as_chunks();
-        std::array::from_fn(|index| words.get(index).map_or(0, |word| u32::from_le_bytes(*word)))
-    }
-
-    pub fn state(&self) -> State {
+impl State {
+    pub fn at(bytes: &[u8], address: usize) -> State {
         let [
             call_site,
             responsible_site,
@@ -103,10 +88,10 @@ impl Memory<'_> {
             bad_bound_site,
             bad_bound_end,
             rest @ ..,
-        ] = self.words::<STATE_WORDS>(self.map.state as usize);
+        ] = words::<STATE_WORDS>(bytes, address);
         let [suppressed, ended_early, restarts, distant_count, has_copy, rest @ ..] = rest;
         let [may_overflow, time_readers, handled_signals, jump_targets, rest @ ..] = rest;
-        let [has_unknown_path, low, high] = rest;
+        let [has_unknown_path, has_read_top_bytes, _, low, high] = rest;
         State {
             call_site: call_site & label::SITE_MASK,
             responsible_site,
@@ -123,15 +108,54 @@ impl Memory<'_> {
             has_read_time: time_readers & 1 != 0,
             start_up_read_time: time_readers & 2 != 0,
             has_unknown_path: has_unknown_path != 0,
+            has_read_top_bytes: has_read_top_bytes != 0,
             recoverable_signals: if jump_targets == 0 { 0 } else { handled_signals },
             trace: u64::from(high) << 32 | u64::from(low),
         }
+    }
+}
+
+impl Memory<'_> {
+    /// Returns the bytes at a pointer's address, ignoring its slot.
+    pub fn at(&mut self, pointer: u64, size: u64) -> Option<&mut [u8]> {
+        let start = pointer as u32 as usize;
+        self.for_writing(start..start.checked_add(size as usize)?)
+    }
+
+    /// Returns a range of the stack, the variables or the heap. Constants are not restored between
+    /// requests, so nothing may be written to them.
+    pub fn writable(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
+        let on_the_stack = (SCRATCH.end..STACK_TOP as usize).contains(&range.start);
+        let allowed = on_the_stack || range.start >= self.map.variables as usize;
+        if allowed { self.for_writing(range) } else { None }
+    }
+
+    /// Returns a range for writing, after clearing its marks as the program's own stores do.
+    fn for_writing(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
+        if self.map.marks_top_bytes && range.end <= HEAP_END as usize {
+            self.marked(marks_of(range.clone()))?.fill(0);
+        }
+        self.marked(range)
+    }
+
+    /// Returns a range for writing, after marking its cards as the program's own stores do.
+    fn marked(&mut self, range: Range<usize>) -> Option<&mut [u8]> {
+        let (bytes, cards) = self.bytes.split_at_mut(CARDS_START as usize);
+        let bytes = bytes.get_mut(range.clone())?;
+        if self.map.marks_cards {
+            cards[range.start >> CARD_SHIFT..=range.end >> CARD_SHIFT].fill(1);
+        }
+        Some(bytes)
+    }
+
+    pub fn state(&self) -> State {
+        State::at(self.bytes, self.map.state as usize)
     }
 
     /// Returns the contents of the ring buffer that `output.h` fills, oldest byte first.
     pub fn last_output(&self) -> String {
         let start = self.map.state as usize + 4 * STATE_WORDS;
-        let ([output_bytes], size) = (self.words(start), OUTPUT_BYTES as usize);
+        let ([output_bytes], size) = (words(self.bytes, start), OUTPUT_BYTES as usize);
         let Some(ring) = self.bytes.get(start + 4..start + 4 + size) else { return String::new() };
         let positions = (output_bytes as usize).saturating_sub(size)..output_bytes as usize;
         let bytes: Vec<_> = positions.map(|at| ring[at % size]).collect();
@@ -148,7 +172,7 @@ impl Memory<'_> {
 
     pub fn count(&mut self, counter: Counter) {
         let address = u64::from(self.map.state) + 4 * counter as u64;
-        let [count] = self.words(address as usize);
+        let [count] = words(self.bytes, address as usize);
         if let Some(word) = self.at(address, 4) {
             word.copy_from_slice(&count.wrapping_add(1).to_le_bytes());
         }
@@ -158,7 +182,7 @@ impl Memory<'_> {
     /// has memory.
     pub fn true_size(&self, partial: &Object) -> u64 {
         let end = u64::from(partial.start as u32).saturating_add(partial.size);
-        let [low, high] = self.words(end as usize);
+        let [low, high] = words(self.bytes, end as usize);
         u64::from(high) << 32 | u64::from(low)
     }
 
@@ -166,7 +190,7 @@ impl Memory<'_> {
         if slot >= SLOTS {
             return Object::default();
         }
-        let [low, high, size, label] = self.words(self.map.objects(slot..slot + 1).start);
+        let [low, high, size, label] = words(self.bytes, self.map.objects(slot..slot + 1).start);
         Object { start: u64::from(high) << 32 | u64::from(low), size: size.into(), label }
     }
 
