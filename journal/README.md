@@ -314,6 +314,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-19 | [A fault that was tolerated on some date let a confirmed exploit through](bug-date-excuses-an-exploit.md) |
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](bug-leap-excuses-a-suspect.md) |
 | sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
+| sandbox-29 | [No revocation let a request pass whose fault came of the leap of years](bug-revoked-after-a-leap.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |

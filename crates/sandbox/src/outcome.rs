@@ -19,6 +19,10 @@ pub struct Outcome {
     /// signature for any of these blocks the request. The guard leaves out a fault that comes only of
     /// the years that seem to pass after start-up.
     pub aliases: Vec<[BugId; 4]>,
+    /// The names of such faults, and of those that the request trips after a recent start-up. Which of
+    /// them occur depends on how long the server has run. Their signatures do not block the request, but
+    /// it is unchecked unless they are revoked or overridden.
+    pub depends_on_uptime: Vec<[BugId; 4]>,
     /// The sandbox cannot know what an out-of-bounds read would return on a real server, so it
     /// guesses 0. [`Program::screen`](crate::Program::screen) then runs the request again with 1, and
     /// these are the bugs that the second attempt trips.
@@ -73,10 +77,16 @@ impl Outcome {
         self.aliases.iter().flatten().chain(guesses).copied()
     }
 
+    /// Returns the bugs that the request may trip. A signature for one of them leaves it unchecked.
+    pub fn possible_bugs(&self) -> impl Iterator<Item = &BugId> {
+        self.guesses.iter().chain(self.depends_on_uptime.as_flattened())
+    }
+
     /// Returns a bug that the guard may not report, and that is not decided under any of its names.
     /// Nothing says whether such a read is harmless, so the guard cannot vouch for the request.
     pub fn unreported_read(&self, is_decided: impl Fn(&BugId) -> bool) -> Option<BugId> {
-        let undecided = self.aliases.iter().filter(|names| !names.iter().any(&is_decided));
+        let faults = self.aliases.iter().chain(&self.depends_on_uptime);
+        let undecided = faults.filter(|names| !names.iter().any(&is_decided));
         undecided.map(|names| names[0]).find(|bug| !self.reportable.contains(bug))
     }
 }

@@ -251,13 +251,14 @@ impl Program {
         let fixed =
             self.runner.run(request, Conditions { time: FIXED_TIME_SECONDS, ..conditions })?;
         let classifier = self.classifier()?;
-        let real = [&recent, &fixed]
-            .map(|run| Outcome::classified(run, &classifier, &self.manifest).aliases.concat())
-            .concat();
-        let excused: Vec<_> =
-            outcome.aliases.extract_if(.., |names| !real.contains(&names[0])).flatten().collect();
-        outcome.guesses.retain(|name| !excused.contains(name));
-        outcome.over_budget |= !excused.is_empty();
+        let [recent, fixed] = [&recent, &fixed]
+            .map(|run| Outcome::classified(run, &classifier, &self.manifest).aliases);
+        let is_real = |bug| recent.iter().chain(&fixed).any(|names| names.contains(&bug));
+        let excused: Vec<_> = outcome.aliases.extract_if(.., |names| !is_real(names[0])).collect();
+        if !excused.is_empty() {
+            outcome.guesses.retain(|name| !excused.as_flattened().contains(name));
+            outcome.depends_on_uptime = [excused, recent].concat();
+        }
         Ok(())
     }
 

@@ -272,7 +272,33 @@ fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocke
     assert_eq!(program.run(b"x").unwrap(), Outcome::default());
     let is_blocked = common::blocks(&program, &[190, 0], b"x");
     assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
-    assert!(program.screen(b"x").unwrap().over_budget, "an old server would have the fault");
+    let (outcome, bug) = (program.screen(b"x").unwrap(), program.run(&[190, 0]).unwrap().bugs[0]);
+    assert!(outcome.possible_bugs().any(|it| *it == bug), "an old server would have the fault");
+    assert_eq!(outcome.unreported_read(|_| false), Some(bug));
+    assert!(!outcome.over_budget, "sandbox-29: no revocation can let the request pass");
+}
+
+/// A request is a letter and an index. `o` uses the index on a server that has run for an hour, and `y` on one
+/// that has run for under a year. `b` is like `y`, but trips another bug on an older server.
+static BY_UPTIME: LazyLock<Program> = LazyLock::new(|| {
+    let source = "#include <time.h>
+        static long started;
+        static volatile char table[8], other[8];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            long hours = (time(0) - started) / 3600, years = hours / (24 * 365);
+            if (size != 2 || (*data == 'o' && !hours) || (*data == 'y' && years)) return 0;
+            if (*data == 'b' && years) return other[data[1]] = 1;
+            return table[data[1]] = 1;
+        }";
+    common::load_with(source, &[b"benign"], "")
+});
+
+#[test]
+fn a_bug_that_only_a_young_server_reaches_is_not_forgotten_with_the_fault_of_an_old_one() {
+    let bug = BY_UPTIME.run(b"-\x08").unwrap().bugs[0];
+    let outcome = BY_UPTIME.screen(b"b\x08").unwrap();
+    assert!(!outcome.bugs.contains(&bug) && outcome.possible_bugs().any(|it| *it == bug));
 }
 
 /// Every request overflows the first table after a year. One of two bytes also overflows the second, at any

@@ -45,7 +45,8 @@ pub(crate) enum Reason {
     Undecided,
     /// The request makes a faulting read that is not tolerated and has no signature.
     FaultingRead,
-    /// The request's faults are excused, but its path depends on bytes that only the server has.
+    /// The request's faults are excused, but its path depends on bytes that only the server has, or
+    /// on how long the server has run.
     UnknownBytes,
     /// The host may have missed a signature, because it is cut off or its engine is not running.
     Isolated,

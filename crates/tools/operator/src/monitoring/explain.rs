@@ -95,7 +95,7 @@ pub(crate) fn explain_request(
     let unchecked = enforces
         && (outcome.over_budget
             || outcome.depends_on_guess
-            || outcome.guesses.iter().any(|bug| build.ordered.contains_key(bug))
+            || outcome.possible_bugs().any(|bug| build.ordered.contains_key(bug))
             || program.suspects(request)?.iter().any(|bug| build.ordered.contains_key(bug))
             || outcome.unreported_read(|bug| entry(*bug).is_some()).is_some());
     let blocks = entries.iter().any(|entry| entry.row.state == Some("in_force"))
