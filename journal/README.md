@@ -150,8 +150,10 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
+| sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
 | sandbox-22 | [The watch on a pointer's top bytes ends replays that it could follow](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
+| sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
@@ -313,7 +315,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-18 | [A service that had built before was refused for want of `unlisted`](bug-unlisted-was-required.md) |
 | sandbox-19 | [A fault that was tolerated on some date let a confirmed exploit through](bug-date-excuses-an-exploit.md) |
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](bug-leap-excuses-a-suspect.md) |
-| sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
 | sandbox-29 | [No revocation let a request pass whose fault came of the leap of years](bug-revoked-after-a-leap.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |

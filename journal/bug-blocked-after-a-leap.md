@@ -1,6 +1,6 @@
 # A legitimate request was blocked if the leap of years made it trip a confirmed bug
 
-Ids: sandbox-21. Fixed.
+Ids: sandbox-21. Partly fixed.
 
 **How it showed.** A program counted some requests in a table, by the days since its start-up. An exploit that gave the index itself had a signature.
 A legitimate request that used the table then matched that signature, although it is clean on any server that has run for under a year.
@@ -25,7 +25,13 @@ The snapshot differs between machines, so it is never used to confirm a bug. It 
 
 **Test.** In `crates/sandbox/tests/clock.rs`: `a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked` and `a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_other`.
 `a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_clock` has the three variants, which are still blocked.
+The open part is an expected failure in `testing/known-bugs/cases/blocked_after_restart_of_server.py`.
 
 **Cost.** One more start-up and one more snapshot on each machine, for such a service. nginx and Redis are such services. A request whose faults need the present time takes two more replays.
-The guard takes a server to have run since its machine first loaded the module. A variant that works only on a server that has run for longer is unchecked, where it was blocked.
-A request that faults after that much time is still blocked on a server that has been restarted since. That is a real bug which [the server's state makes harmless](bug-blocked-for-want-of-state.md).
+The guard takes a server to have run since its machine first loaded the module. A variant that works only on a server that has run for longer [is unchecked](bug-exploit-for-an-older-server.md), where it was blocked.
+Hosts that loaded it at different times can therefore give different verdicts, and `cordon explain` goes by the operator's own cache.
+A start-up that never ends at the present date delays the first load until its budget is spent. That took 37 s on a busy machine.
+
+**Still open.** The leap grows again from the day of that load, and the guard does not know when its server was restarted. With a table of 30 days, a host blocked the legitimate request 40 days later.
+A snapshot that was made under a wrong clock is also kept after the clock is corrected. With a clock 400 days ahead, the program then saw time run backwards, and the request was blocked.
+Renewing the snapshot would shorten the leap, and leave more variants unchecked. A full fix needs the server's own time of start-up, which the guard is not told. We did not try that.

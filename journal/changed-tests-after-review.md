@@ -474,3 +474,11 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.
 Members now have a moment to commit a block again from their saved locks, so the check shows that an entry survives a power cut, and not that it was on disk when its command returned.
+
+### The leap of years, and the audit's wait for copies
+
+| Change | Verdict |
+|---|---|
+| cbf7423a `clock.rs`: the expected failure of sandbox-21 becomes a regression test | As strict. It has the same program, controls and assertion, and also requires the request to be unchecked |
+| The fix of sandbox-29 replaces that test's `over_budget` | The test now requires the bug to be among the possible ones, which leaves the request unchecked. `revoked_after_a_leap.py` checks that verdict on real hosts. This change has had no second reader |
+| 41b66362 `Link.copying` reads the 14th field of `Present`, and not the 15th | Right, and as strict. `copying` is the 14th field of `Presence`, and `forgot_vote` the 15th. The members get more time than they did, but only the wait that the step always meant, with the same limit and expectations. The 15th was right until 891a42fa removed the field `inheriting`. `newest_certificate` and `pull` read the right fields. This was read, and not run |

@@ -325,6 +325,24 @@ mod known_bugs {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "sandbox-28: a variant for an older server is not blocked")]
+    fn a_variant_is_blocked_if_it_needs_a_server_that_started_before_the_module_was_loaded() {
+        let bug = BY_UPTIME.run(b"-\x08").unwrap().bugs[0];
+        assert!(common::blocks(&BY_UPTIME, b"-\x08", b"-\x09"));
+        assert!(BY_UPTIME.screen(b"o\x08").unwrap().possible_bugs().any(|it| *it == bug));
+        let is_blocked = common::blocks(&BY_UPTIME, b"-\x08", b"o\x08");
+        assert!(is_blocked, "sandbox-28: a variant for an older server is not blocked");
+    }
+
+    #[test]
+    #[should_panic(expected = "servers-2: an exploit for a young server is called clean")]
+    fn an_exploit_that_needs_a_young_server_is_not_called_clean() {
+        assert_eq!(BY_UPTIME.run(b"y\x08").unwrap().bugs.len(), 1);
+        let is_clean = BY_UPTIME.screen(b"y\x08").unwrap() == Outcome::default();
+        assert!(!is_clean, "servers-2: an exploit for a young server is called clean");
+    }
+
+    #[test]
     #[should_panic(expected = "sandbox-4: an exploit that needs the present time")]
     fn an_exploit_that_needs_the_present_time_can_be_confirmed_if_start_up_reads_the_clock() {
         let bug = STARTED.screen(&attack(present())).unwrap().bugs[0];
