@@ -30,6 +30,7 @@ The open part is an expected failure in `testing/known-bugs/cases/blocked_after_
 **Cost.** One more start-up and one more snapshot on each machine, for such a service. nginx and Redis are such services. A request whose faults need the present time takes two more replays.
 The guard takes a server to have run since its machine first loaded the module. A variant that works only on a server that has run for longer [is unchecked](bug-exploit-for-an-older-server.md), where it was blocked.
 Hosts that loaded it at different times can therefore give different verdicts, and `cordon explain` goes by the operator's own cache.
+For nginx with 300 sites the snapshot is 69 MB of a cache of 290 MB, and making it took 0.6 to 0.9 s, once on each machine. A restart with a full cache was ready in 0.2 s.
 A start-up that never ends at the present date delays the first load until its budget is spent. That took 37 s on a busy machine.
 
 **Still open.** The leap grows again from the day of that load, and the guard does not know when its server was restarted. With a table of 30 days, a host blocked the legitimate request 40 days later.
