@@ -530,3 +530,10 @@ The first two cases gate CI, and need their detector to answer a survey within 0
 
 fce0e17c changes five cases of `machine.c` from `STOPS` to `UNSURE`. A second reader found them at least as strict. Their code and their native runs are the same, and alone each must still have no bug and be unchecked, in a replay and in the guard.
 With an overrun after it, each had to miss that overrun, and must now find it. `last_byte_then_another.py` changed only in its description.
+### The leap of years, and the audit's wait for copies
+
+| Change | Verdict |
+|---|---|
+| cbf7423a `clock.rs`: the expected failure of sandbox-21 becomes a regression test | As strict. It has the same program, controls and assertion, and also requires the request to be unchecked |
+| The fix of sandbox-29 replaces that test's `over_budget` | The test now requires the bug to be among the possible ones, which leaves the request unchecked. `revoked_after_a_leap.py` checks that verdict on real hosts. This change has had no second reader |
+| 41b66362 `Link.copying` reads the 14th field of `Present`, and not the 15th | Right, and as strict. `copying` is the 14th field of `Presence`, and `forgot_vote` the 15th. The members get more time than they did, but only the wait that the step always meant, with the same limit and expectations. The 15th was right until 891a42fa removed the field `inheriting`. `newest_certificate` and `pull` read the right fields. This was read, and not run |

@@ -291,7 +291,33 @@ fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocke
     assert_eq!(program.run(b"x").unwrap(), Outcome::default());
     let is_blocked = common::blocks(&program, &[190, 0], b"x");
     assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
-    assert!(program.screen(b"x").unwrap().over_budget, "an old server would have the fault");
+    let (outcome, bug) = (program.screen(b"x").unwrap(), program.run(&[190, 0]).unwrap().bugs[0]);
+    assert!(outcome.possible_bugs().any(|it| *it == bug), "an old server would have the fault");
+    assert_eq!(outcome.unreported_read(|_| false), Some(bug));
+    assert!(!outcome.over_budget, "sandbox-29: no revocation can let the request pass");
+}
+
+/// A request is a letter and an index. `o` uses the index on a server that has run for an hour, and `y` on one
+/// that has run for under a year. `b` is like `y`, but trips another bug on an older server.
+static BY_UPTIME: LazyLock<Program> = LazyLock::new(|| {
+    let source = "#include <time.h>
+        static long started;
+        static volatile char table[8], other[8];
+        int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            long hours = (time(0) - started) / 3600, years = hours / (24 * 365);
+            if (size != 2 || (*data == 'o' && !hours) || (*data == 'y' && years)) return 0;
+            if (*data == 'b' && years) return other[data[1]] = 1;
+            return table[data[1]] = 1;
+        }";
+    common::load_with(source, &[b"benign"], "")
+});
+
+#[test]
+fn a_bug_that_only_a_young_server_reaches_is_not_forgotten_with_the_fault_of_an_old_one() {
+    let bug = BY_UPTIME.run(b"-\x08").unwrap().bugs[0];
+    let outcome = BY_UPTIME.screen(b"b\x08").unwrap();
+    assert!(!outcome.bugs.contains(&bug) && outcome.possible_bugs().any(|it| *it == bug));
 }
 
 /// Every request overflows the first table after a year. One of two bytes also overflows the second, at any
@@ -316,6 +342,24 @@ fn a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_
 
 mod known_bugs {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-28: a variant for an older server is not blocked")]
+    fn a_variant_is_blocked_if_it_needs_a_server_that_started_before_the_module_was_loaded() {
+        let bug = BY_UPTIME.run(b"-\x08").unwrap().bugs[0];
+        assert!(common::blocks(&BY_UPTIME, b"-\x08", b"-\x09"));
+        assert!(BY_UPTIME.screen(b"o\x08").unwrap().possible_bugs().any(|it| *it == bug));
+        let is_blocked = common::blocks(&BY_UPTIME, b"-\x08", b"o\x08");
+        assert!(is_blocked, "sandbox-28: a variant for an older server is not blocked");
+    }
+
+    #[test]
+    #[should_panic(expected = "servers-2: an exploit for a young server is called clean")]
+    fn an_exploit_that_needs_a_young_server_is_not_called_clean() {
+        assert_eq!(BY_UPTIME.run(b"y\x08").unwrap().bugs.len(), 1);
+        let is_clean = BY_UPTIME.screen(b"y\x08").unwrap() == Outcome::default();
+        assert!(!is_clean, "servers-2: an exploit for a young server is called clean");
+    }
 
     #[test]
     #[should_panic(expected = "sandbox-4: an exploit that needs the present time")]
