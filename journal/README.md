@@ -313,6 +313,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-18 | [A service that had built before was refused for want of `unlisted`](bug-unlisted-was-required.md) |
 | sandbox-19 | [A fault that was tolerated on some date let a confirmed exploit through](bug-date-excuses-an-exploit.md) |
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](bug-leap-excuses-a-suspect.md) |
+| sandbox-24 | [The C library took the end of an object for the end of a text](bug-library-stops-at-the-end.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |

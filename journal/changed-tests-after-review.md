@@ -470,6 +470,11 @@ The wait cannot hide a stall, since a handover that does not end is noted as stu
 
 The second reader's own change to `trimmed_through_a_small_build.py` was read by the fix's author. Its control now forces the upgrade and requires it to succeed, which is stricter. The trigger and the expectation are the same.
 
+### A number with no terminator
+
+`read_back.c` parsed an overflowed `1.0625e+2` with `strtod`, and expected a clean request. That result needs the next byte not to be a digit, so the case relied on [sandbox-24](bug-library-stops-at-the-end.md).
+Its text now ends in `;`, and its assertions are the same. This change has had no second reader.
+
 ### The audit's pairs
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.

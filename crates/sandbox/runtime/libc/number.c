@@ -12,13 +12,21 @@
 
 static unsigned digit(int c) { return isdigit(c) ? c - '0' : isalpha(c) ? (c | 32) - 'a' + 10 : 99; }
 
+/* Reads a byte that AddressSanitizer does not check. Outside an object it is no fault, but the
+ * guard must learn that its value is unknown. */
+static int unseen(const char *s) {
+    cordon_suppress_reports(1);
+    int byte = *s;
+    return cordon_suppress_reports(-1), byte;
+}
+
 static unsigned long integer(const char *text, char **end, int base, int is_signed) {
     const char *s = text;
     if (base < 0 || base == 1 || base > 36) return errno = EINVAL, 0;
     while (isspace(*s)) s++;
     int negative = *s == '-', overflow = 0;
     if (negative || *s == '+') s++;
-    if ((!base || base == 16) && *s == '0' && (s[1] | 32) == 'x' && cordon_valued_bytes(s) > 2 && isxdigit(s[2]))
+    if ((!base || base == 16) && *s == '0' && (s[1] | 32) == 'x' && isxdigit(unseen(s + 2)))
         s += 2, base = 16;
     if (!base) base = *s == '0' ? 8 : 10;
     unsigned long value = 0, limit = is_signed ? (unsigned long)LONG_MAX + negative : ULONG_MAX;
@@ -44,45 +52,41 @@ int atoi(const char *text) { return strtol(text, 0, 10); }
 long atol(const char *text) { return strtol(text, 0, 10); }
 long long atoll(const char *text) { return strtol(text, 0, 10); }
 
-/* AddressSanitizer does not check the reads of strtod, so here the end of the object ends the
- * number. */
-static int peek(const char *s) { return cordon_room(s) || cordon_valued_bytes(s) || !s ? *s : 0; }
-
 static int skip_word(const char **s, const char *word) {
     size_t n = strlen(word);
-    return cordon_valued_bytes(*s) >= n && !strncasecmp(*s, word, n) ? (*s += n, 1) : 0;
+    return !strncasecmp(*s, word, n) ? (*s += n, 1) : 0;
 }
 
 static const char *skip_exponent(const char *s, int letter) {
-    if ((peek(s) | 32) != letter) return s;
-    const char *digits = s + 1 + (peek(s + 1) == '-' || peek(s + 1) == '+');
-    while (isdigit(peek(digits))) s = ++digits;
+    if ((*s | 32) != letter) return s;
+    const char *digits = s + 1 + (s[1] == '-' || s[1] == '+');
+    while (isdigit(*digits)) s = ++digits;
     return s;
 }
 
 static double not_a_number(const char **text) {
     const char *s = *text;
-    if (peek(s) != '(') return NAN;
-    for (s++; isalnum(peek(s)) || peek(s) == '_';) s++;
-    if (peek(s) == ')') *text = s + 1;
+    if (*s != '(') return NAN;
+    for (s++; isalnum(*s) || *s == '_';) s++;
+    if (*s == ')') *text = s + 1;
     return NAN;
 }
 
 static double magnitude(const char **text) {
     const char *first = *text, *s = first;
-    if (isalpha(peek(s)))
+    if (isalpha(*s))
         return skip_word(text, "inf") ? (skip_word(text, "inity"), INFINITY) : skip_word(text, "nan") ? not_a_number(text) : 0;
-    int hex = peek(s) == '0' && (peek(s + 1) | 32) == 'x' && isxdigit(peek(s + 2 + (peek(s + 2) == '.')));
+    int hex = *s == '0' && (s[1] | 32) == 'x' && isxdigit(s[2 + (s[2] == '.')]);
     int digits = 0, point = 0, places = 0;
     double value = 0;
     /* Most numbers are short and whole, and need no floating point. */
     for (unsigned long whole = 0; s - first < 16; whole = whole * 10 + *s++ - '0') {
-        int next = peek(s);
+        int next = *s;
         if (isdigit(next)) continue;
         if (next != '.' && !isalpha(next)) return *text = s, whole;
         break;
     }
-    for (s = first + 2 * hex; digit(peek(s)) < (hex ? 16 : 10) || (peek(s) == '.' && !point); s++)
+    for (s = first + 2 * hex; digit(*s) < (hex ? 16 : 10) || (*s == '.' && !point); s++)
         if (*s == '.') point = 1;
         else digits++, places += point, value = value * (hex ? 16 : 10) + digit(*s);
     if (!digits) return 0;
@@ -97,12 +101,13 @@ static double magnitude(const char **text) {
     return value;
 }
 
+/* AddressSanitizer does not check these reads. */
 double strtod(const char *text, char **end) {
     const char *s = text;
     cordon_suppress_reports(1);
-    while (isspace(peek(s))) s++;
-    int negative = peek(s) == '-';
-    const char *first = s += negative || peek(s) == '+';
+    while (isspace(*s)) s++;
+    int negative = *s == '-';
+    const char *first = s += negative || *s == '+';
     double value = magnitude(&s);
     cordon_suppress_reports(-1);
     if (end) *end = (char *)(s == first ? text : s);

@@ -81,11 +81,12 @@ static void long_real(struct output *out, struct style *style, int letter, long 
 
 static void string(struct output *out, struct style *style, const char *text) {
     if (!text) text = style->precision < 6ul ? "" : "(null)";
-    /* AddressSanitizer does not check "%.*s". */
-    if (style->starred && style->precision > (long)cordon_valued_bytes(text)) style->precision = cordon_valued_bytes(text);
     style->zero = 0;
+    /* AddressSanitizer does not check "%.*s". Reading the terminator tells the guard if that is a guess. */
     cordon_suppress_reports(style->starred);
-    field(out, style, "", 0, text, strnlen(text, style->precision));
+    size_t n = strnlen(text, style->precision);
+    if (style->starred && n < (size_t)style->precision) (void)((const volatile char *)text)[n];
+    field(out, style, "", 0, text, n);
     cordon_suppress_reports(-style->starred);
 }
 

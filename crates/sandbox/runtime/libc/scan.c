@@ -6,12 +6,13 @@
 #include <stdlib.h>
 #include <string.h>
 
-/* `has_ended` says whether the scan has asked for a byte after the last. */
+/* Only a file has an `end`. `has_ended` says whether the scan has asked for a byte after the last. */
 struct input { const char *at, *end; int is_file, has_ended; };
 
 /* A NUL ends a string. In a file it is an ordinary byte. */
 static int more(struct input *in) {
-    if (in->is_file && in->at < in->end && !*in->at) cordon_diverge("scanf of a file with a NUL in it");
+    if (!in->is_file) return *in->at;
+    if (in->at < in->end && !*in->at) cordon_diverge("scanf of a file with a NUL in it");
     in->has_ended |= in->at >= in->end;
     return in->at < in->end && *in->at;
 }
@@ -131,7 +132,7 @@ static int scan(struct input *in, const char *format, va_list arguments) {
 int vsscanf(const char *text, const char *format, va_list arguments) {
     if (!text) cordon_read(text, 1);
     cordon_suppress_reports(1);
-    int assigned = scan(&(struct input){text, text + cordon_valued_bytes(text)}, format, arguments);
+    int assigned = scan(&(struct input){text}, format, arguments);
     return cordon_suppress_reports(-1), assigned;
 }
 

@@ -41,6 +41,7 @@ fn manufacture(access: &Access, times: u64) -> Manufactured {
     match access.flags & (access::WRITE | access::LOADS_POINTER) {
         0 | access::UPDATE => Manufactured::Bytes(times.saturating_sub(ZERO_READS) as u8),
         access::LOADS_POINTER if times <= ZERO_READS => Manufactured::Pointer,
+        access::LOADS_POINTER => Manufactured::Filler,
         _ => Manufactured::Zeros,
     }
 }

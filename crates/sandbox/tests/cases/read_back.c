@@ -66,7 +66,7 @@ static int reads_back(int line, const uint8_t *script, size_t size) {
     CASE(int *all = malloc(8); for (int i = 0; i < four; i++) all[i] = 9 - i; qsort(all, four, 4, by_value); return all[0] == 6 && all[3] == 9)
     CASE(memcpy(b, block(6, "0123456789"), ten); return b[9] == '9')
     CASE(a = block(6, "0123456789"); memmove(a + 2, a, ten); return a[11] == '9' && a[6] == '4')
-    CASE(return strtod(block(6, "1.0625e+2"), &end) == 106.25)
+    CASE(return strtod(block(6, "1.0625e+2;"), &end) == 106.25)
     CASE(a = block(6, "01234567;9"); return rawmemchr(a, ';') == a + 8)
     CASE(a[ten] = 1; return malloc_usable_size(a) == 6)
     CASE(a[-four] = 7; return a[-four] == 7)

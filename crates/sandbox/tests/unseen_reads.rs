@@ -1,0 +1,39 @@
+//! Tests reads whose bytes the guard could take for known, though a server has others.
+
+mod common;
+
+use std::sync::LazyLock;
+
+use cordon_sandbox::{Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/unseen_reads.c");
+
+/// Tolerates the reads of one byte that may change.
+static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &[b"c\x01"], ""));
+static NATIVE: LazyLock<common::Native> =
+    LazyLock::new(|| common::Native::plain(common::folder(SOURCE, &[]).path()));
+
+/// Asserts that only the sandbox divides by zero, and that the guard does not report it.
+fn assert_withheld(letter: u8) {
+    NATIVE.lines(&[vec![letter, 0]]);
+    let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
+    assert!(!outcome.bugs.is_empty() && outcome.reportable.is_empty(), "{}", letter as char);
+}
+
+fn calls_the_exploit_clean(letter: u8) -> bool {
+    PROGRAM.screen(&[letter, 200]).unwrap() == Outcome::default()
+}
+
+#[test]
+fn the_end_of_an_object_is_not_taken_for_the_end_of_a_number_or_a_text() {
+    for letter in *b"dlxsp" {
+        assert_withheld(letter);
+        assert!(!calls_the_exploit_clean(letter), "{}", letter as char);
+    }
+}
+
+#[test]
+fn a_pointer_is_unknown_however_many_unseen_accesses_came_before_it() {
+    assert_withheld(b'a');
+    assert!(!calls_the_exploit_clean(b'a'));
+}
