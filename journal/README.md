@@ -151,6 +151,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-21 | [A legitimate request is blocked if the leap of years makes it trip a confirmed bug](bug-blocked-after-a-leap.md) |
 | sandbox-22 | [The watch on a pointer's top bytes ends replays that it could follow](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
+| agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |

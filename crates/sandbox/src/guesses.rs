@@ -148,7 +148,9 @@ impl Guesses<'_> {
                 return Ok(true);
             }
         }
-        if checks_left > FAILED_CHECKS_MIN / 256 {
+        // Each probe gives a byte one value throughout, which is not proof enough for a report.
+        let may_change = |at: Progress| matches!(kind, Goal::Faults) && at.has_reread;
+        if checks_left > FAILED_CHECKS_MIN / 256 || may_change(goal) {
             return Ok(false);
         }
         let steps = self.conditions.steps / (256 / PROBE_BUDGETS) as i64;
@@ -156,7 +158,9 @@ impl Guesses<'_> {
             let run = probe(filler, steps)?;
             // The limit on steps alone bounds nothing: recursion earns more, and memory is slow to touch.
             let cost = run.steps + run.used_bytes as u64 / BYTES_PER_STEP as u64;
-            if reaches(&run).is_none_or(|it| it.unknown_bytes > 1) || cost > 2 * steps as u64 {
+            if reaches(&run).is_none_or(|it| it.unknown_bytes > 1 || may_change(it))
+                || cost > 2 * steps as u64
+            {
                 return Ok(false);
             }
         }

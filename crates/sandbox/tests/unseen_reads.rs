@@ -37,3 +37,19 @@ fn a_pointer_is_unknown_however_many_unseen_accesses_came_before_it() {
     assert_withheld(b'a');
     assert!(!calls_the_exploit_clean(b'a'));
 }
+
+#[test]
+fn a_fault_that_needs_a_byte_to_stay_the_same_between_two_reads_is_not_reported() {
+    assert_withheld(b'c');
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-25: the exploit is called clean")]
+    fn a_bug_behind_a_byte_that_changes_is_not_taken_for_a_clean_request() {
+        assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
+        assert!(!calls_the_exploit_clean(b'c'), "sandbox-25: the exploit is called clean");
+    }
+}

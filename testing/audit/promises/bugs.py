@@ -57,6 +57,7 @@ ROWS_OF = {
     "sandbox-21": "B4",
     "sandbox-22": "D2",
     "sandbox-23": "B2 B4 D2 D10",
+    "sandbox-25": "D2 D70",
     "servers-2": "D2 D10 D70",
     "servers-4": "D2 D9 D70",
     "servers-9": "D2 D10 D70",

@@ -70,6 +70,7 @@ pub struct FailureOblivious {
     /// See [`Progress::unknown_bytes`].
     unknown_bytes: u8,
     has_read_freed: bool,
+    has_reread: bool,
     last_unknown: Option<(Owner, i64)>,
     guess: u8,
     /// The value of the other bytes outside an object that were never written.
@@ -107,8 +108,8 @@ impl FailureOblivious {
     }
 
     pub fn progress(&self, state: &State) -> Progress {
-        let Self { failed_checks, unknown_bytes, has_read_freed, .. } = *self;
-        Progress { trace: state.trace, failed_checks, unknown_bytes, has_read_freed }
+        let Self { failed_checks, unknown_bytes, has_read_freed, has_reread, .. } = *self;
+        Progress { trace: state.trace, failed_checks, unknown_bytes, has_read_freed, has_reread }
     }
 
     /// Counts the bytes of a read that are outside their object, and were never written.
@@ -123,6 +124,8 @@ impl FailureOblivious {
             for at in self.out_of_bounds.unwritten(region, side).take(2) {
                 if self.last_unknown.replace((region.owner, at)) != Some((region.owner, at)) {
                     self.unknown_bytes = (self.unknown_bytes + 1).min(2);
+                } else {
+                    self.has_reread = true;
                 }
             }
         }

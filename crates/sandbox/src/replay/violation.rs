@@ -71,6 +71,8 @@ pub struct Progress {
     pub unknown_bytes: u8,
     /// Whether it has read an object that is freed, out of scope or poisoned.
     pub has_read_freed: bool,
+    /// Whether it has read its one unknown byte twice. On a server, that byte may have changed meanwhile.
+    pub has_reread: bool,
 }
 
 impl Violation {
