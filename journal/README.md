@@ -181,6 +181,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
+| agent-36 | [A taint run did not pay for the ranges that the host copied](bug-taint-run-copies-for-free.md) |
 | agent-29 | [With a stuck engine, one call for the status stopped the guard](bug-status-stops-checks.md) |
 | agent-30 | [Held requests let an exploit pass in spite of `block_unchecked`](bug-held-requests-fail-open.md) |
 | agent-31 | [After a restart of the whole fleet, hosts that had been slow to compile were isolated](bug-isolated-after-compiling.md) |

@@ -107,7 +107,7 @@ pub const SPARE_CHECKS: u64 = 64;
 /// may take as much again in recursion, or in memory at [`BYTES_PER_STEP`].
 pub const PROBE_BUDGETS: u64 = 8;
 /// A taint run (see `replay/taint`) may interpret this many instructions for each step of the request's
-/// budget. It then takes at most about as long as those probes.
+/// budget. It then takes a few times as long as those probes.
 pub const TAINT_INSTRUCTIONS_PER_STEP: u64 = 16;
 /// The registers that a taint run's frames may have in all. They take 16 MB.
 pub const TAINT_REGISTERS_MAX: usize = 1 << 20;

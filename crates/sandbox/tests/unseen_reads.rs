@@ -43,6 +43,12 @@ fn a_fault_that_needs_a_byte_to_stay_the_same_between_two_reads_is_not_reported(
     assert_withheld(b'c');
 }
 
+#[test]
+fn a_taint_run_pays_for_the_ranges_that_the_host_copies() {
+    let reported = |times| PROGRAM.screen(&[b'm', times]).unwrap().reportable.len();
+    assert_eq!([reported(1), reported(100)], [1, 0]);
+}
+
 mod known_bugs {
     use super::*;
 

@@ -11,6 +11,8 @@ use crate::layout::MEMORY_BYTES;
 pub struct Shadow {
     /// Only the pages that are written take memory.
     pub bytes: MmapMut,
+    /// How many bytes the host has written since the taint run last paid for them.
+    pub unpaid_bytes: usize,
 }
 
 pub fn require_known(taint: &[u8]) -> Result<(), Stop> {
@@ -19,7 +21,7 @@ pub fn require_known(taint: &[u8]) -> Result<(), Stop> {
 
 impl Shadow {
     pub fn new() -> std::io::Result<Shadow> {
-        Ok(Shadow { bytes: MmapMut::map_anon(MEMORY_BYTES as usize)? })
+        Ok(Shadow { bytes: MmapMut::map_anon(MEMORY_BYTES as usize)?, unpaid_bytes: 0 })
     }
 
     /// Returns the taint of some bytes of an object, or of those at a wild pointer.
@@ -43,6 +45,7 @@ impl Shadow {
     /// Records the taint of a write to an object. The out-of-bounds store has no shadow, so the run
     /// ends if it would get an unknown bit.
     pub fn write(&mut self, region: &Region, offset: i64, taint: &[u8]) -> Result<(), Stop> {
+        self.unpaid_bytes += taint.len();
         for (at, &bits) in (offset..).zip(taint) {
             match self.bytes.get_mut((region.address + at) as usize) {
                 Some(byte) if (0..region.room).contains(&at) => *byte = bits,

@@ -21,6 +21,7 @@ use frame::{ActiveFrame, Memories, spend};
 use value::Value;
 
 /// An instruction costs one unit of fuel, and so does clearing this many of a new frame's locals.
+/// So does each byte that the host copies or fills, since it looks up their taint one by one.
 const LOCALS_PER_FUEL: usize = 8;
 const HOST_CALL_FUEL: usize = 64;
 
@@ -62,6 +63,7 @@ impl<'a> Machine<'a> {
         loop {
             let (bytes, host) = memory.data_and_store_mut(&mut *store);
             let shadow = host.recorder.oblivious.shadow.as_mut().ok_or(Stop::Uncertain)?;
+            spend(&mut self.fuel, std::mem::take(&mut shadow.unpaid_bytes))?;
             let mut active = ActiveFrame {
                 function: frame.function,
                 next: frame.next,
