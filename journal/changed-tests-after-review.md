@@ -475,6 +475,13 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 `read_back.c` parsed an overflowed `1.0625e+2` with `strtod`, and expected a clean request. That result needs the next byte not to be a digit, so the case relied on [sandbox-24](bug-library-stops-at-the-end.md).
 Its text now ends in `;`, and its assertions are the same. This change has had no second reader.
 
+### The proof for unknown bytes
+
+| Change | Verdict |
+|---|---|
+| 53a367f9 `read_back.rs` expects no report in the three cases marked `gone` | **Looser for the guard, and accepted.** Those bugs are reached only if a freed or out-of-scope object keeps its bytes, so to report them is the bug that was fixed. A full replay must still give the whole outcome, and the guard must still find the same bugs and names, so a signature blocks them. For every other case it is stricter: the old helper let the guard withhold a report unnoticed |
+| 53a367f9 `reads.rs`: two expected failures become regression tests, and three letters join the benign requests | Stricter. They keep their requests, add others, and require more than before. The new benign requests are for new cases |
+
 ### The audit's pairs
 
 `pairs` [now starts the hosts that join, and waits for the agents to answer before it reads the log](bug-audit-pairs.md). A second reader found it at least as strict, by reading, and asked for the same wait after a `join`.

@@ -58,4 +58,36 @@ mod known_bugs {
         assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
         assert!(!calls_the_exploit_clean(b'c'), "sandbox-25: the exploit is called clean");
     }
+
+    #[test]
+    #[should_panic(expected = "agent-37: a member accepts the evidence")]
+    fn a_detector_cannot_get_a_guessed_fault_confirmed() {
+        assert_withheld(b'd');
+        let bug = PROGRAM.screen(b"d\0").unwrap().bugs[0];
+        assert!(!PROGRAM.proves(b"d\0", bug).unwrap(), "agent-37: a member accepts the evidence");
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: the read is reported")]
+    fn a_read_that_only_a_guess_makes_long_is_not_reported() {
+        assert_withheld(b'f');
+        let program = common::load_with(SOURCE, &[], "short_read_bytes = 16");
+        assert!(
+            program.screen(b"f\0").unwrap().reportable.is_empty(),
+            "agent-37: the read is reported"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: the fault is reported")]
+    fn a_fault_that_a_guess_during_start_up_causes_is_not_reported() {
+        let source = r#"
+            static volatile long byte;
+            int LLVMFuzzerInitialize(int *count, char ***arguments) { return byte = ((volatile char *)malloc(24))[24], 0; }
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size ? fprintf(stderr, "%ld\n", 1000 / byte) : 0; }"#;
+        let service = common::folder(source, &[]);
+        common::Native::plain(service.path()).lines(&[b"x".to_vec()]);
+        let outcome = common::load(service.path()).screen(b"x").unwrap();
+        assert!(outcome.reportable.is_empty(), "agent-37: the fault is reported");
+    }
 }

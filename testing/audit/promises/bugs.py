@@ -10,6 +10,7 @@ ROWS_OF = {
     "agent-11": "D55",
     "agent-18": "B10 D14",
     "agent-25": "D6",
+    "agent-37": "B4",
     "committee-3": "B7 B8 B14 D17 D25 D45",
     "committee-5": "B7 B8 D1 D17",
     "committee-8": "D17",
