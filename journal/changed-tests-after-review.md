@@ -473,7 +473,7 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 ### A number with no terminator
 
 `read_back.c` parsed an overflowed `1.0625e+2` with `strtod`, and expected a clean request. That result needs the next byte not to be a digit, so the case relied on [sandbox-24](bug-library-stops-at-the-end.md).
-Its text now ends in `;`, and its assertions are the same. This change has had no second reader.
+Its text now ends in `;`. For the same reason, the tolerated write of `123` in `bugs.c` now copies the terminator too. No assertion changed. These changes have had no second reader.
 
 ### The proof for unknown bytes
 

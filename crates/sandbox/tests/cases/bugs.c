@@ -250,9 +250,9 @@ static int find_key(const uint8_t *p, size_t n) {
 static char *duplicate(const uint8_t *p, size_t n) { char *s = malloc(n); s[n - (*p != '!')] = 0; return s; }
 static void suffix(const uint8_t *p, size_t n) { if (n) duplicate(p, n)[n > 3 ? n + 20 : 0] = 1; }
 
-/* T: writes a byte too many, as benign requests show, and goes on as a correct program would. */
+/* T: writes two bytes too many, as benign requests show, and goes on as a correct program would. */
 static void tolerated_write(const uint8_t *p, size_t n) {
-    char *digits = memcpy(malloc(2), "123", 3), out[9];
+    char *digits = memcpy(malloc(2), "123", 4), out[9];
     if (n) sink = strtod(digits, 0) + sscanf(digits, "%3s", out) + sprintf(out, "%.*s", 3, digits);
 }
 
