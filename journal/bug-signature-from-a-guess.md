@@ -28,3 +28,13 @@ a real one has them. If members refused such evidence, no real exploit that uses
 **Cost.** Such a request takes three more short replays, and then a taint run or up to 255 more. A real attack that first compares several unknown bytes, or uses what it reads from a freed block, is unchecked and not held,
 unless its bug has a signature. So `--fail open` passes it until a detector reports it.
 We screened 14,476 variants from the 25 services of [the trials](../testing/trials/README.md), with the default settings and no signatures. Of the 9,936 that had a fault to report, 321 no longer have, and 234 of those are of two services. None became clean.
+
+**The trials** ran once at full size with this fix and those of sandbox-24, agent-35 and agent-36, in a debug build, with a load of about 10 for each core.
+
+| Trial | Variants that got through | Legitimate inputs blocked |
+|---|---|---|
+| The set `first`, seed 1 | 0 of 108,000, together or alone | 10 of 1,020,000, all mutated ones for `feeds`, as in [the blind run](trials.md#the-first-set) |
+| nginx | 0 of 10,002 | 0 of 100,000 |
+| Redis | **1** of 10,002, so the trial failed | 0 of 100,000 |
+
+That variant passed as unchecked when the proxy's 2 s ran out. Checked by itself on the same machine, it took 0.2 to 0.3 s, and its bug was found. The load is the likely cause, but that is not proved.
