@@ -119,6 +119,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | Ids | Bug |
 |---|---|
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
+| agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
@@ -150,6 +151,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-22 | [The watch on a pointer's top bytes ends replays that it could follow](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
+| agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
@@ -181,6 +183,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
+| agent-36 | [A taint run did not pay for the ranges that the host copied](bug-taint-run-copies-for-free.md) |
 | agent-29 | [With a stuck engine, one call for the status stopped the guard](bug-status-stops-checks.md) |
 | agent-30 | [Held requests let an exploit pass in spite of `block_unchecked`](bug-held-requests-fail-open.md) |
 | agent-31 | [After a restart of the whole fleet, hosts that had been slow to compile were isolated](bug-isolated-after-compiling.md) |
@@ -326,6 +329,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-26 | [Some faults still counted that needed a pointer's top bytes](bug-top-bytes-still-counted.md) |
 | sandbox-27 | [The probes read a pointer's top bytes as no server has them](bug-probes-read-top-bytes.md) |
 | sandbox-29 | [No revocation let a request pass whose fault came of the leap of years](bug-revoked-after-a-leap.md) |
+| sandbox-24 | [The C library took the end of an object for the end of a text](bug-library-stops-at-the-end.md) |
 | seeds-1 | [A report under a replaced key kept a signature out of the log](bug-stale-report.md) |
 | seeds-3 | [A former member asked without end for evidence that it had no right to](bug-evidence-asked-for-ever.md) |
 | seeds-4 | [After a power cut, silent ordinary hosts could stop the committee for good](bug-survey-after-power-cut.md) |

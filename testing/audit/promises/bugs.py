@@ -8,6 +8,7 @@ from plan import SERVICES
 ROWS_OF = {
     "agent-11": "D55",
     "agent-18": "B10 D14",
+    "agent-37": "B4",
     "committee-3": "B7 B8 B14 D17 D25 D45",
     "committee-5": "B7 B8 D1 D17",
     "committee-8": "D17",
@@ -55,6 +56,7 @@ ROWS_OF = {
     "sandbox-22": "D2",
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-28": "D2",
+    "sandbox-25": "D2 D70",
     "servers-2": "D2 D10 D70",
     "servers-4": "D2 D9 D70",
     "servers-9": "D2 D10 D70",

@@ -1,0 +1,93 @@
+//! Tests reads whose bytes the guard could take for known, though a server has others.
+
+mod common;
+
+use std::sync::LazyLock;
+
+use cordon_sandbox::{Outcome, Program};
+
+const SOURCE: &str = include_str!("cases/unseen_reads.c");
+
+/// Tolerates the reads of one byte that may change.
+static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &[b"c\x01"], ""));
+static NATIVE: LazyLock<common::Native> =
+    LazyLock::new(|| common::Native::plain(common::folder(SOURCE, &[]).path()));
+
+/// Asserts that only the sandbox divides by zero, and that the guard does not report it.
+fn assert_withheld(letter: u8) {
+    NATIVE.lines(&[vec![letter, 0]]);
+    let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
+    assert!(!outcome.bugs.is_empty() && outcome.reportable.is_empty(), "{}", letter as char);
+}
+
+fn calls_the_exploit_clean(letter: u8) -> bool {
+    PROGRAM.screen(&[letter, 200]).unwrap() == Outcome::default()
+}
+
+#[test]
+fn the_end_of_an_object_is_not_taken_for_the_end_of_a_number_or_a_text() {
+    for letter in *b"dlxsp" {
+        assert_withheld(letter);
+        assert!(!calls_the_exploit_clean(letter), "{}", letter as char);
+    }
+}
+
+#[test]
+fn a_pointer_is_unknown_however_many_unseen_accesses_came_before_it() {
+    assert_withheld(b'a');
+    assert!(!calls_the_exploit_clean(b'a'));
+}
+
+#[test]
+fn a_fault_that_needs_a_byte_to_stay_the_same_between_two_reads_is_not_reported() {
+    assert_withheld(b'c');
+}
+
+#[test]
+fn a_taint_run_pays_for_the_ranges_that_the_host_copies() {
+    let reported = |times| PROGRAM.screen(&[b'm', times]).unwrap().reportable.len();
+    assert_eq!([reported(1), reported(100)], [1, 0]);
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-25: the exploit is called clean")]
+    fn a_bug_behind_a_byte_that_changes_is_not_taken_for_a_clean_request() {
+        assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
+        assert!(!calls_the_exploit_clean(b'c'), "sandbox-25: the exploit is called clean");
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: a member accepts the evidence")]
+    fn a_detector_cannot_get_a_guessed_fault_confirmed() {
+        assert_withheld(b'd');
+        let bug = PROGRAM.screen(b"d\0").unwrap().bugs[0];
+        assert!(!PROGRAM.proves(b"d\0", bug).unwrap(), "agent-37: a member accepts the evidence");
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: the read is reported")]
+    fn a_read_that_only_a_guess_makes_long_is_not_reported() {
+        assert_withheld(b'f');
+        let program = common::load_with(SOURCE, &[], "short_read_bytes = 16");
+        assert!(
+            program.screen(b"f\0").unwrap().reportable.is_empty(),
+            "agent-37: the read is reported"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: the fault is reported")]
+    fn a_fault_that_a_guess_during_start_up_causes_is_not_reported() {
+        let source = r#"
+            static volatile long byte;
+            int LLVMFuzzerInitialize(int *count, char ***arguments) { return byte = ((volatile char *)malloc(24))[24], 0; }
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size ? fprintf(stderr, "%ld\n", 1000 / byte) : 0; }"#;
+        let service = common::folder(source, &[]);
+        common::Native::plain(service.path()).lines(&[b"x".to_vec()]);
+        let outcome = common::load(service.path()).screen(b"x").unwrap();
+        assert!(outcome.reportable.is_empty(), "agent-37: the fault is reported");
+    }
+}
