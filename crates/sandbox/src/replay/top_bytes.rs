@@ -40,5 +40,6 @@ fn both(own: Progress, other: Progress) -> Progress {
         failed_checks: own.failed_checks.max(other.failed_checks),
         unknown_bytes: own.unknown_bytes.max(other.unknown_bytes),
         has_read_freed: own.has_read_freed || other.has_read_freed,
+        has_reread: own.has_reread || other.has_reread,
     }
 }
