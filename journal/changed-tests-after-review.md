@@ -493,6 +493,7 @@ Members now have a moment to commit a block again from their saved locks, so the
 |---|---|
 | 6475522c `starved_signature.rs` becomes a regression test, and takes the size of the backlog | As strict. It passes 600, as before, with the same seed, traitors, control and limit. With the ranks ignored it fails at its last assertion, and so do the three tests in `full_batches.rs`. Its limit of 1 s holds for this seed, and not for all, as the README says |
 | 6475522c `long_backlog.rs` is new | Sound. With the ranks ignored its control fails, so it cannot pass on the old bug |
+
 ### The policy socket, and the copies in memory
 
 | Change | Verdict |
@@ -500,8 +501,9 @@ Members now have a moment to commit a block again from their saved locks, so the
 | 11b228e3 `thirty_proxies_fail_open.py` becomes a regression test | As strict. Only its mark and its docstring changed |
 | 9859d359 `unreadable_code_cache.py` becomes a regression test that gates CI | As strict. Only its mark and its docstring changed. The reader saw it fail before the fix, and pass after it |
 | The four new cases of agent-25, storage-18 and agent-38 | Sound. The reader saw each fail before its fix, and pass after it. `revocation_shown_before_sync.py` excuses a host that takes over 1 s, so on a very slow machine it shows nothing |
-| `program_stays_in_memory.py` accepts an agent that has locked its program where the case could not lock 128 MB | The reader's own change, which has had no further reader. With a limit between the agent's 40 MB and that, such as the common 64 MB, the case would have waited for a complaint that a safe agent does not make. That was found by reading, since the limit could not be raised so far. An unlocked program fails as before |
-| `revocation_shown_before_sync.py` waits for a `revoke` entry, and not for any new entry | The reader's own change, which has had no further reader. Any other entry would have made the case cut the power too early, and fail. It still fails before the fix |
+| `program_stays_in_memory.py` accepts an agent that has locked its program where the case could not lock 128 MB | The reader's own change, which a further reader accepted by reading. With a limit between the agent's 40 MB and that, such as the common 64 MB, the case would have waited for a complaint that a safe agent does not make. That was found by reading, since the limit could not be raised so far. An unlocked program fails as before |
+| `revocation_shown_before_sync.py` waits for a `revoke` entry, and not for any new entry | The reader's own change, which a further reader accepted by reading. Any other entry would have made the case cut the power too early, and fail. It still fails before the fix |
+
 ### Greedy liars, lying aggregators and the lone detector
 
 A second reader ran these with the fixes of network-5, network-7 and network-10 taken out, and saw each regression test fail for its bug.
@@ -512,6 +514,7 @@ A second reader ran these with the fixes of network-5, network-7 and network-10 
 | 4135e0e5 `two_lying_aggregators_do_not_make_a_costly_outbreak_late` moves | As strict. It only loses `should_panic` |
 | 9f3373d4 `thousands_of_silent_witnesses_do_not_make_a_lone_detector_late` moves | As strict. It only loses `should_panic` |
 | 9f3373d4 `a_lone_detector_finds_the_only_ten_witnesses_in_time` is new | Sound. Its control has 80 correct witnesses, and holds only with the fix |
+
 ### Headers, detectors' captures and removed founders
 
 | Change | Verdict |
@@ -538,10 +541,12 @@ The first two cases gate CI, and need their detector to answer a survey within 0
 | Change | Verdict |
 |---|---|
 | 7fcfc58a `status_ahead_of_guard.py` becomes a regression test that gates CI | As strict in its workload, its controls and its expectation. Like every regression test here, it watches for 4 s. The reader saw it and the new `lift_held_back.py` fail before the fix, and pass after it |
+
 ### A pointer's top bytes
 
 fce0e17c changes five cases of `machine.c` from `STOPS` to `UNSURE`. A second reader found them at least as strict. Their code and their native runs are the same, and alone each must still have no bug and be unchecked, in a replay and in the guard.
 With an overrun after it, each had to miss that overrun, and must now find it. `last_byte_then_another.py` changed only in its description.
+
 ### The leap of years, and the audit's wait for copies
 
 | Change | Verdict |
