@@ -13,4 +13,4 @@ Ids: sandbox-27. Fixed.
 
 **Test.** `top_bytes_do_not_make_a_guess_seem_to_decide_nothing` and `top_bytes_do_not_hide_a_bug_behind_a_tolerated_read`, in `crates/sandbox/tests/fidelity.rs`.
 
-**Cost.** A request that reads outside an object and loads a top byte takes twice as many replays. In nginx, whose start-up loads one, that is every request with such a read.
+**Cost.** A request that reads outside an object and loads a top byte takes twice as many replays. In nginx and OpenSSL, whose start-ups load one, that is every request with such a read.

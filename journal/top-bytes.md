@@ -34,4 +34,8 @@ A taint run cannot tell whether a `double`, or a computed 64-bit number, is an a
 
 On a busy machine, 1,300 inputs took 8.7 s to replay in the Redis example, where they had taken 5.7 s. Its module grew from 26 to 28 MB, and nginx's from 18 to 21 MB.
 nginx's start-up loads a marked byte, so it has a second snapshot, and every thorough replay of it is made twice. With 300 sites, each thorough snapshot takes 72 MB, and the quick one 40 MB.
-In both, each of 1,300 inputs had the same verdict as before, and 300 of those were exploits. OpenSSL was not tried. [Some exploits are now unchecked](bug-pointer-watch-stops-too-much.md).
+In both, each of 1,300 inputs had the same verdict as before, and 300 of those were exploits. [Some exploits are now unchecked](bug-pointer-watch-stops-too-much.md).
+
+OpenSSL's start-up loads a marked byte too. On a busy machine, a debug build of the guard took about 330 ms to block one of its exploits, where a release build of the earlier code took about 110 ms.
+Its full independent trial **failed** on a heavily overloaded machine: 81 of the first 3,334 variants passed a proxy that fails open, each for want of an answer in time. The trial was stopped there.
+With less load, a shorter trial passed: none of 1,500 variants reached a bug, and none of 5,000 legitimate inputs was blocked. nginx passed its full independent trial.
