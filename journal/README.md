@@ -118,8 +118,11 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 
 | Ids | Bug |
 |---|---|
+| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
+| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
+| agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
@@ -135,6 +138,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
+| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -148,7 +152,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
 | sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
-| sandbox-22 | [The watch on a pointer's top bytes ends replays that it could follow](bug-pointer-watch-stops-too-much.md) |
+| sandbox-22 | [The watch on a pointer's top bytes ended replays that it could have followed](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
@@ -165,7 +169,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-1 | [Lying ordinary hosts kept correct hosts from getting a module](bug-slow-false-module.md) |
 | agent-2 | [A host that was catching up told a detector to drop an exploit](bug-stale-answer-to-detector.md) |
 | agent-3 | [An upgrade turned a harmless read into a signature](bug-overtaken-harmless-read.md) |
-| agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
 | agent-5, proxy-2, agent-7, agent-13 | [Costly requests stopped a host from checking and from reporting](bug-costly-checks-stop-a-host.md) |
 | agent-6, agent-14 | [A full log pipe stopped the engine, and a costly log line delayed its exit](bug-full-log-stops-engine.md) |
 | agent-8 | [A host that was told to allow everything refused everything after a restart](bug-override-while-catching-up.md) |
@@ -179,7 +182,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
 | agent-23 | [A client could pass an exploit by making the sandbox fail](bug-sandbox-failure-passes.md) |
 | agent-24 | [An override did not help a proxy that did not fit its service](bug-override-and-wrong-kind.md) |
-| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
@@ -190,7 +192,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-32 | [A host that was catching up excused a proxy by a mode that had since changed](bug-stale-observe-excuses.md) |
 | agent-33 | [While the key folder could not be read, one reload stopped the guard](bug-reload-stops-checks.md) |
 | agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](bug-starved-proxies-fail-open.md) |
-| agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](bug-stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](bug-no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](bug-offer-dropped-on-reload.md) |
@@ -272,7 +273,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
 | operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
 | operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |
-| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | operator-41 | [`cordon override` commands at once undid each other](bug-overrides-race.md) |
 | operator-42 | [A crafted draft could rewrite the approver's terminal](bug-crafted-draft.md) |
 | operator-43 | [Traitors and one fast clock prolonged a command for the next committee](bug-command-prolonged-for-next-committee.md) |

@@ -1,6 +1,6 @@
 # A flood through several proxies let an exploit pass in spite of `block_unchecked`
 
-Ids: agent-25. Fixed.
+Ids: agent-25. Partly fixed.
 
 **How it showed.** Two bursts of costly requests came through five proxies of one host. A confirmed exploit then passed a sixth, which had `--fail open`.
 
@@ -17,3 +17,5 @@ Also `checks_that_wait_for_a_worker_keep_no_other_client_out` in `crates/tools/c
 
 **Cost.** The agent has one more socket, and `api` may have 100 bytes and not 107. Each call for the policy makes a new connection, and reads every service's.
 With 768 checks under way at once, some are unchecked after 50 ms. An agent that gets no processor for a whole second still counts as hung.
+
+**Still open.** A proxy that can reach only the API's socket has only the first fix, so such a flood can still pass an exploit there. No test shows that.

@@ -1,6 +1,6 @@
 # The guard went on reading a module from `data` after it had checked it
 
-Ids: agent-4. Fixed.
+Ids: agent-4. Partly fixed.
 
 **How it showed.** After 8 KB of `data/modules/DIGEST.module` were zeroed in place, a confirmed attack got a plain `allow`. Writing the same bytes over the module or the roster, as `cp` does, killed the agent with SIGBUS.
 
@@ -18,4 +18,5 @@ Also `a_loaded_program_does_not_change_with_its_module_s_file` in `crates/sandbo
 **Cost.** Each machine holds the cache's live files in memory that can be swapped but not dropped, which is hundreds of megabytes for a large server. Each file is hashed once more when a copy is shared, and each module and the roster keep a descriptor open.
 In a lab of 300 hosts all shared the same copies, and each host's own memory stayed at 1.41 MB.
 Once the agent that made a copy has gone, the next to start makes another. Agents share nothing if they cannot write to the cache, or cannot see each other in `/proc`.
-An agent that [may not make the copy](bug-no-copy-in-memory.md) maps the file itself, as before.
+
+**Still open.** An agent that [may not make the copy](bug-no-copy-in-memory.md) maps the file itself, as before, so a read error can still kill it. No test shows that.

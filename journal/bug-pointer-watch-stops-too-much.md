@@ -1,4 +1,4 @@
-# The watch on a pointer's top bytes ends replays that it could follow
+# The watch on a pointer's top bytes ended replays that it could have followed
 
 Ids: sandbox-22. Partly fixed.
 

@@ -37,9 +37,9 @@ On a disk with no room for it, the host goes on guarding, but does not vote or a
 An upgrade surveys the fleet once for every 64 signatures that it would drop or that those were carried over from. By calculation, that takes 0.3 s with 40,000 hosts, and about 1 s if any is down.
 Each liar that withholds what it offered adds over 3 s, for up to sixteen liars a signature. `--force` skips all of it.
 
-**What stays open.** The bug is still called fixed if every host that has the whole exploit is down. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
+**What stays open.** The bug is still called fixed if every host that has the whole exploit is down or removed. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
 It is also called fixed if the correct capture is not among the sixteen, or if its host had first detected another exploit that the new build stops, such as the part, or failed to save it, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
-Even a capture that arrives only stops the upgrade. No option moves to that build and keeps the signature.
+Even a capture that arrives only stops the upgrade. No option moves to that build and keeps the signature: fix the build, or force it and have that exploit detected again.
 Nobody is asked about a signature that an earlier upgrade dropped, so a build that brings its bug back only for the whole exploit lacks it too.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.

@@ -35,7 +35,7 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 - A whole address in a 64-bit number keeps its top bits, since it may become a pointer again. Taking them by anything but a constant shift, mask or comparison can give a false fault.
 - Writing zeros over a stored pointer's top bytes, or copying only the other six, changes nothing on a server. Here it gives a wild pointer.
 - Top bytes are not followed through vectors, integers of over 64 bits or the out-of-bounds store, and a load of a floating-point number does not get zeros for them.
-- They are not marked in the address of a frame, in a pointer to a variable whose slot has been reused, or in a number that is far from its object.
+- They are not marked in the address of a frame, in a stale pointer to a stack variable whose slot has been reused, or in a number that is far from its object.
 
 Narrower pointers would end all of these. They would have room for only 64 slots, and so need a table beside memory for their objects, which is another sandbox.
 

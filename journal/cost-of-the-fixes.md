@@ -6,7 +6,7 @@ Two scenarios that used to hold no longer do: `disks/committee-wiped` [is a litt
 Each run had 2,000 hosts on an otherwise idle virtual machine of 32 EPYC cores, and the two commits ran in turn. The commands were `cordon bench` and `cordon lab run testing/scenarios/NAME.toml --hosts 2000`.
 A cell has the worst time to confirm and the worst time to immunity, in ms. Semicolons separate runs, and bold marks a run that broke a promise. A star marks a series in which the hypervisor kept the cores waiting for over 100 s in all.
 
-This is the last comparison. Two small changes to the sandbox and to `cordon upgrade` came after it.
+This is the last comparison. Later fixes, to the sandbox, the committee, intake, catching up and `cordon upgrade`, are not in it.
 
 | Scenario | b254e36 | cfe21155 |
 |---|---|---|
