@@ -18,4 +18,5 @@ Also `checks_that_wait_for_a_worker_keep_no_other_client_out` in `crates/tools/c
 **Cost.** The agent has one more socket, and `api` may have 100 bytes and not 107. Each call for the policy makes a new connection, and reads every service's.
 With 768 checks under way at once, some are unchecked after 50 ms. An agent that gets no processor for a whole second still counts as hung.
 
-**Still open.** A proxy that can reach only the API's socket has only the first fix, so such a flood can still pass an exploit there. No test shows that.
+**Still open.** A proxy that can reach only the API's socket has only the first fix, so such a flood can still pass an exploit there.
+[`proxy_without_policy_socket.py`](../testing/known-bugs/cases/proxy_without_policy_socket.py) shows that, and is expected to fail. It does not gate CI.

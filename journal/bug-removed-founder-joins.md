@@ -17,4 +17,5 @@ The second needs a host to answer within 2 s, so it does not gate CI. `a_founder
 **Cost.** Once the fleet is running, the command must be run as the agent's user. A repeated command takes 2 s longer while the fleet is not running. It takes 30 s to fail for a founder that was removed while it was down.
 It can also fail for an enrolled founder, if the committee is paused or a liar says that a stopped fleet is running.
 
-**Still open.** A founder that was removed while it was down is still told that it has joined, with that warning, if no running host answers. No test shows that.
+**Still open.** A founder that was removed while it was down is still told that it has joined, with that warning, if no running host answers.
+[`removed_founder_hears_nobody.py`](../testing/known-bugs/cases/removed_founder_hears_nobody.py) shows that, and is expected to fail. It does not gate CI.

@@ -6,9 +6,12 @@ from plan import SERVICES
 
 # A bug with no id goes by the name of its file in the journal. A line for a bug that is fixed has no effect.
 ROWS_OF = {
+    "agent-4": "D35",
     "agent-11": "D55",
     "agent-18": "B10 D14",
+    "agent-25": "D6",
     "agent-37": "B4",
+    "agent-38": "D35",
     "committee-3": "B7 B8 B14 D17 D25 D45",
     "committee-5": "B7 B8 D1 D17",
     "committee-8": "D17",
@@ -36,6 +39,7 @@ ROWS_OF = {
     "operator-21": "D69",
     "operator-24": "D55",
     "operator-29": "D61",
+    "operator-40": "D65",
     "outside-5": "B9",
     "outside-6": "B8 D1 D17 D45",
     "outside-7": "B7 B8 B15 D1 D17",

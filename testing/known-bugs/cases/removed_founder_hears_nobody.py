@@ -1,0 +1,28 @@
+"""`cordon join` tells a founder that was removed while it was down that it has joined, if no running host answers.
+
+Trigger: a founder is stopped and removed. Every other host stops too, and the command with which it once joined is run again.
+Control: while the fleet is running, that command fails for this founder, and succeeds for one that is still enrolled.
+Expected failure: it warns, but exits with 0.
+"""
+
+from rig.fleet import FoundedFleet
+from rig.program import summary
+from rig.verdict import expect, open_bug, say
+
+
+@open_bug("operator-40")
+def case():
+    fleet = FoundedFleet()
+    removed, stayer, *_ = fleet.split()[1]
+
+    def join(host):
+        say(summary(done := fleet.join(fleet.founding_token, int(host.name[1:]))))
+        return done
+
+    removed.stop()
+    fleet.command("host", "leave", removed.name)
+    assert join(stayer).returncode == 0 and "has been removed" in join(removed).stderr
+    fleet.stop()
+    done = join(removed)
+    assert done.returncode or "no running host answers" in done.stderr
+    expect(done.returncode != 0, "a removed founder that reaches no host is not told that it has joined")
