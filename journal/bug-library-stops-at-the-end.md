@@ -12,4 +12,5 @@ Likewise, a pointer that was loaded from outside an object was null, and did not
 
 **Test.** The first two tests in `crates/sandbox/tests/unseen_reads.rs`, which also run the program natively.
 
-**Cost.** A request for which one of those functions runs off the end of an object is unchecked, even if it is in `benign/`. Terminate the text, in the harness if the server does so. Through a wild pointer they now fault, as they do natively.
+**Cost.** A request for which one of those functions runs off the end of an object is unchecked, even if it is in `benign/`. If it goes on to overflow something, the guard no longer holds and reports it, so it passes until a detector has got that bug a signature.
+Terminate the text, in the harness if the server does so. Through a wild pointer they now fault, as they do natively.

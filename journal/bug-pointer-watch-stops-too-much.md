@@ -16,9 +16,12 @@ An earlier attempt followed only the first case, and was undone because a later 
 **Still open.** The second replay can miss a real fault in two ways. The request is then unchecked. The watch had followed most such requests, but it let false signatures through, which is worse.
 
 - A 64-bit number that equals an address is taken for one, unless it was loaded in the same function. The client can send such a number in decimal, and its exploit can need that number's top bytes. Marking fewer numbers would bring back false signatures in programs that pass addresses as `uintptr_t`.
+  A number that is stored as a `void *` is taken for an address if only its top 30 bits are those of one.
 - A pointer is lost if its bytes go through a function or through arithmetic, one at a time, and are put together again.
+
+Either can also happen in start-up. No exploit that uses the lost pointer can then get a signature, and `build` gives no warning. If that start-up cannot finish, `build` [refuses the program](bug-top-bytes-still-counted.md), though it is correct. Such programs built before there was a second replay.
 
 Most programs already give an attacker [a way to be unchecked](bug-exploit-behind-budget.md).
 
 **Test.** In `crates/sandbox/tests`, the last two cases of `top_bytes.c`, and in `fidelity.rs`, `an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked` and `an_over_read_that_tests_a_top_byte_of_each_word_is_confirmed`.
-Each open part is an expected failure in `fidelity.rs`.
+Each open part is an expected failure in `fidelity.rs`, and those of start-up are in [`start_up_loses_a_pointer.py`](../testing/known-bugs/cases/start_up_loses_a_pointer.py).

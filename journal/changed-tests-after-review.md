@@ -473,7 +473,12 @@ The second reader's own change to `trimmed_through_a_small_build.py` was read by
 ### A number with no terminator
 
 `read_back.c` parsed an overflowed `1.0625e+2` with `strtod`, and expected a clean request. That result needs the next byte not to be a digit, so the case relied on [sandbox-24](bug-library-stops-at-the-end.md).
-Its text now ends in `;`. For the same reason, the tolerated write of `123` in `bugs.c` now copies the terminator too. No assertion changed. These changes have had no second reader.
+Its text now ends in `;`. For the same reason, the tolerated write of `123` in `bugs.c` now copies the terminator too. No assertion changed. A second reader gave these verdicts. The reader ran small programs before and after the fix, but not these two tests.
+
+| Change | Verdict |
+|---|---|
+| 9c2fe61a `read_back.c` | As strict for its purpose. The number still runs three bytes past its block, and must be read back exactly. The old text demanded a plain `allow` for a result that rests on an unknown byte, which was the bug |
+| 4117a30a `bugs.c` | **Looser in workload, and accepted.** Its `strtod` no longer runs off the end of what was written, and the tolerated write is two bytes long, not one. The old request can no longer be called clean, for the same reason. All three calls still read overflowed bytes. `faults.c` still has `strtod` and `%.*s` run off an object, and `unseen_reads.rs` checks the guard's verdict |
 
 ### The proof for unknown bytes
 
@@ -552,5 +557,5 @@ With an overrun after it, each had to miss that overrun, and must now find it. `
 | Change | Verdict |
 |---|---|
 | cbf7423a `clock.rs`: the expected failure of sandbox-21 becomes a regression test | As strict. It has the same program, controls and assertion, and also requires the request to be unchecked |
-| The fix of sandbox-29 replaces that test's `over_budget` | The test now requires the bug to be among the possible ones, which leaves the request unchecked. `revoked_after_a_leap.py` checks that verdict on real hosts. This change has had no second reader |
+| The fix of sandbox-29 replaces that test's `over_budget` | The test now requires the bug to be among the possible ones, which leaves the request unchecked. `revoked_after_a_leap.py` checks that verdict on real hosts. A second reader found it as strict: the guard calls a request unchecked if such a bug has a signature in force or none, and the test asserts the grounds for both. `over_budget` was the bug. The reader ran that case, which passed, and only read the test |
 | 41b66362 `Link.copying` reads the 14th field of `Present`, and not the 15th | Right, and as strict. `copying` is the 14th field of `Presence`, and `forgot_vote` the 15th. The members get more time than they did, but only the wait that the step always meant, with the same limit and expectations. The 15th was right until 891a42fa removed the field `inheriting`. `newest_certificate` and `pull` read the right fields. This was read, and not run |
