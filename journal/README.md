@@ -284,6 +284,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-50 | [One liar could make `cordon join` report an address that the log did not have](bug-join-believes-a-liar.md) |
 | operator-51, operator-52 | [One ordinary host could make an upgrade undo a revocation, or keep it from being approved](bug-captures-steer-an-upgrade.md) |
 | operator-53, operator-54 | [An upgrade advised `--force` without naming all that it would drop, or without need](bug-pushed-to-force.md) |
+| operator-55 | [`cordon approve` reported success for a command that another approval had put in force](bug-approved-on-an-old-log.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |

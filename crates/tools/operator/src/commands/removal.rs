@@ -38,6 +38,8 @@ pub(crate) fn approve_safely(
     let command = pending.signed.command.clone();
     let waited = wait_before(session, &command, force);
     // Another operator may have approved it during that wait, or during the review before it.
+    // Neither of those reads the log to its end.
+    session.catch_up();
     pending.ensure_not_in_log(session).and(waited)?;
     let index = approve(session, pending, path)?;
     wait_after(session, &command, force).map(|()| index)
