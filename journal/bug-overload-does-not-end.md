@@ -54,6 +54,14 @@ Submitters with no candidate keep offering, 60,000 times a second. And a starved
 
 The best combination brought one burst from 24 s to between 14 and 18 s, where b254e36 took 7.5 s. It needed starved hosts to keep their usual priority, which would undo more of the fix for outside-13.
 
+**Where the added work goes.** Two bursts were profiled at c5de2795, with 750 hosts on 12 cores of their own. They took 26% more processor time than at b254e36. No one item stands out.
+Half of the added time is in ordinary hosts' engines, which wake twice as often for sweeps and probes, a quarter in members' engines, and a fifth in the replayed code. A promise rests on each of these, so none was removed.
+
+We also tried going on with a search only while f+1 members say that they lack the candidate. That removed most searches, but offers and probes took their place, so it was not kept.
+With 900 hosts on 12 cores, the worst times to confirm were 1,738, 1,882 and 1,517 ms before, and 2,266, 1,261 and 2,628 ms with it and [the changes for outside-28](bug-late-after-committee-is-wiped.md).
+
+One lead is left. On overloaded cores, one run recovered with the priorities of b254e36 and without [the cap on waiting for aggregators](bug-lying-aggregators.md). That was a single run, and it would undo two fixes.
+
 **Two misses from before those fixes.** Both were of crowded fleets whose hypervisor took time from their cores, so they are counted as this bug. Neither cause was established.
 
 - At 105d893, one bug of `thirty-bugs` took [1,315 ms to confirm](cumulative-certificates.md). The expected failure below runs that scenario.
