@@ -405,3 +405,33 @@ The check ran once, in ten minutes, on twelve cores of its own. Other work overl
 |---|---|
 | D17, in `liars`: one signature took 1.07 s to reach a log, with no stall, while the next leaders were splitting their votes | [committee-14](bug-split-rounds.md) |
 | D17, doubtful, in `padded`: four signatures took 1.11 to 1.47 s to reach a log, after a cut with a backlog | [outside-7](bug-outbreak-behind-backlog.md) |
+
+## The check of every row at b1c092b3
+
+The check ran once at b1c092b3, whose product code is that of 9fe8e970. It took under five minutes on 32 idle cores, and all 29 parts finished. The four rows that need `--slow` ran separately with the same program, and held.
+In all, it saw no breach of 96 rows, a breach of D17, and doubtful misses of D1. Every miss was of a deadline, and all were in `padded`.
+
+| What it saw | Likely cause |
+|---|---|
+| D17: exploits of 1 MiB and of 4 bytes took 3.00 and 2.29 s to reach the first log, and 3.14 and 2.37 s to reach the last. A third miss, of 2.26 and 2.40 s, was doubtful | [outside-7](bug-outbreak-behind-backlog.md) |
+| D1, doubtful: the same two took 1.73 and 1.31 s to confirm | The same |
+
+All three outbreaks began 5 to 10 s after a cut had healed, while its backlog of 400 large detections was still being logged. The fleet's own work probably caused the stalls that make some misses doubtful, so **those misses should be taken as real**.
+`liars` missed no deadline this time, but [committee-14](bug-split-rounds.md) is still open, and [earlier runs](promise-history.md) showed it.
+
+## The check of every row at 12ccaa07
+
+The check ran once at 12ccaa07. It took eight and a half minutes on 32 cores, and all 29 parts finished. The machine was overloaded: the aimed parts measured a load of 1.2 a core, and every miss of a deadline came with a stall of 0.9 to 2.3 s.
+It saw no breach of 85 rows, reported breaches of five (B6, D1, D17, D33 and D50), and had doubtful misses of four (B7, B8, B13 and D45). It showed no false signature, fork, lost entry or confirmed exploit that passed.
+**The four rows that need `--slow` (D48, D69, D82 and D83) were not run**, and keep their results from 9fe8e970.
+
+| What it saw | Likely cause |
+|---|---|
+| B6 and D33, in `commands`: "the log does not come back to a wiped committee" | **The check asked too early.** 0.3 s after all four members were wiped, all ten hosts blocked the old bug as entry 1, and a new one. Two members gave the old entry from `/v1/log`. The other two still answered 503 `catching_up`, which the step `lost_disks` takes for a missing log. It then wiped every host, so the record does not show those two becoming ready |
+| D50, in `rapid`: `cordon allow` exited with 1, saying "that entry is not a revoked signature" | **The check was wrong, and the refusal was right.** The earlier `cordon revoke` of that bug had failed with "no host answers", but the check counts a bug as revoked whatever that command returns |
+| D1 and D17, in `padded`: an exploit of 4 MiB took 2.12 s to confirm, 2.92 s to reach the first log and 3.37 s to reach the last host | [outside-20](bug-large-exploit-is-late.md) |
+| D17, in `31-seats`: a signature took 2.68 s to reach the first log and 2.93 s to reach the last, near a cut and a departure | Not established. Perhaps [outside-27](bug-late-when-overloaded.md) |
+| Doubtful, in `padded` (B7, B8 and D17): exploits of 1 and 4 MiB took up to 1.71 s to confirm, 2.19 s to reach every host and 3.28 s to reach every log | outside-20, and [outside-7](bug-outbreak-behind-backlog.md) after a cut |
+| Doubtful, in `faults`, `liars`, `rapid` and `31-seats` (B13, D1, D17 and D45): up to 1.17 s to confirm, and 2.41 s to reach every log | outside-27, and perhaps [committee-14](bug-split-rounds.md) in `liars` |
+
+The check's two faults are not mended, and it was not run again. The fleets' own work may have caused the stalls, so **the doubtful misses should be taken as real**.
