@@ -105,6 +105,14 @@ def proxy(h):
             yield Seen("D73", code in (200, 403, 503) and took < (3 if call["size"] < LARGE else 31), at, call)
 
 
+def follows_failed_revocation(h, command):
+    """The operator goes on to allow a bug even if revoking it has failed. That may rightly be refused."""
+    if command["kind"] != "allow" or "not a revoked signature" not in command["said"]:
+        return False
+    earlier = [it for it in h.commands["revoke"] if it["bug"] == command["bug"] and it["at"] <= command["sent"]]
+    return bool(earlier) and earlier[-1]["code"] != 0
+
+
 def commands(h):
     rows = {"audit": "D37", "join": "D65", "upgrade": "D57", "leave": "D66", "wait": "D37"}
     for command in (command for given in h.commands.values() for command in given):
@@ -114,6 +122,8 @@ def commands(h):
             yield Seen("D50", entry.get("hash") == out["hash"] and entry.get("operators"), at, command)
         if command.get("spent"):
             yield Seen("D64", command["code"] != 0, at, command)
+        elif follows_failed_revocation(h, command):
+            continue
         # A removal may rightly be refused while other hosts are away.
         elif h.quorum(sent - 1, at) and not (kind == "leave" and h.during(sent - CATCH_UP, at)):
             yield Seen(rows.get(kind, "D50"), command["code"] == 0 and out.get("ok", True), at, command)

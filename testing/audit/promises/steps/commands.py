@@ -159,6 +159,12 @@ async def lost_disks(t):
     await t.restart(members, "empty")
     await t.detect(a, bug(2))
     resumed = await t.everywhere(bug(2)) and await t.everywhere(bug(1))
+
+    # A host blocks before it is ready, but gives its log only afterwards.
+    async def are_ready():
+        return all([(await t.status(host)).get("ready") for host in members])
+
+    resumed = resumed and await t.comes(are_ready, seconds=5)
     logs = [[entry["hash"] for entry in await t.log(host)][: len(before)] for host in members]
     t.expect(
         "D33 B6", resumed and all(log == before for log in logs), "the log does not come back to a wiped committee"
