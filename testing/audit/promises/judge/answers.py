@@ -110,7 +110,10 @@ def follows_failed_revocation(h, command):
     if command["kind"] != "allow" or "not a revoked signature" not in command["said"]:
         return False
     earlier = [it for it in h.commands["revoke"] if it["bug"] == command["bug"] and it["at"] <= command["sent"]]
-    return bool(earlier) and earlier[-1]["code"] != 0
+    # A command that fails may still take effect. The log then has a revocation that no command reported.
+    reported = {it["out"].get("index") for it in h.commands["revoke"]}
+    is_all_reported = all(index in reported for index, entry in h.log.items() if entry["kind"] == "revoke")
+    return bool(earlier) and earlier[-1]["code"] != 0 and is_all_reported
 
 
 def commands(h):
