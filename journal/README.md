@@ -296,6 +296,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-24 | [Liars could pass a trimmed exploit off as the whole one, although its host was up](bug-withheld-capture.md) |
 | outside-25 | [An upgrade passed over a capture that did not arrive](bug-capture-that-never-came.md) |
 | outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](bug-status-ahead-of-guard.md) |
+| outside-32 | [The check of the promises reported two breaches that were its own faults](bug-check-blamed-the-product.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](bug-request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](bug-proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](bug-watch-loses-inputs.md) |

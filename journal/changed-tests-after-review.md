@@ -559,3 +559,10 @@ With an overrun after it, each had to miss that overrun, and must now find it. `
 | cbf7423a `clock.rs`: the expected failure of sandbox-21 becomes a regression test | As strict. It has the same program, controls and assertion, and also requires the request to be unchecked |
 | The fix of sandbox-29 replaces that test's `over_budget` | The test now requires the bug to be among the possible ones, which leaves the request unchecked. `revoked_after_a_leap.py` checks that verdict on real hosts. A second reader found it as strict: the guard calls a request unchecked if such a bug has a signature in force or none, and the test asserts the grounds for both. `over_budget` was the bug. The reader ran that case, which passed, and only read the test |
 | 41b66362 `Link.copying` reads the 14th field of `Present`, and not the 15th | Right, and as strict. `copying` is the 14th field of `Presence`, and `forgot_vote` the 15th. The members get more time than they did, but only the wait that the step always meant, with the same limit and expectations. The 15th was right until 891a42fa removed the field `inheriting`. `newest_certificate` and `pull` read the right fields. This was read, and not run |
+
+### Two faults of the check
+
+| Change | Verdict |
+|---|---|
+| `lost_disks` waits up to 5 s for the members to be ready before it reads their logs | Sound. A lost log, or a member that is not ready in time, still fails |
+| D50 excuses an `allow` that is refused after its `revoke` has failed | Slightly looser as first written, since a failed command may still take effect. The reader asked that the log must also lack that revocation, which it now must. Nobody else has read that addition |

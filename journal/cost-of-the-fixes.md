@@ -6,7 +6,7 @@ Two scenarios that used to hold no longer do: `disks/committee-wiped` [is a litt
 Each run had 2,000 hosts on an otherwise idle virtual machine of 32 EPYC cores, and the two commits ran in turn. The commands were `cordon bench` and `cordon lab run testing/scenarios/NAME.toml --hosts 2000`.
 A cell has the worst time to confirm and the worst time to immunity, in ms. Semicolons separate runs, and bold marks a run that broke a promise. A star marks a series in which the hypervisor kept the cores waiting for over 100 s in all.
 
-This is the last comparison. Later fixes, to the sandbox, the committee, intake, catching up and `cordon upgrade`, are not in it.
+This is the last comparison with b254e36. Later fixes, to the sandbox, the committee, intake, catching up and `cordon upgrade`, are not in it.
 
 | Scenario | b254e36 | cfe21155 |
 |---|---|---|
@@ -15,6 +15,12 @@ This is the last comparison. Later fixes, to the sandbox, the committee, intake,
 | `thirty-bugs`, the median outbreak | 181, 320; 243, 492\*; 211, 369 | 377, 962\*; 338, 956; 326, 758\* |
 | `thirty-bugs` | 439, 575; 788, 1,166\*; 452, 657 | **3,851, 6,549**\*; **3,022, 4,375**; **4,372, 5,560**\* |
 | Processor seconds for each pair of runs | 608; 701; 687 | 1,180; 1,232; 1,153 |
+
+The fixes from c5de2795 to 12ccaa07 were compared separately, on a busier virtual machine of 32 cores, so these times do not compare with those above. They show no further cost with no faults. `thirty-bugs` was not run again.
+
+| Scenario | c5de2795 | 12ccaa07 |
+|---|---|---|
+| `cordon bench` | 266, 751; 241, 646; 141, 320 | 136, 432; 84, 305; 72, 288 |
 
 The rest were made as the fixes came in.
 

@@ -434,4 +434,4 @@ It saw no breach of 85 rows, reported breaches of five (B6, D1, D17, D33 and D50
 | Doubtful, in `padded` (B7, B8 and D17): exploits of 1 and 4 MiB took up to 1.71 s to confirm, 2.19 s to reach every host and 3.28 s to reach every log | outside-20, and [outside-7](bug-outbreak-behind-backlog.md) after a cut |
 | Doubtful, in `faults`, `liars`, `rapid` and `31-seats` (B13, D1, D17 and D45): up to 1.17 s to confirm, and 2.41 s to reach every log | outside-27, and perhaps [committee-14](bug-split-rounds.md) in `liars` |
 
-The check's two faults are not mended, and it was not run again. The fleets' own work may have caused the stalls, so **the doubtful misses should be taken as real**.
+We then [mended both faults of the check](bug-check-blamed-the-product.md), and ran `commands` and `rapid` once more with the same program, on an idle machine. Every row that they try held. The other parts were not repeated. The fleets' own work may have caused the stalls, so **the doubtful misses should be taken as real**.

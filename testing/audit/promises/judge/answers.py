@@ -112,7 +112,8 @@ def follows_failed_revocation(h, command):
     earlier = [it for it in h.commands["revoke"] if it["bug"] == command["bug"] and it["at"] <= command["sent"]]
     # A command that fails may still take effect. The log then has a revocation that no command reported.
     reported = {it["out"].get("index") for it in h.commands["revoke"]}
-    is_all_reported = all(index in reported for index, entry in h.log.items() if entry["kind"] == "revoke")
+    revocations = [(index, it["logged_at_us"] / 1e6) for index, it in h.log.items() if it["kind"] == "revoke"]
+    is_all_reported = all(index in reported for index, at in revocations if at <= command["at"])
     return bool(earlier) and earlier[-1]["code"] != 0 and is_all_reported
 
 
