@@ -1,0 +1,19 @@
+//! What a protected server, its sandbox and the agent share.
+//!
+//! A check inside a server finds a [`Fault`], whose [`BugName`] is what a signature holds. The evidence
+//! for it is a [`Transcript`], and a replay of that ends in a [`Verdict`]. The code inside a server
+//! declares the same layouts in `runtime/include/cordon_formats.h`, and a test compares the two.
+//! `journal/native-contract.md` gives the reasons.
+
+mod fault;
+mod name;
+mod transcript;
+mod verdict;
+
+pub use fault::{FAULT_BYTES, Fault, SHORT_READ_BYTES, Tolerated};
+pub use name::{BugId, BugName, Class, SiteKey};
+pub use transcript::{
+    Clock, Event, TRANSCRIPT_BYTES_MAX, TRANSCRIPT_EVENTS_MAX, TRANSCRIPT_FORMAT, Transcript,
+    TranscriptError,
+};
+pub use verdict::{Abstention, Verdict};

@@ -1,0 +1,69 @@
+/* The calls between the parts of the code that runs inside a server.
+ *
+ *   checks/   finds a fault before it takes effect, and asks `cordon_judge` about it.
+ *   live/     follows the agent's signatures, reports faults, and decides which to stop.
+ *   contain/  records the server's input, and drops the connection that caused a stopped fault.
+ *
+ * The sandbox's library, in replay/, is loaded only in a replay, and then takes the place of live/. */
+#ifndef CORDON_RUNTIME_H
+#define CORDON_RUNTIME_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/socket.h>
+
+#include "cordon_formats.h"
+
+/* ---- checks/ */
+
+/* Arms the checks that can find any fault which one of `names` covers. It reads only the name of each,
+ * ignores keys that this program lacks, and replaces the earlier call's names. With `everything`, every
+ * check is armed. With neither, the program is dormant. It is safe while other threads run. */
+void cordon_arm(const struct cordon_fault *names, size_t count, bool everything);
+
+/* The first word of this page is the generation of the agent's signatures, and live/ maps the agent's
+ * file over it. When that word differs from the one last seen, checks/ calls `cordon_live_refresh` before
+ * the program handles any more input. So arming needs no thread or signal in the server. */
+extern volatile uint64_t cordon_generation_page[512];
+
+/* ---- live/ */
+
+enum cordon_decision { CORDON_PROCEED, CORDON_STOP };
+
+/* Runs once, before the program's constructors. */
+void cordon_live_start(void);
+/* Reads the agent's signatures, calls `cordon_arm`, and returns the generation that it read. */
+uint64_t cordon_live_refresh(void);
+/* Decides whether the faulting access goes ahead. It may wait briefly for the committee. */
+enum cordon_decision cordon_judge(const struct cordon_fault *fault);
+
+enum cordon_containment {
+    CORDON_REWOUND = 1,     /* The request was undone, and its connection or datagram dropped. */
+    CORDON_RECOVERED = 2,   /* The server's own hook cleaned up. */
+    CORDON_QUARANTINED = 3, /* The access went to a freed block that nothing else will use. */
+    CORDON_WORKER_ENDED = 4,
+};
+
+/* Tells the agent how a stopped fault is about to be contained. It never waits. */
+void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how);
+
+/* ---- contain/ */
+
+/* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
+void cordon_contain_enable(bool enabled);
+/* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
+ * that is still in quarantine. It returns only if it lets such an access go ahead. */
+void cordon_contain(const struct cordon_fault *fault, bool intact);
+/* Writes the recent input to `descriptor` as a transcript, and returns whether it could. */
+bool cordon_record_write(int descriptor);
+/* Gives the address of the client that this thread last read from, or returns false. */
+bool cordon_current_client(struct sockaddr_storage *address);
+
+/* ---- replay/ */
+
+/* If a loaded library defines this, the process is a replay. live/ then arms everything, leaves
+ * contain/ off, and passes every fault here. It returns only if the access is to go ahead. */
+void cordon_replay_fault(const struct cordon_fault *fault);
+
+#endif
