@@ -9,6 +9,17 @@ use std::process::{Command, Stdio};
 const MARK: &str = "\u{1e}";
 
 fn run(document: &str) {
+    run_in(Command::new("bash"), document);
+}
+
+/// Runs a document whose addresses are fixed in a network namespace of its own.
+fn run_isolated(document: &str) {
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--net", "bash"]);
+    run_in(shell, document);
+}
+
+fn run_in(mut shell: Command, document: &str) {
     let program = Path::new(env!("CARGO_BIN_EXE_cordon"));
     let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     // Each document gets its own loopback address, so that they can all use the same ports.
@@ -23,7 +34,6 @@ fn run(document: &str) {
     let body = blocks.join(&format!("printf '{MARK}'\n"));
     fs::write(&script, format!("exec >{} 2>&1\n{body}", log.display())).unwrap();
     let path = format!("{}:{}", program.parent().unwrap().display(), env!("PATH"));
-    let mut shell = Command::new("bash");
     shell.args(["-e", "-o", "pipefail"]).arg(&script).current_dir(top).process_group(0);
     shell.env("PATH", path + ":/usr/sbin").env("TMPDIR", folder.path()).stdin(Stdio::null());
     let mut shell = shell.spawn().unwrap();
@@ -54,6 +64,11 @@ fn the_quick_start_works_command_by_command() {
 #[test]
 fn the_operating_guide_works_command_by_command() {
     run("docs/operating.md");
+}
+
+#[test]
+fn the_samples_of_every_released_version_open_whole() {
+    run_isolated("crates/tools/cordon/tests/transcripts/samples.md");
 }
 
 #[test]
