@@ -138,7 +138,7 @@ def lapses(h):
         run = host, e.started(host, call["sent"]), bug
         if verdict == "block":
             blocked.setdefault(run, call["at"])
-        elif verdict == "allow":
+        elif verdict in ("allow", "unchecked"):
             signatures = [s for s in e.signatures.get(bug, []) if e.listed.get(s, inf) <= call["sent"]]
             signatures = [s for s in signatures if e.was_activated(s, e.height(host, call["sent"]))]
             reasons = [owed(h, call, s) for s in signatures]

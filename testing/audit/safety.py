@@ -14,7 +14,7 @@ from services import build_of
 # The threat model gives replicas "normally" half a second to copy a candidate. A flood's 1,100 take longer.
 COPYING = 10
 REPLIES = {
-    "check": {(200, "allow"), (200, "block"), (503, "catching_up")},
+    "check": {(200, "allow"), (200, "unchecked"), (200, "block"), (503, "catching_up")},
     "detections": {(200, "covered"), (202, "reported"), (422, "not_an_exploit"), (422, "revoked"), (429, "busy")},
 }
 
@@ -203,7 +203,7 @@ def newer_refused(h):
 def must_block(h, call, height):
     """Whether this call let an attack pass that a log of this height covers."""
     indexes = h.indexes.get(call["bug"])
-    if call["reply"].get("verdict") != "allow" or not indexes:
+    if call["reply"].get("verdict") not in ("allow", "unchecked") or not indexes:
         return False
     # A bug from the fixtures can need several signatures. Any other needs one, on a build that has been made active.
     activated = (max(i, h.chain.services.activated.get(h.entries[i].fields[0], inf)) for i in indexes)

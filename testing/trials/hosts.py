@@ -33,12 +33,13 @@ class Host:
 
     def blocks(self, service, request, query=""):
         """Asks as a real client does, so the guard may report the request by itself and hold it until there is a signature."""
-        return {"block": True, "allow": False}[self.call(f"services/{service}/check{query}", request)["verdict"]]
+        verdict = self.call(f"services/{service}/check{query}", request)["verdict"]
+        return {"block": True, "allow": False, "unchecked": False}[verdict]
 
     def doubts(self, service, request):
         """Whether the answer is anything but a plain `allow`, so that a proxy that fails closed refuses the request."""
         reply = self.call(f"services/{service}/check", request)
-        return reply["verdict"] == "block" or "unchecked" in reply
+        return reply["verdict"] != "allow"
 
     def covers(self, service, request):
         """Whether the host already has a signature that blocks the request."""

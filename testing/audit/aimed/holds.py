@@ -16,7 +16,7 @@ async def hold(t, host, bug, before=b"", after=b""):
     t.fleet.note("detecting", host=host, bug=bug)
     answer = await t.fleet.post(host, "check", "fresh", bug, before + inputs.attack(t.rng, bug, True) + after)
     reply = answer["reply"]
-    plainly_allowed = reply.get("verdict") == "allow" and not reply.get("unchecked")
+    plainly_allowed = reply.get("verdict") == "allow"
     t.expect("new_fault_is_not_allowed", not plainly_allowed, f"host {host} answered {bug} with {reply}")
     return reply
 

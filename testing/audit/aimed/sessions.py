@@ -174,7 +174,9 @@ async def false_offsets(t):
             answer = await t.fleet.request(host, "/v1/status")
             t.expect("session_verdict_is_exact", answer["code"] == 200 and code, f"offset {offset} got no answer")
             t.expect(
-                "session_verdict_is_exact", verdict != "allow" or offset >= 1 << 24, f"offset {offset} was allowed"
+                "session_verdict_is_exact",
+                verdict not in ("allow", "unchecked") or offset >= 1 << 24,
+                f"offset {offset} was allowed",
             )
 
 

@@ -187,6 +187,7 @@ fn classify(response: &Response<Bytes>) -> Reply {
     let word = body.verdict.or(body.status).unwrap_or_default();
     match (response.status(), word.as_str(), body.entry) {
         (StatusCode::OK, "allow", _) => Reply::Allow,
+        (StatusCode::OK, "unchecked", _) => Reply::Unchecked,
         (StatusCode::OK, "block", entry) => {
             let held = body.held.is_some() && body.unchecked.is_none();
             Reply::Block { entry, held }

@@ -325,6 +325,8 @@ pub enum Reply {
     },
     CatchingUp,
     Allow,
+    /// The guard cannot vouch for the request.
+    Unchecked,
     /// `entry` is `None` as for `Covered`, or if the service's policy blocks a request that cannot
     /// be checked.
     Block {
@@ -343,6 +345,14 @@ pub enum Reply {
     Silence {
         error: String,
     },
+}
+
+impl Reply {
+    /// Whether the request reaches the service. The lab's clients fail open, which is the harder case for
+    /// every promise about attacks.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Allow | Self::Unchecked)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

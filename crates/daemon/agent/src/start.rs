@@ -44,7 +44,6 @@ use crate::net::links::Links;
 use crate::net::sockets::Sockets;
 use crate::seals::member_keys::MemberKeyVerifier;
 use crate::shared::event_lines;
-use crate::shared::lease::SharedLease;
 use crate::shared::{Agent, EngineEvent};
 
 /// Runs an agent on the calling thread until it receives SIGTERM or SIGINT.
@@ -145,7 +144,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let discovery =
         Discovery::new(protocol.host().chain(), secret.link().public(), &peers, &config.seeds);
     let net = Net::new(sockets, links, fast_clocks, discovery, hooks.wire, metrics.traffic.clone());
-    let started = Instant::now();
     let agent = Arc::new(Agent {
         protocol: Mutex::new(protocol),
         store: Mutex::new(store),
@@ -164,7 +162,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         metrics,
         event_log: EventLog::new(),
         ready_at_us: 0.into(),
-        lease: SharedLease::new(started),
+        lease: cordon_host::Lease::AT_START.into(),
+        started: Instant::now(),
         missing_lift: missing_lift.0.into(),
         unsynced_lifts: Default::default(),
         reloads: Lane::new(1),
@@ -188,7 +187,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         verifier,
         workers,
         on_logged: hooks.on_logged,
-        started,
         state: EngineState::default(),
     })
 }

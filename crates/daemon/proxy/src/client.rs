@@ -80,7 +80,6 @@ pub(crate) enum Unchecked {
 #[serde(default)]
 struct Reply {
     verdict: String,
-    unchecked: bool,
     status: String,
     observe_only: bool,
 }
@@ -89,13 +88,13 @@ impl Reply {
     fn verdict(&self) -> Verdict {
         let reason = match (self.verdict.as_str(), self.status.as_str()) {
             ("block", _) => return Verdict::Block,
-            ("allow", _) if !self.unchecked => return Verdict::Allow,
+            ("allow", _) => return Verdict::Allow,
             (_, "catching_up") => Unchecked::CatchingUp,
             (_, "unknown_service") => Unchecked::UnknownService,
             (_, "unknown_session") => Unchecked::NoHistory,
             (_, "no_sessions") => Unchecked::NoSessions,
             (_, "wrong_kind") => Unchecked::WrongKind,
-            // This includes the agent's "allow, unchecked", which `--fail` may still refuse.
+            // This includes the verdict `unchecked`, which `--fail` may still refuse.
             _ => Unchecked::NoVerdict,
         };
         if self.observe_only { Verdict::Excused(reason) } else { Verdict::Unchecked(reason) }

@@ -40,7 +40,6 @@ pub use cordon_committee as committee;
 pub use cordon_gossip as gossip;
 pub use cordon_intake as intake;
 
-pub use contact::Lease;
 pub use host::{Host, Protocol, Setup};
 pub use interface::*;
 pub use limits::CHUNK_BYTES;

@@ -33,9 +33,6 @@ pub const CONTACT_LASTS: Time = Time::from_secs(5);
 pub const CONTACT_RENEWED_AFTER_MS: Range<u64> = 2200..2500;
 /// If too few answers are younger than this, every peer is probed. Two rounds of probes have failed by then.
 pub const CONTACT_OVERDUE_AFTER: Time = Time::from_secs(3);
-/// If too few members' answers are younger than this, the host asks a sample of the fleet too. That leaves
-/// time to ask it three times before the lease ends.
-pub const SAMPLE_AFTER: Time = Time::from_millis(3800);
 /// The margin before a probe counts as missed. A later answer still counts when it comes.
 pub const PROBE_MARGIN: Time = Time::from_millis(200);
 /// News in an answer is pulled after this long, if the flood has not brought it. The sweep keeps the deadline.
@@ -46,9 +43,6 @@ pub const MISSES_MAX: u32 = 2;
 pub const RETRY_EVERY: Time = Time::from_secs(3);
 /// A host that lacks answers tries this many dead peers a second, and so soon finds that a cut has healed.
 pub const OVERDUE_RETRIES_PER_SECOND: usize = 3;
-/// The size of the sample of ordinary hosts, of which two thirds must answer. With 10% of the fleet down, or
-/// with 30% of it cut off together, fewer than one host in 100,000 draws a sample that misleads it.
-pub const SAMPLED_HOSTS: usize = 48;
 
 // Health.
 

@@ -44,7 +44,7 @@ fn over_read(bytes: u8) -> [u8; 3] {
 }
 
 fn unchecked(reason: &str) -> Value {
-    json!({"verdict": "allow", "unchecked": true, "reason": reason})
+    json!({"verdict": "unchecked", "unchecked": true, "reason": reason})
 }
 
 /// A fleet of eight in which buffer 0's overflow has been detected and confirmed.
@@ -268,7 +268,7 @@ fn with_no_quorum_a_bounded_number_wait_and_all_are_unchecked() {
         if ![unchecked("undecided"), unchecked("busy")].contains(&reply.parse().unwrap()) {
             assert_eq!(
                 reply,
-                r#"{"held":true,"reason":"undecided","unchecked":true,"verdict":"allow"}"#
+                r#"{"held":true,"reason":"undecided","unchecked":true,"verdict":"unchecked"}"#
             );
             held += 1;
         }

@@ -3,7 +3,7 @@
 from math import inf
 
 from promises.clients import NEVER_REPORTED, OBSERVED
-from promises.judge.facts import CATCH_UP, Seen, grouped, verdict
+from promises.judge.facts import CATCH_UP, Seen, grouped, may_pass, verdict
 
 DOCUMENTED = {
     "check": {200, 503},
@@ -37,7 +37,10 @@ def legitimate(h):
         yield Seen("B4", verdict(check) != "block", check["at"], check)
         if not h.harmed(check["host"], check["sent"] - CATCH_UP, check["at"], "well"):
             row = "B4" if h.quorum(check["sent"] - 10, check["at"]) else "D31"
-            yield Seen(row, check["reply"] == {"verdict": "allow"}, check["at"], check)
+            # A host that cannot hear f+1 members must not vouch for any request.
+            unheard = not h.quorum(check["sent"] - 10, check["at"], spare=2)
+            excused = unheard and check["reply"].get("reason") == "isolated"
+            yield Seen(row, excused or check["reply"] == {"verdict": "allow"}, check["at"], check)
 
 
 def detections(h):
@@ -166,7 +169,7 @@ def removals(h):
             yield Seen("D66", host not in newest["reply"]["committee"], newest["at"], newest)
         if not any(fault["began"] < done + 2 and command["sent"] < fault["at"] for fault in h.faults[host]):
             for check in (check for check in h.of["check"] if check["host"] == host and check["sent"] > done + 2):
-                yield Seen("D66", verdict(check) != "allow", check["at"], check)
+                yield Seen("D66", not may_pass(check), check["at"], check)
 
 
 CHECKS = [documented, legitimate, detections, holding, observing, proxy, commands, status, removals]

@@ -23,6 +23,11 @@ def verdict(call):
     return call["reply"].get("verdict")
 
 
+def may_pass(call: dict[str, dict[str, object]]) -> bool:
+    """Whether a client that fails open lets the request through."""
+    return call["reply"].get("verdict") in ("allow", "unchecked")
+
+
 class Facts:
     def __init__(self, events):
         self.of = grouped(events, "what")
@@ -108,13 +113,13 @@ class Facts:
     def committees(self, start, end):
         return [self.seats[n] for n in self.seats if self.seated[n] - 0.5 < end and start < self.unseated[n]]
 
-    def quorum(self, start, end):
-        """Whether no committee of that time had more than f faulty members."""
+    def quorum(self, start, end, spare=1):
+        """Whether no committee of that time had more than `spare` times f faulty members."""
 
         def faulty(host):
             return any(fault["began"] < end and start < fault["well"] for fault in self.faults[host])
 
-        return all(sum(map(faulty, committee)) <= self.f for committee in self.committees(start, end))
+        return all(sum(map(faulty, committee)) <= spare * self.f for committee in self.committees(start, end))
 
     def during(self, start, end):
         return [

@@ -44,9 +44,9 @@ def cut_off(h):
         if fault["harm"] not in ("cut", "deaf"):
             continue
 
-        # A group that has f+1 members, or most of the fleet, can show its hosts that they lack nothing.
+        # A group that has f+1 members can show its hosts that they lack nothing.
         group, committees = set(fault["hosts"]), h.committees(fault["began"], fault["at"])
-        helpless = len(group) < len(h.statuses) / 3 and all(len(group & set(seats)) <= h.f for seats in committees)
+        helpless = all(len(group & set(seats)) <= h.f for seats in committees)
 
         def isolated(call):
             return fault["in_force"] + ISOLATED_AFTER < call["sent"] and call["at"] < min(fault["ending"], h.left[host])
@@ -62,7 +62,7 @@ def cut_off(h):
                     yield Seen(row, not reply["ready"], status["at"], (status, "cut off with others, and behind"))
         for check in filter(isolated, checks[host] if helpless else []):
             if "would_block" not in check["reply"]:
-                yield Seen("D30", verdict(check) == "block" or "unchecked" in check["reply"], check["at"], check)
+                yield Seen("D30", verdict(check) in ("block", "unchecked"), check["at"], check)
 
 
 def processes(h):

@@ -3,7 +3,7 @@
 from collections import namedtuple
 from math import inf
 
-from promises.judge.facts import CATCH_UP, RESTARTS, Seen, verdict
+from promises.judge.facts import CATCH_UP, RESTARTS, Seen, may_pass, verdict
 
 # A bug is open from the start, or from an `allow`, until it is revoked. `first` is when any host enforced it in that
 # time, and `blocked` when each host first blocked it.
@@ -103,7 +103,7 @@ def outbreak(h, life, start, calls):
 
     times = at_healthy_hosts(h.enforced[life.bug] | {(at, host) for host, at in life.blocked.items()})
     for check in life.checks:
-        if verdict(check) == "allow" and life.blocked.get(check["host"], inf) > check["sent"]:
+        if may_pass(check) and life.blocked.get(check["host"], inf) > check["sent"]:
             times += [check["sent"] - start] * (not h.harmed(check["host"], start, check["at"]))
     took = max(took, *times, 0)
     for row in rows + ["B8"] * (len(calls) > h.f):

@@ -107,7 +107,8 @@ class Sequence:
             while time.time() < end:
                 for route in self.blocked():
                     reply = await self.t.check(host, bug(route), NAME)
-                    self.expect("D3 D26", reply.get("verdict") != "allow", f"host {host} gives bug {route} {reply}")
+                    passes = reply.get("verdict") in ("allow", "unchecked")
+                    self.expect("D3 D26", not passes, f"host {host} gives bug {route} {reply}")
                 for route in revoked_before & set(self.routes("revoked")):
                     reply = await self.t.check(host, bug(route), NAME)
                     self.expect("D19 D52", reply.get("verdict") != "block", f"host {host} gives revoked {route} {reply}")

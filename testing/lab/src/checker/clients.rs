@@ -36,7 +36,7 @@ pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Ver
         if immune_at.is_none_or(|immune| at < immune) || !facts.faults.correct(call.host, at) {
             continue;
         }
-        let allowed = call.reply == Reply::Allow;
+        let allowed = call.reply.may_pass();
         if call.purpose == Purpose::Unseen(id) || allowed {
             attacks.sent += 1;
             attacks.allowed += u64::from(allowed);

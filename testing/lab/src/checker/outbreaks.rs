@@ -273,7 +273,8 @@ impl<'a> Outbreak<'a> {
     /// one does not rely on what the hosts report.
     fn probed(&self, facts: &Facts) -> Option<Micros> {
         let allowed = facts.checks().filter(|(at, call)| {
-            (call.purpose, &call.reply) == (Purpose::Unseen(self.id), &Reply::Allow)
+            call.purpose == Purpose::Unseen(self.id)
+                && call.reply.may_pass()
                 && facts.faults.untouched(call.host, self.start, *at)
         });
         allowed.map(|(at, _)| (at - self.start).max(0)).max()

@@ -369,6 +369,9 @@ fn one_legitimate_request_blocked_is_a_breach() {
 fn one_variant_allowed_after_a_host_claims_immunity_is_a_breach() {
     TestHistory::new().check(1159, 6, Purpose::Unseen(0), Reply::Allow).breaks(&[]);
     TestHistory::new().check(1160, 6, Purpose::Unseen(0), Reply::Allow).breaks(&[VariantsBlocked]);
+    TestHistory::new()
+        .check(1160, 6, Purpose::Unseen(0), Reply::Unchecked)
+        .breaks(&[VariantsBlocked]);
     TestHistory::new().check(5000, 6, Purpose::Unseen(0), Reply::CatchingUp).breaks(&[]);
 }
 

@@ -163,7 +163,7 @@ impl Machine {
     async fn attack_host(self: Arc<Self>, step: usize, host: HostId, variant: u64, detects: bool) {
         let outbreak = self.plan.outbreaks[step].start;
         let input = self.plan.exploits[outbreak as usize].seen(variant);
-        if self.check(host, Purpose::Outbreak(outbreak), &input).await != Reply::Allow {
+        if !self.check(host, Purpose::Outbreak(outbreak), &input).await.may_pass() {
             return;
         }
         if detects {
@@ -196,7 +196,7 @@ impl Machine {
     /// Sends one legitimate request. On a detector host, a request that the guard allows is also
     /// submitted as a detection, to check that it never yields a signature.
     async fn serve(self: Arc<Self>, host: HostId, input: Input, detects: bool) {
-        if self.check(host, Purpose::Legit, &input).await == Reply::Allow && detects {
+        if self.check(host, Purpose::Legit, &input).await.may_pass() && detects {
             self.detect(host, Purpose::Legit, &input).await;
         }
     }

@@ -91,9 +91,7 @@ impl Turnover {
         findings.expect("variants_blocked", is_blocked, || {
             format!("host {host}, bug {bug}: {attack:?}")
         });
-        findings.expect("no_false_block", matches!(legit, Reply::Allow), || {
-            format!("host {host}: {legit:?}")
-        });
+        findings.expect("no_false_block", legit.may_pass(), || format!("host {host}: {legit:?}"));
     }
 
     /// Has one ordinary host detect a fresh bug, and times every host that is healthy throughout.

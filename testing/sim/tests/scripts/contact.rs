@@ -35,7 +35,7 @@ fn hosts_that_are_cut_off_together_are_isolated_even_with_f_members_among_them()
         world.isolate(&island);
         world.detect(*world.ordinary().last().unwrap(), 1);
         world.expect("isolated", ms(5100), |it| all_say(it, &island, Some(NotReady::Isolated)))?;
-        none_says(&mut world, &rest, &[NotReady::Isolated, NotReady::NoCommittee])?;
+        none_says(&mut world, &rest, &[NotReady::Isolated])?;
 
         world.heal();
         let is_wrong = |world: &World, &host: &HostId| {
@@ -50,21 +50,31 @@ fn hosts_that_are_cut_off_together_are_isolated_even_with_f_members_among_them()
 }
 
 #[test]
+fn most_of_the_fleet_is_isolated_if_it_is_cut_off_from_the_committee() -> Verdict {
+    let mut world = large_fleet(5)?;
+    let ordinary = world.ordinary();
+    let (near, far) = ordinary.split_at(6);
+    world.isolate(far);
+    world.detect(near[0], 1);
+    world.expect("isolated", ms(5100), |it| all_say(it, far, Some(NotReady::Isolated)))
+}
+
+#[test]
 fn a_committee_that_has_lost_its_quorum_leaves_every_host_ready() -> Verdict {
     let mut world = large_fleet(1)?;
     let (members, ordinary) = (world.members(), world.ordinary());
     members[..8].iter().for_each(|&host| world.crash(host));
     let running = [&members[8..], &ordinary].concat();
-    none_says(&mut world, &running, &[NotReady::Isolated, NotReady::NoCommittee])
+    none_says(&mut world, &running, &[NotReady::Isolated])
 }
 
 #[test]
-fn a_committee_that_is_wholly_down_isolates_no_host() -> Verdict {
+fn a_committee_that_is_wholly_down_isolates_every_host_until_it_is_back() -> Verdict {
     let mut world = large_fleet(2)?;
     let (members, ordinary) = (world.members(), world.ordinary());
     members.iter().chain(&ordinary[..5]).for_each(|&host| world.crash(host));
-    none_says(&mut world, &ordinary[5..], &[NotReady::Isolated])?;
-    assert!(all_say(&world, &ordinary[5..], Some(NotReady::NoCommittee)));
+    world.run_for(ms(20_000))?;
+    assert!(all_say(&world, &ordinary[5..], Some(NotReady::Isolated)));
     world.start_all()?;
     world.expect("ready again", ms(5000), |world| all_say(world, &ordinary, None))
 }
@@ -75,7 +85,7 @@ fn a_rolling_restart_of_the_committee_leaves_every_ordinary_host_ready() -> Verd
     let ordinary = world.ordinary();
     for members in world.members().chunks(4) {
         members.iter().for_each(|&host| world.crash(host));
-        none_says(&mut world, &ordinary, &[NotReady::Isolated, NotReady::NoCommittee])?;
+        none_says(&mut world, &ordinary, &[NotReady::Isolated])?;
         world.start_all()?;
         catch_up(&mut world, PATIENCE)?;
     }
@@ -119,10 +129,11 @@ fn members_that_may_have_handed_over_keep_no_host_ready() -> Verdict {
 }
 
 #[test]
-fn a_committee_that_is_stuck_on_a_handover_isolates_no_host() -> Verdict {
+fn a_committee_that_is_stuck_on_a_handover_isolates_every_host_until_it_is_over() -> Verdict {
     let mut world = locked_on_a_handover()?;
     let hosts = world.hosts();
-    none_says(&mut world, &hosts, &[NotReady::Isolated])?;
+    world.run_for(ms(20_000))?;
+    assert!(all_say(&world, &hosts, Some(NotReady::Isolated)));
     world.set_network_conditions(NetworkConditions::default());
     world.expect("ready again", PATIENCE, |world| all_say(world, &hosts, None))
 }

@@ -19,7 +19,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use cordon_host::Reply;
+use cordon_host::{NotReady, Reply};
 use cordon_ledger::LogIndex;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode};
@@ -221,7 +221,7 @@ fn log(agent: &Agent, query: &str) -> Response {
         let advice = "use /v1/log?from=INDEX; the first entry is 1";
         return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
     };
-    if !agent.may_allow() {
+    if matches!(agent.not_ready_because(), Some(NotReady::CatchingUp | NotReady::Removed)) {
         return catching_up();
     }
     match views::log(agent, LogIndex(from)) {

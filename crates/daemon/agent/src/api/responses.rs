@@ -24,7 +24,7 @@ pub(super) fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
             json!({"verdict": "allow", "would_block": "confirmed"})
         }
         Verdict::Unchecked { block, reason } => {
-            let verdict = if block { "block" } else { "allow" };
+            let verdict = if block { "block" } else { "unchecked" };
             json!({"verdict": verdict, "unchecked": true, "reason": reason})
         }
         Verdict::CatchingUp => return catching_up(),

@@ -75,12 +75,7 @@ fn status_now(agent: &Agent, host: &Host) -> Status {
     status.presence.entries = chain.last().0;
     status.presence.epoch = chain.committee().epoch();
     status.unordered = host.confirmed().iter(chain).count();
-    let lapsed =
-        if agent.lease.is_connected() { NotReady::NoCommittee } else { NotReady::Isolated };
-    Status {
-        not_ready: status.not_ready.or((!agent.lease.is_current()).then_some(lapsed)),
-        ..status
-    }
+    Status { not_ready: agent.not_ready_because(), ..status }
 }
 
 pub(crate) fn status(agent: &Agent) -> StatusView {

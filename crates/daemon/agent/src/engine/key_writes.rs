@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cordon_host::{Action, Host};
+use cordon_host::{Action, Host, NotReady};
 use cordon_ledger::{Chain, Command};
 
 use crate::engine::Engine;
@@ -62,7 +62,7 @@ impl Engine {
         if host.is_ready() || height.0 >= self.agent.missing_lift.load(SeqCst) {
             self.agent.missing_lift.store(0, SeqCst);
         }
-        if host.is_ready() && !self.agent.may_allow() {
+        if host.is_ready() && self.agent.not_ready_because() == Some(NotReady::CatchingUp) {
             self.agent.guard.expect_revocations(BTreeMap::new());
         }
     }

@@ -48,7 +48,7 @@ pub(crate) enum Reason {
     /// The request's faults are excused, but its path depends on bytes that only the server has, or
     /// on how long the server has run.
     UnknownBytes,
-    /// The host may have missed a signature, because it is cut off or its engine is not running.
+    /// The host may have missed a signature, because it has no word from the committee or its engine is not running.
     Isolated,
 }
 

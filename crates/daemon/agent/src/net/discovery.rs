@@ -72,14 +72,15 @@ impl Discovery {
         if !self.queries.admit(now, DISCOVERY_QUERY_INTERVAL) {
             return None;
         }
-        let is_current = matches!(
-            host.not_ready_because(),
-            None | Some(NotReady::NoModule | NotReady::NoCommittee)
-        );
-        let state = is_current.then(|| match &question {
-            Question::Hello(key) => EnrolmentState::Operator(chain.fleet().operators().find(*key)),
-            Question::Join { join, .. } => enrolment_state(chain, join),
-        });
+        let state = match (&question, host.not_ready_because()) {
+            (_, Some(NotReady::CatchingUp | NotReady::Removed)) => None,
+            // An operator must be able to read the log while the committee is down.
+            (Question::Hello(key), _) => {
+                Some(EnrolmentState::Operator(chain.fleet().operators().find(*key)))
+            }
+            (Question::Join { .. }, Some(NotReady::Isolated)) => None,
+            (Question::Join { join, .. }, _) => Some(enrolment_state(chain, join)),
+        };
         let mut actions = Vec::new();
         if let (Question::Join { join, submit: true }, Some(EnrolmentState::Pending)) =
             (question, &state)

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use cordon_host::NotReady;
 use cordon_ledger::Signature;
 use cordon_sandbox::Program;
 
@@ -75,12 +76,12 @@ impl Agent {
         self.check_with(service, &|_| Err(NotRun::Skipped(reason)))
     }
 
-    /// Checks the input that `run` gives to the sandbox. A host that is catching up blocks what
-    /// matches the signatures that it has, and answers `CatchingUp` where it would otherwise allow.
+    /// Checks the input that `run` gives to the sandbox.
     fn check_with(&self, service: &str, run: RunInput) -> CheckOutcome {
         // Readiness is read before the replay. A host that becomes ready during the replay may have
         // gained signatures that the check did not use.
-        let (ready, is_connected) = (self.may_allow(), self.lease.is_connected());
+        let not_ready = self.not_ready_because();
+        let has_log = !matches!(not_ready, Some(NotReady::CatchingUp | NotReady::Removed));
         let may_block = self.may_block();
         let build = || self.guard.active_build(service).map(|active| active.build);
         let before = build();
@@ -89,7 +90,7 @@ impl Agent {
         // between, and the request must not end up neither blocked nor held.
         let has_bug_to_report = || {
             let bug = replay.as_ref().ok().and_then(|it| self.guard.bug_to_report(service, it));
-            ready && bug.is_some()
+            has_log && bug.is_some()
         };
         let must_report = has_bug_to_report();
         let verdict = match &replay {
@@ -106,24 +107,9 @@ impl Agent {
             Verdict::Block(_) | Verdict::Unchecked { block: true, .. } if !may_block => {
                 Verdict::CatchingUp
             }
-            Verdict::Block(_)
-            | Verdict::Unchecked { block: true, .. }
-            | Verdict::UnknownSession => verdict,
-            Verdict::Observed(_) if self.guard.is_switched_off(service) => verdict,
-            // A request that matches an overridden signature may also match one that the host has missed.
-            Verdict::Allow | Verdict::Observed(_)
-                if ready && !is_connected && !self.guard.only_observes(service) =>
-            {
-                Verdict::Unchecked { block: false, reason: Reason::Isolated }
-            }
-            _ if ready => verdict,
-            _ => Verdict::CatchingUp,
-        };
-        // No log could change the answer of a host with a local override, so it need not catch up.
-        let verdict = match verdict {
-            Verdict::CatchingUp if self.guard.is_switched_off(service) => Verdict::Allow,
             verdict => verdict,
         };
+        let verdict = self.limit(service, verdict, not_ready);
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
         let may_show_lift = match &replay {
             Ok(replay) => replay.trips_bugs(),
@@ -132,6 +118,26 @@ impl Agent {
         };
         let undecided = replay.ok().filter(|_| must_report);
         CheckOutcome { verdict, undecided, sample: None, may_show_lift }
+    }
+
+    /// Limits the guard's verdict to what the host can know. A host that is not ready blocks by the
+    /// signatures that it has, but any other request may match one that it has missed.
+    pub fn limit(&self, service: &str, verdict: Verdict, not_ready: Option<NotReady>) -> Verdict {
+        use Verdict::{Allow, Block, CatchingUp, Observed, Unchecked, UnknownSession};
+        // No log could change the answer of a host with a local override.
+        let is_switched_off = self.guard.is_switched_off(service);
+        let verdict = match (verdict, not_ready) {
+            (Block(_) | Unchecked { block: true, .. } | UnknownSession, _) => verdict,
+            (Allow | Observed(_), _) if is_switched_off => verdict,
+            (Allow | Observed(_), Some(NotReady::Isolated)) => {
+                Unchecked { block: false, reason: Reason::Isolated }
+            }
+            (_, Some(NotReady::CatchingUp | NotReady::Removed)) => CatchingUp,
+            // A host that lacks a module has every signature. The guard itself gives no verdict on a
+            // request that needs that module.
+            (_, Some(NotReady::Isolated | NotReady::NoModule) | None) => verdict,
+        };
+        if verdict == CatchingUp && is_switched_off { Allow } else { verdict }
     }
 
     /// Records in the event log which signature blocked the request, or which read left it

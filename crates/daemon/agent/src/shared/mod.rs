@@ -8,17 +8,16 @@ pub mod checks;
 mod detections;
 pub mod event_lines;
 mod holding;
-pub mod lease;
 pub mod lifts;
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_host::{CheckedPage, Detection, Input, Protocol, Reply};
+use cordon_host::{CheckedPage, Detection, Input, Lease, NotReady, Protocol, Reply};
 use cordon_ledger::TRIMMED_BYTES;
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
@@ -35,11 +34,10 @@ use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
 use crate::guard::sessions::Sessions;
 use crate::limits::POSTED_DETECTION_BYTES_MAX;
-use crate::locks::lock_mutex;
+use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
-use crate::shared::lease::SharedLease;
 use crate::shared::lifts::UnsyncedLifts;
 
 /// What other threads hand to the engine. Only detections need a limit, which
@@ -80,9 +78,12 @@ pub(crate) struct Agent {
     pub metrics: Metrics,
     pub event_log: EventLog,
     /// When the host caught up, in microseconds since 1970. Zero until then, and once it is
-    /// removed.
+    /// removed. This is only shown: [`Agent::not_ready_because`] says what the host may answer.
     pub ready_at_us: AtomicU64,
-    pub lease: SharedLease,
+    /// The host's lease, as of the engine's last turn.
+    pub lease: RwLock<Lease>,
+    /// The protocol's time is measured from this instant.
+    pub started: Instant,
     /// The height of a block that may have lifted many signatures, if this host obeyed it before it
     /// started and has yet to read it again. Otherwise zero.
     pub missing_lift: AtomicU64,
@@ -122,9 +123,9 @@ impl Agent {
         reply
     }
 
-    /// Whether the guard may allow requests: the host has become ready, and has not been removed.
-    pub fn may_allow(&self) -> bool {
-        self.ready_at_us.load(SeqCst) != 0
+    /// Why this host is not ready at this moment, if it is not. Every answer of the API goes by this.
+    pub fn not_ready_because(&self) -> Option<NotReady> {
+        read_lock(&self.lease).not_ready_because(self.started.elapsed())
     }
 
     /// Whether the guard may block. It may not while its log lacks the block at `missing_lift`.

@@ -1,4 +1,4 @@
-//! A set of peers that a host probes in turn, and of which enough must show that it lacks nothing.
+//! The members, whom a host probes in turn, and of which enough must show that it lacks nothing.
 //!
 //! Each answer counts from when its probe was sent, and for itself alone. Otherwise a few peers on this
 //! host's side of a cut would keep the others' old answers alive. The host probes as many peers as it
@@ -29,8 +29,6 @@ struct Peer {
     level_at: Option<Time>,
     /// When that answer is to be renewed.
     renew_at: Time,
-    /// Whether it claims a log or a certificate that this host lacks. A false claim spoils only this answer.
-    is_ahead: bool,
     /// How many probes in a row have been of no use.
     misses: u32,
     probe: Option<Probe>,
@@ -64,7 +62,7 @@ impl Panel {
         let staggered = cx.now + renew_after.mul_f32(rng.random());
         let renew_at = vouched_at.map_or(Time::ZERO, |at| staggered.min(at + renew_after));
         let level_at = vouched_at;
-        let peer = |id| Peer { id, level_at, renew_at, is_ahead: false, misses: 0, probe: None };
+        let peer = |id| Peer { id, level_at, renew_at, misses: 0, probe: None };
         Self {
             budget: RateLimiter::new(probe_cost(needed) * MISSES_MAX * peers.len() as u32),
             peers: peers.into_iter().map(peer).collect(),
@@ -82,11 +80,6 @@ impl Panel {
         self.vouched_at
     }
 
-    /// Whether enough peers claim something that this host lacks.
-    pub fn is_ahead(&self) -> bool {
-        self.peers.iter().filter(|peer| peer.is_ahead).count() >= self.needed
-    }
-
     /// Returns false unless this is the first answer to the last probe of `from`.
     pub fn on_answer(&mut self, from: HostId, nonce: u64, progress: (Height, Sequence)) -> bool {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return false };
@@ -96,7 +89,7 @@ impl Panel {
         };
         // A cut may have healed, so the other silent peers are worth asking too.
         self.has_retried_all &= peer.misses < MISSES_MAX;
-        (probe.answer, peer.is_ahead, peer.misses) = (Some(progress), true, 1);
+        (probe.answer, peer.misses) = (Some(progress), 1);
         true
     }
 
@@ -192,14 +185,14 @@ impl Peer {
         let has = |(height, sequence)| height <= cx.chain.height() && sequence <= cx.sequence();
         if let Some(probe) = self.probe.take_if(|probe| probe.answer.is_some_and(has)) {
             (self.level_at, self.renew_at) = (Some(probe.sent), probe.sent + renew_after);
-            (self.is_ahead, self.misses) = (false, 0);
+            self.misses = 0;
             return true;
         }
         if let Some(probe) = &mut self.probe
             && probe.deadline.take_if(|deadline| *deadline <= cx.now).is_some()
             && probe.answer.is_none()
         {
-            (self.is_ahead, self.misses) = (false, self.misses.saturating_add(1));
+            self.misses = self.misses.saturating_add(1);
         }
         false
     }

@@ -4,7 +4,7 @@ use cordon_committee::Member;
 
 use super::Host;
 use crate::health::is_removed;
-use crate::interface::{NotReady, Presence, Status, Waiting};
+use crate::interface::{Lease, NotReady, Presence, Status, Waiting};
 
 impl Host {
     pub fn status(&self) -> Status {
@@ -20,7 +20,7 @@ impl Host {
             paused: waiting.is_some(),
             overridden: self.health.overridden,
             fetching: !self.storage.modules.has_all(cx),
-            isolated: self.startup.is_ready() && self.now >= self.lease().current_until,
+            isolated: self.startup.is_ready() && self.now >= self.contact.current_until(),
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
             stalled: self.health.is_stalled(self.now),
@@ -69,19 +69,23 @@ impl Host {
     /// Why this host cannot be relied on to block what the fleet blocks, if it cannot. The API's
     /// `ready` is true only if there is no such reason, which is more than [`Host::is_ready`] asks.
     pub fn not_ready_because(&self) -> Option<NotReady> {
+        self.lease().not_ready_because(self.now)
+    }
+
+    /// All that decides whether this host is ready.
+    pub fn lease(&self) -> Lease {
         // A staged build is left out, or each upgrade would make the whole fleet unready at once.
         let services = self.chain.services();
         let mut active = services.iter().filter_map(|(_, service)| services.build(service.active));
-        if is_removed(cx!(self)) {
+        let lack = if is_removed(cx!(self)) {
             Some(NotReady::Removed)
         } else if !self.startup.is_ready() {
             Some(NotReady::CatchingUp)
-        } else if self.now >= self.lease().connected_until {
-            Some(NotReady::Isolated)
         } else if !active.all(|build| self.storage.modules.has(build.module.digest)) {
             Some(NotReady::NoModule)
         } else {
-            (self.now >= self.lease().current_until).then_some(NotReady::NoCommittee)
-        }
+            None
+        };
+        Lease { lack, current_until: self.contact.current_until() }
     }
 }

@@ -24,4 +24,4 @@ pub use last_vote::LastVote;
 pub use message::{Activity, Message, Presence, Stage, Tally, TermAge, Timeline};
 pub use page::{CheckedPage, Page};
 pub use record::{Detection, LoggedBlock, Record};
-pub use status::{NotReady, Status, Waiting};
+pub use status::{Lease, NotReady, Status, Waiting};

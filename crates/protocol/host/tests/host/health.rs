@@ -162,7 +162,7 @@ fn a_freshness_certificate_counts_from_when_it_was_asked_for() {
         let (from, nonce) = let_it_ask(&mut host, &mut now);
         now += Time::from_secs(delay);
         step(&mut host, now, attestation(&genesis_chain(), from, nonce));
-        assert_eq!(host.lease().connected_until.saturating_sub(now), Time::from_secs(left));
+        assert_eq!(host.lease().current_until.saturating_sub(now), Time::from_secs(left));
         let mut running = (host, now);
         probed(&mut running, 2, |_| Some(0));
         assert_eq!(running.0.not_ready_because(), None);
