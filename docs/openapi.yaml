@@ -41,14 +41,16 @@ paths:
                 type: object
                 required: [verdict]
                 properties:
-                  verdict: { enum: [allow, block] }
+                  verdict:
+                    enum: [allow, block, unchecked]
+                    description: "`unchecked` means that the guard cannot vouch for the request, so the caller must choose whether to pass it"
                   entry: { type: integer, description: "The log index of the signature that blocks the request. It is absent while the signature is confirmed but not yet in the log" }
                   would_block:
                     oneOf: [{ type: integer }, { const: confirmed }]
                     description: The log index of the signature that would have blocked the request without observe-only mode or an override, or `confirmed` if that signature is not yet in the log
                   unchecked:
                     type: boolean
-                    description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked` and the reason is not `isolated`, and otherwise `allow`, which should be treated as no verdict
+                    description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked` and the reason is not `isolated`, and otherwise `unchecked`
                   reason:
                     enum: [too_large, busy, over_budget, sandbox_failed, undecided, faulting_read, unknown_bytes, isolated]
                     description: Why the request is unchecked. See "Unchecked requests" in signatures.md
@@ -270,8 +272,8 @@ components:
         record_changed_at: { type: integer, description: "The last entry of that log which changed the host's keys, address or eligibility, or 0" }
         ready: { type: boolean, description: Whether this host can be relied on to block what the fleet blocks }
         not_ready_because:
-          enum: [catching_up, removed, no_module, isolated, no_committee]
-          description: A host that is catching up or removed answers 503 to any check that it would have allowed. A local override still allows it. An isolated host marks it as unchecked. While there is any reason, a detection gets only 202 or 429
+          enum: [catching_up, removed, no_module, isolated]
+          description: A host that is catching up or removed answers 503 to any check that it would have allowed. A local override still allows it. An isolated host answers `unchecked`. While there is any reason, a detection gets only 202 or 429
         ready_at_us: { type: integer, description: When this host caught up after it started }
         height: { type: integer, description: "The number of entries in the log. A host shows an entry before it is saved, which means on disk at 2f+1 members. If the whole fleet loses power in between, this number can go back until the same entries are certified again" }
         head: { type: string, description: The hash of the last entry }

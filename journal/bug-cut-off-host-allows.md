@@ -22,5 +22,13 @@ Three tests in each of the first two fail if any packet counts as contact, and t
 With `--fail closed`, a host that is cut off for over 5 s now refuses its traffic. So does every host, if fewer than f+1 members answer and about a third of the ordinary hosts are down too.
 A committee that is stuck in the middle of a handover leaves every host at `no_committee`.
 
-**What remains.** A host cannot tell a committee that has lost its quorum from a partition in which traitors answer on both sides, nor a dead committee from being cut off together with two
-thirds of the ordinary hosts. In both cases it goes on allowing. [The threat model](../docs/threat-model.md#the-network) says so.
+**The sample was a mistake, and is gone.** Nine ordinary hosts of twelve, cut off from a committee that went on confirming, answered each other's probes and gave a confirmed exploit a plain `allow`.
+We had guessed that a silent committee is nearly always a dead one, and had put the fleet's traffic first. But the operator has already made that choice, with `--fail`, and the sample overruled it.
+A host without f+1 members is now isolated, whatever else it reaches. Observe-only mode is no exception either, because the host may have missed its end. Only a local override still allows.
+That deleted the sample, `no_committee` and one of the lease's two times. The host's `Lease` now decides readiness alone, where the agent had derived it twice more.
+The verdict is `unchecked`, and no longer `allow` with a mark, so that a client which reads one field cannot fail open unawares.
+The test is `testing/known-bugs/cases/majority_cut_from_committee.py`. The cost is that `--fail closed` refuses all traffic while 2f+1 members are down, or stuck in a handover, for over 5 s.
+
+A host that only lacks a module is not ready, but it has every signature. It still allows what needs no replay by that module, or each enrolment would interrupt every other service.
+
+**What remains.** A host cannot tell a committee that has lost its quorum from a partition in which traitors answer on both sides. It then goes on allowing. [The threat model](../docs/threat-model.md#the-network) says so.
