@@ -1,0 +1,106 @@
+#include "descriptors.h"
+
+#include <errno.h>
+#include <netinet/in.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include "cordon_runtime.h"
+
+enum { PAGE_ENTRIES = 1024, PAGES = 4096 };
+
+/* Pages are never unmapped, so an entry can be read with no lock. */
+static struct descriptor *pages[PAGES];
+
+__thread struct serving cordon_serving;
+bool cordon_contain_enabled;
+
+struct descriptor *cordon_descriptor(int number) {
+    if ((unsigned)number >= PAGES * PAGE_ENTRIES) return NULL;
+    struct descriptor *page = __atomic_load_n(&pages[number / PAGE_ENTRIES], __ATOMIC_ACQUIRE);
+    return page ? &page[number % PAGE_ENTRIES] : NULL;
+}
+
+static void add_page(struct descriptor **slot) {
+    int saved_errno = errno;
+    size_t bytes = PAGE_ENTRIES * sizeof(struct descriptor);
+    struct descriptor *page = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    struct descriptor *absent = NULL;
+    if (page != MAP_FAILED &&
+        !__atomic_compare_exchange_n(slot, &absent, page, false, __ATOMIC_RELEASE, __ATOMIC_RELAXED))
+        munmap(page, bytes);
+    errno = saved_errno;
+}
+
+uint32_t cordon_new_connection_number(void) {
+    static uint32_t latest;
+    uint32_t number = __atomic_add_fetch(&latest, 1, __ATOMIC_RELAXED);
+    return number ? number : cordon_new_connection_number();
+}
+
+static void give_role(struct descriptor *entry, enum role role) {
+    entry->role = role;
+    if (is_connection(entry) || role == ROLE_DATAGRAM) entry->connection = cordon_new_connection_number();
+}
+
+static struct descriptor *find_or_add(int number) {
+    if ((unsigned)number >= PAGES * PAGE_ENTRIES) return NULL;
+    if (!cordon_descriptor(number)) add_page(&pages[number / PAGE_ENTRIES]);
+    return cordon_descriptor(number);
+}
+
+struct descriptor *cordon_descriptor_reset(int number, enum role role) {
+    struct descriptor *entry = find_or_add(number);
+    if (!entry) return NULL;
+    *entry = (struct descriptor){0};
+    give_role(entry, role);
+    return entry;
+}
+
+/* A network socket that the process did not make was inherited, or handed over by another process. */
+static enum role ask_kernel(int number) {
+    struct stat status;
+    if (fstat(number, &status)) return ROLE_UNKNOWN;
+    if (S_ISCHR(status.st_mode) && (status.st_rdev == makedev(1, 8) || status.st_rdev == makedev(1, 9)))
+        return ROLE_RANDOM;
+    int protocol = 0;
+    int family = 0;
+    socklen_t bytes = sizeof(int);
+    if (!S_ISSOCK(status.st_mode) || getsockopt(number, SOL_SOCKET, SO_DOMAIN, &family, &bytes) ||
+        getsockopt(number, SOL_SOCKET, SO_PROTOCOL, &protocol, &bytes) ||
+        (family != AF_INET && family != AF_INET6))
+        return ROLE_OTHER;
+    return protocol == IPPROTO_TCP ? ROLE_CLIENT : protocol == IPPROTO_UDP ? ROLE_DATAGRAM : ROLE_OTHER;
+}
+
+struct descriptor *cordon_descriptor_classified(int number) {
+    struct descriptor *entry = find_or_add(number);
+    if (entry && entry->role == ROLE_UNKNOWN) {
+        int saved_errno = errno;
+        give_role(entry, ask_kernel(number));
+        errno = saved_errno;
+    }
+    return entry;
+}
+
+void cordon_drop(int number) {
+    struct descriptor *entry = cordon_descriptor(number);
+    if (!is_connection(entry)) return;
+    entry->dropped = true;
+    syscall(SYS_shutdown, number, SHUT_RDWR);
+}
+
+bool cordon_current_client(struct sockaddr_storage *address) {
+    const struct descriptor *entry = cordon_descriptor(cordon_serving.descriptor);
+    if (!entry || !cordon_serving.connection || entry->connection != cordon_serving.connection) return false;
+    if (entry->role == ROLE_DATAGRAM) {
+        *address = cordon_serving.sender;
+        return cordon_serving.sender_bytes != 0;
+    }
+    socklen_t bytes = sizeof *address;
+    return entry->role == ROLE_CLIENT &&
+           getpeername(cordon_serving.descriptor, (struct sockaddr *)address, &bytes) == 0;
+}

@@ -1,0 +1,65 @@
+/* What each of the process's descriptors is, and which one each thread is serving. */
+#ifndef CORDON_DESCRIPTORS_H
+#define CORDON_DESCRIPTORS_H
+
+#include <stdbool.h>
+#include <stdint.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+enum role {
+    ROLE_UNKNOWN, /* No wrapper saw it being made. */
+    ROLE_OTHER,
+    ROLE_LISTENER,
+    ROLE_CLIENT,
+    ROLE_BACK_END,
+    ROLE_DATAGRAM,
+    ROLE_RANDOM,
+};
+
+struct descriptor {
+    uint8_t role; /* An `enum role`. */
+    bool tls;
+    bool duplicated;
+    bool finished; /* The peer has sent all that it will. */
+    bool dropped;  /* Containment has cut the connection. */
+    /* The listener's position, for a listener, a datagram socket and a client. */
+    uint16_t listener;
+    /* Tells apart the connections that have had this descriptor. */
+    uint32_t connection;
+    /* The recorder's account of this connection's older input. */
+    bool forgotten;
+    uint32_t kept_weight;
+    /* The latest registration with epoll, so that a rewind can put it back. */
+    bool watched;
+    int watcher;
+    struct epoll_event watch;
+};
+
+/* The source of the input that this thread read last. */
+struct serving {
+    int descriptor;
+    uint32_t connection; /* Zero if the thread has read nothing. */
+    socklen_t sender_bytes;
+    struct sockaddr_storage sender; /* Only for a datagram. */
+};
+extern __thread struct serving cordon_serving;
+
+/* Whether input is recorded, and faults are prepared for. */
+extern bool cordon_contain_enabled;
+
+static inline bool is_connection(const struct descriptor *entry) {
+    return entry && (entry->role == ROLE_CLIENT || entry->role == ROLE_BACK_END);
+}
+
+/* Returns null if nothing is known. It makes no system call. */
+struct descriptor *cordon_descriptor(int number);
+/* Starts a new entry. It returns null if the number is out of range, or memory is short. */
+struct descriptor *cordon_descriptor_reset(int number, enum role role);
+/* Like `cordon_descriptor`, but asks the kernel about a descriptor whose role is unknown. */
+struct descriptor *cordon_descriptor_classified(int number);
+uint32_t cordon_new_connection_number(void);
+/* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. */
+void cordon_drop(int number);
+
+#endif

@@ -1,0 +1,216 @@
+/* Wrappers that record what the program reads, and fail its reads from a connection that was dropped. */
+#include <errno.h>
+#include <string.h>
+#include <sys/random.h>
+#include <unistd.h>
+
+#include "next.h"
+#include "recorder.h"
+
+/* OpenSSL's headers need not be installed. */
+int SSL_get_fd(const void *session);
+int SSL_read(void *session, void *buffer, int capacity);
+int SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *length);
+_Noreturn void __chk_fail(void);
+
+static __thread bool inside_tls;
+
+static bool refuses(int descriptor) {
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    if (!entry || !entry->dropped) return false;
+    /* A program may close a descriptor with a bare system call, and then reuse its number for a file. */
+    if (getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &(int){0}, &(socklen_t){sizeof(int)})) {
+        cordon_descriptor_reset(descriptor, ROLE_UNKNOWN);
+        return false;
+    }
+    errno = ECONNRESET;
+    return true;
+}
+
+/* Random bytes matter to a replay only if a request asked for them. OpenSSL's make keys. */
+static void note_random(const struct iovec *parts, ssize_t length) {
+    if (cordon_contain_enabled && length > 0 && cordon_serving.connection && !inside_tls)
+        cordon_record(CORDON_RANDOM, -1, parts, length);
+}
+
+static void serve(int descriptor, const struct descriptor *entry) {
+    cordon_serving.descriptor = descriptor;
+    cordon_serving.connection = entry->connection;
+}
+
+static void note_stream(int descriptor, struct descriptor *entry, const struct iovec *parts, ssize_t length) {
+    if (length > 0) {
+        serve(descriptor, entry);
+        if (!entry->tls) cordon_record(CORDON_DATA, descriptor, parts, length);
+    } else if (!entry->finished && (length == 0 || errno == ECONNRESET) && !(inside_tls && entry->tls)) {
+        serve(descriptor, entry);
+        entry->finished = true;
+        cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
+    }
+}
+
+/* Notes the result of a read into the buffers of `message`, whose name is the sender's, if it has one. */
+static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
+    if (!cordon_contain_enabled || flags & (MSG_PEEK | MSG_OOB | MSG_ERRQUEUE)) return result;
+    if (result < 0 && errno != ECONNRESET) return result;
+    struct descriptor *entry = cordon_descriptor_classified(descriptor);
+    if (!entry) return result;
+    size_t capacity = 0;
+    for (size_t i = 0; i < message->msg_iovlen; i++) capacity += message->msg_iov[i].iov_len;
+    ssize_t length = result > 0 && (size_t)result > capacity ? (ssize_t)capacity : result;
+    if (entry->role == ROLE_RANDOM) {
+        note_random(message->msg_iov, length);
+    } else if (entry->role == ROLE_DATAGRAM && length >= 0) {
+        serve(descriptor, entry);
+        bool named = message->msg_name && message->msg_namelen <= sizeof cordon_serving.sender;
+        cordon_serving.sender_bytes = named ? message->msg_namelen : 0;
+        if (named) memcpy(&cordon_serving.sender, message->msg_name, message->msg_namelen);
+        cordon_record(CORDON_DATAGRAM, descriptor, message->msg_iov, length);
+    } else if (is_connection(entry) && capacity && !(flags & MSG_TRUNC)) {
+        note_stream(descriptor, entry, message->msg_iov, length);
+    }
+    return result;
+}
+
+#define ONE_BUFFER(buffer, capacity) .msg_iov = &(struct iovec){buffer, capacity}, .msg_iovlen = 1
+
+/* A client's descriptor is read with `recv`, which does the same, but fails if the number has meanwhile
+ * been closed by a bare system call and given to a file. A file's contents must never be recorded. */
+static bool try_as_socket(int descriptor, const struct iovec *parts, size_t count, ssize_t *result) {
+    if (!cordon_contain_enabled || !is_connection(cordon_descriptor(descriptor)) || !count) return false;
+    int saved_errno = errno;
+    struct msghdr message = {.msg_iov = (struct iovec *)parts, .msg_iovlen = count};
+    *result = count == 1 ? NEXT(recv)(descriptor, parts->iov_base, parts->iov_len, 0)
+                         : NEXT(recvmsg)(descriptor, &message, 0);
+    if (*result >= 0 || errno != ENOTSOCK) return true;
+    cordon_descriptor_reset(descriptor, ROLE_UNKNOWN);
+    errno = saved_errno;
+    return false;
+}
+
+WRAPPER ssize_t read(int descriptor, void *buffer, size_t capacity) {
+    if (refuses(descriptor)) return -1;
+    struct msghdr message = {ONE_BUFFER(buffer, capacity)};
+    ssize_t result;
+    if (!try_as_socket(descriptor, message.msg_iov, capacity != 0, &result))
+        result = NEXT(read)(descriptor, buffer, capacity);
+    return note(descriptor, &message, 0, result);
+}
+
+WRAPPER ssize_t readv(int descriptor, const struct iovec *parts, int count) {
+    if (refuses(descriptor)) return -1;
+    ssize_t result;
+    if (count < 0 || !try_as_socket(descriptor, parts, count, &result)) result = NEXT(readv)(descriptor, parts, count);
+    return note(descriptor, &(struct msghdr){.msg_iov = (struct iovec *)parts, .msg_iovlen = count}, 0, result);
+}
+
+WRAPPER ssize_t recv(int descriptor, void *buffer, size_t capacity, int flags) {
+    if (refuses(descriptor)) return -1;
+    ssize_t result = NEXT(recv)(descriptor, buffer, capacity, flags);
+    return note(descriptor, &(struct msghdr){ONE_BUFFER(buffer, capacity)}, flags, result);
+}
+
+/* The kernel gives an address's whole length, even if it wrote less. */
+static socklen_t written(socklen_t room, socklen_t length) { return length < room ? length : room; }
+
+WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flags, __SOCKADDR_ARG sender,
+                         socklen_t *sender_bytes) {
+    if (refuses(descriptor)) return -1;
+    socklen_t room = sender.__sockaddr__ && sender_bytes ? *sender_bytes : 0;
+    ssize_t result = NEXT(recvfrom)(descriptor, buffer, capacity, flags, sender, sender_bytes);
+    struct msghdr message = {sender.__sockaddr__, room ? written(room, *sender_bytes) : 0, ONE_BUFFER(buffer, capacity)};
+    return note(descriptor, &message, flags, result);
+}
+
+WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
+    if (refuses(descriptor)) return -1;
+    if (!cordon_contain_enabled || !message) return NEXT(recvmsg)(descriptor, message, flags);
+    socklen_t room = message->msg_namelen;
+    ssize_t result = NEXT(recvmsg)(descriptor, message, flags);
+    struct msghdr received = *message;
+    received.msg_namelen = written(room, message->msg_namelen);
+    return note(descriptor, &received, flags, result);
+}
+
+WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
+    if (refuses(descriptor)) return -1;
+    if (!cordon_contain_enabled || !messages) return NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);
+    socklen_t room = sizeof(struct sockaddr_storage);
+    for (unsigned i = 0; i < count; i++) room = written(room, messages[i].msg_hdr.msg_namelen);
+    int result = NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);
+    for (int i = 0; i < result; i++) {
+        struct msghdr received = messages[i].msg_hdr;
+        received.msg_namelen = written(room, received.msg_namelen);
+        note(descriptor, &received, flags, messages[i].msg_len);
+    }
+    return result;
+}
+
+/* Code that was built with _FORTIFY_SOURCE calls these, and the C library's own would bypass the wrappers. */
+WRAPPER ssize_t __read_chk(int descriptor, void *buffer, size_t capacity, size_t size) {
+    if (capacity > size) __chk_fail();
+    return read(descriptor, buffer, capacity);
+}
+
+WRAPPER ssize_t __recv_chk(int descriptor, void *buffer, size_t capacity, size_t size, int flags) {
+    if (capacity > size) __chk_fail();
+    return recv(descriptor, buffer, capacity, flags);
+}
+
+WRAPPER ssize_t __recvfrom_chk(int descriptor, void *buffer, size_t capacity, size_t size, int flags,
+                               struct sockaddr *sender, socklen_t *sender_bytes) {
+    if (capacity > size) __chk_fail();
+    return recvfrom(descriptor, buffer, capacity, flags, sender, sender_bytes);
+}
+
+WRAPPER ssize_t getrandom(void *buffer, size_t capacity, unsigned flags) {
+    ssize_t result = NEXT(getrandom)(buffer, capacity, flags);
+    note_random(&(struct iovec){buffer, capacity}, result);
+    return result;
+}
+
+/* A connection is recorded as it arrives until OpenSSL first decrypts some of it, so a fault in a handshake
+ * has its input. From then on it is a new connection, of plaintext. */
+static void note_plaintext(void *session, void *buffer, size_t length) {
+    int descriptor = NEXT(SSL_get_fd)(session);
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (!is_connection(entry) || !length) return;
+    if (!entry->tls) {
+        cordon_record(RECORD_SUPERSEDED, descriptor, NULL, 0);
+        entry->tls = true;
+        entry->connection = cordon_new_connection_number();
+        entry->forgotten = false;
+        entry->kept_weight = 0;
+    }
+    serve(descriptor, entry);
+    cordon_record(CORDON_DATA, descriptor, &(struct iovec){buffer, length}, length);
+}
+
+/* OpenSSL may hold more plaintext of a dropped connection. Reading it all leaves the library in the state
+ * that it has after a reset, so that the program's `SSL_get_error` says so. */
+static bool is_dropped(void *session) {
+    const struct descriptor *entry = cordon_descriptor(NEXT(SSL_get_fd)(session));
+    return entry && entry->dropped;
+}
+
+WRAPPER int SSL_read(void *session, void *buffer, int capacity) {
+    if (!cordon_contain_enabled) return NEXT(SSL_read)(session, buffer, capacity);
+    int result;
+    inside_tls = true;
+    do result = NEXT(SSL_read)(session, buffer, capacity);
+    while (result > 0 && is_dropped(session));
+    inside_tls = false;
+    if (result > 0) note_plaintext(session, buffer, result);
+    return result;
+}
+
+WRAPPER int SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *length) {
+    if (!cordon_contain_enabled) return NEXT(SSL_read_ex)(session, buffer, capacity, length);
+    int result;
+    inside_tls = true;
+    do result = NEXT(SSL_read_ex)(session, buffer, capacity, length);
+    while (result > 0 && *length && is_dropped(session));
+    inside_tls = false;
+    if (result > 0) note_plaintext(session, buffer, *length);
+    return result;
+}

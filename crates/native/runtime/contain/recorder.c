@@ -1,0 +1,195 @@
+/* Input goes into one of two halves. When that is full the other is emptied, and what it held of
+ * connections that are still open moves to a third list. So a quiet connection keeps its whole input,
+ * however busy the others are. */
+#include "recorder.h"
+
+#include <errno.h>
+#include <pthread.h>
+#include <sched.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <time.h>
+
+#include "cordon_runtime.h"
+
+enum {
+    /* Longer reads are recorded in pieces. Every datagram fits in one. */
+    PAYLOAD_BYTES_MAX = 1 << 16,
+    /* When room is short, the heaviest connections are forgotten first. Each read adds this much weight,
+     * so a client that has made many requests goes before one that is sending a single long one. */
+    READ_WEIGHT = 4096,
+};
+static const uint64_t LOCK_WAIT_NS_MAX = 2000000000;
+
+/* `lists` has the kept input, the older half and the newer half, so it is in order of time. */
+enum { KEPT, OLDER, NEWER, LISTS };
+static struct records lists[LISTS];
+static bool locked;
+static bool broken;
+static __thread bool inside;
+static uint64_t started_ns;
+
+static uint64_t now_ns(clockid_t clock) {
+    struct timespec time;
+    clock_gettime(clock, &time);
+    return (uint64_t)time.tv_sec * 1000000000 + (uint64_t)time.tv_nsec;
+}
+
+/* Recording must never hang the server. So it skips the input of a signal handler that interrupts it, and
+ * stops for good if the lock's holder seems to have jumped out of such a handler. */
+static bool lock(void) {
+    if (inside || __atomic_load_n(&broken, __ATOMIC_RELAXED)) return false;
+    inside = true;
+    uint64_t deadline_ns = 0;
+    for (unsigned tries = 0; __atomic_test_and_set(&locked, __ATOMIC_ACQUIRE); tries++) {
+        __builtin_ia32_pause();
+        if (tries < 64) continue;
+        /* The thread's own clock stands still while the process is stopped or starved. */
+        uint64_t time_ns = now_ns(CLOCK_THREAD_CPUTIME_ID);
+        if (!deadline_ns) deadline_ns = time_ns + LOCK_WAIT_NS_MAX;
+        if (time_ns > deadline_ns) {
+            __atomic_store_n(&broken, true, __ATOMIC_RELAXED);
+            return inside = false;
+        }
+        sched_yield();
+    }
+    return true;
+}
+
+static void unlock(void) {
+    __atomic_clear(&locked, __ATOMIC_RELEASE);
+    inside = false;
+}
+
+/* A child keeps its parent's record, because that input made its state too. */
+static __thread bool locked_for_fork;
+static void before_fork(void) { locked_for_fork = lock(); }
+static void after_fork(void) {
+    if (locked_for_fork) unlock();
+}
+
+__attribute__((constructor(101))) static void start_recorder(void) {
+    started_ns = now_ns(CLOCK_MONOTONIC);
+    pthread_atfork(before_fork, after_fork, after_fork);
+}
+
+static bool reserve(void) {
+    size_t bytes = RECORDER_KEPT_BYTES + 2 * RECORDER_HALF_BYTES;
+    char *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) return false;
+    /* The record holds clients' plaintext, which does not belong in a core file. */
+    madvise(memory, bytes, MADV_DONTDUMP);
+    lists[KEPT].bytes = memory;
+    lists[OLDER].bytes = memory + RECORDER_KEPT_BYTES;
+    lists[NEWER].bytes = lists[OLDER].bytes + RECORDER_HALF_BYTES;
+    return true;
+}
+
+/* Returns the record's connection, if that is open and none of its input has been forgotten. */
+static struct descriptor *whole_connection(const struct record *record) {
+    if (record->kind == CORDON_DATAGRAM || record->kind == CORDON_RANDOM) return NULL;
+    struct descriptor *entry = cordon_descriptor(record->descriptor);
+    return is_connection(entry) && entry->connection == record->connection && !entry->forgotten ? entry : NULL;
+}
+
+/* Removes the kept input of closed connections, and of those that weigh more than `weight_max`. It
+ * returns the greatest weight that is left. */
+static uint32_t thin_kept(uint32_t weight_max) {
+    struct records *kept = &lists[KEPT];
+    size_t used = 0;
+    uint32_t heaviest = 0;
+    for (size_t offset = 0, bytes; offset < kept->used; offset += bytes) {
+        struct record *record = record_at(kept, offset);
+        bytes = record_bytes(record->length);
+        struct descriptor *entry = whole_connection(record);
+        if (!entry || (entry->forgotten = entry->kept_weight > weight_max)) continue;
+        if (entry->kept_weight > heaviest) heaviest = entry->kept_weight;
+        if (used != offset) memmove(record_at(kept, used), record, bytes);
+        used += bytes;
+    }
+    kept->used = used;
+    return heaviest;
+}
+
+static void keep(const struct record *record) {
+    struct records *kept = &lists[KEPT];
+    size_t bytes = record_bytes(record->length);
+    if (!whole_connection(record)) return;
+    if (kept->used + bytes > RECORDER_KEPT_BYTES) {
+        uint32_t heaviest = thin_kept(UINT32_MAX);
+        while (kept->used > RECORDER_KEPT_BYTES / 8 * 7) heaviest = thin_kept(heaviest - heaviest / 4 - 1);
+    }
+    struct descriptor *entry = whole_connection(record);
+    if (!entry) return;
+    entry->kept_weight += READ_WEIGHT + record->length;
+    memcpy(record_at(kept, kept->used), record, bytes);
+    kept->used += bytes;
+}
+
+static struct record *append(size_t payload_bytes) {
+    size_t bytes = record_bytes(payload_bytes);
+    if (lists[NEWER].used + bytes > RECORDER_HALF_BYTES) {
+        struct records emptied = lists[OLDER];
+        for (size_t offset = 0; offset < emptied.used; offset += record_bytes(record_at(&emptied, offset)->length))
+            keep(record_at(&emptied, offset));
+        lists[OLDER] = lists[NEWER];
+        lists[NEWER] = (struct records){emptied.bytes, 0};
+    }
+    lists[NEWER].used += bytes;
+    return record_at(&lists[NEWER], lists[NEWER].used - bytes);
+}
+
+/* Copies `bytes` bytes out of `parts`, after skipping `skipped`. */
+static void gather(char *to, const struct iovec *parts, size_t skipped, size_t bytes) {
+    for (; bytes; parts++) {
+        if (skipped >= parts->iov_len) {
+            skipped -= parts->iov_len;
+            continue;
+        }
+        size_t taken = parts->iov_len - skipped < bytes ? parts->iov_len - skipped : bytes;
+        to = mempcpy(to, (const char *)parts->iov_base + skipped, taken);
+        bytes -= taken;
+        skipped = 0;
+    }
+}
+
+static uint32_t hash_sender(void) {
+    uint32_t hash = 2166136261U; /* FNV-1a. */
+    const uint8_t *address = (const uint8_t *)&cordon_serving.sender;
+    for (socklen_t i = 0; i < cordon_serving.sender_bytes; i++) hash = (hash ^ address[i]) * 16777619U;
+    return hash;
+}
+
+void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length) {
+    struct record header = {.kind = kind, .descriptor = descriptor};
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    if (entry) {
+        header.connection = kind == CORDON_DATAGRAM ? hash_sender() : entry->connection;
+        header.listener = entry->listener;
+        header.tls = entry->tls;
+        header.dialled = entry->role == ROLE_BACK_END;
+    }
+    int saved_errno = errno;
+    if (!lock()) return;
+    if (lists[KEPT].bytes || reserve()) {
+        header.time_ns = now_ns(CLOCK_MONOTONIC);
+        size_t done = 0;
+        do {
+            header.length = length - done < PAYLOAD_BYTES_MAX ? length - done : PAYLOAD_BYTES_MAX;
+            struct record *record = append(header.length);
+            *record = header;
+            gather((char *)(record + 1), parts, done, header.length);
+            done += header.length;
+        } while (done < length);
+    }
+    unlock();
+    errno = saved_errno;
+}
+
+size_t cordon_record_copy(void *buffer, size_t capacity) {
+    if (!lock()) return 0;
+    struct cordon_clock offset = {now_ns(CLOCK_REALTIME) - now_ns(CLOCK_MONOTONIC), -started_ns};
+    size_t length = cordon_write_transcript(lists, LISTS, offset, buffer, capacity);
+    unlock();
+    return length;
+}

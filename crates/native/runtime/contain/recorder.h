@@ -1,0 +1,55 @@
+/* The bounded record of recent input. */
+#ifndef CORDON_RECORDER_H
+#define CORDON_RECORDER_H
+
+#include <stddef.h>
+#include <sys/uio.h>
+
+#include "cordon_formats.h"
+#include "descriptors.h"
+
+enum {
+    /* Recent input alternates between two halves. */
+    RECORDER_HALF_BYTES = 1 << 20,
+    /* Older input is kept for connections that are still open. */
+    RECORDER_KEPT_BYTES = 4 << 20,
+    /* No record takes less room, which bounds the number of events in a transcript. */
+    RECORD_BYTES_MIN = 80,
+    RECORDS_MAX = (2 * RECORDER_HALF_BYTES + RECORDER_KEPT_BYTES) / RECORD_BYTES_MIN,
+    /* A kind of record that is no event. The connection's bytes so far were a TLS handshake. */
+    RECORD_SUPERSEDED = 255,
+};
+
+/* `length` bytes of payload follow. */
+struct record {
+    uint64_t time_ns;
+    uint32_t connection; /* For a datagram, a hash of its sender's address. */
+    uint32_t length;
+    int descriptor;
+    uint16_t listener;
+    uint8_t kind; /* An `enum cordon_event_kind`, or RECORD_SUPERSEDED. */
+    bool tls : 1;
+    bool dialled : 1;
+};
+
+struct records {
+    char *bytes;
+    size_t used;
+};
+
+static inline size_t record_bytes(size_t payload_bytes) {
+    size_t bytes = (sizeof(struct record) + payload_bytes + 7) & ~(size_t)7;
+    return bytes < RECORD_BYTES_MIN ? RECORD_BYTES_MIN : bytes;
+}
+
+static inline struct record *record_at(const struct records *records, size_t offset) {
+    return (struct record *)(records->bytes + offset);
+}
+
+/* Records an event on a descriptor, whose payload is the first `length` bytes of `parts`. */
+void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
+/* Writes the records, which are in order of time, as a transcript. It returns 0 if they do not fit. */
+size_t cordon_write_transcript(const struct records *lists, size_t count, struct cordon_clock clock_offset,
+                               void *buffer, size_t capacity);
+
+#endif

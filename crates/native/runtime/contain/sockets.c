@@ -1,0 +1,137 @@
+/* Wrappers that follow descriptors as they are made, copied and closed. They work while the program is
+ * dormant too, because a connection may outlive that. Each costs a few stores beside a system call. */
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <unistd.h>
+
+#include "next.h"
+#include "recorder.h"
+
+static uint16_t listeners;
+static uint16_t datagram_sockets;
+
+WRAPPER int socket(int family, int type, int protocol) {
+    int made = NEXT(socket)(family, type, protocol);
+    cordon_descriptor_reset(made, ROLE_OTHER);
+    return made;
+}
+
+static int socket_option(int descriptor, int option) {
+    int saved_errno = errno;
+    int value = 0;
+    getsockopt(descriptor, SOL_SOCKET, option, &value, &(socklen_t){sizeof value});
+    errno = saved_errno;
+    return value;
+}
+
+/* A socket may have been registered with epoll before it got its role. */
+static struct descriptor *change_role(int descriptor, enum role role) {
+    const struct descriptor *known = cordon_descriptor(descriptor);
+    struct descriptor before = known ? *known : (struct descriptor){0};
+    struct descriptor *entry = cordon_descriptor_reset(descriptor, role);
+    if (!entry) return NULL;
+    entry->watched = before.watched;
+    entry->watcher = before.watcher;
+    entry->watch = before.watch;
+    return entry;
+}
+
+static bool is_network(const struct sockaddr *address) {
+    return address->sa_family == AF_INET || address->sa_family == AF_INET6;
+}
+
+WRAPPER int bind(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
+    int result = NEXT(bind)(descriptor, address, bytes);
+    if (result || !is_network(address.__sockaddr__) || socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
+    struct descriptor *entry = change_role(descriptor, ROLE_DATAGRAM);
+    if (entry) entry->listener = __atomic_fetch_add(&datagram_sockets, 1, __ATOMIC_RELAXED);
+    return result;
+}
+
+WRAPPER int listen(int descriptor, int backlog) {
+    int result = NEXT(listen)(descriptor, backlog);
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (result || (entry && entry->role == ROLE_LISTENER)) return result;
+    entry = change_role(descriptor, ROLE_LISTENER);
+    if (entry) entry->listener = __atomic_fetch_add(&listeners, 1, __ATOMIC_RELAXED);
+    return result;
+}
+
+static int accepted(int listener, int client) {
+    struct descriptor *entry = cordon_descriptor_reset(client, ROLE_CLIENT);
+    if (!entry) return client;
+    const struct descriptor *source = cordon_descriptor(listener);
+    entry->listener = source ? source->listener : 0;
+    if (cordon_contain_enabled) cordon_record(CORDON_OPEN, client, NULL, 0);
+    return client;
+}
+
+WRAPPER int accept(int listener, __SOCKADDR_ARG address, socklen_t *bytes) {
+    return accepted(listener, NEXT(accept)(listener, address, bytes));
+}
+
+WRAPPER int accept4(int listener, __SOCKADDR_ARG address, socklen_t *bytes, int flags) {
+    return accepted(listener, NEXT(accept4)(listener, address, bytes, flags));
+}
+
+WRAPPER int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
+    int result = NEXT(connect)(descriptor, address, bytes);
+    if ((result && errno != EINPROGRESS) || is_connection(cordon_descriptor(descriptor))) return result;
+    if (socket_option(descriptor, SO_TYPE) != SOCK_STREAM) return result;
+    if (change_role(descriptor, ROLE_BACK_END) && cordon_contain_enabled) cordon_record(CORDON_OPEN, descriptor, NULL, 0);
+    return result;
+}
+
+/* This runs before the descriptor is closed, because another thread may reuse its number at once. */
+static void closing(int descriptor) {
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (!entry) return;
+    /* The server may have learnt of the peer's departure from epoll, with no read. */
+    if (cordon_contain_enabled && is_connection(entry) && !entry->finished && !entry->duplicated && !entry->dropped)
+        cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
+    *entry = (struct descriptor){0};
+}
+
+WRAPPER int close(int descriptor) {
+    closing(descriptor);
+    return NEXT(close)(descriptor);
+}
+
+static int copied(int original, int copy) {
+    if (copy < 0 || copy == original) return copy;
+    closing(copy);
+    struct descriptor *source = cordon_descriptor(original);
+    struct descriptor *entry = source ? cordon_descriptor_reset(copy, ROLE_UNKNOWN) : NULL;
+    if (!entry) return copy;
+    source->duplicated = true;
+    *entry = *source;
+    entry->watched = false;
+    return copy;
+}
+
+WRAPPER int dup(int original) { return copied(original, NEXT(dup)(original)); }
+WRAPPER int dup2(int original, int copy) { return copied(original, NEXT(dup2)(original, copy)); }
+WRAPPER int dup3(int original, int copy, int flags) { return copied(original, NEXT(dup3)(original, copy, flags)); }
+
+/* Every command takes at most one argument, which fits a register. */
+#define WRAP_FCNTL(name)                                                                                  \
+    WRAPPER int name(int descriptor, int command, ...) {                                                  \
+        va_list rest;                                                                                     \
+        va_start(rest, command);                                                                          \
+        int result = NEXT(name)(descriptor, command, va_arg(rest, void *));                               \
+        va_end(rest);                                                                                     \
+        return command == F_DUPFD || command == F_DUPFD_CLOEXEC ? copied(descriptor, result) : result;    \
+    }
+WRAP_FCNTL(fcntl)
+WRAP_FCNTL(fcntl64)
+
+WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
+    int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (result || !entry) return result;
+    entry->watched = operation != EPOLL_CTL_DEL;
+    entry->watcher = watcher;
+    if (entry->watched) entry->watch = *event;
+    return result;
+}

@@ -1,0 +1,38 @@
+/* The undo log, as the compiled program and checks/ see it. contain/ implements it.
+ *
+ * While a thread's log is open, everything that the thread does can be taken back. The log opens at a
+ * checkpoint, and closes before anything that cannot be undone. Zeroed state means "closed". */
+#ifndef CORDON_UNDO_H
+#define CORDON_UNDO_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+/* pass/undo.cpp depends on this layout. */
+struct cordon_undo_log {
+    /* Compiled code appends the old bytes, padded to 8, and then `address | size << 48`. */
+    char *cursor;
+    /* Null while the log is closed. An entry of up to 64 bytes may start at any cursor below it. */
+    char *end;
+    /* A function whose return address is stored at or above this address calls `cordon_undo_leave`.
+     * It is stored inverted, so that zero means never. */
+    uintptr_t inverted_top;
+};
+extern __thread struct cordon_undo_log cordon_undo_log;
+
+static inline bool cordon_undo_open(void) { return cordon_undo_log.end != NULL; }
+
+/* Says whether every function of the program enters a clone that logs its stores. */
+void cordon_undo_arming(bool complete);
+/* Logs the present contents of these bytes, if the log is open. */
+void cordon_undo_save(const void *address, size_t size);
+/* Calls `action(argument)` if the thread is rewound to before this call. */
+void cordon_undo_at_rewind(void (*action)(void *), void *argument);
+/* Calls `action(argument)` once this call can no longer be undone, and never if it is undone. `bytes` is
+ * the memory that stays in use until then. If it returns false, the caller must act at once. */
+bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes);
+/* Whether an allocation at this site must fail, because its block was overrun before a rewind. */
+bool cordon_undo_refuses(uint64_t origin);
+
+#endif
