@@ -50,15 +50,18 @@ class Example:
 
     def prepare(self):
         subprocess.run([SCRIPTS / "need", *TOOLS], check=True)
-        self.work.mkdir(parents=True, exist_ok=True)
-        self.sources.mkdir(exist_ok=True)
-        for package in self.recipe.PACKAGES:
-            if not (self.sources / package).exists():
-                self.shell(f"fetching {package}", f"SCRIPTS='{SCRIPTS}' PACKAGE={package}\n{FETCH}", self.sources)
+        self.fetch(self.recipe.PACKAGES)
         self.compile(self.service, "-O2")
         self.compile(self.sanitized, f"-O1 -g -fsanitize=address {self.recipe.SANITIZER_FLAGS}")
         self.write_service()
         self.write_benign()
+
+    def fetch(self, packages):
+        self.work.mkdir(parents=True, exist_ok=True)
+        self.sources.mkdir(exist_ok=True)
+        for package in packages:
+            if not (self.sources / package).exists():
+                self.shell(f"fetching {package}", f"SCRIPTS='{SCRIPTS}' PACKAGE={package}\n{FETCH}", self.sources)
 
     def shell(self, doing, script, folder):
         print(doing, file=sys.stderr)

@@ -56,3 +56,13 @@ def command(tree, root, port):
 
 def summary(reply):
     return re.findall(rb"^HTTP/1\.1 (\d+)|^(Server: nginx)", reply, re.M)
+
+
+# The build with `cordon cc`, which has TLS and uses the system's libraries. See protected.py.
+PROTECTED_TOOLS = ["libpcre2-dev", "libssl-dev"]
+PROTECTED_BUILD = """
+./configure --with-cc="$CC" --with-cc-opt="-O2 -Wno-error" --with-http_ssl_module --without-http_gzip_module
+make -j$JOBS -f objs/Makefile binary
+"""
+PROGRAM = "objs/nginx"
+ARGUMENTS = ["-p", ".", "-c", "nginx.conf", "-e", "/dev/null"]

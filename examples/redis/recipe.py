@@ -51,3 +51,12 @@ def summary(reply):
         elif kind in b"*~>%|" and rest.isdigit():
             owed += int(rest) * (2 if kind in b"%|" else 1)
     return replies
+
+
+# The build with `cordon cc`. See protected.py.
+PROTECTED_TOOLS = []
+PROTECTED_BUILD = """
+make -j$JOBS -C src redis-server CC="$CC" MALLOC=libc OPTIMIZATION= USE_SYSTEMD=no CFLAGS="-O2 -g"
+"""
+PROGRAM = "src/redis-server"
+ARGUMENTS = ["redis.conf"]

@@ -29,3 +29,7 @@ bool cordon_undo_refuses(uint64_t origin) {
     (void)origin;
     return false;
 }
+void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), void *argument) {
+    (void)recover;
+    work(argument);
+}

@@ -59,6 +59,13 @@ void cordon_contain(const struct cordon_fault *fault, bool intact);
 size_t cordon_record_copy(void *buffer, size_t capacity);
 /* Gives the address of the client that this thread last read from, or returns false. */
 bool cordon_current_client(struct sockaddr_storage *address);
+/* The optional hook, which a program calls. It calls `work(argument)`. If a fault inside is stopped, and
+ * rewinding to a read cannot contain it, `work` is abandoned and `recover(argument, undone)` is called.
+ *
+ * With `undone`, memory is as it was before `work` began. Without, `work` stopped just before the bad access,
+ * and no destructor has run. `recover` drops the request's client and returns true, or returns false to end
+ * the process. Attempts may be nested. No exception or `longjmp` may leave `work`. */
+void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), void *argument);
 
 /* ---- replay/ */
 
