@@ -109,7 +109,7 @@ paths:
                 required: [status]
                 properties: { status: { const: covered }, entry: { type: integer } }
         "202":
-          description: The host has saved the input, and will submit it until its signature is in the log. Do not send it again
+          description: The committee has confirmed every bug that the input trips, so they reach the log even if this host is lost. Do not send it again. The call waits up to 4 s for this, so send different inputs at the same time
           content:
             application/json:
               schema: { type: object, required: [status], properties: { status: { const: reported } } }
@@ -225,7 +225,12 @@ components:
         Retry-After: { schema: { type: integer } }
       content:
         application/json:
-          schema: { type: object, required: [status], properties: { status: { enum: [busy, catching_up] } } }
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: { enum: [busy, catching_up] }
+              kept: { const: true, description: "The detection is not confirmed yet. The host has synced it and goes on submitting it, but may have the only copy" }
   schemas:
     Hosts: { type: array, items: { type: integer }, description: Host ids }
     Overrides:

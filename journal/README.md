@@ -28,6 +28,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 
 - [Rotation](rotation.md): each committee is drawn with a hash chain that no host can influence.
 - [Steering a committee](capture.md): a fixed list of substitutes stops an attacker from knocking out nominees until its own hosts sit.
+- [Room for failures](room-for-failures.md): a fleet needs 5f+2 hosts, reports stand across a handover, and no handover seats the last witnesses.
 - [Joining](joining.md): a new host joins with a token, and can find a fleet whose founders are all gone.
 
 ## Gossip and the network
@@ -119,7 +120,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | Ids | Bug |
 |---|---|
 | agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
-| agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
@@ -177,6 +177,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-11, operator-24, agent-22 | [An upgrade silently ended `cordon override --entry`](bug-override-ends-at-upgrade.md) |
 | agent-15 | [One idle session kept a retired build open for ever](bug-session-keeps-retired-build.md) |
 | agent-16 | [The guard could report a fault that only its own guess caused](bug-signature-from-a-guess.md) |
+| agent-17, agent-18 | [`cordon host leave` lost a detection that only that host had](bug-leave-takes-detection.md) |
 | agent-19 | [An upgrade dropped a detector's report of a faulting read](bug-overtaken-read-dropped.md) |
 | agent-20 | [A slow reload put a cleared override back](bug-reload-restores-override.md) |
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
@@ -285,6 +286,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-51, operator-52 | [One ordinary host could make an upgrade undo a revocation, or keep it from being approved](bug-captures-steer-an-upgrade.md) |
 | operator-53, operator-54 | [An upgrade advised `--force` without naming all that it would drop, or without need](bug-pushed-to-force.md) |
 | operator-55 | [`cordon approve` reported success for a command that another approval had put in force](bug-approved-on-an-old-log.md) |
+| operator-56 | [A fleet of the documented size did not survive f failures](room-for-failures.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |

@@ -1,24 +1,24 @@
 # `cordon host leave` lost a detection that only that host had
 
-Ids: agent-17. Fixed. Ids: agent-18. Open.
+Ids: agent-17, agent-18. Fixed.
 
 **How it showed.** A host that was cut off answered a detector with 202. An operator removed it, the command returned 0, and the bug never got a signature.
 
-**Cause.** A 202 can mean only that the input is on that host's disk, and no host listens to one that has been removed.
+**Cause.** A 202 meant only that the input was on that host's disk, and no host listens to one that has been removed.
 
-**Fix.** The command first sends the host a notice, until the host says that all its detections are confirmed. From the first notice on, the host answers 202 only for a signature that
-is confirmed, so no detection slips in between. `--now` and `--force` skip the wait. A host that restarts between its last answer and its removal has forgotten the notice.
+**The first fix (agent-17), since deleted.** The command sent the host a notice, and waited until the host said that its detections were confirmed. For 120 s after a notice the host answered 202 only on a confirmation.
+That took two messages and a step of the command, and did nothing for a host that was down or lost its disk (agent-18). We had argued that a stricter answer saves nothing, because the detector runs on the same machine.
+That was wrong: a sensor or a fuzzer can be elsewhere, and it drops its copy on a 202.
 
-**Test.** `testing/known-bugs/cases/leave_takes_detection.py`, and `after_an_operator_s_notice_a_host_s_own_disk_makes_no_detection_safe`.
+**Fix.** A host answers 202 only once it has a certificate or a block for each of the input's signatures. After 4 s it syncs the input and answers 429 with `kept`, and goes on submitting it.
 
-**Cost.** Two new messages, and a round trip for each removal, or three timeouts for a dead host. A compromised host can make a plain `leave` fail after 90 s, so use `--now` after a break-in.
-For 120 s after a notice, the host's detectors can get 429 where they would get 202. Their inputs are still submitted.
+| Option | Why, or why not |
+|---|---|
+| Wait for the certificate (chosen) | It needs no message, since every host gets the certificate anyway. A repeated detection sends and saves nothing |
+| Wait for f+1 members' word that they have synced it | It would answer sooner, and while only f+1 members are up. But it needs a new message, f of those may lie, and a storm's detectors never talk to members, so they would need the certificate too |
+| Wait for the aggregators' word | Any number of ordinary hosts may lie |
 
-**What stays open (agent-18).** A host that is down or out of the operator's reach cannot be asked. No fix can save the detection: the host could reach nobody, so its disk has the only copy, a dead host must be removable,
-and a removed host must not be heard, since it may be compromised.
+**Test.** `testing/known-bugs/cases/silent_leaver_keeps_detection.py`, and `a_detection_that_only_this_host_has_is_kept_but_not_called_reported`. The simulator checks every `Reported` against the certificates that can exist.
 
-Only the answer could change. A host could always answer 429 until the signature is confirmed, as it does after a notice. That was not built, because it saves nothing: the detector runs on the same machine, and is removed with it.
-It would also take the 202 from every host that is cut off, and from all hosts while the committee is paused, although they keep the input and get it confirmed later.
-
-The command warns, and another host can be started on that disk, as [the guide](../docs/operating.md#hosts-and-keys) says.
-`silent_leaver_keeps_detection.py` is expected to fail, and its control tries that remedy.
+**Cost.** A new bug's detector waits for the confirmation, and certificates are paced at seven a second, so a client that sends one input at a time gets no more than that. `cordon watch` therefore keeps 16 calls open.
+A host that is cut off, or whose committee is paused, never answers 202.

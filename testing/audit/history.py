@@ -41,8 +41,12 @@ def kept_detections(events):
         elif event["what"] == "start" and event["host"] in losing:
             losing.remove(event["host"])
             fresh_since[event["host"]] = event["at"]
-    accepted = (event for event in events if event["what"] == "detections" and event["code"] == 202)
-    return [call for call in accepted if call["host"] not in losing and call["sent"] >= fresh_since[call["host"]]]
+    calls = (event for event in events if event["what"] == "detections")
+
+    def is_on_a_disk(call):
+        return "kept" in call["reply"] and call["host"] not in losing and call["sent"] >= fresh_since[call["host"]]
+
+    return [call for call in calls if call["code"] == 202 or is_on_a_disk(call)]
 
 
 class History:

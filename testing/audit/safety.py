@@ -28,7 +28,7 @@ def certified(h):
 
 
 def verified(h):
-    """Each signature is for a true bug that was detected, and every candidate for it has f+1 reports from outside the committee."""
+    """Each signature is for a true bug that was detected, and every candidate for it has f+1 reports from outside its committee or the one before."""
     detected = {call["bug"] for call in h.of["detecting"] + h.of["detections"]}
     for index, entry in h.signatures.items():
         for data, reports in h.candidates.get(index, []):
@@ -38,7 +38,8 @@ def verified(h):
                 yield f"a candidate for entry {index} has not exactly f+1 reports, in ascending order"
             statement = report(entry.raw[1:], data)
             good = {n for n, seal in reports if sealed_by(h.roster.hosts[n].identity, seal, h.roster.fleet, statement)}
-            if len(outside := good - h.chain.committees[entry.epoch].keys()) <= h.f:
+            epochs = entry.epoch, max(entry.epoch - 1, 0)
+            if len(outside := max((good - h.chain.committees[it].keys() for it in epochs), key=len)) <= h.f:
                 yield f"entry {index} has {len(outside)} sound reports from outside its committee, and {len(good)} in all"
     for bug, indexes in h.indexes.items():
         signatures = {h.entries[index].raw[1:] for index in indexes}

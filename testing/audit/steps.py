@@ -94,7 +94,9 @@ class Steps(Faults):
     async def report(self, host, bug, size=0):
         """Sends it again until the host has accepted it."""
         end = time.time() + PATIENCE
-        while (await self.load.report(host, bug, size))["code"] not in (200, 202):
+        while (answer := await self.load.report(host, bug, size))["code"] not in (200, 202):
+            if "kept" in answer["reply"]:
+                return
             if time.time() > end:
                 raise Stuck(f"host {host} accepts {bug}")
             await asyncio.sleep(0.1)

@@ -50,7 +50,7 @@ async def many_faults(t):
     height, attack = t.fleet.newest()["height"], b"".join(inputs.attack(t.rng, bug, True) for bug in bugs)
     async with t.no_quorum():
         answer = await t.fleet.request(host, "/v1/services/fresh/detections", attack)
-        t.expect("complete", answer["code"] == 202, f"the input got {answer}")
+        t.expect("complete", answer["reply"].get("kept", False), f"the input got {answer}")
         await t.restart([host], "unsynced")
     await t.until("300 bugs are certified", lambda: t.fleet.newest()["height"] >= height + len(bugs))
 

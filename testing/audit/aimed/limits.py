@@ -17,18 +17,19 @@ UNORDERED, REQUEST_BYTES = 4096, 65536
 
 
 async def fill(t, host, size=0, most=1500):
-    """Hands the host new bugs until it is busy. Returns those that it accepted."""
+    """Hands the host new bugs until it refuses one. Returns those that it has kept."""
     accepted, codes = [], Counter()
-    while not codes[429] and codes.total() < most:
-        bugs = [t.new_bug() for _ in range(20)]
+    while not codes["refused"] and codes.total() < most:
+        bugs = [t.new_bug() for _ in range(60)]
         for bug in bugs:
             t.fleet.note("detecting", host=host, bug=bug)
         posts = (t.fleet.post(host, "detections", "fresh", bug, t.load.attack(bug, True, size)) for bug in bugs)
         for bug, answer in zip(bugs, await asyncio.gather(*posts)):
-            codes[answer["code"]] += 1
-            accepted += [bug] * (answer["code"] == 202)
+            is_kept = "kept" in answer["reply"]
+            codes["kept" if is_kept else "refused" if answer["code"] == 429 else answer["code"]] += 1
+            accepted += [bug] * (is_kept or answer["code"] == 202)
     t.covered(f"host {host} answered {dict(codes)}, to inputs of {size or 'a few'} bytes")
-    return accepted, codes[429]
+    return accepted, codes["refused"]
 
 
 async def detections_survive(t, host, size):

@@ -52,7 +52,7 @@ class Pair:
         for host in self.member, self.outsider, spared:
             answer = await t.load.report(host, bug := self.patched.next_bug())
             lost = {self.member: {"wipe"}, self.outsider: {"remove_host"}, spared: set()}[host] & set(self.names)
-            self.blocked += [bug] * (answer["code"] == 202 and not lost)
+            self.blocked += [bug] * (answer["code"] == 202 or ("kept" in answer["reply"] and not lost))
         return True
 
     def revoke(self, operator):

@@ -8,7 +8,6 @@ from plan import SERVICES
 ROWS_OF = {
     "agent-4": "D35",
     "agent-11": "D55",
-    "agent-18": "B10 D14",
     "agent-25": "D6",
     "agent-37": "B4",
     "agent-38": "D35",

@@ -89,7 +89,7 @@ class Clients:
         path = f"/v1/services/{(bug or Patched.NAME).split('/')[0]}/detections"
         for _ in range(5):
             answer = await self.call("detections", host, path, self.input(bug, size, True), bug=bug, size=size, why=why)
-            if answer["code"] != 429:
+            if answer["code"] != 429 or "kept" in answer["reply"]:
                 break
             await asyncio.sleep(1)
 

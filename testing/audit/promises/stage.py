@@ -56,7 +56,9 @@ class Stage:
         return (await self.check(host, body, service)).get("verdict") == "block"
 
     async def detect(self, host, body, service="fresh"):
-        return (await self.call(host, f"/v1/services/{service}/detections", body))["code"]
+        """The status code, or "kept" for a 429 with which the host has taken the input all the same."""
+        answer = await self.call(host, f"/v1/services/{service}/detections", body)
+        return "kept" if "kept" in answer["reply"] else answer["code"]
 
     async def log(self, host):
         entries = []

@@ -270,8 +270,6 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::Captures { nonce: 1, digests: vec![None, Some(Digest::default())] },
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
-        Message::LeaveNotice { nonce: 1 },
-        Message::Unconfirmed { nonce: 1, count: 1 },
     ];
     messages.map(|message| (member, message)).into()
 }

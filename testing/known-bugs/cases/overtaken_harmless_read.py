@@ -34,7 +34,7 @@ def case():
     fleet.confirm(KNOWN)
     members, (guard, other, *_) = fleet.split()
     each(lambda member: member.kill(), members)
-    wait_for(lambda: guard.detect(DETECTED)[0] == 202)
+    wait_for(lambda: guard.keeps(DETECTED))
     guard.call("/v1/services/demo/check", ATTACK)
     guard.stop()
     # Aggregators hold the inputs too, but only in memory.

@@ -31,7 +31,7 @@ def case():
     rest = [host for host in fleet.hosts if host is not detector]
     each(lambda host: host.kill(), rest)
     for request in (READ, WRITE):
-        wait_for(lambda: detector.detect(request)[0] == 202)
+        wait_for(lambda: detector.keeps(request))
     detector.kill()
     each(lambda host: host.start(), rest)
     fleet.settle()

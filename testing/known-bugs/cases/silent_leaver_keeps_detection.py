@@ -1,38 +1,32 @@
-"""A host that is down when it is removed takes its detections with it.
+"""A host that is lost, or is down when it is removed, takes with it a detection that it had called safe.
 
-Trigger: a host answers a detector with 202 while no other host runs, and is down when an operator removes it.
-Control: the command warns of this, and the bug gets a signature once another host is started on the old disk.
-Expected failure: until then it gets none, though the removed host is started again.
+Trigger: a detector hands in an exploit while no other host runs. Later it hands in another, and its host is then lost.
+Control: the host keeps the first, and gets it confirmed once the others are back, though nobody sends it again.
+Before the fix: the first gets 202, although one disk has the only copy.
 """
 
 import shutil
 
 from rig.fleet import FoundedFleet
-from rig.program import each, summary, wait_for
+from rig.program import each, wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
-@open_bug("agent-18", gates=True)
+@fixed_bug("agent-18", gates=True)
 def case():
     fleet = FoundedFleet()
-    leaver, heir, other, *_ = fleet.split()[1]
+    leaver, other, *_ = fleet.split()[1]
     rest = [host for host in fleet.hosts if host is not leaver]
     each(lambda host: host.kill(), rest)
-    wait_for(lambda: leaver.detect(bug(1))[0] == 202)
+    code, _ = wait_for(lambda: (answer := leaver.detect(bug(1))) and (answer[0] == 202 or "kept" in answer[1]) and answer)
+    expect(code == 429, "a host that may have the only copy says that it is busy")
     leaver.kill()
-    each(lambda host: host.start(), rest)
-    fleet.settle()
-    done = fleet.attempt("host", "leave", leaver.name)
-    assert done.returncode == 0 and "keep its disk" in done.stderr, summary(done)
-    fleet.settle()
-    leaver.start()
-    expect(eventually(lambda: other.blocks(bug(1))), "a detection that got 202 gets a signature")
-
-    leaver.kill()
-    heir.stop()
-    shutil.rmtree(heir.data)
-    shutil.copytree(leaver.data, heir.data)
-    shutil.copy(leaver.keys / "disk.key", heir.keys)
-    heir.start()
+    each(lambda host: host.start(), fleet.hosts)
     wait_for(lambda: other.blocks(bug(1)))
+
+    wait_for(lambda: leaver.detect(bug(2))[0] in (200, 202))
+    leaver.kill()
+    shutil.rmtree(leaver.data)
+    fleet.command("host", "leave", leaver.name)
+    expect(eventually(lambda: other.check(bug(2)).get("entry")), "a detection that got 202 outlives its host")

@@ -55,6 +55,11 @@ class Host:
     def detect(self, request, service=None):
         return self.call(f"/v1/services/{service or self.service}/detections", request)
 
+    def keeps(self, request):
+        """Hands in a detection, and returns whether the host has taken it, confirmed or not."""
+        code, reply = self.detect(request)
+        return code == 202 or reply.get("kept", False)
+
     def check(self, request, service=None, report=False, **options):
         """The guard's reply. With `report`, the guard may report a new fault, as it does for the proxy."""
         query = "" if report else "?report=false"

@@ -308,8 +308,8 @@ pub const DETECTIONS_WAITING_MAX: usize = 64;
 /// [`cordon_ledger::TRIMMED_BYTES`]. A further one is answered as busy, or is not reported if it is the guard's.
 pub const POSTED_DETECTION_BYTES_MAX: usize = 256 << 20;
 
-/// A detection is answered only once it is synced or confirmed. If that takes longer than this, the
-/// detector is told that the host is busy, and keeps its input.
+/// A detection is answered once it is confirmed, or has waited 4 s and is synced. If that takes
+/// longer than this, the detector is told that the host is busy, and keeps its input.
 pub const DETECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// This many sampled requests may be in memory to be tried as detections. Further ones are skipped.

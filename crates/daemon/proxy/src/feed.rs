@@ -15,6 +15,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::{sleep, sleep_until};
@@ -119,25 +120,31 @@ async fn submit(
     mut new: mpsc::UnboundedReceiver<Waiting<'_>>,
 ) {
     let (mut refused, mut retry_at) = (VecDeque::new(), Instant::now());
+    let mut calls = FuturesUnordered::new();
     loop {
+        // Refused inputs get half of the calls at most, so that a new input never waits for them.
+        let may_retry = !refused.is_empty() && calls.len() < limits::FEED_CALLS_MAX / 2;
         let next = tokio::select! {
             biased;
-            () = sleep_until(retry_at.into()), if !refused.is_empty() => {
+            Some((status, answered)) = calls.next() => {
+                let Waiting { source, .. } = &answered;
+                if let Some(status) = status {
+                    tracing::info!(source, status, "submitted");
+                } else {
+                    refused.push_back(answered);
+                    if retry_at <= Instant::now() {
+                        retry_at = Instant::now() + limits::DETECTION_RETRY_AFTER;
+                    }
+                }
+                continue;
+            }
+            () = sleep_until(retry_at.into()), if may_retry => {
                 refused.pop_front().expect("it is not empty")
             }
-            Some(next) = new.recv() => next,
+            Some(next) = new.recv(), if calls.len() < limits::FEED_CALLS_MAX => next,
             else => return,
         };
-        let Waiting { source, input, .. } = &next;
-        match agent.detect(service, input.clone()).await {
-            Some(status) => tracing::info!(source, status, "submitted"),
-            None => {
-                refused.push_back(next);
-                if retry_at <= Instant::now() {
-                    retry_at = Instant::now() + limits::DETECTION_RETRY_AFTER;
-                }
-            }
-        }
+        calls.push(async move { (agent.detect(service, next.input.clone()).await, next) });
     }
 }
 

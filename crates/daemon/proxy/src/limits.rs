@@ -113,6 +113,10 @@ pub const SCRAPE_BYTES_MAX: u64 = 8 << 10;
 /// How often a feed is polled. This adds to the time from an attack to its signature.
 pub const FEED_POLL_EVERY: Duration = Duration::from_millis(50);
 
+/// How many inputs are with the agent at once. It answers a new bug only when that is confirmed, so with one
+/// call at a time each bug would wait for the certificates of all those before it.
+pub const FEED_CALLS_MAX: usize = 16;
+
 /// The pause before a detection is sent again to an agent that is busy or down.
 pub const DETECTION_RETRY_AFTER: Duration = Duration::from_millis(250);
 

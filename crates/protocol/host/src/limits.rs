@@ -51,14 +51,9 @@ pub const STALLED_AFTER: Time = Time::from_secs(5);
 
 // Detections.
 
-/// The longest that a detection waits before it is synced here, whatever its submission is doing.
-/// If other hosts are submitting the bug, their certificate usually comes sooner, which spares a
-/// storm 5,000 syncs.
-pub const DETECTION_SYNC_AFTER: Time = Time::from_millis(400);
-
-/// How long a host acts on an operator's notice that it is about to be removed. It is four times
-/// the default lifetime of the command that follows.
-pub const LEAVE_NOTICE_LASTS: Time = Time::from_secs(120);
+/// How long a detector waits for its bug to be confirmed, before it is told to ask again. This is four
+/// times the deadline, so that a fleet which is only slow still answers `Reported`.
+pub const CONFIRMATION_WAIT: Time = Time::from_secs(4);
 /// With this many detectors waiting for a reply, further ones are told that the host is busy.
 pub const WAITING_DETECTORS_MAX: usize = 1024;
 /// The pause after the sandbox could not be run on a new build, so that the host does not spin.

@@ -13,8 +13,8 @@ pub(crate) enum AfterSync {
     Member(Epoch),
     /// Tell the members that this nominee has these candidates.
     Copies(Vec<Signature>),
-    /// Tell these detectors that their detections are safe.
-    Reply(Vec<RequestId>),
+    /// Tell these detectors that their inputs are on this host's disk.
+    Kept(Vec<RequestId>),
     /// Note beside the host's keys that its log has reached this height.
     HighWater(Height),
     /// Stop saying that the disk has lost something.
@@ -23,7 +23,7 @@ pub(crate) enum AfterSync {
     Archived(Height),
     /// Erase these keys, whose terms are over.
     Erase(Vec<PublicKey>),
-    /// The member that asked for the sync is gone.
+    /// Nothing waits for the sync, or the member that asked for it is gone.
     Nothing,
 }
 

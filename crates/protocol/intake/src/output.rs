@@ -25,8 +25,9 @@ pub enum Output {
     },
     /// This peer is still submitting a signature that the log already has, so its log is behind.
     PeerIsBehind(HostId),
-    /// This host has stopped waiting for its aggregators. It may have the only input for the signature.
-    WentAhead(Signature),
+    /// This host has stopped waiting for its aggregators. It may have the only input for a signature,
+    /// and should sync that.
+    WentAhead,
     /// This host has gathered f+1 reports for the signature.
     Witnessed(Signature),
 }

@@ -14,7 +14,10 @@ def certificates(h):
                 for row in "B1", "D20":
                     yield Seen(row, signers <= set(seats), call["at"], entry)
             if "reporters" in entry:
-                yield Seen("B3", len(set(entry["reporters"]) - set(seats or [])) > h.f, call["at"], entry)
+                # Reports stand across one handover.
+                before = h.seats.get(entry["epoch"] - 1) if entry.get("epoch") else seats
+                outside = max(len(set(entry["reporters"]) - set(it or [])) for it in (seats, before))
+                yield Seen("B3", outside > h.f, call["at"], entry)
             if entry.get("kind", "signature") == "signature":
                 # Only the bugs of `fresh` that a flood or a liar was given have their names in the record.
                 bug = h.bug(entry)
@@ -49,10 +52,10 @@ def nothing_is_lost(h):
     for bug, checks in h.checks.items():
         if bug and (h.enforced[bug] or any(verdict(check) == "block" for check in checks)):
             yield Seen("D16", bug in h.in_log, h.calm, f"{bug} was blocked, and is not in the log")
-    for call in (call for call in h.of["detections"] if call["code"] == 202 and call["bug"]):
+    for call in (call for call in h.of["detections"] if call["bug"]):
         lost = (f["disk"] != "kept" or f["harm"] == "lie" for f in h.faults[call["host"]] if f["at"] > call["sent"])
-        if not any(lost):
-            # Row B10 allows no report to be accepted and dropped, whatever the documents say of a host that leaves.
+        is_kept = "kept" in call["reply"] and h.left[call["host"]] > h.calm and not any(lost)
+        if call["code"] == 202 or is_kept:
             for row in "D14", "B10":
                 yield Seen(row, call["bug"] in h.in_log, call["at"], call)
 

@@ -51,6 +51,11 @@ def owed_block(h, life, check):
         yield Seen("B9", held, at, shown)
 
 
+def is_taken(call):
+    """A host that keeps a detection has not refused it, so the deadlines apply."""
+    return call["code"] in (200, 202) or "kept" in call["reply"]
+
+
 def circumstances(h, start, reporters):
     """The rows that promise the deadlines again for an outbreak of this kind, or at such a time."""
     faults = h.during(start, start + 1)
@@ -73,9 +78,9 @@ def deadlines(h):
     for life in lives(h):
         calls = [c for c in h.detections[life.bug] if life.opened < c["sent"] < life.closed and c["why"] == "outbreak"]
         # Row B10 lets an overloaded host refuse a report, if it says so.
-        if not calls or any(call["code"] == 429 for call in calls):
+        if not calls or any(call["code"] == 429 and "kept" not in call["reply"] for call in calls):
             continue
-        calls = sorted((call for call in calls if call["code"] in (200, 202)), key=lambda call: call["written"])
+        calls = sorted((call for call in calls if is_taken(call)), key=lambda call: call["written"])
         if not calls:
             continue
         start = calls[: h.f + 1][-1]["written"]

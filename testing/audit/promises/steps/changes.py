@@ -81,7 +81,7 @@ async def outbreak_at_a_handover(t):
             await asyncio.sleep(0.6)
             fleet.pause(new, False)
             await asyncio.sleep(0.005 * (route % 8))
-            await t.detect(detector, bug(route))
+            fleet.spawn(t.detect(detector, bug(route)))
             await asyncio.sleep(0.3)
             fleet.pause(retired)
             await firewall()

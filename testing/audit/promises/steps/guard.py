@@ -116,7 +116,7 @@ async def no_quorum(t):
         t.expect("B11", not await t.blocks(b, bug(2)), "a bug is confirmed with no quorum")
         await asyncio.sleep(1)
     status = await t.command("status")
-    t.expect("D31 D60", code == 202 and status.returncode and "PAUSED" in status.stdout, status.stdout)
+    t.expect("D31 D60", code == "kept" and status.returncode and "PAUSED" in status.stdout, status.stdout)
     await t.restart(members[:2])
     t.expect("D31", await t.everywhere(bug(2)), "the committee does not resume")
 

@@ -123,9 +123,9 @@ class Sequence:
         request = b"".join(map(bug, self.rng.sample(routes, len(routes))))
         for host in also:
             await self.t.detect(host, request, NAME)
-        if (code := await self.t.detect(self.rng.choice(self.present()), request, NAME)) in (200, 202):
+        if (code := await self.t.detect(self.rng.choice(self.present()), request, NAME)) in (200, 202, "kept"):
             self.decided[route] = "in force"
-        self.expect("B10", code in (200, 202, 429), f"a new detection gets {code}")
+        self.expect("B10", code in (200, 202, "kept", 429), f"a new detection gets {code}")
 
     async def backlog(self):
         """Detections pile up with no quorum, and an upgrade begins as the members come back."""

@@ -80,9 +80,14 @@ impl Checker {
         let are_confirmed = open.iter().all(|&&it| self.is_certifiable_at(it, height));
         let is_true = match reply {
             Reply::Busy => true,
-            Reply::Reported => {
+            Reply::Reported | Reply::Kept => {
+                let is_safe = |&&it: &&Signature| {
+                    self.is_certifiable_at(it, height)
+                        || self.decisions.orderings(it).any(|at| at > height)
+                };
+                let is_true = reply == Reply::Kept || open.iter().all(is_safe);
                 self.decisions.promised.extend(open.into_iter().map(|&it| (host, it, height)));
-                true
+                is_true
             }
             Reply::Covered(None) => are_confirmed && !open.is_empty(),
             Reply::Covered(Some(index)) => {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_host::committee::{self, Ballot, Proof, WalRecord};
 use cordon_host::{Message, Record};
 use cordon_ledger::{
-    Batch, Candidate, Digest, Entry, Height, HostId, Phase, Round, Seal, Signature, Statement,
-    encode,
+    Batch, Candidate, Committee, Digest, Entry, Height, HostId, Phase, Round, Seal, Signature,
+    Statement, encode,
 };
 
 use super::{Checker, Promise, Verdict};
@@ -73,8 +73,8 @@ impl Checker {
         self.host_state(host).voter.written.insert((*height, step), encode(record));
     }
 
-    /// Whether f+1 ordinary hosts reported the candidate. A reporter may have changed its key or left
-    /// since, so any key that it ever had is accepted.
+    /// Whether f+1 hosts reported the candidate that are ordinary at `height`, or f+1 that were before the last
+    /// handover. A reporter may have changed its key or left since, so any key that it ever had is accepted.
     fn is_backed(&self, height: Height, candidate: &Candidate) -> bool {
         let input = Digest::of_bytes(&candidate.input);
         let statement = Statement::Report { signature: candidate.signature, input };
@@ -84,10 +84,18 @@ impl Checker {
             let host_state = self.hosts.get(report.host.0 as usize);
             let earlier = host_state.into_iter().flat_map(|it| it.identities.iter().copied());
             let sealed = |key| self.chain.verify_seal(key, &statement, report.seal);
-            !self.committee(height).has(report.host)
-                && current.into_iter().chain(earlier).any(sealed)
+            current.into_iter().chain(earlier).any(sealed)
         });
-        sound.map(|report| report.host).collect::<BTreeSet<_>>().len() > self.f()
+        let sound = BTreeSet::from_iter(sound.map(|report| report.host));
+        let is_backed_outside = |committee: &Committee| {
+            sound.iter().filter(|&&it| !committee.has(it)).count() > self.f()
+        };
+        let sitting = self.committee(height);
+        let mut past = self.log.iter().map(|logged| &logged.installed.committee);
+        is_backed_outside(sitting)
+            || past
+                .rfind(|it| it.epoch().next() == sitting.epoch())
+                .is_some_and(|it| is_backed_outside(it))
     }
 
     /// Returns whether the message holds a vote or a confirmation that had not been seen before.

@@ -87,7 +87,7 @@ impl World {
             Action::Reply(request_id, reply) => {
                 note!(self, "h{host} answers {reply:?} for bug {}", request_id.0 as u32);
                 self.checker.on_reply(host, request_id, reply)?;
-                if reply == Reply::Reported {
+                if matches!(reply, Reply::Reported | Reply::Kept) {
                     self.checker.on_reported(host, request_id.0 as u32);
                 }
             }

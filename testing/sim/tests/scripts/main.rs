@@ -18,6 +18,7 @@ mod partitions;
 mod planted;
 mod rotation;
 mod seeds;
+mod small_fleets;
 
 use cordon_ledger::{Height, HostId, Time};
 use cordon_sim::{Broken, Plan, Tactics, Verdict, World, ms};

@@ -53,7 +53,10 @@ pub(super) fn detected(service: &str, detection: DetectionOutcome) -> Response {
             reply(StatusCode::OK, &json!({"status": name, "entry": entry}))
         }
         DetectionOutcome::HostReply(Reply::Busy) => {
-            retry_later(StatusCode::TOO_MANY_REQUESTS, name)
+            retry_later(StatusCode::TOO_MANY_REQUESTS, &json!({"status": name}))
+        }
+        DetectionOutcome::HostReply(Reply::Kept) => {
+            retry_later(StatusCode::TOO_MANY_REQUESTS, &json!({"status": name, "kept": true}))
         }
         DetectionOutcome::HostReply(Reply::Revoked) => {
             let advice = "an operator revoked this signature; `cordon allow INDEX` lets it be \
@@ -96,8 +99,8 @@ pub(super) fn refuse(status: StatusCode, name: &str, advice: &str) -> Response {
     reply(status, &json!({"status": name, "error": advice}))
 }
 
-fn retry_later(status: StatusCode, name: &str) -> Response {
-    let mut response = reply(status, &json!({"status": name}));
+fn retry_later(status: StatusCode, body: &impl serde::Serialize) -> Response {
+    let mut response = reply(status, body);
     response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     response
 }
@@ -107,7 +110,7 @@ pub(super) fn cut_short() -> Response {
 }
 
 pub(super) fn catching_up() -> Response {
-    retry_later(StatusCode::SERVICE_UNAVAILABLE, "catching_up")
+    retry_later(StatusCode::SERVICE_UNAVAILABLE, &json!({"status": "catching_up"}))
 }
 
 fn unknown_service(service: &str) -> Response {

@@ -1,15 +1,14 @@
 //! Answers detectors, and keeps each accepted input until the log has its bugs.
 //!
-//! A captured exploit cannot be recomputed, so [`Reply::Reported`] means that the input is safe:
-//! either it is synced here, or its signatures are confirmed. If the aggregators say that other
-//! hosts are submitting the same bug, this host waits a moment for that confirmation instead of
-//! syncing. What the aggregators say is not enough by itself, since they may lie or lose power.
+//! A captured exploit cannot be recomputed, and any one host can be lost. So [`Reply::Reported`] waits
+//! until the input's signatures are confirmed, which shows that f+1 correct members have synced an input
+//! for each. The wait costs no message, since the certificate reaches every host anyway.
 //!
 //! | A detector is answered | When | By |
 //! |---|---|---|
 //! | `Covered`, `Revoked` or `Busy` | At once | `on_detected` |
 //! | `Reported` | Its signatures are confirmed | `reply_to_confirmed` |
-//! | `Reported` | Its input is synced: this host submits the bug, or has tired of waiting | `reply_to_synced` |
+//! | `Kept` | That takes too long, and its input is synced here | `on_tick` |
 //!
 //! Intake does the submitting. This module hands it new detections, those that a restart found on
 //! the disk, the candidates that a member had to give up, and the inputs whose build was
@@ -17,7 +16,7 @@
 
 mod upgrades;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use cordon_intake::Intake;
@@ -25,7 +24,7 @@ use cordon_ledger::{BugId, Candidate, Context, Digest, Signature, SignatureState
 
 use crate::health::is_removed;
 use crate::interface::{Action, Detection, Record, Reply, RequestId, Stage};
-use crate::limits::{DETECTION_SYNC_AFTER, LEAVE_NOTICE_LASTS, WAITING_DETECTORS_MAX};
+use crate::limits::{CONFIRMATION_WAIT, WAITING_DETECTORS_MAX};
 use crate::outbox::{AfterSync, Outbox};
 use crate::storage::Modules;
 use upgrades::Upgrades;
@@ -39,16 +38,19 @@ pub(crate) struct Detections {
     accepted: BTreeMap<Signature, Bytes>,
     /// The inputs for those of them whose detections have [`Detection::has_reads`].
     with_reads: BTreeMap<Signature, Bytes>,
-    /// Until when an operator's notice holds that this host is about to be removed.
-    leave_notice_until: Time,
     /// The detections that a restart found on the disk. They are not submitted until the host is
     /// ready, but they count towards intake's limits, or else each restart would double the backlog.
     unsubmitted: Vec<Detection>,
-    /// The detectors that wait for the aggregators' answer on these signatures, or for confirmation.
-    waiting: BTreeMap<RequestId, Vec<Signature>>,
-    /// When to stop waiting for either, and sync instead.
-    sync_at: Option<Time>,
+    /// The detectors that wait for a confirmation, oldest first.
+    waiting: VecDeque<WaitingDetector>,
     upgrades: Upgrades,
+}
+
+struct WaitingDetector {
+    request_id: RequestId,
+    /// The input's signatures that are not confirmed yet.
+    awaited: Vec<Signature>,
+    until: Time,
 }
 
 /// Replies to detectors.
@@ -93,14 +95,8 @@ impl Detections {
                 out.actions.push(Action::Save(original));
             }
         }
-        // New submissions will say whether a sync is needed, once their aggregators answer. One that
-        // is already under way may be past that point, so the input is synced at once.
-        if new.len() == needed.len() {
-            self.waiting.insert(request_id, needed.clone());
-            self.sync_at.get_or_insert(cx.now + DETECTION_SYNC_AFTER);
-        } else {
-            out.sync(AfterSync::Reply(vec![request_id]));
-        }
+        let (awaited, until) = (needed.clone(), cx.now + CONFIRMATION_WAIT);
+        self.waiting.push_back(WaitingDetector { request_id, awaited, until });
         out.actions.extend(new.into_iter().map(|it| Action::Reached(it, Stage::Detected)));
         let input = trimmed.unwrap_or(detection.input);
         for signature in needed {
@@ -117,14 +113,6 @@ impl Detections {
         }
     }
 
-    /// An operator is about to remove this host, so for a while its disk makes no detection safe.
-    /// Returns how many of the bugs that it has accepted are not confirmed yet.
-    pub fn on_leave_notice(&mut self, cx: Context) -> usize {
-        self.leave_notice_until = cx.now + LEAVE_NOTICE_LASTS;
-        let needed = self.accepted.keys().filter(|&&it| is_needed(cx, it)).count();
-        needed + self.unsubmitted.len() + self.upgrades.len()
-    }
-
     /// The size of each input that is held back, or that is kept beside another for the same signature.
     fn reserved_sizes(&self, cx: Context, intake: &Intake) -> Vec<usize> {
         let is_spare = |&(&signature, own): &(&Signature, &Bytes)| {
@@ -139,41 +127,22 @@ impl Detections {
         sizes.into_values().collect()
     }
 
-    /// This host submits `signature` itself, so its detectors are answered after a sync.
-    pub fn on_went_ahead(&mut self, signature: Signature, out: &mut Outbox) {
-        out.sync(AfterSync::Reply(self.take_waiting_for(signature)));
-    }
-
-    fn take_waiting_for(&mut self, signature: Signature) -> Vec<RequestId> {
-        let concerned = self.waiting.extract_if(.., |_, awaited| awaited.contains(&signature));
-        let request_ids = concerned.map(|(request_id, _)| request_id).collect();
-        self.sync_at.take_if(|_| self.waiting.is_empty());
-        request_ids
-    }
-
-    /// Answers the detectors whose signatures are all confirmed by now, or no longer open. The
-    /// input of a confirmed signature is safe, because f+1 correct members have synced it.
+    /// Answers the detectors whose signatures are all confirmed or in the log by now. A signature whose
+    /// build has been retired never is, so its detector is told to send the input again.
     pub fn reply_to_confirmed(&mut self, cx: Context, out: &mut Vec<Action>) {
         self.saved.retain(|&signature| cx.chain.is_open(signature));
         self.accepted.retain(|&signature, _| cx.chain.is_open(signature));
         self.with_reads.retain(|&signature, _| cx.chain.is_open(signature));
-        let safe = self.waiting.extract_if(.., |_, awaited| {
-            awaited.retain(|&signature| is_needed(cx, signature));
-            awaited.is_empty()
+        let is_safe = |signature| match cx.chain.signature_state(signature) {
+            SignatureState::Ordered(_) | SignatureState::Revoked => true,
+            SignatureState::Open => cx.is_confirmed(signature),
+            SignatureState::NoSuchBuild => false,
+        };
+        self.waiting.retain_mut(|WaitingDetector { request_id, awaited, .. }| {
+            awaited.retain(|&signature| !is_safe(signature));
+            out.extend(awaited.is_empty().then_some(Action::Reply(*request_id, Reply::Reported)));
+            !awaited.is_empty()
         });
-        out.extend(safe.map(|(request_id, _)| Action::Reply(request_id, Reply::Reported)));
-        self.sync_at.take_if(|_| self.waiting.is_empty());
-    }
-
-    /// Answers the detectors whose inputs a sync has just made durable.
-    pub fn reply_to_synced(&self, cx: Context, request_ids: Vec<RequestId>, out: &mut Vec<Action>) {
-        // A copy on this disk is not safe if the host is about to be shut out of the fleet.
-        let fleet = cx.chain.fleet();
-        let stays = fleet.get(cx.me).is_some()
-            && !fleet.is_leaving(cx.me)
-            && cx.now >= self.leave_notice_until;
-        let reply = if stays { Reply::Reported } else { Reply::Busy };
-        out.extend(request_ids.into_iter().map(|request_id| Action::Reply(request_id, reply)));
     }
 
     /// The record of a revoked signature's input will count as ordered, even if the signature is
@@ -187,14 +156,17 @@ impl Detections {
         self.saved.clear();
     }
 
+    /// Has the detectors that have waited long enough answered with [`Reply::Kept`], after a sync.
     pub fn on_tick(&mut self, now: Time, out: &mut Outbox) {
-        if self.sync_at.take_if(|at| *at <= now).is_some() {
-            out.sync(AfterSync::Reply(std::mem::take(&mut self.waiting).into_keys().collect()));
+        let late = std::iter::from_fn(|| self.waiting.pop_front_if(|it| it.until <= now));
+        let request_ids = Vec::from_iter(late.map(|it| it.request_id));
+        if !request_ids.is_empty() {
+            out.sync(AfterSync::Kept(request_ids));
         }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        self.sync_at.into_iter().chain(self.upgrades.next_tick()).min()
+        self.waiting.front().map(|it| it.until).into_iter().chain(self.upgrades.next_tick()).min()
     }
 }
 
@@ -215,7 +187,7 @@ impl Detections {
             if cx.chain.is_open(signature) {
                 intake.on_detected(cx, signature, input, Time::ZERO, &mut out.intake);
             } else {
-                self.carry_over(cx, signature, input, out);
+                self.carry_over(cx, signature, input);
             }
         }
     }
@@ -232,17 +204,11 @@ impl Detections {
         let (open, closed): (Vec<_>, _) =
             candidates.into_iter().partition(|candidate| cx.chain.is_open(candidate.signature));
         intake.inherit(cx, open, &mut out.intake);
-        closed.into_iter().for_each(|it| self.carry_over(cx, it.signature, it.input, out));
+        closed.into_iter().for_each(|it| self.carry_over(cx, it.signature, it.input));
     }
 
     /// If an upgrade has overtaken `signature`, queues its input for a replay on the new build.
-    pub fn carry_over(
-        &mut self,
-        cx: Context,
-        signature: Signature,
-        input: Bytes,
-        out: &mut Outbox,
-    ) {
+    pub fn carry_over(&mut self, cx: Context, signature: Signature, input: Bytes) {
         if cx.chain.services().overtaken_by(signature).is_some() {
             // The submission may have had another host's input.
             if let Some(own) = self.with_reads.remove(&signature) {
@@ -252,10 +218,6 @@ impl Detections {
                 self.upgrades.add(signature, own.clone(), false);
             }
             self.upgrades.add(signature, input, false);
-            let request_ids = self.take_waiting_for(signature);
-            if !request_ids.is_empty() {
-                out.sync(AfterSync::Reply(request_ids));
-            }
         }
     }
 

@@ -55,10 +55,6 @@ impl Upgrades {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.waiting.len()
-    }
-
     pub fn advance(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
         self.retry_at.take_if(|until| *until <= cx.now);
         while let Some(first) = self.waiting.front()

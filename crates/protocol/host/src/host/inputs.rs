@@ -4,7 +4,7 @@ use cordon_intake as intake;
 use cordon_ledger::{Entry, HostId, Signature};
 
 use super::Host;
-use crate::interface::{Action, Input, Job, Message, Presence, Query, Stage, freshness};
+use crate::interface::{Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness};
 use crate::outbox::AfterSync;
 use crate::storage::is_evidence_replica;
 
@@ -90,8 +90,8 @@ impl Host {
             AfterSync::Copies(synced) => {
                 self.membership.on_copies_synced(cx, synced, &mut out.committee)
             }
-            AfterSync::Reply(request_ids) => {
-                self.detections.reply_to_synced(cx, request_ids, &mut out.actions)
+            AfterSync::Kept(request_ids) => {
+                out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, Reply::Kept)))
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
             AfterSync::Recovered => self.startup.on_recovery_synced(),
@@ -191,20 +191,16 @@ impl Host {
                 self.serve(from, Query::FindCaptures(nonce, signatures))
             }
             Message::WantOriginal(it) if operator => self.serve(from, Query::Original(it)),
-            Message::LeaveNotice { nonce } if operator => {
-                let count = self.detections.on_leave_notice(cx) as u64;
-                out.send(vec![from], Message::Unconfirmed { nonce, count });
-            }
 
             // The sender has no right to send these.
-            Message::Freshness(_) | Message::LeaveNotice { .. } => {}
+            Message::Freshness(_) => {}
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             Message::FindOriginal(_) | Message::WantOriginal(_) | Message::FindCaptures { .. } => {}
             // These are meant for an operator, or for the shell.
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
             Message::HasOriginal { .. } | Message::Original(_) | Message::Captures { .. } => {}
-            Message::Challenge(_) | Message::Echo(_) | Message::Unconfirmed { .. } => {}
+            Message::Challenge(_) | Message::Echo(_) => {}
         }
     }
 
@@ -232,6 +228,7 @@ impl Host {
         unordered: Vec<Signature>,
     ) {
         let cx = cx!(self);
+        self.membership.on_present(cx, from);
         if from.as_operator().is_none()
             && self.startup.query.on_present(cx, from, nonce, (presence, unordered))
         {

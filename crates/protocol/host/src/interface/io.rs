@@ -217,8 +217,11 @@ pub enum Query {
 /// What a detector is told about its detection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// The input is safe from a power cut, and the host will submit it until the log has its bugs.
+    /// The input's bugs are confirmed, so they reach the log even if this host is lost.
     Reported,
+    /// The bugs are not confirmed yet, so the detector should try again. The input is safe from a power cut,
+    /// and the host will submit it until the log has its bugs, but the host may have the only copy.
+    Kept,
     /// A signature already blocks the input. The index is that of its entry, once the log has it.
     Covered(Option<LogIndex>),
     /// No signature will be made, because an operator has revoked those of the input's bugs.

@@ -77,16 +77,6 @@ pub enum Message {
         height: Height,
         sequence: Sequence,
     },
-    /// An operator is about to remove the receiver. For a while that host still submits new
-    /// detections, but does not tell a detector that the copy on its disk is safe.
-    LeaveNotice {
-        nonce: u64,
-    },
-    /// Answers `LeaveNotice` with how many of the sender's detections have yet to be confirmed.
-    Unconfirmed {
-        nonce: u64,
-        count: u64,
-    },
     /// An operator's `RecoveryQuery`, to which a member's answer is sealed. The padding keeps that
     /// answer within what a host sends to an address that has not echoed a challenge.
     WantSealedPresence {
@@ -194,7 +184,7 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // These bytes begin `Intake`, `Evidence`, `Original`, and a `Committee` message with a
         // signature's proof.
-        let carries_input = matches!(bytes, [1 | 7 | 31, ..] | [2, 3, 0, ..]);
+        let carries_input = matches!(bytes, [1 | 7 | 29, ..] | [2, 3, 0, ..]);
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)

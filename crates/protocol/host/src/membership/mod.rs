@@ -8,6 +8,7 @@
 mod inheritance;
 mod term_clock;
 mod term_keys;
+mod witness_count;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +24,7 @@ use crate::limits::{JOIN_COST, JOINS_BURST};
 use crate::outbox::{AfterSync, Outbox};
 use term_clock::TermClock;
 pub(crate) use term_keys::{Succession, TermKeys};
+use witness_count::WitnessCount;
 
 /// What a restart found on the disk for this host's member. It is held back until the host is sure
 /// of its log.
@@ -46,6 +48,7 @@ pub(crate) struct Membership {
     /// The epoch of the last term that this host has begun, with or without a seat.
     begun: Option<Epoch>,
     keys: TermKeys,
+    witnesses: WitnessCount,
     clock: TermClock,
     limits: Limits,
     saved: SavedWork,
@@ -71,6 +74,7 @@ impl Membership {
             inherited: BTreeSet::new(),
             begun: None,
             keys,
+            witnesses: WitnessCount::default(),
             clock: TermClock::new(cx, term_age),
             limits,
             saved,
@@ -145,6 +149,21 @@ impl Membership {
         if allowed && let Some(member) = &mut self.member {
             member.submit(cx, from, entry, out);
         }
+    }
+
+    /// If this host is a nominee and `is_fit` for a seat, it accepts, unless the fleet needs it as a witness.
+    pub fn answer_nomination(&mut self, cx: Context, is_fit: bool, out: &mut Vec<Action>) {
+        if !is_fit || !cx.chain.awaits(cx.me) {
+            self.witnesses = WitnessCount::default();
+        } else if self.witnesses.is_enough(cx, out) {
+            return self.keys.accept_nomination(cx, out);
+        }
+        self.keys.put_off_acceptance();
+    }
+
+    /// `from` has answered a recovery query, and so is running.
+    pub fn on_present(&mut self, cx: Context, from: HostId) {
+        self.witnesses.on_answer(cx, from);
     }
 
     pub fn has_begun_term(&self, cx: Context) -> bool {
@@ -277,7 +296,8 @@ impl Membership {
     pub fn next_tick(&self) -> Option<Time> {
         let member = self.member().map(Member::next_tick);
         let copies = self.copies.as_ref().and_then(Copies::next_tick);
-        [member, copies, self.keys.next_tick(), self.clock.next_tick()].into_iter().flatten().min()
+        let (keys, witnesses) = (self.keys.next_tick(), self.witnesses.next_tick());
+        [member, copies, keys, witnesses, self.clock.next_tick()].into_iter().flatten().min()
     }
 }
 

@@ -111,11 +111,11 @@ impl TermKeys {
         expired.map(|(_, key)| key.public()).collect()
     }
 
-    /// If this host is a nominee, makes its key and sends its acceptance until the log has it. Call
-    /// this only once the host is ready.
+    /// Makes this nominee's key, and sends its acceptance. Call this only once the host is ready, and
+    /// until the log has the acceptance.
     pub fn accept_nomination(&mut self, cx: Context, out: &mut Vec<Action>) {
         let epoch = cx.chain.committee().epoch().next();
-        if !cx.chain.awaits(cx.me) || self.unsaved.contains(&epoch) {
+        if self.unsaved.contains(&epoch) {
             self.accept_at = None;
             return;
         }
@@ -135,7 +135,7 @@ impl TermKeys {
         }
     }
 
-    /// The host is not fit for a seat now, so it stops repeating its acceptance.
+    /// The host is not to take a seat now, so it stops repeating its acceptance.
     pub fn put_off_acceptance(&mut self) {
         self.accept_at = None;
     }

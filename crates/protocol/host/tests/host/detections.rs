@@ -1,4 +1,4 @@
-//! A detection that a host has accepted is not lost by a removal, or by a log that is read out of order.
+//! A detection that a host has accepted is not lost with that host, or by a log that is read out of order.
 
 use cordon_host::{Detection, LoggedBlock, Record, Reply, RequestId};
 
@@ -17,7 +17,7 @@ fn detect(host: &mut Host, now: &mut Time, bug: u8) -> Vec<Action> {
         *now,
         Input::Detected { request_id, detection, trimmed: None, took: Time::ZERO },
     );
-    *now += Time::from_secs(1);
+    *now += Time::from_secs(4);
     actions.extend(step(host, *now, Input::Tick));
     for _ in 0..actions.iter().filter(|it| matches!(it, Action::Sync)).count() {
         actions.extend(step(host, *now, Input::Synced));
@@ -50,29 +50,20 @@ fn block_records(blocks: &[Block]) -> Vec<Record> {
     blocks.chunks(1).map(record).collect()
 }
 
-/// What the host answers to a notice of its removal.
-fn unconfirmed(host: &mut Host, now: Time, from: HostId) -> Option<u64> {
-    let notice = Input::Message { from, message: Message::LeaveNotice { nonce: 1 } };
-    step(host, now, notice).into_iter().find_map(|action| match action {
-        Action::Send { message: Message::Unconfirmed { count, .. }, .. } => Some(count),
-        _ => None,
-    })
-}
-
 #[test]
-fn after_an_operator_s_notice_a_host_s_own_disk_makes_no_detection_safe() {
+fn a_detection_that_only_this_host_has_is_kept_but_not_called_reported() {
     let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
-    assert_eq!(unconfirmed(&mut host, now, members::<1>()[0]), None, "only operators give notice");
-    assert_eq!(reply(&detect(&mut host, &mut now, 1)), Some(Reply::Reported));
-    assert_eq!(unconfirmed(&mut host, now, HostId::of_operator(0)), Some(1));
-    assert_eq!(reply(&detect(&mut host, &mut now, 2)), Some(Reply::Busy));
+    assert_eq!(reply(&detect(&mut host, &mut now, 1)), Some(Reply::Kept));
+    assert!(host.is_submitting());
 
-    let entries = [1, 2].map(|bug| Entry::Signature(signature(bug)));
-    let block = certify(&mut genesis_chain(), &entries);
-    step(&mut host, now, first_blocks(members::<1>()[0], vec![block]));
-    assert_eq!(unconfirmed(&mut host, now, HostId::of_operator(0)), Some(0));
-    now += Time::from_secs(120);
-    assert_eq!(reply(&detect(&mut host, &mut now, 3)), Some(Reply::Reported), "the notice is over");
+    let (request_id, detection) = (RequestId(2), detection(1));
+    let again = Input::Detected { request_id, detection, trimmed: None, took: Time::ZERO };
+    let actions = step(&mut host, now, again);
+    let is_work = |it: &Action| matches!(it, Action::Send { .. } | Action::Save(_) | Action::Sync);
+    assert!(reply(&actions).is_none() && !actions.iter().any(is_work), "a retry only waits");
+    let block = certify(&mut genesis_chain(), &[Entry::Signature(signature(1))]);
+    let actions = step(&mut host, now, first_blocks(members::<1>()[0], vec![block]));
+    assert_eq!(reply(&actions), Some(Reply::Reported));
 }
 
 /// Block 2 was damaged, and its new copy comes after the detection, as do those of the later blocks.
@@ -83,9 +74,11 @@ fn a_detection_outlasts_every_restart_after_damage_to_a_block_before_its_revocat
     let saved = [Record::Detection(chain.height(), detection(1))];
     let records = [&log[..1], &[Record::Lost(true)], &log[2..], &saved, &log[1..]].concat();
     records.into_iter().for_each(|record| disk.add(record));
-    let mut host = Host::new(Time::ZERO, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+    let (mut setup, mut now) = (setup(ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    setup.limits.0.submissions = 1;
+    let mut host = Host::new(now, setup, disk).unwrap();
     assert_eq!(host.chain().height(), chain.height());
-    assert_eq!(unconfirmed(&mut host, Time::ZERO, HostId::of_operator(0)), Some(1));
+    assert_eq!(reply(&detect(&mut host, &mut now, 3)), Some(Reply::Busy), "it fills the one place");
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn a_late_reply_from_the_aggregators_starts_no_fresh_hold() {
 }
 
 #[test]
-fn a_detection_is_synced_in_time_though_its_submission_gets_no_retry() {
+fn a_detection_is_answered_in_time_though_its_submission_gets_no_retry() {
     let (mut host, ..) = submitter(Time::ZERO);
     for bug in 2..=200 {
         let (bugs, input) = (vec![signature(bug).bug], vec![0; 60_000].into());
@@ -70,14 +70,13 @@ fn a_detection_is_synced_in_time_though_its_submission_gets_no_retry() {
         let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
         step(&mut host, Time::ZERO, Input::Detected { request_id, detection, trimmed: None, took });
     }
-    let mut reported = 0;
-    for now in (0..=400).map(Time::from_millis) {
+    let mut kept = 0;
+    for now in (0..=4000).map(Time::from_millis) {
         let actions = step(&mut host, now, Input::Tick);
         for _ in actions.iter().filter(|action| matches!(action, Action::Sync)) {
-            let is_reported =
-                |action: &&Action| matches!(action, Action::Reply(_, Reply::Reported));
-            reported += step(&mut host, now, Input::Synced).iter().filter(is_reported).count();
+            let is_kept = |action: &&Action| matches!(action, Action::Reply(_, Reply::Kept));
+            kept += step(&mut host, now, Input::Synced).iter().filter(is_kept).count();
         }
     }
-    assert_eq!(reported, 200);
+    assert_eq!(kept, 200);
 }

@@ -14,6 +14,8 @@ pub(super) struct Reports {
     digest: Digest,
     /// These are not checked as they are added, so some may be forged.
     seals: BTreeMap<HostId, Seal>,
+    /// The reports of a candidate that this host has inherited. They may outlast a handover that seats their authors.
+    inherited: Vec<Report>,
     /// The count of the fleet's changes, and the reporters, when a candidate's seals were last found valid.
     checked: Option<(u64, Vec<HostId>)>,
 }
@@ -24,7 +26,14 @@ impl Reports {
         let fleet = cx.chain.fleet().id();
         let report = Statement::Report { signature, input: Digest::of_bytes(&input) };
         let seals = BTreeMap::from([(cx.me, identity.seal(fleet, &report))]);
-        Self { signature, input, digest: report.digest(fleet), seals, checked: None }
+        Self {
+            signature,
+            input,
+            digest: report.digest(fleet),
+            seals,
+            inherited: Vec::new(),
+            checked: None,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -40,7 +49,13 @@ impl Reports {
         self.checked = None;
     }
 
-    /// The candidate, if there are f+1 valid reports from enrolled hosts outside the current committee.
+    pub fn inherit(&mut self, reports: Vec<Report>) {
+        reports.iter().for_each(|report| self.add(report.host, report.seal));
+        self.inherited = reports;
+    }
+
+    /// The candidate, if there are f+1 valid reports from enrolled hosts outside the current committee, or
+    /// the inherited reports still stand.
     ///
     /// Seals are checked only once there are f+1 of them, because one batch is cheaper. They are checked
     /// again after any change to the fleet, which may have given a reporter new keys.
@@ -61,11 +76,10 @@ impl Reports {
         let reports = self.seals.iter().map(|(&host, &seal)| Report { host, seal });
         let reports: Vec<_> =
             reports.filter(|report| counts(report.host)).take(committee.weak_quorum()).collect();
-        (reports.len() == committee.weak_quorum()).then(|| Candidate {
-            signature: self.signature,
-            input: self.input.clone(),
-            reports,
-        })
+        let candidate =
+            |reports| Candidate { signature: self.signature, input: self.input.clone(), reports };
+        let mut candidates = [reports, self.inherited.clone()].into_iter().map(candidate);
+        candidates.find(|it| it.check_reporters(cx.chain).is_ok())
     }
 
     /// Drops each report that is forged, or whose host has left the fleet or changed its key.
@@ -75,5 +89,6 @@ impl Reports {
                 cx.chain.verify(&[SealClaim { key: record.identity(), digest: self.digest, seal }])
             })
         });
+        self.inherited.retain(|report| self.seals.get(&report.host) == Some(&report.seal));
     }
 }

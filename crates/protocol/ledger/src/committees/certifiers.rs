@@ -68,6 +68,13 @@ impl Certifiers {
         self.terms[..self.terms.partition_point(|term| term.first <= index)].last()
     }
 
+    /// The committee before [`Certifiers::term`], or that one if it is the first. It is `None` if
+    /// that committee has ordered no signature.
+    pub fn outgoing(&self, index: LogIndex) -> Option<&CertifyingCommittee> {
+        let epoch = Epoch(self.term(index)?.epoch.0.saturating_sub(1));
+        self.terms.binary_search_by_key(&epoch, |term| term.epoch).ok().map(|at| &self.terms[at])
+    }
+
     pub fn has(&self, host: HostId) -> bool {
         self.terms.iter().any(|term| term.hosts.contains(&host))
     }

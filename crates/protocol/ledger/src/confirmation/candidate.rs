@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BugId, Chain, Digest, HostId, LogIndex, Rejection, Seal, SealClaim, Signature, Statement,
+    BugId, Chain, Committee, Digest, HostId, LogIndex, Rejection, Seal, SealClaim, Signature,
+    Statement,
 };
 
 /// One host's seal over [`Statement::Report`].
@@ -35,11 +36,16 @@ impl Candidate {
         self.reports.iter().map(|report| report.host)
     }
 
-    /// Checks that the reports name f+1 distinct enrolled hosts outside the committee. It checks no
-    /// seal.
+    /// Checks that the reports name f+1 distinct enrolled hosts, all outside the sitting committee or all
+    /// outside the outgoing one. It checks no seal.
+    ///
+    /// Reports thus stand across a handover that seats their authors. The new committee must confirm and order
+    /// what it has inherited, and that must not depend on how many witnesses are still running.
     pub fn check_reporters(&self, chain: &Chain) -> Result<(), Rejection> {
-        let ordinary = |host| chain.fleet().get(host).is_some() && !chain.committee().has(host);
-        let sound = self.has_reports(chain) && self.reporters().all(ordinary);
+        let is_outside = |committee: &Committee| !self.reporters().any(|host| committee.has(host));
+        let sound = self.has_reports(chain)
+            && self.reporters().all(|host| chain.fleet().get(host).is_some())
+            && (is_outside(chain.committee()) || is_outside(chain.outgoing()));
         if sound { Ok(()) } else { Err(Rejection::TooFewReports) }
     }
 
@@ -49,11 +55,13 @@ impl Candidate {
     }
 
     /// Whether the reports were valid when the signature was last ordered, judged by the
-    /// committee and the keys of that time.
+    /// committees and the keys of that time, as far as the state remembers those committees.
     pub fn backs_the_log(&self, chain: &Chain) -> bool {
         let Some(index) = chain.services().ordered_at(self.signature) else { return false };
+        let is_outside = |hosts: &[HostId]| !self.reporters().any(|host| hosts.contains(&host));
         self.has_reports(chain)
-            && self.reporters().all(|host| !chain.certifiers(index).contains(&host))
+            && (is_outside(chain.certifiers(index))
+                || chain.outgoing_at(index).is_none_or(is_outside))
             && self.were_sealed_at(chain, index, &self.reports)
     }
 

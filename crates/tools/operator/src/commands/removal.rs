@@ -9,11 +9,12 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cordon_host::{Message, Presence};
+use cordon_host::Presence;
 use cordon_ledger::{Chain, Command, HostId, LogIndex};
 
 use crate::client::session::Session;
 use crate::commands::submit::{PendingCommand, approve, submit_checked};
+use crate::founding::room::check_removal;
 use crate::limits;
 
 /// Puts `command` in the log, and returns its entry once any host that it removes may be switched
@@ -46,12 +47,12 @@ pub(crate) fn approve_safely(
 }
 
 fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<()> {
+    if let Some(host) = command.leaver() {
+        check_removal(session.chain(), host, force || session.config().may_shrink)?;
+    }
     let silenced = silenced_member(session.chain(), command);
     if !force && (command.leaver().is_some() || silenced.is_some()) {
         await_whole_members(session, silenced, "the command was not given")?;
-    }
-    if let (&Command::Leave(host), false) = (command, force) {
-        await_detections(session, host)?;
     }
     Ok(())
 }
@@ -123,42 +124,6 @@ fn is_whole(chain: &Chain, answer: &Presence) -> bool {
     let is_current = answer.epoch == chain.committee().epoch() && answer.height >= chain.height();
     let lacks = answer.lost || answer.copying || answer.fetching;
     is_current && answer.ready && !answer.paused && !lacks
-}
-
-/// Waits until the detections that `host` has accepted are confirmed. From the first notice on, it
-/// accepts no other on the strength of its own disk. A host that never answers is taken to be gone.
-fn await_detections(session: &mut Session, host: HostId) -> Result<()> {
-    let (began, name) = (Instant::now(), session.history().name(host));
-    let (mut left, mut has_said) = (None, false);
-    while session.chain().fleet().get(host).is_some() {
-        let asked = rand::random();
-        let notice = Message::LeaveNotice { nonce: asked };
-        let answers = session.survey(&[host], &notice, limits::THOROUGH_PASSES, |_, it| match it {
-            Message::Unconfirmed { nonce, count } if nonce == asked => Some(count),
-            _ => None,
-        });
-        left = answers.get(&host).copied().or(left);
-        let lack = match left {
-            Some(0) => break,
-            Some(count) => format!("{name} says that {count} of its detections are not confirmed"),
-            None => {
-                eprintln!(
-                    "warning: {name} does not answer; keep its disk if it may have detections that are not confirmed"
-                );
-                break;
-            }
-        };
-        ensure!(
-            began.elapsed() < limits::REMOVAL_TIMEOUT,
-            "the command was not given: {lack}; see `cordon status`. --force or --now skips this \
-             check, at the risk of losing them"
-        );
-        if began.elapsed() > limits::EXPLAIN_WAIT_AFTER && !std::mem::replace(&mut has_said, true) {
-            eprintln!("waiting: {lack}. After a break-in, use --now");
-        }
-        session.poll_log();
-    }
-    Ok(())
 }
 
 /// Waits until `host` has left. A member stays until its seat is filled, so that removing hosts never

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cordon_agent::setup::{Secret, module_path};
 use cordon_agent::{chunk_of, wall_clock};
 use cordon_host::{CHUNK_BYTES, Message};
@@ -22,6 +22,7 @@ use cordon_link::{Frame, Link};
 
 use crate::client::peer::Socket;
 use crate::founding::keys::make_operator_key;
+use crate::founding::room::check_founders;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
 use crate::founding::settings::Settings;
 use crate::join::token::{JoinToken, Trust, founding_id};
@@ -135,7 +136,9 @@ pub(crate) fn run(options: Options) -> Result<String> {
     make_operator_key(&key)?;
     let operator = Secret::load(&key)?;
     let mut genesis = settings.genesis(vec![(name, operator.operator())], 1, names);
-    genesis.check(datacenters.iter().map(|&(_, hosts)| hosts).sum())?;
+    let hosts = datacenters.iter().map(|&(_, hosts)| hosts).sum();
+    check_founders(genesis.committee, hosts)?;
+    genesis.check(hosts)?;
     genesis.services = build_services(services, &dir)?;
     let socket = Socket::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
 
@@ -173,13 +176,15 @@ pub(crate) fn run(options: Options) -> Result<String> {
     let roster = write_roster(genesis, founders.hosts.iter().map(host).collect(), &key, &dir)?;
     let missing = serve_files(&socket, &mut founders, &roster, &operator, &dir)?;
     datacenters.iter().for_each(|(datacenter, _)| drop(fs::remove_file(token_file(datacenter))));
-    let warning = |name| {
-        format!(
-            "warning: {name} did not finish; have it join with a token from `cordon token create`\n"
-        )
-    };
-    let warnings: String = missing.into_iter().map(warning).collect();
-    Ok(describe_roster(&roster)? + &warnings + "Now start `cordon agent` on each host.\n")
+    let text = describe_roster(&roster)? + "Now start `cordon agent` on each host.\n";
+    if !missing.is_empty() {
+        print(&text)?;
+        bail!(
+            "the fleet is founded, but {} did not finish; have each join with a token from `cordon token create`",
+            missing.join(", ")
+        );
+    }
+    Ok(text)
 }
 
 /// Sends the founders the roster and the modules. Returns the names of the founders that did not

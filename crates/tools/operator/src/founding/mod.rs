@@ -7,5 +7,6 @@
 pub mod init;
 pub mod inventory;
 pub mod keys;
+pub(crate) mod room;
 pub mod roster;
 pub mod settings;

@@ -11,6 +11,7 @@ use serde::Serialize;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered};
+use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
 use crate::monitoring::health::{LAGGING, OVERRIDDEN, Unprotected, why_not_current};
@@ -36,6 +37,8 @@ pub struct Status {
     pub stale: bool,
     /// Fewer than f+1 hosts outside the committee are up, so no exploit can get its reports.
     pub too_few_witnesses: bool,
+    /// How many hosts must join before the fleet survives the failure of any f.
+    pub hosts_lacking: usize,
     /// Fewer than 2f+1 members are able to vote.
     pub paused: bool,
     /// At least f+1 members have had entries to order for some seconds, and the log has not grown.
@@ -149,6 +152,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         overridden: hosts_where(&|host| answers.get(&host).is_some_and(|answer| answer.overridden)),
         stale: session.ensure_current().is_err(),
         too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
+        hosts_lacking: hosts_lacking(chain),
         paused: voting < chain.committee().quorum(),
         stalled: stalled >= chain.committee().weak_quorum(),
         epoch: chain.committee().epoch(),
@@ -305,6 +309,13 @@ impl fmt::Display for Status {
             writeln!(f, "confirmed    and {more} more")?;
         }
         writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
+        if self.hosts_lacking > 0 {
+            let (faults, lacking) = (self.committee.len() / 3, self.hosts_lacking);
+            writeln!(
+                f,
+                "             NO ROOM: to survive any {faults} failing, add {lacking} more"
+            )?;
+        }
         let mut by_reason = BTreeMap::<_, Vec<_>>::new();
         self.unprotected
             .iter()

@@ -65,16 +65,21 @@ fn a_nominee_accepts_only_once_it_has_synced_the_whole_log() {
     let mut now = Time::from_secs(60);
     step(&mut host, now, first_blocks(member, history.page()));
 
-    let makes_key =
-        |actions: Vec<Action>| actions.iter().any(|it| matches!(it, Action::MakeTermKey(_)));
+    // Every host that the nominee asks is running.
+    let makes_key = |host: &mut Host, now, input| {
+        let actions = step(host, now, input);
+        let is_key = |it: &Action| matches!(it, Action::MakeTermKey(_));
+        actions.iter().any(is_key)
+            || answer(host, now, actions, |_| Some(Presence::default())).iter().any(is_key)
+    };
     let (asked, nonce) = let_it_ask(&mut host, &mut now);
     let certificate = freshness_certificate(chain, nonce, [chain.height().0; 3]);
     let message = freshness::Message::FreshnessCertificate(certificate);
-    assert!(!makes_key(step(&mut host, now, freshness_message(asked, message))));
+    assert!(!makes_key(&mut host, now, freshness_message(asked, message)));
     assert!(host.is_ready());
     copy_page(&mut host, &mut now, &history, 100);
     assert!(host.has_whole_log());
-    assert!(makes_key(step(&mut host, now, Input::Synced)));
+    assert!(makes_key(&mut host, now, Input::Synced));
 }
 
 /// An eligible host that has started from the last checkpoint of `history`, and lacks the blocks before it.
