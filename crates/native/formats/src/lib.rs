@@ -5,11 +5,14 @@
 //! declares the same layouts in `runtime/include/cordon_formats.h`, and a test compares the two.
 //! `journal/native-contract.md` gives the reasons.
 
+mod arming;
 mod fault;
+pub mod link;
 mod name;
 mod transcript;
 mod verdict;
 
+pub use arming::Table;
 pub use fault::{FAULT_BYTES, Fault, SHORT_READ_BYTES, Tolerated};
 pub use name::{BugId, BugName, Class, SiteKey};
 pub use transcript::{

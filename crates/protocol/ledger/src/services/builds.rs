@@ -322,7 +322,7 @@ fn check_successors(earlier: &[Successor], added: &[Successor]) -> Result<(), Re
 
 /// The rule of `cordon service build`. It is checked here too, since a command can be made by hand,
 /// and the name is shown on terminals.
-fn is_service_name(name: &str) -> bool {
+pub fn is_service_name(name: &str) -> bool {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     is_plain && (1..=64).contains(&name.len()) && !name.starts_with('.')
 }

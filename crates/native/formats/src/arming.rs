@@ -1,0 +1,82 @@
+//! What a service's servers enforce. It names no build, so one table serves them all.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::fault::Tolerated;
+use crate::name::BugName;
+
+/// The first bytes of a table's file.
+const TABLE_FORMAT: &[u8] = b"cordon table 1\n";
+
+/// The arming table of one service, as one host sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// The names of the certified signatures that are not revoked.
+    pub certified: BTreeSet<BugName>,
+    pub revoked: BTreeSet<BugName>,
+    /// The names that a local override has switched off. It is `None` if no entry is overridden,
+    /// and empty if those that are belong to another service, or are not in this host's log yet.
+    pub overridden: Option<BTreeSet<BugName>>,
+    /// It is `None` unless the host has a native build of the service. Nothing is armed without one,
+    /// because a tolerated fault could be stopped.
+    pub tolerated: Option<BTreeSet<Tolerated>>,
+    /// The operators have said that the service is only observed.
+    pub observed: bool,
+    /// A local override covers the whole service.
+    pub switched_off: bool,
+    /// The host has not caught up, so its log may be old or empty. See [`Table::after`].
+    pub provisional: bool,
+}
+
+impl Table {
+    /// The table that is in force once `self` follows `earlier`.
+    ///
+    /// A provisional table may know less than the one before it. It can therefore add signatures and
+    /// change the local override, but it can neither lift a signature nor bring back a revoked one.
+    #[must_use]
+    pub fn after(mut self, earlier: &Self) -> Self {
+        if !self.provisional || earlier.tolerated.is_none() {
+            return self;
+        }
+        self.certified.retain(|name| !earlier.revoked.contains(name));
+        self.certified.extend(&earlier.certified);
+        self.revoked.retain(|name| !earlier.certified.contains(name));
+        self.revoked.extend(&earlier.revoked);
+        if let Some(overridden) = &mut self.overridden {
+            overridden.extend(earlier.overridden.iter().flatten());
+        }
+        self.tolerated.get_or_insert_default().extend(earlier.tolerated.iter().flatten());
+        Self { observed: earlier.observed, ..self }
+    }
+
+    /// The names whose faults are stopped, unless the service is only observed.
+    pub fn enforced(&self) -> impl Iterator<Item = BugName> {
+        let is_lifted = |name| self.overridden.as_ref().is_some_and(|it| it.contains(name));
+        self.certified
+            .iter()
+            .filter(move |name| self.tolerated.is_some() && !is_lifted(name))
+            .copied()
+    }
+
+    /// The names whose faults go ahead, and are not reported.
+    pub fn lifted(&self) -> impl Iterator<Item = BugName> {
+        self.revoked.iter().chain(self.overridden.iter().flatten()).copied()
+    }
+
+    /// The contents of the table's file. A checksum ends it, since the file is never synced.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(self, TABLE_FORMAT.to_vec()).expect("it is plain data");
+        let checksum = blake3::hash(&bytes);
+        bytes.extend(checksum.as_bytes());
+        bytes
+    }
+
+    /// Returns `None` if the file is damaged or of another version.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        let fields = body.strip_prefix(TABLE_FORMAT).filter(|_| blake3::hash(body) == *checksum)?;
+        postcard::from_bytes(fields).ok()
+    }
+}

@@ -1,0 +1,133 @@
+//! What an agent and a server's sidecar say to each other, on a Unix socket beside the API's.
+//!
+//! A frame is four bytes of length, little-endian, and then a message. The sidecar begins with a
+//! [`Hello`]. A sidecar outlives upgrades of its agent, so add variants only at the end.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::arming::Table;
+use crate::fault::Fault;
+use crate::transcript::TRANSCRIPT_BYTES_MAX;
+
+/// The longest frame. Only a table or a report comes near it.
+pub const FRAME_BYTES_MAX: usize = TRANSCRIPT_BYTES_MAX + 1024;
+/// The most counts in one message.
+pub const COUNTS_MAX: usize = 256;
+
+/// The socket on which the agent whose API is at `api` meets sidecars.
+pub fn socket_path(api: &Path) -> PathBuf {
+    api.with_added_extension("link")
+}
+
+/// The folder in which that agent keeps a [`Table`] for each service, under the service's name.
+pub fn tables_path(api: &Path) -> PathBuf {
+    api.with_added_extension("tables")
+}
+
+/// Whether a server runs fully armed, to find bugs that have no signature yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detect {
+    /// The fleet chooses.
+    IfChosen,
+    Always,
+    Never,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hello {
+    V1 {
+        service: String,
+        /// The BLAKE3 hash of the executable.
+        program: [u8; 32],
+        detect: Detect,
+    },
+}
+
+/// What became of a fault. The numbers are those of `enum cordon_outcome`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::FromRepr,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Outcome {
+    /// A signature stopped it. One of the next four says how it was then contained.
+    Blocked,
+    Rewound,
+    Recovered,
+    Quarantined,
+    WorkerEnded,
+    /// It had no signature, and a detector stopped it by itself.
+    StoppedByDetector,
+    /// A signature covers it, but the service is only observed.
+    Observed,
+    /// It was a read of a few bytes outside, with no signature.
+    ShortRead,
+    /// It went ahead, because it had no signature in time.
+    Undecided,
+}
+
+/// How many more times a fault has had this outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    pub fault: Fault,
+    pub outcome: Outcome,
+    pub times: u32,
+    /// The last client whose request was stopped for this fault.
+    pub client: Option<SocketAddr>,
+}
+
+/// What a server enforces now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Armed {
+    pub pid: u32,
+    pub signatures: u32,
+    pub detector: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToAgent {
+    Armed(Armed),
+    Counts(Vec<Count>),
+    /// A fault with no signature, and the server's recent input. The sidecar sends no other report
+    /// until it has [`ToSidecar::Answer`].
+    Report {
+        fault: Fault,
+        transcript: Bytes,
+    },
+    /// The server has ended. If the socket closes without this, the sidecar was killed.
+    Ended,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToSidecar {
+    /// The whole table, and whether the fleet has chosen this server as a detector.
+    Table { table: Table, chosen: bool },
+    /// The agent has dealt with the report, and says whether a signature may follow.
+    Answer { submitted: bool },
+}
+
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("messages are plain data");
+    let length = frame.len() as u32 - 4;
+    frame[..4].copy_from_slice(&length.to_le_bytes());
+    frame
+}
+
+/// Decodes a frame without its length.
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> std::io::Result<T> {
+    postcard::from_bytes(body).map_err(std::io::Error::other)
+}

@@ -1,0 +1,77 @@
+/* Decides whether a faulting access goes ahead, by the seven rules in journal/native-contract.md. */
+#include <stdatomic.h>
+
+#include "live.h"
+
+#pragma weak cordon_replay_fault
+
+enum finding { EXCUSED, CERTIFIED, SHORT_READ, UNDECIDED };
+
+static bool covers(const struct cordon_fault *name, const struct cordon_fault *fault) {
+    bool same_object = !fault->far && name->object != 0 && name->object == fault->object;
+    return name->kind == fault->kind && (name->site == fault->site || same_object);
+}
+
+static bool excuses(const struct cordon_fault *tolerated, const struct cordon_fault *fault) {
+    return tolerated->kind == fault->kind && tolerated->site == fault->site &&
+           tolerated->write == fault->write && fault->extent <= tolerated->extent;
+}
+
+static bool any(bool matches(const struct cordon_fault *, const struct cordon_fault *),
+                const struct cordon_fault *entries, size_t count, const struct cordon_fault *fault) {
+    for (size_t i = 0; i < count; i++) {
+        if (matches(&entries[i], fault)) return true;
+    }
+    return false;
+}
+
+/* The rules may be overwritten meanwhile. The caller then discards the result. */
+static enum finding look_up(const struct cordon_rules *rules, const struct cordon_fault *fault) {
+    const volatile struct cordon_rules *counts = rules;
+    size_t tolerated = counts->tolerated, lifted = counts->lifted, enforced = counts->enforced;
+    if (tolerated + lifted + enforced > CORDON_TABLE_ENTRIES_MAX) return EXCUSED;
+    const struct cordon_fault *lifted_names = rules->entries + tolerated;
+
+    if (any(excuses, rules->entries, tolerated, fault)) return EXCUSED;
+    if (any(same_name, lifted_names, lifted, fault)) return EXCUSED;
+    if (any(covers, lifted_names + lifted, enforced, fault)) return CERTIFIED;
+    if (fault->far) return EXCUSED;
+    if (any(covers, lifted_names, lifted, fault)) return EXCUSED;
+    bool is_read = fault->kind == CORDON_BOUNDS && !fault->write;
+    return is_read && fault->extent <= CORDON_SHORT_READ_BYTES ? SHORT_READ : UNDECIDED;
+}
+
+static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {
+    cordon_count(fault, outcome);
+    bool stops = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
+    return stops ? CORDON_STOP : CORDON_PROCEED;
+}
+
+enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
+    if (cordon_replay_fault) {
+        cordon_replay_fault(fault);
+        return CORDON_PROCEED;
+    }
+    while (cordon_table) {
+        uint64_t generation = cordon_table->generation;
+        const struct cordon_rules *rules = &cordon_table->halves[generation % 2];
+        bool observes = rules->flags & CORDON_OBSERVE, detector = rules->flags & CORDON_DETECTOR;
+        enum finding finding = look_up(rules, fault);
+        atomic_thread_fence(memory_order_acquire);
+        if (cordon_table->generation != generation) continue;
+
+        if (finding == EXCUSED) break;
+        if (finding == CERTIFIED) return conclude(fault, observes ? CORDON_OBSERVED : CORDON_BLOCKED);
+        if (finding == SHORT_READ) return conclude(fault, CORDON_SHORT_READ);
+        /* A report makes other hosts block, so a server that only observes leaves it to the detectors. */
+        if (detector || !observes) cordon_report(fault);
+        if (observes) return conclude(fault, CORDON_UNDECIDED);
+        if (detector && fault->write) return conclude(fault, CORDON_STOPPED_BY_DETECTOR);
+        if (!cordon_hold(fault, generation)) return conclude(fault, CORDON_UNDECIDED);
+    }
+    return CORDON_PROCEED;
+}
+
+void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how) {
+    if (cordon_mailbox) cordon_count(fault, (enum cordon_outcome)how);
+}

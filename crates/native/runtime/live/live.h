@@ -1,0 +1,42 @@
+/* What the files of live/ share. */
+#ifndef CORDON_LIVE_H
+#define CORDON_LIVE_H
+
+#include <sys/syscall.h>
+
+#include "cordon_runtime.h"
+#include "cordon_shared.h"
+
+#pragma GCC visibility push(hidden)
+
+/* Both are null unless `cordon run` started the program. */
+extern const struct cordon_table *cordon_table;
+extern struct cordon_mailbox *cordon_mailbox;
+
+/* Counts an outcome of the fault, for the agent's log and metrics. */
+void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome);
+/* Hands the fault and the recent input to the sidecar, unless that was done a moment ago. */
+void cordon_report(const struct cordon_fault *fault);
+/* Waits until the table is past `generation`. Returns false if the fault's one hold is over. */
+bool cordon_hold(const struct cordon_fault *fault, uint64_t generation);
+/* Tells the sidecar that this process belongs to the server. */
+void cordon_announce_process(void);
+
+#pragma GCC visibility pop
+
+/* Calls the kernel directly, so that neither `errno` nor the wrappers in contain/ see the call.
+ * An error is returned as a negative number. */
+static inline long kernel(long number, long a, long b, long c, long d) {
+    register long fourth __asm__("r10") = d;
+    __asm__ volatile("syscall"
+                     : "+a"(number)
+                     : "D"(a), "S"(b), "d"(c), "r"(fourth)
+                     : "rcx", "r11", "memory");
+    return number;
+}
+
+static inline bool same_name(const struct cordon_fault *a, const struct cordon_fault *b) {
+    return a->kind == b->kind && a->site == b->site && a->object == b->object;
+}
+
+#endif

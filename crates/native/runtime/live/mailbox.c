@@ -1,0 +1,109 @@
+/* Tells the sidecar what has happened, and waits for its answers.
+ *
+ * All of a server's threads and processes share the mailbox. It has no locks, because any of them may
+ * be killed at any point, and it needs no descriptor, path or privilege. */
+#include <limits.h>
+#include <linux/futex.h>
+#include <stdatomic.h>
+#include <string.h>
+#include <time.h>
+
+#include "live.h"
+
+enum { SECOND_NS = 1000000000 };
+/* The fleet promises to confirm a signature within a second. */
+static const uint64_t HOLD_NS = SECOND_NS;
+/* A fault that could not be reproduced is reported again, since other input may reproduce it. */
+static const uint64_t REPORT_AGAIN_NS = 2ULL * SECOND_NS;
+
+static uint64_t now_ns(void) {
+    struct timespec now = {0};
+    kernel(SYS_clock_gettime, CLOCK_MONOTONIC, (long)&now, 0, 0);
+    return (uint64_t)now.tv_sec * SECOND_NS + now.tv_nsec;
+}
+
+static void ring(void) {
+    cordon_mailbox->doorbell++;
+    kernel(SYS_futex, (long)&cordon_mailbox->doorbell, FUTEX_WAKE, INT_MAX, 0);
+}
+
+void cordon_announce_process(void) {
+    cordon_mailbox->pids[cordon_mailbox->forks++ % CORDON_PIDS] = (int32_t)kernel(SYS_getpid, 0, 0, 0, 0);
+}
+
+/* Finds or claims the tally for the fault's name. Returns null if all belong to other names. */
+static struct cordon_tally *tally_of(const struct cordon_fault *fault) {
+    uint64_t key = (fault->site * 0x9e3779b97f4a7c15U ^ fault->object) << 4 | fault->kind;
+    for (uint64_t probe = 0; probe < CORDON_TALLIES; probe++) {
+        struct cordon_tally *tally = &cordon_mailbox->tallies[((key >> 4) + probe) % CORDON_TALLIES];
+        uint64_t owner = tally->key;
+        if (owner == 0 && atomic_compare_exchange_strong(&tally->key, &owner, key)) owner = key;
+        if (owner != key) continue;
+        if (!tally->has_fault) {
+            tally->fault = *fault;
+            tally->has_fault = 1;
+        }
+        return tally;
+    }
+    return NULL;
+}
+
+/* The sidecar reads the counts each second, so only the first of each kind needs to wake it. */
+void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome) {
+    struct cordon_tally *tally = tally_of(fault);
+    if (!tally) return;
+    struct sockaddr_storage client = {0};
+    bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
+    if (is_stopped && cordon_current_client(&client)) memcpy(tally->client, &client, sizeof tally->client);
+    if (tally->counts[outcome]++ == 0) ring();
+}
+
+static bool is_being_reported(const struct cordon_fault *fault) {
+    for (size_t i = 0; i < CORDON_REPORTS; i++) {
+        const struct cordon_report *report = &cordon_mailbox->reports[i];
+        if (report->state != CORDON_FREE && same_name(&report->fault, fault)) return true;
+    }
+    return false;
+}
+
+/* If no slot is free, the report is dropped, and the fault's next occurrence tries again. */
+void cordon_report(const struct cordon_fault *fault) {
+    struct cordon_tally *tally = tally_of(fault);
+    if (!tally || is_being_reported(fault)) return;
+    uint64_t now = now_ns(), due = tally->report_after_ns;
+    if (now < due || !atomic_compare_exchange_strong(&tally->report_after_ns, &due, now + REPORT_AGAIN_NS)) {
+        return;
+    }
+    for (size_t i = 0; i < CORDON_REPORTS; i++) {
+        struct cordon_report *report = &cordon_mailbox->reports[i];
+        uint32_t state = CORDON_FREE;
+        if (!atomic_compare_exchange_strong(&report->state, &state, CORDON_WRITING)) continue;
+        report->fault = *fault;
+        report->tally = tally - cordon_mailbox->tallies;
+        report->length = cordon_record_copy(cordon_mailbox->transcripts[i], CORDON_TRANSCRIPT_BYTES_MAX);
+        report->state = CORDON_READY;
+        ring();
+        return;
+    }
+    tally->report_after_ns = 0;
+}
+
+/* Every thread that meets the name during its hold waits for the same deadline. The sidecar moves the
+ * deadline into the past if the agent says that no signature is coming. */
+bool cordon_hold(const struct cordon_fault *fault, uint64_t generation) {
+    struct cordon_tally *tally = tally_of(fault);
+    if (!tally) return false;
+    uint64_t never_held = 0;
+    if (cordon_mailbox->linked && tally->hold_until_ns == 0) {
+        atomic_compare_exchange_strong(&tally->hold_until_ns, &never_held, now_ns() + HOLD_NS);
+    }
+    for (;;) {
+        uint32_t answers = cordon_mailbox->answers;
+        uint64_t now = now_ns(), until = tally->hold_until_ns;
+        if (cordon_table->generation != generation) return true;
+        if (now >= until || !cordon_mailbox->linked) return false;
+        struct timespec left = {.tv_sec = (time_t)((until - now) / SECOND_NS),
+                                .tv_nsec = (long)((until - now) % SECOND_NS)};
+        kernel(SYS_futex, (long)&cordon_mailbox->answers, FUTEX_WAIT, answers, (long)&left);
+    }
+}

@@ -1,0 +1,103 @@
+/* Maps the table and the mailbox, and arms the checks as the table says. */
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "live.h"
+
+#pragma weak cordon_replay_fault
+
+/* `cordon run` looks for this section, to see that the program can be protected. */
+__attribute__((used, retain, section(CORDON_SHARED_SECTION)))
+static const char shared_format[] = CORDON_SHARED_FORMAT;
+
+const struct cordon_table *cordon_table;
+struct cordon_mailbox *cordon_mailbox;
+
+/* The sidecar may overwrite a half that is being read, so `cordon_arm` is given this copy. */
+static struct cordon_fault *names;
+static _Atomic uint64_t armed_generation;
+/* The id of the thread that is arming the checks, or 0. */
+static _Atomic long arming_thread;
+
+/* Returns null unless the descriptor is a file of this size that cannot shrink. */
+static void *map_sealed(int descriptor, size_t bytes, int protection) {
+    struct stat file = {0};
+    long seals = kernel(SYS_fcntl, descriptor, F_GET_SEALS, 0, 0);
+    if (seals < 0 || !(seals & F_SEAL_SHRINK)) return NULL;
+    if (kernel(SYS_fstat, descriptor, (long)&file, 0, 0) < 0 || (size_t)file.st_size != bytes) return NULL;
+    void *start = mmap(NULL, bytes, protection, MAP_SHARED, descriptor, 0);
+    if (start == MAP_FAILED) return NULL;
+    kernel(SYS_madvise, (long)start, (long)bytes, MADV_DONTDUMP, 0);
+    return start;
+}
+
+/* Another thread may have been arming at the fork, and does not exist in the child. */
+static void after_fork(void) {
+    if (atomic_exchange(&arming_thread, 0) != 0) armed_generation = 0;
+    cordon_announce_process();
+}
+
+/* The descriptors stay open, so that a server that executes its next version stays protected. */
+void cordon_live_start(void) {
+    if (cordon_replay_fault) {
+        cordon_arm(NULL, 0, true);
+        return;
+    }
+    const struct cordon_table *table = map_sealed(CORDON_TABLE_DESCRIPTOR, sizeof *table, PROT_READ);
+    if (!table || memcmp(table->format, shared_format, sizeof shared_format) != 0) return;
+    struct cordon_mailbox *mailbox =
+        map_sealed(CORDON_TABLE_DESCRIPTOR + 1, sizeof *mailbox, PROT_READ | PROT_WRITE);
+    names = mmap(NULL, sizeof table->halves[0].entries, PROT_READ | PROT_WRITE,
+                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (!mailbox || names == MAP_FAILED ||
+        mmap((void *)cordon_generation_page, sizeof cordon_generation_page, PROT_READ,
+             MAP_SHARED | MAP_FIXED, CORDON_TABLE_DESCRIPTOR, 0) == MAP_FAILED) {
+        static const char failure[] = "cordon: cannot map the table of signatures\n";
+        kernel(SYS_write, 2, (long)failure, sizeof failure - 1, 0);
+        kernel(SYS_exit_group, 126, 0, 0, 0);
+    }
+    cordon_table = table;
+    cordon_mailbox = mailbox;
+    pthread_atfork(NULL, NULL, after_fork);
+    cordon_announce_process();
+    cordon_live_refresh();
+}
+
+/* The sidecar writes only the half that is not in force. So a copy is whole if the generation is the
+ * same after it, and a sidecar that dies in mid-write leaves nobody waiting. */
+static void arm(void) {
+    for (uint64_t generation; (generation = cordon_table->generation) != armed_generation;) {
+        const struct cordon_rules *rules = &cordon_table->halves[generation % 2];
+        size_t first = (size_t)rules->tolerated + rules->lifted, count = rules->enforced;
+        bool detector = rules->flags & CORDON_DETECTOR;
+        if (first + count > CORDON_TABLE_ENTRIES_MAX) continue;
+        for (size_t i = 0; i < count; i++) names[i] = rules->entries[first + i];
+        atomic_thread_fence(memory_order_acquire);
+        if (cordon_table->generation != generation) continue;
+
+        /* No check may be armed while its fault could not be contained. */
+        bool armed = detector || count > 0;
+        if (armed) cordon_contain_enable(true);
+        cordon_arm(names, count, detector);
+        if (!armed) cordon_contain_enable(false);
+        armed_generation = generation;
+    }
+}
+
+uint64_t cordon_live_refresh(void) {
+    if (!cordon_table || cordon_table->generation == armed_generation) return armed_generation;
+    long me = kernel(SYS_gettid, 0, 0, 0, 0);
+    for (long other = 0; !atomic_compare_exchange_strong(&arming_thread, &other, me); other = 0) {
+        /* A signal's handler cannot wait for the code that it interrupted. */
+        if (other == me) return armed_generation;
+        static const struct timespec moment = {.tv_nsec = 50000};
+        kernel(SYS_nanosleep, (long)&moment, 0, 0, 0);
+    }
+    arm();
+    arming_thread = 0;
+    return armed_generation;
+}

@@ -1,0 +1,197 @@
+//! The two files in memory that a server shares with its sidecar, as `cordon_shared.h` declares them.
+//!
+//! Every field is atomic, because the other process may use it at any time.
+
+use std::fs::File;
+use std::io;
+use std::marker::PhantomData;
+use std::ops::Deref;
+use std::os::fd::RawFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
+
+use cordon_native::{FAULT_BYTES, TRANSCRIPT_BYTES_MAX};
+use memmap2::MmapRaw;
+
+/// The version of these layouts. It is in the table, and in the program's [`FORMAT_SECTION`].
+pub const FORMAT: &[u8; 16] = b"cordon shared 1\0";
+pub const FORMAT_SECTION: &str = ".cordon.shared";
+/// The server finds its files by their numbers, because nginx, for one, clears the environment.
+pub const TABLE_DESCRIPTOR: RawFd = 220;
+pub const MAILBOX_DESCRIPTOR: RawFd = TABLE_DESCRIPTOR + 1;
+
+pub const TABLE_ENTRIES_MAX: usize = 1 << 17;
+pub const PIDS: usize = 64;
+pub const TALLIES: usize = 2048;
+pub const REPORTS: usize = 4;
+pub const OUTCOMES: usize = 9;
+
+pub const DETECTOR: u32 = 1;
+pub const OBSERVE: u32 = 2;
+
+pub const FREE: u32 = 0;
+pub const READY: u32 = 2;
+
+#[repr(C)]
+pub struct SharedBytes<const N: usize>([AtomicU8; N]);
+
+impl<const N: usize> SharedBytes<N> {
+    pub fn get(&self) -> [u8; N] {
+        self.0.each_ref().map(|byte| byte.load(Relaxed))
+    }
+
+    pub fn set(&self, bytes: &[u8; N]) {
+        self.0.iter().zip(bytes).for_each(|(to, &byte)| to.store(byte, Relaxed));
+    }
+}
+
+#[repr(C)]
+pub struct Rules {
+    pub flags: AtomicU32,
+    /// How many of `entries` are tolerated faults, then lifted names, and then enforced names.
+    pub counts: [AtomicU32; 3],
+    pub entries: [SharedBytes<FAULT_BYTES>; TABLE_ENTRIES_MAX],
+}
+
+#[repr(C)]
+pub struct TableFile {
+    /// The rules in force are `halves[generation % 2]`.
+    pub generation: AtomicU64,
+    pub format: SharedBytes<16>,
+    unused: SharedBytes<4072>,
+    pub halves: [Rules; 2],
+}
+
+/// What has happened under one name.
+#[repr(C)]
+pub struct Tally {
+    /// A hash of the name, or 0 while the tally is unused.
+    key: AtomicU64,
+    /// When the name's one hold ends, on the monotonic clock. It is 0 until that begins.
+    pub hold_until_ns: AtomicU64,
+    report_after_ns: AtomicU64,
+    pub fault: SharedBytes<FAULT_BYTES>,
+    /// The start of a `struct sockaddr`.
+    pub client: SharedBytes<32>,
+    /// One count for each `Outcome`. They wrap around.
+    pub counts: [AtomicU32; OUTCOMES],
+    pub has_fault: AtomicU32,
+}
+
+#[repr(C)]
+pub struct Report {
+    /// It is [`FREE`], or [`READY`], or else the server is writing the report.
+    pub state: AtomicU32,
+    /// The index of the fault's tally.
+    pub tally: AtomicU32,
+    /// The length of the transcript.
+    pub length: AtomicU64,
+    pub fault: SharedBytes<FAULT_BYTES>,
+}
+
+#[repr(C)]
+pub struct MailboxFile {
+    /// A futex that changes when the sidecar has something to do.
+    pub doorbell: AtomicU32,
+    /// A futex that changes when a held thread should look again.
+    pub answers: AtomicU32,
+    /// Whether the sidecar is connected to an agent. Nothing is held otherwise.
+    pub linked: AtomicU32,
+    /// How many ids have been written to `pids`, which is a ring of the server's newest processes.
+    pub forks: AtomicU32,
+    pub pids: [AtomicI32; PIDS],
+    pub reports: [Report; REPORTS],
+    unused: SharedBytes<3632>,
+    pub tallies: [Tally; TALLIES],
+    pub transcripts: [SharedBytes<TRANSCRIPT_BYTES_MAX>; REPORTS],
+}
+
+/// Marks the two layouts, which hold nothing but atomic integers.
+pub trait Layout {}
+impl Layout for TableFile {}
+impl Layout for MailboxFile {}
+
+pub struct Mapped<T>(MmapRaw, PhantomData<T>);
+
+impl<T: Layout> Mapped<T> {
+    /// Gives `file` the layout's size for good, and maps it.
+    pub fn new(file: &File) -> io::Result<Self> {
+        use rustix::fs::{SealFlags, fcntl_add_seals};
+        file.set_len(size_of::<T>() as u64)?;
+        fcntl_add_seals(file, SealFlags::SHRINK | SealFlags::GROW)?;
+        Ok(Self(MmapRaw::map_raw(file)?, PhantomData))
+    }
+}
+
+impl<T: Layout> Deref for Mapped<T> {
+    type Target = T;
+
+    #[expect(unsafe_code)]
+    fn deref(&self) -> &T {
+        // SAFETY: The mapping is aligned to a page, and has the size of `T`. The file cannot shrink.
+        // Any bytes are a valid `T`, whose atomics allow other processes to write them.
+        unsafe { &*self.0.as_ptr().cast() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::mem::offset_of;
+    use std::process::Command;
+
+    use cordon_native::link::Outcome;
+
+    use super::*;
+
+    /// Pairs each field's offset in C with its offset here.
+    macro_rules! offsets {
+        ($c:literal, $rust:ty: $($field:ident),*) => {
+            [(format!("sizeof(struct {})", $c), size_of::<$rust>())].into_iter().chain([$((
+                format!("offsetof(struct {}, {})", $c, stringify!($field)),
+                offset_of!($rust, $field),
+            )),*])
+        };
+    }
+
+    #[test]
+    fn the_c_header_declares_the_same_layouts() {
+        let constants = [
+            ("CORDON_TABLE_DESCRIPTOR", TABLE_DESCRIPTOR as usize),
+            ("CORDON_DETECTOR", DETECTOR as usize),
+            ("CORDON_OBSERVE", OBSERVE as usize),
+            ("CORDON_FREE", FREE as usize),
+            ("CORDON_READY", READY as usize),
+            ("CORDON_BLOCKED", Outcome::Blocked as usize),
+            ("CORDON_REWOUND", Outcome::Rewound as usize),
+            ("CORDON_RECOVERED", Outcome::Recovered as usize),
+            ("CORDON_QUARANTINED", Outcome::Quarantined as usize),
+            ("CORDON_WORKER_ENDED", Outcome::WorkerEnded as usize),
+            ("CORDON_STOPPED_BY_DETECTOR", Outcome::StoppedByDetector as usize),
+            ("CORDON_OBSERVED", Outcome::Observed as usize),
+            ("CORDON_SHORT_READ", Outcome::ShortRead as usize),
+            ("CORDON_UNDECIDED", Outcome::Undecided as usize),
+            ("CORDON_OUTCOMES", OUTCOMES),
+            ("offsetof(struct cordon_rules, tolerated)", offset_of!(Rules, counts)),
+            ("offsetof(struct cordon_rules, lifted)", offset_of!(Rules, counts) + 4),
+            ("offsetof(struct cordon_rules, enforced)", offset_of!(Rules, counts) + 8),
+        ];
+        let equalities = (constants.into_iter().map(|(c, rust)| (c.to_owned(), rust)))
+            .chain(offsets!("cordon_rules", Rules: flags, entries))
+            .chain(offsets!("cordon_table", TableFile: generation, format, halves))
+            .chain(offsets!("cordon_tally", Tally: key, hold_until_ns, report_after_ns, fault))
+            .chain(offsets!("cordon_tally", Tally: client, counts, has_fault))
+            .chain(offsets!("cordon_report", Report: state, tally, length, fault))
+            .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
+            .chain(offsets!("cordon_mailbox", MailboxFile: reports, tallies, transcripts));
+        let mut source = "#include \"cordon_runtime.h\"\n#include \"cordon_shared.h\"\n".to_owned();
+        source
+            .extend(equalities.map(|(c, rust)| format!("_Static_assert({c} == {rust}, \"\");\n")));
+
+        let file = tempfile::NamedTempFile::with_suffix(".c").unwrap();
+        std::fs::write(&file, source).unwrap();
+        let include = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/../runtime/include");
+        let compiled =
+            Command::new("cc").args(["-fsyntax-only", include]).arg(file.path()).status();
+        assert!(compiled.unwrap().success());
+    }
+}

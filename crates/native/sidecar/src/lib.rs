@@ -1,0 +1,20 @@
+//! `cordon run`, and the *sidecar*: a small process that links one protected server to its agent.
+//!
+//! ```text
+//! agent <-- Unix socket --> sidecar --- table, which only the sidecar can write ---> server and
+//!                                   <-- mailbox, for counts and reports ------------ its workers
+//! ```
+//!
+//! A server may be idle, may have closed its descriptors, and may have given up the right to open
+//! the agent's folder, so it cannot look for an agent by itself. It only maps two files in memory, at
+//! its start. The sidecar keeps the rights that `cordon run` had, finds the agent whenever there is
+//! one, and ends with the server. `journal/arming.md` gives the other designs.
+
+mod layout;
+mod mailbox;
+mod run;
+mod sidecar;
+mod table;
+
+pub use run::Run;
+pub use sidecar::Sidecar;

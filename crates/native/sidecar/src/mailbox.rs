@@ -1,0 +1,171 @@
+//! Reads what the server has put in its mailbox, and answers it.
+//!
+//! The server may have been taken over, so nothing here trusts a length, an index or a name.
+
+use std::fs::File;
+use std::io;
+use std::mem::offset_of;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cordon_native::link::{COUNTS_MAX, Count, Outcome};
+use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
+use rustix::fs::{FallocateFlags, SealFlags, fallocate, fcntl_add_seals};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+use rustix::thread::futex;
+
+use crate::layout::{FREE, MailboxFile, Mapped, OUTCOMES, PIDS, READY, REPORTS, TALLIES};
+
+pub struct Mailbox {
+    file: File,
+    shared: Mapped<MailboxFile>,
+}
+
+/// The counts that the agent has been told already.
+pub struct Told(Vec<[u32; OUTCOMES]>);
+
+impl Default for Told {
+    fn default() -> Self {
+        Self(vec![[0; OUTCOMES]; TALLIES])
+    }
+}
+
+impl Mailbox {
+    pub fn new(file: File) -> io::Result<Self> {
+        let shared = Mapped::new(&file)?;
+        fcntl_add_seals(&file, SealFlags::SEAL)?;
+        Ok(Self { file, shared })
+    }
+
+    /// Waits until no process of the server is left. `cordon run` locked the server's own opening
+    /// of the file, and the kernel keeps that lock until the last descriptor and mapping are gone.
+    pub fn wait_for_server_to_end(&self) {
+        while self.file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
+    }
+
+    pub fn rings(&self) -> u32 {
+        self.shared.doorbell.load(SeqCst)
+    }
+
+    pub fn ring(&self) {
+        wake(&self.shared.doorbell);
+    }
+
+    /// Waits until the doorbell has rung more than `rings` times, or for `timeout`.
+    pub fn wait(&self, rings: u32, timeout: Duration) {
+        let timeout = timeout.try_into().ok();
+        futex::wait(&self.shared.doorbell, futex::Flags::empty(), rings, timeout.as_ref()).ok();
+    }
+
+    /// Has the threads that are held look at the table and their deadlines again.
+    pub fn wake_held(&self) {
+        wake(&self.shared.answers);
+    }
+
+    pub fn set_linked(&self, linked: bool) {
+        self.shared.linked.store(linked.into(), SeqCst);
+        self.wake_held();
+    }
+
+    /// `pid` while it lives, and then the oldest living process of the server. A daemon leaves its
+    /// first process behind.
+    pub fn main_process(&self, pid: u32) -> u32 {
+        let forks = self.shared.forks.load(SeqCst) as usize;
+        let ring = (forks..forks + PIDS).map(|at| self.shared.pids[at % PIDS].load(SeqCst));
+        let lives = |&pid: &i32| {
+            Pid::from_raw(pid.max(0)).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
+        };
+        [pid as i32].into_iter().chain(ring).find(lives).map_or(pid, |pid| pid as u32)
+    }
+
+    /// What has been counted since the last call. Whatever does not fit a message waits for the next.
+    pub fn new_counts(&self, told: &mut Told) -> Vec<Count> {
+        let mut counts = Vec::new();
+        let tallies = self.shared.tallies.iter().zip(&mut told.0);
+        for (tally, told) in tallies.filter(|(tally, _)| tally.has_fault.load(SeqCst) != 0) {
+            let Some(fault) = Fault::decode(&tally.fault.get()) else { continue };
+            for (outcome, (count, told)) in tally.counts.iter().zip(told).enumerate() {
+                let times = count.load(SeqCst).wrapping_sub(*told);
+                if times > 0 && counts.len() < COUNTS_MAX {
+                    *told = told.wrapping_add(times);
+                    let outcome = Outcome::from_repr(outcome).expect("there is a count for each");
+                    counts.push(Count {
+                        fault,
+                        outcome,
+                        times,
+                        client: client(tally.client.get()),
+                    });
+                }
+            }
+        }
+        counts
+    }
+
+    /// The slots in which the server has begun a report and not finished it.
+    pub fn unfinished(&self) -> [bool; REPORTS] {
+        self.shared.reports.each_ref().map(|it| ![FREE, READY].contains(&it.state.load(SeqCst)))
+    }
+
+    pub fn has_report(&self) -> bool {
+        self.next_report(0).is_some()
+    }
+
+    /// The first finished report after the slot `last`, so that every slot has its turn.
+    pub fn next_report(&self, last: usize) -> Option<(usize, Fault)> {
+        (1..=REPORTS).map(|step| (last + step) % REPORTS).find_map(|slot| {
+            let report = Some(&self.shared.reports[slot]);
+            let report = report.filter(|report| report.state.load(SeqCst) == READY)?;
+            let fault = Fault::decode(&report.fault.get());
+            if fault.is_none() {
+                self.free(slot);
+            }
+            Some((slot, fault?))
+        })
+    }
+
+    /// It is empty if it cannot be read. The agent then shows the fault as one that it cannot reproduce.
+    pub fn transcript(&self, slot: usize) -> Bytes {
+        let length = self.shared.reports[slot].length.load(SeqCst);
+        let mut transcript = vec![0; length.min(TRANSCRIPT_BYTES_MAX as u64) as usize];
+        let read = self.file.read_exact_at(&mut transcript, transcript_offset(slot));
+        read.map_or_else(|_| Bytes::new(), |()| transcript.into())
+    }
+
+    /// Ends the hold of the fault that is reported in `slot`.
+    pub fn release(&self, slot: usize) {
+        let tally = self.shared.reports[slot].tally.load(SeqCst) as usize;
+        self.shared.tallies[tally % TALLIES].hold_until_ns.store(1, SeqCst);
+        self.wake_held();
+    }
+
+    /// Erases the transcript, which gives its memory back, and lets the server use the slot again.
+    pub fn free(&self, slot: usize) {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        fallocate(&self.file, punch, transcript_offset(slot), TRANSCRIPT_BYTES_MAX as u64).ok();
+        self.shared.reports[slot].state.store(FREE, SeqCst);
+    }
+}
+
+fn transcript_offset(slot: usize) -> u64 {
+    (offset_of!(MailboxFile, transcripts) + slot * TRANSCRIPT_BYTES_MAX) as u64
+}
+
+fn wake(word: &AtomicU32) {
+    word.fetch_add(1, SeqCst);
+    futex::wake(word, futex::Flags::empty(), i32::MAX as u32).ok();
+}
+
+/// Reads a `struct sockaddr_in` or a `struct sockaddr_in6`.
+fn client(bytes: [u8; 32]) -> Option<SocketAddr> {
+    let address: IpAddr = match u16::from_le_bytes([bytes[0], bytes[1]]).into() {
+        libc::AF_INET => (*bytes[4..].first_chunk::<4>()?).into(),
+        libc::AF_INET6 => (*bytes[8..].first_chunk::<16>()?).into(),
+        _ => return None,
+    };
+    Some((address, u16::from_be_bytes([bytes[2], bytes[3]])).into())
+}

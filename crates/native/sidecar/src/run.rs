@@ -1,0 +1,110 @@
+//! `cordon run`: starts a sidecar, and then becomes the server.
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use object::{Object, ObjectSection};
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
+
+use crate::layout::{FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, TABLE_DESCRIPTOR};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Choice {
+    Always,
+    Never,
+}
+
+/// The arguments that `cordon run` passes on to the sidecar.
+#[derive(clap::Args)]
+pub struct Link {
+    /// The name under which the service is enrolled
+    #[arg(value_parser = service_name)]
+    pub name: String,
+    /// The API socket of this host's agent, which need not be running yet
+    #[arg(long, value_name = "SOCKET")]
+    pub api: PathBuf,
+    /// Whether this server runs fully armed, to find new bugs. By default the fleet chooses a few
+    #[arg(long, value_name = "WHEN")]
+    pub detect: Option<Choice>,
+}
+
+#[derive(clap::Args)]
+pub struct Run {
+    #[command(flatten)]
+    link: Link,
+    /// A program that was built with `cordon cc`, and its arguments
+    #[arg(last = true, required = true, value_name = "PROGRAM")]
+    command: Vec<OsString>,
+}
+
+fn service_name(name: &str) -> Result<String, &'static str> {
+    let is_valid = cordon_ledger::is_service_name(name);
+    is_valid.then(|| name.to_owned()).ok_or("use the `name` in the service's service.toml")
+}
+
+impl Run {
+    /// Returns only if the program could not be started.
+    pub fn run(self) -> Result<Infallible> {
+        let (name, arguments) = self.command.split_first().expect("the program is required");
+        let program = which::which(name)
+            .with_context(|| format!("cannot find an executable named {}", name.display()))?;
+        let digest = check_program(&program)?;
+
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let table = File::from(memfd_create("cordon-table", flags)?);
+        let mailbox = File::from(memfd_create("cordon-mailbox", flags)?);
+        // The sidecar opens the mailbox again, and learns that the server has ended by getting this lock.
+        mailbox.lock()?;
+        let mut sidecar = Command::new(std::env::current_exe()?);
+        sidecar.args(["sidecar", "--program", &digest.to_hex(), "--api"]);
+        sidecar.arg(std::path::absolute(&self.link.api)?);
+        if let Some(choice) = self.link.detect.and_then(|choice| choice.to_possible_value()) {
+            sidecar.args(["--detect", choice.get_name()]);
+        }
+        sidecar.args(["--", &self.link.name]);
+        sidecar.stdin(table.try_clone()?).stdout(mailbox.try_clone()?);
+        let started = sidecar.status().context("cannot start the sidecar")?;
+        ensure!(started.success(), "the sidecar failed, so the program was not started");
+
+        leave_at(TABLE_DESCRIPTOR, table.into())?;
+        leave_at(MAILBOX_DESCRIPTOR, mailbox.into())?;
+        let error = Command::new(&program).arg0(name).args(arguments).exec();
+        Err(error).with_context(|| format!("cannot run {}", program.display()))
+    }
+}
+
+/// Returns the executable's hash, if it has a runtime that reads this version's table.
+fn check_program(path: &Path) -> Result<blake3::Hash> {
+    let shown = path.display();
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {shown}"))?;
+    let section = |elf: object::File| {
+        elf.section_by_name(FORMAT_SECTION).map(|it| it.data().is_ok_and(|data| data == FORMAT))
+    };
+    match object::File::parse(&*bytes).ok().and_then(section) {
+        Some(true) => Ok(blake3::hash(&bytes)),
+        Some(false) => bail!("{shown} was built by another version of `cordon cc`; build it again"),
+        None => bail!(
+            "{shown} was not built with `cordon cc`, so it cannot be protected; build it with \
+             `make CC=\"cordon cc\"`, or if it is a script or a wrapper, have it call `cordon run`"
+        ),
+    }
+}
+
+/// Leaves `file` open for the program, under this number.
+fn leave_at(number: RawFd, file: OwnedFd) -> Result<()> {
+    let copy = fcntl_dupfd_cloexec(file, number).ok().filter(|copy| copy.as_raw_fd() == number);
+    let copy = copy.with_context(|| {
+        format!("descriptor {number} is in use, or beyond `ulimit -n`; the server needs it")
+    })?;
+    fcntl_setfd(&copy, FdFlags::empty())?;
+    _ = copy.into_raw_fd();
+    Ok(())
+}

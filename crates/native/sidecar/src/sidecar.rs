@@ -1,0 +1,281 @@
+//! The sidecar's process. One thread listens to the agent, one tells the agent what the server has
+//! put in its mailbox, and one waits for the server to end.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use cordon_native::Table;
+use cordon_native::link::{self, Armed, Detect, FRAME_BYTES_MAX, Hello, ToAgent, ToSidecar};
+use nix::sys::signal::SigSet;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+
+use crate::layout::REPORTS;
+use crate::mailbox::{Mailbox, Told};
+use crate::run::{Choice, Link};
+use crate::table::TableWriter;
+
+/// How long a server's start waits for a stuck agent. It then starts with the table on the disk.
+const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_EVERY: Duration = Duration::from_millis(50);
+/// How often the counts are sent, if the doorbell does not ring.
+const TICK: Duration = Duration::from_secs(1);
+/// A server that rings all the time gets no more of the sidecar's time, or the agent's, than this allows.
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(5);
+/// A report that takes this long to write belongs to a worker that has died.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+/// How long the sidecar outlives its server, if that is needed to deliver the server's last reports.
+const LINGER: Duration = Duration::from_secs(30);
+
+/// `cordon run` starts this, with the table as its input and the mailbox as its output.
+#[derive(clap::Args)]
+pub struct Sidecar {
+    #[command(flatten)]
+    link: Link,
+    #[arg(long)]
+    program: blake3::Hash,
+}
+
+struct Shared {
+    arguments: Sidecar,
+    mailbox: Mailbox,
+    state: Mutex<State>,
+    server_ended: OnceLock<Instant>,
+}
+
+struct State {
+    writer: TableWriter,
+    table: Table,
+    chosen: bool,
+    armed: Armed,
+    connection: Option<Connection>,
+}
+
+struct Connection {
+    stream: Arc<UnixStream>,
+    told: Option<Armed>,
+    /// The slot of the report that the agent has yet to answer.
+    reporting: Option<usize>,
+}
+
+impl Sidecar {
+    /// Arms the table, and lets `cordon run` go on by leaving the rest to a detached process.
+    pub fn run(self) -> Result<()> {
+        close_inherited_descriptors();
+        let writer = TableWriter::new(&io::stdin().as_fd().try_clone_to_owned()?.into())?;
+        let mailbox = File::options().read(true).write(true).open("/proc/self/fd/1");
+        let mailbox = Mailbox::new(mailbox.context("cannot open the mailbox; mount /proc")?)?;
+        let saved = fs::read(link::tables_path(&self.link.api).join(&self.link.name));
+        let table = saved.ok().and_then(|bytes| Table::decode(&bytes)).unwrap_or_default();
+        let armed = Armed { pid: std::os::unix::process::parent_id(), ..Armed::default() };
+        let state = Mutex::new(State { writer, table, chosen: false, armed, connection: None });
+        let shared = Shared { arguments: self, mailbox, state, server_ended: OnceLock::new() };
+        shared.publish(&mut shared.state());
+        let first = shared.meet_agent();
+
+        // Signals for the server's group or unit must not end the sidecar before the server.
+        SigSet::all().thread_block()?;
+        rustix::thread::set_name(c"cordon-sidecar")?;
+        nix::unistd::daemon(false, false)?;
+        thread::scope(|threads| {
+            threads.spawn(|| shared.follow_agent(first));
+            threads.spawn(|| {
+                shared.mailbox.wait_for_server_to_end();
+                shared.server_ended.get_or_init(Instant::now);
+                shared.mailbox.ring();
+                // The main thread may be stuck in a write to the agent.
+                thread::sleep(LINGER);
+                std::process::exit(0)
+            });
+            shared.serve_mailbox();
+            std::process::exit(0)
+        })
+    }
+}
+
+/// The server may have been given listening sockets or pipes, which must close when it ends.
+#[expect(unsafe_code)]
+fn close_inherited_descriptors() {
+    // SAFETY: The process has only just started, so nothing in it owns a descriptor above 2.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread panics")
+    }
+
+    fn detect(&self) -> Detect {
+        match self.arguments.link.detect {
+            None => Detect::IfChosen,
+            Some(Choice::Always) => Detect::Always,
+            Some(Choice::Never) => Detect::Never,
+        }
+    }
+
+    fn publish(&self, state: &mut State) {
+        let is_wanted = match self.detect() {
+            Detect::IfChosen => state.chosen,
+            choice => choice == Detect::Always,
+        };
+        state.armed.detector = is_wanted && state.table.tolerated.is_some();
+        state.armed.signatures = state.writer.publish(&state.table, state.armed.detector);
+        self.mailbox.wake_held();
+        self.mailbox.ring();
+    }
+
+    /// The first connection, for which the server waits. Its owner is warned of what is missing.
+    fn meet_agent(&self) -> Option<Arc<UnixStream>> {
+        let Link { name, api, .. } = &self.arguments.link;
+        let met = self.connect().and_then(|stream| {
+            stream.set_read_timeout(Some(FIRST_TABLE_TIMEOUT))?;
+            self.receive(&stream)?;
+            stream.set_read_timeout(None).map(|()| stream)
+        });
+        let table = self.state().table.clone();
+        match &met {
+            Err(error) => eprintln!(
+                "cordon: no agent answers at {} ({error}); {name} starts with {} signatures, and \
+                 gets the rest when one does",
+                api.display(),
+                table.enforced().count(),
+            ),
+            Ok(_) if table.tolerated.is_none() && !table.provisional => eprintln!(
+                "cordon: the fleet has no server named {name}; it is protected once it is enrolled"
+            ),
+            Ok(_) => {}
+        }
+        met.inspect_err(|_| self.disconnect()).ok()
+    }
+
+    fn connect(&self) -> io::Result<Arc<UnixStream>> {
+        // A blocking socket would wait for ever if a stuck agent's backlog were full.
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        let socket =
+            rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        let Sidecar { link: Link { name, api, .. }, program } = &self.arguments;
+        rustix::net::connect(&socket, &SocketAddrUnix::new(link::socket_path(api))?)?;
+        let mut stream = UnixStream::from(socket);
+        stream.set_nonblocking(false)?;
+        let (service, program, detect) = (name.clone(), *program.as_bytes(), self.detect());
+        stream.write_all(&link::frame(&Hello::V1 { service, program, detect }))?;
+        Ok(Arc::new(stream))
+    }
+
+    fn disconnect(&self) {
+        if let Some(connection) = self.state().connection.take() {
+            connection.stream.shutdown(std::net::Shutdown::Both).ok();
+        }
+        self.mailbox.set_linked(false);
+    }
+
+    fn follow_agent(&self, mut stream: Option<Arc<UnixStream>>) {
+        loop {
+            if let Some(stream) = stream {
+                while self.receive(&stream).is_ok() {}
+                self.disconnect();
+            }
+            thread::sleep(RECONNECT_EVERY);
+            stream = self.connect().ok();
+        }
+    }
+
+    /// Obeys one message. The agent counts as linked once it has sent one.
+    fn receive(&self, stream: &Arc<UnixStream>) -> io::Result<()> {
+        let mut length = [0; 4];
+        stream.as_ref().read_exact(&mut length)?;
+        let mut body = vec![0; (u32::from_le_bytes(length) as usize).min(FRAME_BYTES_MAX)];
+        stream.as_ref().read_exact(&mut body)?;
+        let message = link::parse(&body)?;
+
+        let state = &mut *self.state();
+        let connection = state.connection.get_or_insert_with(|| {
+            self.mailbox.set_linked(true);
+            Connection { stream: stream.clone(), told: None, reporting: None }
+        });
+        match message {
+            ToSidecar::Table { table, chosen } => {
+                (state.table, state.chosen) = (table.after(&state.table), chosen);
+                self.publish(state);
+            }
+            ToSidecar::Answer { submitted } => {
+                let slot = connection.reporting.take().ok_or(io::ErrorKind::InvalidData)?;
+                if !submitted {
+                    self.mailbox.release(slot);
+                }
+                self.mailbox.free(slot);
+                self.mailbox.ring();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the server has ended, and the agent has answered its reports.
+    ///
+    /// A report keeps its slot until it is answered, so an agent that restarts is sent it again.
+    fn serve_mailbox(&self) {
+        let (mut told, mut last_slot) = (Told::default(), 0);
+        let mut unfinished_since = [None; REPORTS];
+        loop {
+            let (rings, has_ended) = (self.mailbox.rings(), self.server_ended.get().is_some());
+            self.free_abandoned_slots(&mut unfinished_since);
+            let (stream, mut messages) = self.news(&mut told, &mut last_slot);
+            let is_done = has_ended && !self.mailbox.has_report();
+            messages.extend(is_done.then_some(ToAgent::Ended));
+            if let Some(stream) = stream {
+                // If this fails, the other thread's read fails too, and that thread connects again.
+                let send = |message| stream.as_ref().write_all(&link::frame(message));
+                messages.iter().try_for_each(send).ok();
+            }
+            if is_done {
+                return;
+            }
+            thread::sleep(PAUSE_BETWEEN_ROUNDS);
+            self.mailbox.wait(rings, TICK);
+        }
+    }
+
+    fn free_abandoned_slots(&self, unfinished_since: &mut [Option<Instant>; REPORTS]) {
+        for (slot, is_unfinished) in self.mailbox.unfinished().into_iter().enumerate() {
+            let since = &mut unfinished_since[slot];
+            *since = is_unfinished.then(|| since.unwrap_or_else(Instant::now));
+            if since.take_if(|since| since.elapsed() > ABANDONED_AFTER).is_some() {
+                self.mailbox.free(slot);
+            }
+        }
+    }
+
+    /// What the agent has not been told. The mailbox is read without the lock, which arming needs.
+    fn news(
+        &self,
+        told: &mut Told,
+        last_slot: &mut usize,
+    ) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
+        let mut messages = Vec::new();
+        let mut state = self.state();
+        state.armed.pid = self.mailbox.main_process(state.armed.pid);
+        let State { armed, connection: Some(connection), .. } = &mut *state else {
+            return (None, messages);
+        };
+        if connection.told.replace(*armed) != Some(*armed) {
+            messages.push(ToAgent::Armed(*armed));
+        }
+        let slot = connection.reporting.is_none().then(|| self.mailbox.next_report(*last_slot));
+        let (slot, stream) = (slot.flatten(), connection.stream.clone());
+        connection.reporting = connection.reporting.or(slot.map(|(slot, _)| slot));
+        drop(state);
+
+        let counts = self.mailbox.new_counts(told);
+        messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
+        if let Some((slot, fault)) = slot {
+            *last_slot = slot;
+            messages.push(ToAgent::Report { fault, transcript: self.mailbox.transcript(slot) });
+        }
+        (Some(stream), messages)
+    }
+}
