@@ -25,11 +25,18 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Work is pending at {{ $labels.instance }}, and the log is not moving" }
+      # A signature's series begins with its first block, and `increase` misses all that came before the first scrape.
+      # So a series that is new, on a host that is not, counts in full.
+      - record: instance:signature_blocks:increase5m
+        expr: >
+          (cordon_signature_blocks_total unless cordon_signature_blocks_total offset 5m)
+          and on (job, instance) (up offset 5m == 1)
+          or increase(cordon_signature_blocks_total[5m])
       - alert: CordonBlockingMuch
         expr: >
-          sum by (service, bug) (rate(cordon_signature_blocks_total[5m]))
-          / on (service) group_left sum by (service) (rate(cordon_checks_total[5m])) > 0.01
-          and sum by (service, bug) (increase(cordon_signature_blocks_total[5m])) > 10
+          sum by (service, bug) (instance:signature_blocks:increase5m)
+          / on (service) group_left sum by (service) (increase(cordon_checks_total[5m])) > 0.01
+          and sum by (service, bug) (instance:signature_blocks:increase5m) > 10
         labels: { severity: page }
         annotations: { summary: "Bug {{ $labels.bug }} blocks {{ $value | humanizePercentage }} of requests to {{ $labels.service }}: a worm, or a wrong signature" }
       - alert: CordonRefusingUnchecked
