@@ -13,6 +13,8 @@ pub(crate) struct Health {
     pub forged_blocks: u64,
     /// Whether the shell's guard has a local override.
     pub overridden: bool,
+    /// Whether the shell's last write of the store failed.
+    pub disk_failing: bool,
 }
 
 impl Health {

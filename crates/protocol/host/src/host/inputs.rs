@@ -44,6 +44,7 @@ impl Host {
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
+            Input::DiskFailing(failing) => self.health.disk_failing = failing,
             Input::Date(date) => self.membership.set_date(cx.now, date),
             Input::Identity(key) => {
                 self.membership.keys_mut().set_identity(key.clone());

@@ -61,6 +61,7 @@ impl Host {
         let lacks = if self.startup.may_take_seat() { Waiting::NoKey } else { Waiting::NoModule };
         match self.membership.member() {
             _ if !cx.chain.committee().has(cx.me) => None,
+            _ if self.health.disk_failing => Some(Waiting::DiskFailing),
             Some(member) => (!member.sees_quorum(cx)).then_some(Waiting::NoQuorum),
             None => self.startup.query.waiting(cx).or(Some(lacks)),
         }

@@ -87,6 +87,8 @@ pub enum Input {
     },
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
+    /// Writes of the store have begun to fail, or work again. This changes only what the host reports.
+    DiskFailing(bool),
     /// The time since 1970, by the wall clock. Tokens and commands expire by it, and nothing else depends on it.
     /// The host counts on from here, so this is needed only at a start and when that clock is set.
     Date(Time),

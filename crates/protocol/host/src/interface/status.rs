@@ -51,6 +51,8 @@ pub enum Waiting {
     NoKey,
     /// Fewer than 2f+1 members are in touch.
     NoQuorum,
+    /// It cannot write its store, and a vote must be saved before it is cast.
+    DiskFailing,
 }
 
 /// Why a host does not call itself ready. In every case it still blocks what it knows to block.
