@@ -15,6 +15,6 @@ from rig.verdict import expect, fixed_bug
 @fixed_bug("operator-41", gates=True)
 def case():
     host, entries = FoundedFleet().hosts[0], list(range(1, 17))
-    each(lambda entry: cordon("override", "--config", host.config, "--entry", entry), entries)
+    each(lambda entry: cordon("override", "--config", host.config, "--entry", entry, "--force"), entries)
     in_force = json.loads(cordon("override", "--config", host.config))
     expect(in_force["entries"] == entries, "an override lasts until it is cleared")

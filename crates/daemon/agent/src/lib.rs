@@ -72,7 +72,7 @@ mod start;
 pub use clock::wall_clock;
 pub use files::config::Config;
 pub use files::key_folder::KeyFolder;
-pub use files::overrides::Overrides;
+pub use files::overrides::{Guarded, Overrides};
 pub use files::replace::replace_file;
 pub use files::{peers, setup};
 pub use guard::programs::chunk_of;

@@ -321,15 +321,18 @@ impl Client {
 
 /// Has the agent read its local override again, and returns what is now in force.
 pub fn reload(api: &Path) -> Result<Value> {
+    call_once(api, Method::POST, "/v1/reload")
+}
+
+/// Asks the agent what an override can name.
+pub fn guarded<T: DeserializeOwned>(api: &Path) -> Result<T> {
+    call_once(api, Method::GET, "/v1/guarded")
+}
+
+fn call_once<T: DeserializeOwned>(api: &Path, method: Method, path: &str) -> Result<T> {
     let client = Client::new(api.to_owned());
-    let call = client.call::<Value>(
-        Method::POST,
-        "/v1/reload",
-        Contents::default(),
-        &[],
-        limits::CALL_TIMEOUT,
-    );
+    let call = client.call::<Value>(method, path, Contents::default(), &[], limits::CALL_TIMEOUT);
     let (status, reply) = crate::block_on(call)?;
     ensure!(status.is_success(), "the agent says {reply}");
-    Ok(reply)
+    Ok(serde_json::from_value(reply)?)
 }

@@ -43,7 +43,7 @@ mod upstream;
 
 use anyhow::Result;
 
-pub use client::reload;
+pub use client::{guarded, reload};
 pub use connections::Connections;
 pub use framing::Framing;
 pub use http::ResponseScanner;

@@ -157,6 +157,7 @@ async fn route(
         (&Method::GET, ["v1", "status"]) => {
             view(agent, caller, |agent| reply(StatusCode::OK, &views::status(agent))).await
         }
+        (&Method::GET, ["v1", "guarded"]) => reply(StatusCode::OK, &views::guarded(agent)),
         (&Method::POST, ["v1", "reload"]) => reload(agent, caller).await,
         (&Method::GET, ["metrics"]) => {
             view(agent, caller, |agent| metrics(views::metrics(agent).into())).await
@@ -167,7 +168,7 @@ async fn route(
         (_, ["v1", "services", _, "sessions", _]) => wrong_method("POST, DELETE"),
         (
             _,
-            ["v1", "log" | "confirmed" | "status"]
+            ["v1", "log" | "confirmed" | "status" | "guarded"]
             | ["metrics"]
             | ["v1", "services", _, "unchecked"],
         ) => wrong_method("GET"),

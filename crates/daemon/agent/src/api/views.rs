@@ -1,4 +1,4 @@
-//! The bodies of `/v1/status`, `/v1/log`, `/v1/confirmed` and `/metrics`.
+//! The bodies of `/v1/status`, `/v1/log`, `/v1/confirmed`, `/v1/guarded` and `/metrics`.
 //!
 //! None of them ever includes a captured input. `docs/openapi.yaml` describes each field.
 
@@ -10,7 +10,7 @@ use cordon_host::{Host, LoggedBlock, NotReady, Status, Waiting};
 use cordon_ledger::{BuildId, Chain, Epoch, Height, HostId, LogIndex, Round, Signature};
 use serde::Serialize;
 
-use crate::files::overrides::Overrides;
+use crate::files::overrides::{Guarded, Overrides};
 use crate::limits::LOG_PAGE_ENTRIES;
 use crate::locks::lock_mutex;
 use crate::monitoring::stage_times::Stages;
@@ -272,6 +272,17 @@ pub(crate) fn confirmed(agent: &Agent) -> ConfirmedList {
         })
     });
     ConfirmedList { signatures: signatures.collect() }
+}
+
+/// This reads only the guard's table, because an override must work while the engine is stuck.
+pub(crate) fn guarded(agent: &Agent) -> Guarded {
+    let services = agent.guard.services();
+    let builds = (0..).map_while(|id| services.build(BuildId(id)));
+    let signatures = builds.flat_map(|build| build.ordered.iter().chain(build.revoked.iter()));
+    Guarded {
+        services: services.iter().map(|(name, _)| name.to_owned()).collect(),
+        entries: signatures.map(|(_, &entry)| entry).collect(),
+    }
 }
 
 fn service_name(chain: &Chain, signature: Signature) -> Option<String> {

@@ -27,6 +27,14 @@ pub struct Overrides {
     pub entries: BTreeSet<LogIndex>,
 }
 
+/// What an override can name on a host, by that host's own log.
+#[derive(Serialize, Deserialize)]
+pub struct Guarded {
+    pub services: BTreeSet<String>,
+    /// The entries that are signatures, of any build.
+    pub entries: BTreeSet<LogIndex>,
+}
+
 impl Overrides {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
