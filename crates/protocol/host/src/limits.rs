@@ -91,6 +91,9 @@ pub const FEWER_ANSWERS_AFTER: Time = Time::from_secs(2);
 /// A survey needs every host's answer for this long. After that two thirds are enough, so that
 /// dead hosts cannot stop it.
 pub const SURVEY_OF_ALL_FOR: Time = Time::from_secs(3);
+/// A disk is old once its last block is two terms and this much old. The margin covers a wrong clock, and
+/// spares a host that was away only briefly from depending on ordinary hosts.
+pub const DISK_EXPIRES_AFTER: Time = Time::from_secs(24 * 3600);
 /// How long a host that claims a longer log has to deliver it, beyond two round trips.
 pub const CLAIM_GRACE: Time = Time::from_millis(300);
 /// Claims hold up a start for at most this many grace periods in all. Otherwise a stream of liars

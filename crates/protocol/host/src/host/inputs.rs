@@ -45,7 +45,10 @@ impl Host {
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
             Input::DiskFailing(failing) => self.health.disk_failing = failing,
-            Input::Date(date) => self.membership.set_date(cx.now, date),
+            Input::Date(date) => {
+                self.membership.set_date(cx.now, date);
+                self.startup.query.old_disk.set_date(date);
+            }
             Input::Identity(key) => {
                 self.membership.keys_mut().set_identity(key.clone());
                 self.intake.set_identity(key);

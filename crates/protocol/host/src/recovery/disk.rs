@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use cordon_committee::{UnsealedVote, WalRecord};
 use cordon_ledger::{
     Anchor, Candidate, Certificate, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader,
-    Snapshot,
+    Snapshot, Time,
 };
 
 use super::unordered::Unordered;
@@ -44,6 +44,8 @@ pub struct Recovery {
     pub(crate) last_certificate: Option<Certificate>,
     /// The greatest height of any block on the disk, even one that does not follow the log.
     pub(crate) last_block: Height,
+    /// The latest date on which the host added a block, by its wall clock.
+    pub(crate) last_logged: Option<Time>,
     pub(crate) unordered: Unordered,
     pub(crate) candidates: Candidates<()>,
     /// Covered blocks that follow the log, and wait for the record of the block whose certificate
@@ -71,6 +73,7 @@ impl Recovery {
             last_vote: LastVote::default(),
             last_certificate: None,
             last_block: Height(0),
+            last_logged: None,
             unordered: Unordered::default(),
             candidates: Candidates::default(),
             covered: Vec::new(),
@@ -167,6 +170,8 @@ impl Recovery {
 
     fn add_block(&mut self, logged: LoggedBlock) {
         self.last_block = self.last_block.max(logged.height);
+        let date = Some(Time::from_micros(logged.logged_at_us)).filter(|date| !date.is_zero());
+        self.last_logged = self.last_logged.max(date);
         if logged.height == self.chain().height().next() {
             self.covered.clear();
         }

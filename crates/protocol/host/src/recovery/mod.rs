@@ -35,6 +35,7 @@
 //!    It seals no list until it has the unordered signatures that the others named ([`recall`]).
 //! 4. **It is ready,** once it has reached what a freshness certificate names. A member asks for one when it
 //!    is sure, because its recovery query may have been answered by a committee that had handed over.
+//!    If its disk is old, other hosts must show the same log too ([`old_disk`]).
 //!    The host then submits its saved detections again.
 //!
 //! Steps 3 and 4 come together for an ordinary host. A member must vote first, or a committee that
@@ -56,6 +57,7 @@
 mod answers;
 mod disk;
 mod freshness;
+mod old_disk;
 mod query;
 mod query_schedule;
 mod recall;

@@ -18,9 +18,15 @@ impl RecoveryQuery {
             if wants_freshness_certificate {
                 self.ask_for_freshness_certificate(cx, out);
             }
+            let mut others = BTreeSet::new();
             if queries_members {
-                let mut others = self.schedule.next_hosts(cx, self.reach(cx));
+                others = self.schedule.next_hosts(cx, self.reach(cx));
                 others.retain(|&host| host != cx.me && !self.answers.is_within_log(cx, host));
+            }
+            if self.doubts_disk(cx) {
+                others.extend(self.old_disk.next_hosts(cx, rng));
+            }
+            if queries_members || !others.is_empty() {
                 self.call(cx, others, out);
             }
             self.schedule.wait(cx, rng, wants_freshness_certificate);

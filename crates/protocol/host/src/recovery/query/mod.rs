@@ -19,6 +19,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::answers::Answers;
+use super::old_disk::OldDisk;
 use super::query_schedule::QuerySchedule;
 use super::recall::Recall;
 use super::search::LogSearch;
@@ -65,6 +66,8 @@ pub(crate) struct EarlierRuns {
     pub has_forgotten: bool,
     /// Its anchor. The keys of earlier committees may have leaked, so their word shows nothing.
     pub anchor: Anchor,
+    /// The date on which it last added a block to its disk.
+    pub last_logged: Option<Time>,
 }
 
 pub(crate) struct RecoveryQuery {
@@ -78,6 +81,7 @@ pub(crate) struct RecoveryQuery {
     answers: Answers,
     search: LogSearch,
     pub recall: Recall,
+    pub old_disk: OldDisk,
     /// The members that have been asked for a freshness certificate. Each request allows one check
     /// of a certificate, which bounds the work that a traitor can cause.
     asked: BTreeSet<HostId>,
@@ -112,6 +116,7 @@ impl RecoveryQuery {
             calls_nominees: false,
             search: LogSearch::new(cx.now),
             recall: Recall::default(),
+            old_disk: OldDisk::new(cx, past.last_logged),
             asked: BTreeSet::new(),
             attested: BTreeMap::new(),
             attested_at: None,
@@ -218,6 +223,7 @@ impl RecoveryQuery {
         if from == cx.me || !self.is_open(cx) || !self.answers.add(from, nonce, presence) {
             return false;
         }
+        self.old_disk.on_answer(cx, from, &presence);
         if let Some(up) =
             self.answers.up_until(from, nonce).filter(|_| cx.chain.committee().has(from))
         {
@@ -329,8 +335,9 @@ impl RecoveryQuery {
     /// conditions are for a member, which may have voted before it started.
     fn conclude(&mut self, cx: Context) {
         let (height, seated) = (cx.chain.height(), is_seated(cx));
-        let attested =
-            height >= self.past.high_water && self.attested.values().any(|it| it.is_reached(cx));
+        let attested = height >= self.past.high_water
+            && self.attested.values().any(|it| it.is_reached(cx))
+            && !self.doubts_disk(cx);
         let is_current =
             !self.is_sure() && if seated { self.member_is_current(cx) } else { attested };
         let becomes_sure = is_current && self.past.anchor.trusts_committee(cx.chain);
@@ -360,6 +367,10 @@ impl RecoveryQuery {
             self.may_have_voted_through =
                 if self.is_settled() { height.next() } else { height.next().next() };
         }
+    }
+
+    fn doubts_disk(&self, cx: Context) -> bool {
+        !self.has_needed_log() && self.old_disk.is_doubted(cx)
     }
 
     /// Whether a host that has lost something is whole again, so that another may lose its disk.
