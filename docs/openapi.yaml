@@ -182,6 +182,20 @@ paths:
         "200":
           description: The host's status
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+  /v1/guarded:
+    get:
+      operationId: guarded
+      summary: List what a local override can name on this host
+      responses:
+        "200":
+          description: The services, and the entries that are signatures, by this host's own log
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  services: { type: array, items: { type: string } }
+                  entries: { type: array, items: { type: integer } }
   /v1/reload:
     post:
       operationId: reload
@@ -298,4 +312,4 @@ components:
         round: { type: integer, description: The member's current round }
         pending: { type: integer, description: The number of entries that the member has checked and that are not in the log yet }
         paused: { type: boolean, description: Whether the member is unable to confirm signatures }
-        paused_because: { enum: [recovery_query, log_lost, survey, vote_lost, no_module, no_key, no_quorum] }
+        paused_because: { enum: [recovery_query, log_lost, survey, vote_lost, no_module, no_key, no_quorum, disk_failing] }

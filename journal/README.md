@@ -81,6 +81,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [A guard that cannot learn new signatures](blind-guards.md) stops reporting that it is ready, and survives a bad disk.
 - [The operator is a peer](operator-as-peer.md): the command line verifies the log itself, and believes no host. *Superseded in part.*
 - [Monitoring](monitoring.md): where events, descriptions of faults and times come from.
+- [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
 
 ## The code and its libraries
 

@@ -1,17 +1,31 @@
 # 2f+1 members that keep their term keys can later make a host with an old disk ready
 
-Ids: network-13. Open.
+Ids: network-13. Partly fixed.
 
 **How it shows.** A host starts with a disk and an anchor from some term. 2f+1 members of that term, who did not erase their keys, give it a freshness certificate for the old log.
 It is ready, and allows the attacks that have been confirmed since. With 2f keys it is not. Its polls fetch the longer log from any correct host that they reach.
 
 **Cause.** All that the host knows is from that term, and it takes that committee to be within f. This is the long-range attack of every system whose committee changes.
 
-**Why no fix is possible.** Compare two fleets. In the first the term has not ended, the committee is correct, and the ordinary hosts are down or lying. The host must become ready there,
+**What is fixed.** A disk expires two terms and a day after its last block, by the date that the host already stores with each block. The host then needs f+1 hosts outside that disk's committee to show
+its own head, or half of them in a tiny fleet. It draws them itself, 24 at first and more with each call, and counts no other answer. Their answers also bring it the longer log.
+So the holders of the keys no longer win by answering first. They need f+1 more hosts, and the host must draw those before it gets the true log. If they have already led it onto a false history, it stays at `catching_up` until it draws those hosts.
+
+| Option | Why not |
+|---|---|
+| Refuse an expired disk until an operator gives a new anchor | A fleet that was switched off for a weekend would need a visit to every host |
+| Accept answers with a height no greater than the host's, as a member's search does | The kept keys can seal a longer false history, under which every true height fits |
+| Ask for a majority of the answers | Any number of ordinary hosts may lie, and they could then keep a host from ever being ready |
+| Do it at every start, or after two terms alone | Every catch-up would then depend on ordinary hosts, which the 5 s promise does not allow |
+
+**Cost.** A host with an expired disk is not ready while fewer than f+1 ordinary hosts run. A fleet whose rotation has stalled for a day, with no other entry, pays that at each restart.
+An empty disk has no date, and a host that has saved a false block and restarts has a young disk again. Neither is covered.
+
+**Why the rest cannot be fixed.** Compare two fleets. In the first the term has not ended, the committee is correct, and the ordinary hosts are down or lying. The host must become ready there,
 since rotation may stall for any time. In the second the keys' holders send exactly the same messages, and other packets are lost or late. The host's disk, its clock and
 what it receives are the same in both, so it becomes ready in the second too. Only knowledge from outside can tell them apart, and a newer anchor in `keys/anchors` is that.
 
-To distrust a disk that is older than some period, as proof-of-stake systems do, would narrow the attack but not end it. `cordon rotate` can end a term at any moment, so the disk may be only seconds old.
+Expiry narrows the attack, as it does in proof-of-stake systems, but does not end it. `cordon rotate` can end a term at any moment, so the disk may be only seconds old.
 Asking ordinary hosts too does not tell the two fleets apart either, since any number of them may lie. Keys that evolve help only if their holders erase the old ones.
 
-**Test.** `crates/protocol/host/tests/host/known_bugs/kept_term_keys.rs`.
+**Tests.** `old_disks.rs` in `crates/protocol/host/tests/host` for the part that is fixed, and `known_bugs/kept_term_keys.rs` there for the rest.
