@@ -102,7 +102,9 @@ class Pair:
         await asyncio.gather(*map(t.answering, t.fleet.hosts))
         added = [entry for entry in (await t.follow())[self.before :] if entry.effective]
         for kind, argument in self.effects:
-            saved = any(entry.kind == kind and argument in (None, entry.fields[2]) for entry in added)
+            # `host leave` expels a member that the others can spare.
+            kinds = (kind, "expel") if (kind, argument) == ("leave", self.member) else (kind,)
+            saved = any(entry.kind in kinds and argument in (None, entry.fields[2]) for entry in added)
             t.expect("returned_is_saved", saved, f"in {self.names}, {kind} succeeded and is not in the log")
         await settle(t)
         for host in (argument for kind, argument in self.effects if kind == "leave"):

@@ -21,8 +21,8 @@ def case():
         say(summary(done := fleet.join(token, int(founder.name[1:]))))
         return done.returncode == 0
 
-    fleet.stop()
     assert joins(fleet.founding_token)
+    fleet.stop()
     overhear(fleet, token, int(founder.name[1:]), "127.9.9.9:7500")
     for host in fleet.hosts:
         host.start()

@@ -2,15 +2,15 @@
 
 Trigger: a founder is stopped and removed. Every other host stops too, and the command with which it once joined is run again.
 Control: while the fleet is running, that command fails for this founder, and succeeds for one that is still enrolled.
-Expected failure: it warns, but exits with 0.
+Before the fix: it warns, but exits with 0.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("operator-40")
+@fixed_bug("operator-40")
 def case():
     fleet = FoundedFleet()
     removed, stayer, *_ = fleet.split()[1]
@@ -25,4 +25,4 @@ def case():
     fleet.stop()
     done = join(removed)
     assert done.returncode or "no running host answers" in done.stderr
-    expect(done.returncode != 0, "a removed founder that reaches no host is not told that it has joined")
+    expect(done.returncode == 3, "a removed founder that reaches no host is told that the outcome is unknown")

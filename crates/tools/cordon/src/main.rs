@@ -15,6 +15,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
+use cordon_operator::Unknown;
 
 /// One detected exploit protects a whole fleet.
 #[derive(Parser)]
@@ -76,7 +77,10 @@ fn main() -> ExitCode {
     // backtrace, and would not have its secrets hidden.
     let (message, code) = match Cli::try_parse().map(|cli| run(cli.command)) {
         Ok(Ok(())) => return ExitCode::SUCCESS,
-        Ok(Err(error)) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
+        Ok(Err(error)) => {
+            let code = if error.is::<Unknown>() { Unknown::EXIT_STATUS } else { 1 };
+            (format!("error: {error:#}\n"), ExitCode::from(code))
+        }
         Err(usage) if usage.use_stderr() => (usage.to_string(), ExitCode::from(2)),
         Err(help) => help.exit(),
     };

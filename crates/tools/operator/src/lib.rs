@@ -31,6 +31,7 @@ mod monitoring;
 mod output;
 #[cfg(test)]
 mod testing;
+mod unknown;
 
 pub use audit::{Audit, audit};
 pub use cli::arguments::CliCommand;
@@ -39,3 +40,4 @@ pub use client::config::Config;
 pub use client::session::Session;
 pub use commands::submit::rotate;
 pub use join::token::TOKEN_PREFIX;
+pub use unknown::Unknown;

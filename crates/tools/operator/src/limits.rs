@@ -140,6 +140,8 @@ pub const JOIN_HOSTS_PER_ROUND: usize = 2;
 
 /// How many other founders a founder asks whether the fleet is running, besides the peers that it has saved.
 pub const FOUNDER_CHECK_HOSTS: usize = 64;
+/// Before a move, the old address is given this long to answer each of a few queries.
+pub const TWIN_REPLY_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The length of one round. It is random, so that hosts which boot together do not stay in step.
 pub const JOIN_ROUND_MS: std::ops::Range<u64> = 200..300;
@@ -153,6 +155,8 @@ pub const JOIN_SETTLE: Duration = Duration::from_millis(1200);
 
 /// How many hosts' addresses a token holds. Some should outlive it, and it must fit on one line.
 pub const TOKEN_ADDRESSES: usize = 12;
+/// No more than this is read as a token, which takes under 1 kB with a few seeds.
+pub const TOKEN_BYTES_MAX: u64 = 1 << 20;
 
 /// The longest `--expires`, which keeps a token's date far from overflow.
 pub const TOKEN_LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use crate::commands::approvers::Approvers;
 use crate::commands::hosts::HostChanges;
 use crate::commands::operators::NamedOperator;
+use crate::commands::outcome::CommandId;
 use crate::commands::tokens::TokenOptions;
 use crate::founding::init;
 use crate::founding::inventory::NewHost;
@@ -140,6 +141,17 @@ pub enum ReadSubcommand {
         #[command(flatten)]
         options: FleetOptions,
     },
+    /// Wait for the outcome of a command that exited with status 3. Exits with 0 if it took effect,
+    /// with 1 if it never will, and with 3 if that is still unknown
+    Outcome {
+        /// The id in that command's error
+        id: CommandId,
+        /// How long to wait
+        #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+        timeout: std::time::Duration,
+        #[command(flatten)]
+        options: FleetOptions,
+    },
     /// Get a harmless bug confirmed and enforced on every host, and time it
     Drill(FleetOptions),
     /// Serve a live, read-only web page about the fleet
@@ -240,7 +252,7 @@ pub enum Host {
         #[command(flatten)]
         host: WithFleetOptions<HostChanges>,
     },
-    /// Remove hosts for good
+    /// Remove hosts for good. A member is shut out at once, if the others have a quorum without it
     Leave {
         /// The hosts' names or ids
         #[arg(value_name = "HOST", required = true)]
@@ -248,6 +260,10 @@ pub enum Host {
         /// Do not wait for a host's detections to be confirmed, or for a member's seat to be filled
         #[arg(long)]
         now: bool,
+        /// Let a member vote, and see new exploits, until its seat is filled. The committee then
+        /// tolerates f faults throughout
+        #[arg(long, conflicts_with = "now")]
+        when_replaced: bool,
         /// Do not wait for 2f+1 members to say that they vote, and hold the log and its evidence
         #[arg(long)]
         force: bool,

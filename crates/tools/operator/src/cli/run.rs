@@ -21,7 +21,8 @@ use crate::commands::carry::report::Report;
 use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
-use crate::commands::removal::{approve_safely, submit_safely};
+use crate::commands::outcome::await_outcome;
+use crate::commands::removal::{ShutOut, approve_safely, remove_host, submit_safely};
 use crate::commands::services::{enrol, import};
 use crate::commands::submit::{
     AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
@@ -40,6 +41,7 @@ use crate::monitoring::log::{entry_row, list_entries};
 use crate::monitoring::status::{await_settled, fleet_status};
 use crate::monitoring::webhook::Webhook;
 use crate::output::print;
+use crate::unknown::Unknown;
 use crate::{join, limits};
 
 /// Runs one subcommand. `events` and `dashboard` return only on an error.
@@ -112,6 +114,10 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             options.print(&audit)?;
             ensure!(audit.ok, "the audit failed; see \"A failed audit\" in docs/operating.md");
             Ok(())
+        }
+        ReadSubcommand::Outcome { id, timeout, options } => {
+            let (session, index) = await_outcome(&options.config, id, timeout)?;
+            options.print_entry(&session, index)
         }
         ReadSubcommand::Drill(options) => {
             let drill = drill(&mut options.connect()?)?;
@@ -211,12 +217,16 @@ fn host(command: Host) -> Result<()> {
                 submit_safely(session, Command::Update { host, record }, force)
             })
         }
-        Host::Leave { hosts, now, force, options } => {
+        Host::Leave { hosts, now, when_replaced, force, options } => {
+            let when = match (now, when_replaced) {
+                (true, _) => ShutOut::Now,
+                (_, true) => ShutOut::WhenReplaced,
+                _ => ShutOut::NowIfSpared,
+            };
             let mut session = options.connect()?;
             let ids = hosts.iter().map(|host| find_host(session.chain().fleet(), host));
             ids.collect::<Result<Vec<_>>>()?.into_iter().try_for_each(|host| {
-                let command = if now { Command::Expel(host) } else { Command::Leave(host) };
-                let index = submit_safely(&mut session, command, force)?;
+                let index = remove_host(&mut session, host, when, force)?;
                 options.print_entry(&session, index)
             })
         }
@@ -229,9 +239,11 @@ fn token(command: Token) -> Result<()> {
             let mut session = options.connect()?;
             let (token, command) = draft_token(&session, &args)?;
             let outcome = submit_with_approvers(&mut session, command, &args.approvers);
-            // The token's secret is saved nowhere, so it is also printed if the command awaits
-            // approval.
-            if outcome.as_ref().err().is_none_or(|error| error.is::<AwaitsApproval>()) {
+            // The token's secret is saved nowhere, so it is also printed if the command may
+            // still take effect.
+            let is_open =
+                |error: &anyhow::Error| error.is::<AwaitsApproval>() || error.is::<Unknown>();
+            if outcome.as_ref().err().is_none_or(is_open) {
                 options.print(&NewToken {
                     id: token_id(token.key().public()),
                     token: token.to_text(),

@@ -124,8 +124,13 @@ impl Peer {
     /// Asks `count` seeds who they are, and as many of the addresses that earlier answers gave.
     pub fn discover(&mut self, count: usize) {
         for address in self.bootstrap.next_addresses(count) {
-            self.ask(address, &Question::Hello(self.secret.public()));
+            self.greet(address);
         }
+    }
+
+    /// Asks who is at `address`.
+    pub fn greet(&self, address: SocketAddr) {
+        self.ask(address, &Question::Hello(self.secret.public()));
     }
 
     /// The id, the key and the address of a host or a provisional id.

@@ -11,6 +11,7 @@ pub mod drill;
 pub mod exploits;
 pub mod hosts;
 pub mod operators;
+pub mod outcome;
 pub mod removal;
 pub mod services;
 pub mod submit;

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::session::Session;
 use crate::commands::approvers::{Approvers, names};
+use crate::commands::outcome::CommandId;
 use crate::file::Format;
 use crate::limits;
 
@@ -89,7 +90,7 @@ impl PendingCommand {
 
     /// Fails if the command has taken effect, with whichever approvals.
     pub fn ensure_not_in_log(&self, session: &Session) -> Result<()> {
-        match entry_of(session, &self.signed) {
+        match CommandId::of(&self.signed).entry(session) {
             Some(index) => bail!("that command has taken effect already, as entry {index}"),
             None => Ok(()),
         }
@@ -246,16 +247,10 @@ fn submit_sealed(
     PendingCommand { signed, module, .. }: &PendingCommand,
     lifetime: Duration,
 ) -> Result<Option<LogIndex>> {
-    let entry = Entry::Command(Box::new(signed.clone()));
+    let (entry, id) = (Entry::Command(Box::new(signed.clone())), CommandId::of(signed));
     let (deadline, mut resend) = (Instant::now() + lifetime + limits::EXPIRY_SLACK, Instant::now());
     while session.chain().serial() < signed.serial {
-        ensure!(
-            Instant::now() < deadline,
-            "the command expired before the committee saved it. If the committee paused while it was \
-             voting on it, it may still be in the next block, and otherwise in none. `cordon status` \
-             says whether it is paused, and `cordon override` works on a host without it. If the \
-             committee is only slow, raise `command_lifetime` in operator.toml"
-        );
+        ensure!(Instant::now() < deadline, id.unknown());
         if resend <= Instant::now() {
             session.chain().admits(&entry).map_err(|why| anyhow!("refused: {why}"))?;
             session.send(session.members(), Message::Submit(entry.clone()));
@@ -265,16 +260,7 @@ fn submit_sealed(
             .poll_log_with(|session, from, message| serve_module(session, from, &message, module));
     }
     session.save_peers();
-    Ok(entry_of(session, signed))
-}
-
-/// The entry at which the command took effect, if it has. It may have other approvals there.
-fn entry_of(session: &Session, signed: &SignedCommand) -> Option<LogIndex> {
-    let is_ours = |it: &SignedCommand| (it.basis, &it.command) == (signed.basis, &signed.command);
-    let index = session.history().applied.get(&signed.serial).copied();
-    index.filter(|&at| {
-        session.history().entry(at).and_then(|it| it.1.command()).is_some_and(is_ours)
-    })
+    Ok(id.entry(session))
 }
 
 /// Answers a member's request for a chunk of the module that is being enrolled, or for their hashes.

@@ -16,6 +16,7 @@ use rand::seq::IteratorRandom;
 
 use crate::client::peer::{Peer, Received};
 use crate::limits;
+use crate::unknown::Unknown;
 
 /// An enrolment that hosts have reported, and that has yet to be checked against the log.
 pub(super) struct JoinGrant {
@@ -110,13 +111,14 @@ impl Application {
             (true, false) => bail!(
                 "no current host answers; see that UDP gets from here to the fleet, or name a host with --seed"
             ),
-            (false, true) => {
-                bail!("`cordon init` is still waiting for other founders; run this again")
-            }
-            (false, false) => bail!(
+            (false, true) => bail!(Unknown(
+                "`cordon init` is still waiting for other founders; run this again".into()
+            )),
+            (false, false) => bail!(Unknown(
                 "the committee has not enrolled this host, though it still may; `cordon status` \
                  says whether it is paused. Run this again"
-            ),
+                    .into()
+            )),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cordon_agent::{Config, KeyFolder, OwnRecord, peers};
 use cordon_ledger::Roster;
 use cordon_link::Bootstrap;
@@ -13,6 +13,7 @@ use super::token::JoinToken;
 use super::{Options, catch_up_timeout};
 use crate::client::peer::Received;
 use crate::limits;
+use crate::unknown::Unknown;
 
 /// Fails if a founder has been removed or moved.
 pub(super) fn check_founder(
@@ -36,7 +37,7 @@ fn is_settled(record: &OwnRecord, address: SocketAddr) -> bool {
 }
 
 /// `known` is what the host's log says so far. A founder that was down when it was removed never gets that entry, so
-/// its log must also be current. That can be required only if the fleet is running, and it may not have started yet.
+/// its log must also be current. If the fleet is not running, that cannot be known, and there is no need to wait.
 fn judge(
     address: SocketAddr,
     known: Option<OwnRecord>,
@@ -46,12 +47,10 @@ fn judge(
     let record = match known.filter(|it| is_settled(it, address)) {
         Some(record) => record,
         None if is_fleet_running()? => catch_up()?,
-        None => {
-            eprintln!(
-                "warning: no running host answers, so only this host's own files were checked"
-            );
-            return Ok(());
-        }
+        None => bail!(Unknown(
+            "no running host answers, so this host may have been removed since it joined. Its files \
+             are in place: if the fleet has not been started yet, start the agent".into()
+        )),
     };
     ensure!(
         record.address == Some(address),
@@ -59,8 +58,10 @@ fn judge(
     );
     ensure!(
         record.is_at(address),
-        "the fleet is running, but this host cannot get its current log. If `cordon host list` lacks it, it has \
+        Unknown(format!(
+            "the fleet is running, but this host cannot get its current log. If `cordon host list` lacks it, it has \
          been removed. Otherwise see that UDP reaches {address} and that the committee is not paused, and run this again"
+        ))
     );
     Ok(())
 }
@@ -112,7 +113,7 @@ mod tests {
                 judge(ADDRESS.parse().unwrap(), known, || Ok(is_running), || Ok(later)).is_ok()
             };
             assert!(joins(true, record(Some(ADDRESS), None)), "the control: it catches up");
-            assert!(joins(false, stale()), "the control: the fleet has not started");
+            assert!(!joins(false, stale()), "operator-40: no answer counts as success");
             assert!(!joins(true, stale()), "operator-40: it was removed while it was down");
             assert!(!joins(true, record(None, Some("removed"))));
         }

@@ -7,16 +7,19 @@
 //! written that file.
 
 mod application;
+mod clones;
 mod founder;
 mod moves;
 pub mod token;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Read;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cordon_agent::setup::{Secret, module_path};
 use cordon_agent::{Config, KeyFolder, OwnRecord, peers};
 use cordon_ledger::{
@@ -26,8 +29,10 @@ use cordon_link::Bootstrap;
 
 use crate::client::peer::{Peer, Socket};
 use crate::join::application::{Application, JoinGrant};
+use crate::join::clones::ensure_no_twin;
 use crate::join::founder::check_founder;
 use crate::join::token::{JoinToken, Trust, founding_id};
+use crate::unknown::Unknown;
 use crate::{file, limits};
 
 const FOUNDED_OTHERWISE: &str = "this host was founded with another name or address; to move it, \
@@ -72,7 +77,8 @@ struct Move {
 /// Returns the text to print.
 pub(crate) fn run(mut options: Options) -> Result<String> {
     if options.token == "-" {
-        options.token = std::io::read_to_string(std::io::stdin())?;
+        options.token =
+            read_token(std::io::stdin()).context("cannot read the token from standard input")?;
     }
     let mut token = JoinToken::from_text(&options.token)?;
     token.seeds.append(&mut options.seeds);
@@ -91,8 +97,8 @@ pub(crate) fn run(mut options: Options) -> Result<String> {
         // Keys may have outlasted an earlier configuration. Their host may have moved since, or
         // have abandoned a move, so it is not enough that the log has those keys.
         let had_keys = home.join("keys").exists();
-        let host = join(&options, &token, &home)?;
-        if had_keys { rejoin(&options, &token, &path)? } else { host }
+        let (host, is_just_founded) = join(&options, &token, &home)?;
+        if had_keys && !is_just_founded { rejoin(&options, &token, &path)? } else { host }
     };
     Ok(format!(
         "{name} has joined, at {address}, with id {host}. To start it: cordon agent --config {}\n",
@@ -100,7 +106,15 @@ pub(crate) fn run(mut options: Options) -> Result<String> {
     ))
 }
 
-fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
+/// Windows saves text with a byte order mark, and often in UTF-16. The decoder follows such a mark.
+fn read_token(source: impl Read) -> std::io::Result<String> {
+    let mut bytes = Vec::new();
+    source.take(limits::TOKEN_BYTES_MAX).read_to_end(&mut bytes)?;
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+}
+
+/// Returns the host's id, and whether `cordon init` has just granted it. No later change to the host is then possible yet.
+fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<(HostId, bool)> {
     let mut config = Config {
         roster: home.join("roster"),
         keys: home.join("keys"),
@@ -115,30 +129,31 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<HostId> {
     let (keys, deadline) = (make_keys(&config.keys)?, options.deadline(token));
     if let Some((fleet, host)) = founded_already(options, token.trust, &config, &keys)? {
         (config.fleet, config.host) = (fleet.to_string(), Some(host.0));
-        return save(&config, &home.join("agent.toml")).map(|()| host);
+        return save(&config, &home.join("agent.toml")).map(|()| (host, false));
     }
     let mut application = Application::new(options.request(token, &keys, None)?, deadline);
+    let is_founding = matches!(token.trust, Trust::FoundingOperator(..));
     loop {
         // This binds the agent's own port, since hosts will send there once this host is enrolled.
         let mut peer =
             options.peer(token, &keys, options.listen.unwrap_or(options.address).port())?;
-        let grant =
-            application.submit(&mut peer, matches!(token.trust, Trust::FoundingOperator(..)))?;
+        let grant = application.submit(&mut peer, is_founding)?;
         (config.fleet, config.host) = (grant.fleet.to_string(), Some(grant.host.0));
         peer.identify(grant.host);
         let is_done = download(&mut peer, token.trust, &grant, &config, &keys)? && {
             drop(peer);
-            matches!(token.trust, Trust::FoundingOperator(..))
-                || cordon_agent::catch_up(&config, catch_up_timeout(deadline))?
+            is_founding || cordon_agent::catch_up(&config, catch_up_timeout(deadline))?
         };
         if is_done {
-            return save(&config, &home.join("agent.toml")).map(|()| grant.host);
+            return save(&config, &home.join("agent.toml")).map(|()| (grant.host, is_founding));
         }
         ensure!(
             Instant::now() < deadline,
-            "hosts say that this one is enrolled, but it could not fetch the log; see that UDP \
+            Unknown(format!(
+                "hosts say that this one is enrolled, but it could not fetch the log; see that UDP \
              reaches {}, and run this again",
-            options.address
+                options.address
+            ))
         );
         application.distrust(&grant);
     }
@@ -209,7 +224,13 @@ fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId
     let (keys, deadline) = (KeyFolder::at(&config.keys), options.deadline(token));
     let (mut peer, listen) =
         (options.peer(token, &keys, 0)?, options.listen.unwrap_or(options.address));
-    let seen = OwnRecord::follow(config, listen, Duration::ZERO, |_| true)?.height.max(token.seen);
+    let known = OwnRecord::follow(config, listen, Duration::ZERO, |_| true)?;
+    for old in BTreeSet::from_iter([known.address, config.joined_at].into_iter().flatten()) {
+        if old != options.address {
+            ensure_no_twin(&mut peer, config, host, old)?;
+        }
+    }
+    let seen = known.height.max(token.seen);
     let supersedes = moves::begin(&config.keys, options.address, seen)?;
     let request = options.request(token, &keys, Some(Move { host, seen, supersedes }))?;
     let mut application = Application::new(request, deadline);
@@ -218,7 +239,7 @@ fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId
     };
     loop {
         let grant = application.submit(&mut peer, false).map_err(|error| match supersedes {
-            Some(_) => anyhow!("{error:#}. An earlier run asked for another address, and it takes a live token to cancel that"),
+            Some(_) => error.context("an earlier run asked for another address, and it takes a live token to cancel that"),
             None => error,
         })?;
         if has_moved(&OwnRecord::follow(config, listen, catch_up_timeout(deadline), has_moved)?) {
@@ -226,9 +247,11 @@ fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId
         }
         ensure!(
             Instant::now() < deadline,
-            "hosts say that this one is at {}, but its own log does not show that, or is not known \
+            Unknown(format!(
+                "hosts say that this one is at {}, but its own log does not show that, or is not known \
              to be current. If its agent cannot be reached there, stop it, and run this again",
-            options.address
+                options.address
+            ))
         );
         application.distrust(&grant);
     }
@@ -347,4 +370,16 @@ fn download(
 
 fn save(config: &Config, path: &Path) -> Result<()> {
     file::write(path, toml::to_string(config)?.as_bytes(), 0o644, true)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_token_that_was_saved_on_windows_is_read() {
+        let marked = "\u{feff}cordon1.abc\r\n";
+        let utf16 = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+        for bytes in [marked.as_bytes(), &utf16] {
+            assert_eq!(super::read_token(bytes).unwrap(), "cordon1.abc\r\n");
+        }
+    }
 }

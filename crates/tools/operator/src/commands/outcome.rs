@@ -1,0 +1,104 @@
+//! `cordon outcome`: waits until it is known whether a command that has expired took effect.
+//!
+//! Members take up no command after its expiry, but they must finish a vote that has begun. An expired
+//! command is therefore in the next block or in none, and any block settles the matter.
+
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use cordon_ledger::{Digest, LogIndex, SignedCommand};
+
+use crate::client::catch_up::Reached;
+use crate::client::session::Session;
+use crate::unknown::Unknown;
+
+/// Names a command, whichever approvals it has. Its text is `SERIAL-HASH`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CommandId {
+    serial: u64,
+    hash: [u8; 8],
+}
+
+impl CommandId {
+    pub(crate) fn of(signed: &SignedCommand) -> Self {
+        let digest = Digest::of("cordon command id", &(signed.basis, &signed.command));
+        Self { serial: signed.serial, hash: std::array::from_fn(|at| digest.0[at]) }
+    }
+
+    /// The entry at which the command took effect, if it has.
+    pub(crate) fn entry(self, session: &Session) -> Option<LogIndex> {
+        let index = *session.history().applied.get(&self.serial)?;
+        let signed = session.history().entry(index)?.1.command()?;
+        (Self::of(signed) == self).then_some(index)
+    }
+
+    /// The error for a command that was sent, and that has expired without an answer.
+    pub(crate) fn unknown(self) -> Unknown {
+        Unknown(format!(
+            "the command has expired, but if the committee was voting on it, it may still be in \
+             the next block. `cordon outcome {self}` waits until that is known. `cordon status` says \
+             whether the committee is paused, and `cordon override` works on a host without it. If \
+             the committee is only slow, raise `command_lifetime` in operator.toml"
+        ))
+    }
+}
+
+impl fmt::Display for CommandId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.serial, hex::encode(self.hash))
+    }
+}
+
+impl FromStr for CommandId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = || {
+            let (serial, hash) = text.split_once('-')?;
+            Some(Self { serial: serial.parse().ok()?, hash: hex::FromHex::from_hex(hash).ok()? })
+        };
+        id().ok_or("copy the id from the error of the command whose outcome is unknown")
+    }
+}
+
+/// Returns the command's entry, or fails if it will never have one. After `timeout` the error is
+/// [`Unknown`]. An id is printed only once its command has expired, and this relies on that.
+pub(crate) fn await_outcome(
+    config: &Path,
+    id: CommandId,
+    timeout: Duration,
+) -> Result<(Session, LogIndex)> {
+    // Status 1 means that the command has failed, so no other error may have that status.
+    let unknown = |error: anyhow::Error| Unknown(format!("{error:#}"));
+    let mut session = Session::open(config).map_err(unknown)?;
+    let (began, mut attested) = (Instant::now(), None);
+    loop {
+        if attested.is_some() {
+            session.poll_log();
+        } else if session.catch_up() == Reached::Quorum {
+            attested = Some(session.chain().height());
+        }
+        session.check_key().map_err(unknown)?;
+        if let Some(index) = id.entry(&session) {
+            return Ok((session, index));
+        }
+        let has_next_block = attested.is_some_and(|height| height < session.chain().height());
+        ensure!(
+            session.chain().serial() < id.serial && !has_next_block,
+            "that command did not take effect, and never will"
+        );
+        if began.elapsed() >= timeout {
+            let why = match attested {
+                None => "the current log could not be read; see `cordon status`",
+                Some(_) => {
+                    "the command is not in the log, and no block has been added since. Any other \
+                     command settles it. It is also safe to give the same one again"
+                }
+            };
+            bail!(Unknown(why.into()));
+        }
+    }
+}

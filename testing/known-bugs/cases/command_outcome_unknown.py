@@ -1,0 +1,38 @@
+"""A command that times out is reported as failed, although it may still take effect.
+
+Trigger: the members' disks stop accepting writes, so they attest the log but cannot vote. A command then expires.
+Control: a command that is saved exits with 0, and one that is refused with 1.
+Before the fix: it exits with 1 too, and nothing tells the operator when its outcome is certain.
+"""
+
+import re
+import resource
+
+from rig.fleet import FoundedFleet
+from rig.program import summary
+from rig.verdict import expect, fixed_bug, say
+
+
+@fixed_bug("operator-9", gates=True)
+def case():
+    fleet = FoundedFleet()
+    fleet.command("observe", "toy", "off")
+    assert fleet.attempt("observe", "no-such-service", "on").returncode == 1
+    members = fleet.split()[0]
+    for host in members:
+        resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    say(summary(done := fleet.attempt("observe", "toy", "on")))
+    named = re.search(r"`cordon outcome (\S+)`", done.stderr)
+    expect(done.returncode == 3 and named, "an outcome that is unknown has a status of its own")
+    if not named:
+        return
+    expect(fleet.attempt("outcome", named[1], "--timeout", "0s").returncode == 3, "it is unknown until a block follows")
+
+    for host in members:
+        host.kill()
+        host.start()
+    fleet.settle()
+    fleet.command("rotate")
+    say(summary(outcome := fleet.attempt("outcome", named[1])))
+    took_effect = fleet.query("status")["services"][0]["observe_only"]
+    expect(outcome.returncode == (0 if took_effect else 1), "then `cordon outcome` says what happened")
