@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
-use cordon_host::{Message, Presence, freshness, gossip, intake};
+use cordon_host::{Message, Presence, freshness, gossip, intake, restoration};
 use cordon_ledger::{
     Accept, Applicant, Approval, Batch, Block, BlockCommittee, BuildId, Candidate, Certificate,
     Chain, Command, Committee, Confirmation, Digest, Entry, Epoch, Handover, Height, HostId, Join,
@@ -268,6 +268,10 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::HasOriginal { evidence: Default::default(), original: Default::default() },
         Message::FindCaptures { nonce: 1, signatures: vec![candidate(1).signature] },
         Message::Captures { nonce: 1, digests: vec![None, Some(Digest::default())] },
+        restoration::Message::Offer(candidate(1).signature).into(),
+        restoration::Message::Wanted(candidate(1).signature).into(),
+        restoration::Message::Check { signature: candidate(1).signature, input: vec![1].into() }
+            .into(),
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
     ];

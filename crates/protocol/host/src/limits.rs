@@ -166,6 +166,19 @@ pub const EVIDENCE_GIVES_WAY_EVERY: Time = Time::from_secs(30);
 pub const EVIDENCE_FIRST_RETRY_AFTER: Time = Time::from_millis(300);
 /// The pause after any other pass. It is long because each later request goes to up to five hosts.
 pub const EVIDENCE_RETRY_AFTER: Time = Time::from_secs(2);
+/// A candidate that was not asked for has its seals checked this often at most.
+pub const EVIDENCE_UNASKED_EVERY: Time = Time::from_millis(10);
+/// How many missing signatures a member names to an operator, who then looks for each.
+pub const EVIDENCE_LISTED_MAX: usize = 16;
+
+/// A detection of a known bug is offered to this many members in turn, since some may be down.
+pub const RESTORATION_OFFERS: u8 = 5;
+/// Once a member wants it, the host tries this often to gather reports and to deliver them.
+pub const RESTORATION_ATTEMPTS: u8 = 15;
+pub const RESTORATION_RETRY_AFTER: Time = Time::from_secs(2);
+/// These bound the inputs that a host offers, and separately those that it has yet to witness.
+pub const RESTORATION_INPUTS_MAX: usize = 256;
+pub const RESTORATION_BYTES_MAX: usize = 2 * cordon_ledger::INPUT_BYTES_MAX;
 
 // Pruning, and copying the whole log.
 

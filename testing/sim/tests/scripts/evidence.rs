@@ -185,3 +185,27 @@ fn a_retired_member_copies_again_what_its_committee_certified() -> Verdict {
     }
     Ok(())
 }
+
+/// The detector keeps its disk, but that holds no reports.
+#[test]
+fn a_later_detection_restores_evidence_that_every_host_has_lost() -> Verdict {
+    for (seats, seed) in [(4, 15), (7, 16)] {
+        let mut world = fleet(Plan::new(seats, seed))?;
+        outbreak(&mut world, 1)?;
+        world.run_for(ms(5000))?;
+        let lost = holders(&world, 1);
+        lost.iter().for_each(|&host| world.lose_disk(host, Loss::Empty, true));
+        world.start_all()?;
+        catch_up(&mut world, PATIENCE)?;
+        world.run_for(ms(10_000))?;
+        assert_eq!(holders(&world, 1), [], "the control");
+
+        world.crash(world.members()[0]);
+        world.detect(detector(&world), 1);
+        world.expect("a member has it", PATIENCE, |world| !holders(world, 1).is_empty())?;
+        world.start_all()?;
+        world.expect("all have it", PATIENCE, |world| holders(world, 1) == lost)?;
+        assert_only_the_new_candidate_is_kept(&world);
+    }
+    Ok(())
+}

@@ -26,6 +26,7 @@ impl Host {
             }
             Input::Message { from, message } => self.on_message(from, message),
             Input::Detected { request_id, detection, trimmed, took } => {
+                self.storage.restoration.on_detected(cx, &detection);
                 let intake = &mut self.intake;
                 self.detections.on_detected(cx, request_id, detection, (trimmed, took), intake, out)
             }
@@ -34,6 +35,10 @@ impl Host {
             }
             Input::Replayed { job: Job::Evidence, bugs } => {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
+            }
+            Input::Replayed { job: Job::Restoration, bugs } => {
+                let (bugs, identity) = (bugs.as_deref(), self.membership.keys().identity());
+                self.storage.restoration.on_replayed(cx, bugs, identity, &mut out.actions)
             }
             Input::Replayed { job: Job::Upgrade(_), bugs } => {
                 let replayed =
@@ -179,6 +184,9 @@ impl Host {
             Message::WantEvidence(signature) => self.serve_evidence(from, signature),
             Message::Evidence(candidate) => {
                 self.storage.evidence.on_evidence(cx, from, candidate, &mut out.actions)
+            }
+            Message::Restoration(message) => {
+                self.storage.on_restoration(cx, from, message, &mut self.rng, &mut out.actions)
             }
             Message::WantModule { digest, offset } => {
                 self.serve(from, Query::Module { digest, offset })

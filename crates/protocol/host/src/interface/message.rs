@@ -12,7 +12,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{freshness, transfer};
+use super::{freshness, restoration, transfer};
 use crate::limits::LISTS_BYTES_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::From)]
@@ -110,6 +110,8 @@ pub enum Message {
         nonce: u64,
         digests: Vec<Option<Digest>>,
     },
+    #[from]
+    Restoration(restoration::Message),
 }
 
 /// A member's count of how far the committee is through its term.
@@ -182,9 +184,9 @@ impl Message {
     /// A list of empty items takes 50 times as much memory as it took on the wire. So only the
     /// kinds of message that carry a captured input may be large.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        // These bytes begin `Intake`, `Evidence`, `Original`, and a `Committee` message with a
-        // signature's proof.
-        let carries_input = matches!(bytes, [1 | 7 | 29, ..] | [2, 3, 0, ..]);
+        // These bytes begin `Intake`, `Evidence`, `Original`, a `Committee` message with a
+        // signature's proof, and a `Restoration` message with a `Check`.
+        let carries_input = matches!(bytes, [1 | 7 | 29, ..] | [2, 3, 0, ..] | [33, 2, ..]);
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)
@@ -201,7 +203,8 @@ impl Message {
             Self::Intake(Intake::Candidate(candidate))
             | Self::Committee(Proof(_, Candidate(candidate)))
             | Self::Evidence(candidate) => Some(&candidate.input),
-            Self::Original(input) => Some(input),
+            Self::Original(input)
+            | Self::Restoration(restoration::Message::Check { input, .. }) => Some(input),
             _ => None,
         }
     }
@@ -290,9 +293,14 @@ mod tests {
         );
         let submitted = Message::Intake(cordon_intake::Message::Candidate(candidate.clone()));
         let original = Message::Original(candidate.input.clone());
-        for message in
-            [submitted, original, Message::Evidence(candidate), Message::Committee(proof)]
-        {
+        let check = restoration::Message::Check { signature, input: candidate.input.clone() };
+        for message in [
+            submitted,
+            original,
+            check.into(),
+            Message::Evidence(candidate),
+            Message::Committee(proof),
+        ] {
             assert_eq!(Message::decode(&encode(&message)), Some(message));
         }
         let batches = vec![Batch([].into()); 1 << 20];

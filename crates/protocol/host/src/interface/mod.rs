@@ -1,7 +1,7 @@
 //! What goes in and out of a host. These are plain data types, which every part may use.
 //!
 //! - With the shell: [`io`], and the larger things that it carries, in [`page`] and [`checkpoint`].
-//! - With peers: [`message`], and the messages of two exchanges, in [`freshness`] and [`transfer`].
+//! - With peers: [`message`], and the messages of three exchanges, in [`freshness`], [`transfer`] and [`restoration`].
 //! - With the disk: [`record`], the index of the evidence among the records, in [`candidates`], and
 //!   the note that shows whether votes are missing from them, in [`last_vote`].
 //! - With operators: [`status`].
@@ -14,6 +14,7 @@ mod last_vote;
 mod message;
 mod page;
 mod record;
+pub mod restoration;
 mod status;
 pub mod transfer;
 

@@ -6,11 +6,13 @@
 //! member loses its disk. This applies to every signature that the log has ever held, since an
 //! audit asks for them all.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use cordon_ledger::{
-    BugId, Candidate, Command, Context, Digest, Height, HostId, Installed, Signature, Time,
+    BugId, Candidate, Command, Context, Digest, Height, HostId, Installed, Signature,
+    SignatureState, Time,
 };
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -19,8 +21,9 @@ use super::modules::Modules;
 use crate::interface::{Action, Candidates, Job, Message, Record};
 use crate::limits::{
     EVIDENCE_AFTER_BLOCK, EVIDENCE_AFTER_CATCH_UP, EVIDENCE_ASKED_MAX, EVIDENCE_BYTES_PER_US,
-    EVIDENCE_FIRST_RETRY_AFTER, EVIDENCE_GIVES_WAY_EVERY, EVIDENCE_LIARS_MAX, EVIDENCE_PAUSE_MAX,
-    EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER, EVIDENCE_WINDOW, EVIDENCE_WINDOW_EVERY,
+    EVIDENCE_FIRST_RETRY_AFTER, EVIDENCE_GIVES_WAY_EVERY, EVIDENCE_LIARS_MAX, EVIDENCE_LISTED_MAX,
+    EVIDENCE_PAUSE_MAX, EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER, EVIDENCE_UNASKED_EVERY,
+    EVIDENCE_WINDOW, EVIDENCE_WINDOW_EVERY,
 };
 
 #[derive(Default)]
@@ -31,8 +34,8 @@ pub(crate) struct EvidenceCopier {
     missing: BTreeMap<Signature, u8>,
     /// How far the current pass through `missing` has come.
     last_asked: Option<Signature>,
-    /// The latest requests, newest first, each with the hosts that have yet to answer it. No other
-    /// candidate is accepted.
+    /// The latest requests, newest first, each with the hosts that have yet to answer it. Any other
+    /// candidate is accepted only if its evidence seems to be lost.
     asked: VecDeque<(Signature, Vec<HostId>)>,
     /// The hosts whose candidates tripped no bug in this term, newest first. They are not asked again.
     liars: VecDeque<HostId>,
@@ -40,6 +43,8 @@ pub(crate) struct EvidenceCopier {
     /// checked. The first is in the sandbox.
     replaying: VecDeque<(HostId, Height, Candidate)>,
     due: Time,
+    /// No candidate that was not asked for is checked before this time.
+    takes_unasked_from: Time,
     asked_at: Time,
     /// Nothing is asked for before this time, while a catch-up has its turn.
     gives_way_until: Time,
@@ -202,6 +207,30 @@ impl EvidenceCopier {
         requests.any(|(_, hosts)| hosts.extract_if(.., |host| *host == from).count() > 0)
     }
 
+    /// Whether this host is a member, and has asked for the evidence in vain.
+    pub fn seems_lost(&self, cx: Context, signature: Signature) -> bool {
+        self.missing.get(&signature).is_some_and(|&asks| asks > 2)
+            && cx.chain.committee().has(cx.me)
+    }
+
+    /// Whether to check a candidate that was not asked for, which a later detection may have made.
+    fn takes_unasked(&mut self, cx: Context, signature: Signature) -> bool {
+        let takes = self.seems_lost(cx, signature) && self.takes_unasked_from <= cx.now;
+        if takes {
+            self.takes_unasked_from = cx.now + EVIDENCE_UNASKED_EVERY;
+        }
+        takes
+    }
+
+    /// A few signatures in force whose evidence this host lacks, those asked for most often first.
+    pub fn most_wanted(&self, cx: Context) -> Vec<Signature> {
+        let is_in_force =
+            |it: Signature| matches!(cx.chain.signature_state(it), SignatureState::Ordered(_));
+        let mut wanted = Vec::from_iter(self.missing.iter().filter(|it| is_in_force(*it.0)));
+        wanted.sort_by_key(|&(_, &asks)| Reverse(asks));
+        wanted.into_iter().take(EVIDENCE_LISTED_MAX).map(|it| *it.0).collect()
+    }
+
     pub fn on_evidence(
         &mut self,
         cx: Context,
@@ -212,7 +241,8 @@ impl EvidenceCopier {
         let is_repeat = |(sender, _, other): &(HostId, Height, Candidate)| {
             *sender == from && other.signature == candidate.signature
         };
-        if self.take_request(from, candidate.signature)
+        if (self.take_request(from, candidate.signature)
+            || self.takes_unasked(cx, candidate.signature))
             && !self.liars.contains(&from)
             && self.missing.contains_key(&candidate.signature)
             && self.replaying.len() < 2 * EVIDENCE_WINDOW

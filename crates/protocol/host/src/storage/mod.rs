@@ -6,12 +6,14 @@
 //! - A host whose peers have dropped the blocks that it needs starts from a checkpoint ([`transfer`]).
 //! - A host that is below its anchor keeps nothing until it has passed it ([`unmatched`]).
 //! - Members and evidence replicas copy the candidates behind the log's signatures ([`evidence`]).
+//! - If every copy of one is lost, a later detection makes another ([`restoration`]).
 //! - Every host fetches the module of each build that the log names ([`modules`]).
 
 mod backfill;
 mod evidence;
 mod modules;
 mod pruning;
+mod restoration;
 mod transfer;
 mod unmatched;
 
@@ -19,7 +21,7 @@ use cordon_ledger::{Anchor, Chain, Context, Excerpt, Height, HostId, Installed, 
 use rand::rngs::StdRng;
 
 use crate::interface::transfer::Message;
-use crate::interface::{Action, Candidates, KeptCheckpoint, Prune, Query};
+use crate::interface::{self, Action, Candidates, KeptCheckpoint, Prune, Query};
 use crate::limits::PER_ANSWER_MAX;
 use crate::outbox::{AfterSync, Outbox};
 use backfill::Backfill;
@@ -27,6 +29,7 @@ use evidence::EvidenceCopier;
 pub(crate) use evidence::is_evidence_replica;
 pub(crate) use modules::Modules;
 use pruning::Pruning;
+use restoration::Restoration;
 use transfer::Transfer;
 pub(crate) use transfer::Transferred;
 use unmatched::Unmatched;
@@ -34,6 +37,7 @@ use unmatched::Unmatched;
 pub(crate) struct Storage {
     pub modules: Modules,
     pub evidence: EvidenceCopier,
+    pub restoration: Restoration,
     transfer: Transfer,
     backfill: Backfill,
     /// Present from a checkpoint that allows pruning until the archivists have answered or failed to.
@@ -56,6 +60,7 @@ impl Storage {
         Self {
             modules,
             evidence: EvidenceCopier::new(cx, held),
+            restoration: Restoration::default(),
             transfer: Transfer::new(anchor),
             backfill: Backfill::new(genesis_chain, missing_through),
             pruning: None,
@@ -204,6 +209,34 @@ impl Storage {
         None
     }
 
+    pub fn on_restoration(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        message: interface::restoration::Message,
+        rng: &mut StdRng,
+        out: &mut Vec<Action>,
+    ) {
+        use interface::restoration::Message::{Check, Missing, Offer, Report, WantMissing, Wanted};
+        match message {
+            WantMissing { nonce } if from.as_operator().is_some() => {
+                let signatures = self.evidence.most_wanted(cx);
+                out.push(Action::send([from], Missing { nonce, signatures }));
+            }
+            Offer(signature) if self.evidence.seems_lost(cx, signature) => {
+                out.push(Action::send([from], Wanted(signature)))
+            }
+            Wanted(signature) => self.restoration.on_wanted(cx, from, signature, rng, out),
+            Check { signature, input } => {
+                self.restoration.on_check(cx, from, (signature, input), out)
+            }
+            Report { signature, seal } => {
+                self.restoration.on_report(cx, from, (signature, seal), out)
+            }
+            WantMissing { .. } | Missing { .. } | Offer(_) => {}
+        }
+    }
+
     fn on_extent(&mut self, cx: Context, from: HostId, extent: Height, out: &mut Vec<Action>) {
         let Some(pruning) = self.pruning.take_if(|it| it.on_extent(cx, from, extent)) else {
             return;
@@ -239,6 +272,7 @@ impl Storage {
     ) {
         self.modules.on_tick(cx, neighbours, rng, out);
         self.evidence.on_tick(cx, &mut self.modules, out);
+        self.restoration.on_tick(cx, rng, out);
         self.backfill.on_tick(cx, neighbours, rng, out);
         self.pruning = self.pruning.take().and_then(|pruning| pruning.on_tick(cx, out));
     }
@@ -247,6 +281,7 @@ impl Storage {
         let ticks = [
             self.modules.next_tick(),
             self.evidence.next_tick(),
+            self.restoration.next_tick(),
             self.transfer.next_tick(saved(cx, &self.unmatched)),
             self.backfill.next_tick(cx),
             self.pruning.as_ref().map(|pruning| pruning.due),

@@ -95,13 +95,14 @@ impl Auditor {
     fn accept(&mut self, candidate: &Candidate) -> bool {
         let proves = || {
             let mut entries = self.unproved.get(&candidate.signature)?.iter();
-            let backed = entries
-                .find_map(|(_, then)| BackedCandidate::verify(candidate.clone(), then).ok())?;
+            // Evidence that a later detection has restored may have reporters that joined since.
+            let is_backed = candidate.backs_the_log(&self.history.chain)
+                || entries
+                    .any(|(_, then)| BackedCandidate::verify(candidate.clone(), then).is_ok());
             let Signature { build, bug } = candidate.signature;
-            let trips = self.programs.get(&build)?.proves(&candidate.input, bug).ok()?;
-            backed.replayed(trips.then_some(bug).as_slice()).ok()
+            Some(is_backed && self.programs.get(&build)?.proves(&candidate.input, bug).ok()?)
         };
-        proves().is_some() && self.unproved.remove(&candidate.signature).is_some()
+        proves() == Some(true) && self.unproved.remove(&candidate.signature).is_some()
     }
 
     /// Fetches the members' inputs for an export, which is incomplete without f+1 for each signature.

@@ -11,6 +11,7 @@ pub mod events;
 pub mod explain;
 pub mod health;
 pub mod log;
+pub mod lost_evidence;
 pub mod status;
 pub mod times;
 pub mod webhook;

@@ -15,6 +15,7 @@ use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
 use crate::monitoring::health::{LAGGING, OVERRIDDEN, Unprotected, why_not_current};
+use crate::monitoring::lost_evidence::find_lost_evidence;
 
 /// The fleet's state, as `cordon status --json` prints it.
 #[derive(Debug, Serialize)]
@@ -45,6 +46,8 @@ pub struct Status {
     pub stalled: bool,
     /// The signatures that are confirmed and in force, but not in the log yet.
     pub unordered: Vec<Unordered>,
+    /// The entries of some signatures in force whose evidence no host that answers has.
+    pub lost_evidence: Vec<LogIndex>,
     pub epoch: Epoch,
     pub committee: Vec<HostId>,
     pub members: Vec<MemberRow>,
@@ -117,7 +120,8 @@ fn survey_fleet(session: &mut Session) -> Status {
         std::thread::sleep(2 * session.reply_timeout());
         answers.extend(session.query_presence(&lagging, 1));
     }
-    let archive = survey_archivists(session);
+    let (archive, lost_evidence) =
+        (survey_archivists(session), find_lost_evidence(session, &answers));
     let (chain, fleet) = (session.chain(), session.chain().fleet());
     let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
     let unprotected = |&host: &HostId| {
@@ -164,6 +168,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         rotation_stalled: chain.is_rotation_stalled(),
         datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
         archive,
+        lost_evidence,
         services: service_rows(session),
         unordered,
         unprotected: hosts.iter().filter_map(unprotected).collect(),
@@ -274,6 +279,7 @@ impl Status {
                 !self.leaving.is_empty(),
                 "a member that was told to leave still votes, and sees new exploits",
             ),
+            (!self.lost_evidence.is_empty(), "the evidence for a signature is lost"),
             (self.rotation_stalled, "the committee is overdue to be replaced"),
             (
                 self.archive.as_ref().is_some_and(is_thin),
@@ -307,6 +313,12 @@ impl fmt::Display for Status {
         }
         if let Some(more @ 1..) = self.unordered.len().checked_sub(limits::LISTED_MAX) {
             writeln!(f, "confirmed    and {more} more")?;
+        }
+        for entry in &self.lost_evidence {
+            writeln!(
+                f,
+                "no evidence  entry {entry}: submit any exploit for that bug as a detection"
+            )?;
         }
         writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
         if self.hosts_lacking > 0 {
