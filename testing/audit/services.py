@@ -32,7 +32,10 @@ class Services(Copyable):
             self.retired |= dict.fromkeys(builds, index)
             return bool(builds)
         signature = argument if kind == "signature" else self.signatures.get(argument)
-        if not signature or build_of(signature) >= len(self.names) or build_of(signature) in self.retired:
+        if not signature or build_of(signature) >= len(self.names):
+            return False
+        is_watched = kind == "revoke" and self.is_watched(build_of(signature), argument)
+        if build_of(signature) in self.retired and not is_watched:
             return False
         if kind == "signature" and signature not in self.enforced and signature not in self.revoked:
             self.enforced[signature], self.signatures[index] = index, signature
@@ -42,8 +45,13 @@ class Services(Copyable):
             del self.revoked[signature]
         else:
             return False
-        self.changed[build_of(signature)] = index
+        self.changed[self.active[self.names[build_of(signature)]] if is_watched else build_of(signature)] = index
         return True
+
+    def is_watched(self, build, entry):
+        """Whether the entry is of an earlier build of an enrolled service, and no activation has carried it over."""
+        is_earlier = build in self.activated and build < self.active.get(self.names[build], -1)
+        return is_earlier and all(entry != old for it in self.activated for _, old in self.successors.get(it, ()))
 
     def enrol(self, index, name):
         build = len(self.names)

@@ -96,6 +96,14 @@ class Pair:
             await self.t.restart([self.member], "empty")
         return True
 
+    def aliases(self, kind, argument):
+        """`revoke` and `allow` follow a signature through upgrades, so the log may name it by a later entry."""
+        names = [argument]
+        if kind in ("revoke", "allow"):
+            for successors in self.t.chain.services.successors.values():
+                names += [entry for entry, old in successors if old in names]
+        return names
+
     async def check(self, succeeded):
         t, registry = self.t, self.t.chain.registry
         # After a power cut, an agent that has yet to answer would pass for one with an empty log.
@@ -104,7 +112,9 @@ class Pair:
         for kind, argument in self.effects:
             # `host leave` expels a member that the others can spare.
             kinds = (kind, "expel") if (kind, argument) == ("leave", self.member) else (kind,)
-            saved = any(entry.kind in kinds and argument in (None, entry.fields[2]) for entry in added)
+            saved = any(
+                entry.kind in kinds and (argument is None or entry.fields[2] in self.aliases(kind, argument)) for entry in added
+            )
             t.expect("returned_is_saved", saved, f"in {self.names}, {kind} succeeded and is not in the log")
         await settle(t)
         for host in (argument for kind, argument in self.effects if kind == "leave"):

@@ -13,7 +13,7 @@ from rig.services import bug, changed_toy
 from rig.verdict import eventually, expect, fixed_bug, say
 
 
-@fixed_bug("storage-30", gates=True)
+@fixed_bug("storage-31", gates=True)
 def case():
     old, new = each(lambda it: changed_toy(*it), [[0], [1]])
     fleet = FoundedFleet(hosts=16, service=old)

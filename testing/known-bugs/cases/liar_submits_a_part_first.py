@@ -3,7 +3,7 @@
 Trigger: the members get the first 64 KiB of an exploit of 300 KB, with no header, before they get its detector's evidence.
 A witness can race the detector for that. Here the liar simply goes first. The new build has the bug only for requests of over 100 KB.
 Control: another such exploit, which only its detector submits, is carried over two upgrades, of which the first keeps its trimmed evidence.
-The second takes `--force`.
+The second takes `--lift`.
 Before the fix: the second upgrade calls the liar's bug fixed, and its exploit is allowed.
 """
 
@@ -33,6 +33,7 @@ def case():
     fleet.settle()
     expect(other.blocks(attack), "the exploit stays blocked")
     expect(f"entry {entry}: its evidence no longer works" in upgrade.stderr, "the upgrade says why it stops")
-    fleet.command("upgrade", new, "--force")
+    expect(fleet.attempt("upgrade", new, "--force").returncode == 1, "`--force` does not lift the signature")
+    fleet.command("upgrade", new, "--lift", entry)
     fleet.settle()
     assert other.blocks(control)

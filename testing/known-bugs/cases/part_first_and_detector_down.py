@@ -3,16 +3,16 @@
 Trigger: the members get the first 64 KiB of an exploit of 300 KB, with no header, before a correct host detects the whole.
 That host is then stopped. The new build has the bug only for requests of over 100 KB.
 Control: the upgrade stops while that host is up, even after it has restarted.
-Expected failure: the upgrade calls the bug fixed, and its exploit is allowed.
+Before the fix: the upgrade calls the bug fixed, and its exploit gets a plain `allow`.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
 from rig.services import bug, changed_toy
-from rig.verdict import expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
-@open_bug("outside-26", gates=True)
+@fixed_bug("outside-26", gates=True)
 def case():
     changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
     old, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)
@@ -28,6 +28,9 @@ def case():
     assert other.blocks(attack)
 
     detector.stop()
-    fleet.attempt("upgrade", new)
+    fleet.command("upgrade", new)
     fleet.settle()
-    expect(other.blocks(attack), "the exploit stays blocked")
+    assert other.check(attack[: 64 << 10]) == {"verdict": "allow"}, "what the new build handles is allowed"
+    expect(other.check(attack) != {"verdict": "allow"}, "the guard does not vouch for the exploit")
+    expect(other.check(attack, report=True) != {"verdict": "allow"}, "nor when it may report it")
+    expect(eventually(lambda: liar.blocks(attack)), "that one request gets the exploit blocked on other hosts")

@@ -11,3 +11,9 @@ pub(crate) fn print(text: &str) -> Result<()> {
         _ => Ok(()),
     }
 }
+
+/// A subcommand and its argument, quoted so that an operator can paste them into a shell.
+pub(crate) fn command_line(subcommand: &str, path: &std::path::Path) -> String {
+    let path = path.to_string_lossy();
+    format!("cordon {subcommand} {}", shlex::try_quote(&path).unwrap_or_default())
+}

@@ -190,6 +190,35 @@ impl Services {
         lineage
     }
 
+    /// The latest entry to which upgrades have carried the signature at `index`, or else `index` itself.
+    /// There are several if its bug has come to have several names.
+    pub fn heirs(&self, index: LogIndex) -> BTreeSet<LogIndex> {
+        let (mut all, mut heirs) = (BTreeSet::from([index]), BTreeSet::from([index]));
+        for Build { successors, .. } in self.builds.iter().filter(|it| it.was_active) {
+            let carried = successors.iter().filter(|it| all.contains(&it.from));
+            let next = BTreeSet::from_iter(carried.map(|it| it.entry));
+            if !next.is_empty() {
+                all.extend(&next);
+                heirs = next;
+            }
+        }
+        heirs
+    }
+
+    /// The signatures of the service's earlier builds that no upgrade has carried over, and that no
+    /// operator has revoked. An upgrade cannot prove that it has fixed their bugs, so guards go on
+    /// replaying the service's requests while there are any.
+    pub fn watched(&self, name: &str) -> impl Iterator<Item = (Signature, LogIndex)> {
+        let successors = self.history(name).flat_map(|(_, build)| build.successors.iter());
+        let carried = BTreeSet::from_iter(successors.map(|it| it.from));
+        let active = self.get(name).map(|service| service.active);
+        let earlier = self.history(name).filter(move |&(id, _)| Some(id) < active);
+        let signatures = earlier.flat_map(|(build, state)| {
+            state.ordered.iter().map(move |(&bug, &entry)| (Signature { build, bug }, entry))
+        });
+        signatures.filter(move |(_, entry)| !carried.contains(entry))
+    }
+
     /// The signature of the entry at `index`, in whatever state and on whatever build it is. There is
     /// none if a later entry has ordered it again.
     pub fn signature_at(&self, index: LogIndex) -> Option<Signature> {
@@ -199,9 +228,12 @@ impl Services {
         })
     }
 
-    /// The signature of the entry at `index`, if it is in force on a live build.
+    /// The signature of the entry at `index`, if it is in force on a live build, or is watched.
     pub fn in_force_at(&self, index: LogIndex) -> Option<Signature> {
-        self.find(index, |build| &build.ordered)
+        self.find(index, |build| &build.ordered).or_else(|| {
+            let mut watched = self.by_name.keys().flat_map(|name| self.watched(name));
+            watched.find(|it| it.1 == index).map(|it| it.0)
+        })
     }
 
     /// The signature of the entry at `index`, if it is revoked and its build is live.
@@ -261,7 +293,7 @@ impl Services {
             {
                 refuse("no service of that name is enrolled")
             }
-            Command::Revoke(index) if self.find(*index, |build| &build.ordered).is_none() => {
+            Command::Revoke(index) if self.in_force_at(*index).is_none() => {
                 refuse("that entry is not a signature in force")
             }
             Command::Allow(index) if self.revoked_at(*index).is_none() => {
@@ -294,7 +326,13 @@ impl Services {
                 self.by_name.entry(service.clone()).and_modify(|s| s.observe_only = *only);
             }
             Command::Revoke(index) => {
-                if let Some(Signature { build, bug }) = self.find(*index, |build| &build.ordered) {
+                if let Some(Signature { build, bug }) = self.in_force_at(*index) {
+                    // A rollback that is under way would bring a watched signature back, so its
+                    // activation must be refused, as after any change to the active build.
+                    let service = self.by_name[&self.builds[build.0 as usize].module.name];
+                    if build < service.active {
+                        self.change(service.active, at);
+                    }
                     let build = self.change(build, at);
                     build.ordered.remove(&bug);
                     build.revoked.add(bug, *index);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use crate::commands::approvers::Approvers;
+use crate::commands::carry::report::Consent;
 use crate::commands::hosts::HostChanges;
 use crate::commands::operators::NamedOperator;
 use crate::commands::outcome::CommandId;
@@ -184,9 +185,8 @@ pub enum WriteSubcommand {
     Enrol {
         /// The service's folder
         dir: PathBuf,
-        /// Upgrade even if it cannot be told whether a known bug is fixed
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        consent: Consent,
         #[command(flatten)]
         options: FleetOptions,
     },
@@ -219,10 +219,8 @@ pub enum WriteSubcommand {
         /// Only show the command, and do not seal it
         #[arg(long)]
         show: bool,
-        /// If the command removes or moves a host, do not wait until the members can spare it. If it
-        /// activates a build, do so even if it cannot be told whether a known bug is fixed
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        consent: Consent,
         #[command(flatten)]
         options: FleetOptions,
     },

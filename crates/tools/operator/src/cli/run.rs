@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cordon_ledger::{Command, Fleet, HostId, LogIndex};
 use serde::Serialize;
 
@@ -14,7 +14,7 @@ use crate::cli::arguments::{
     CliCommand, FleetOptions, Host, Keygen, Operator, ReadSubcommand, Roster, Token,
     WithFleetOptions, WriteSubcommand,
 };
-use crate::client::lookup::await_entry;
+use crate::client::lookup::{await_entry, latest_entry};
 use crate::client::session::Session;
 use crate::commands::carry::check_activation;
 use crate::commands::carry::report::Report;
@@ -40,7 +40,7 @@ use crate::monitoring::explain::{explain_entry, explain_request};
 use crate::monitoring::log::{entry_row, list_entries};
 use crate::monitoring::status::{await_settled, fleet_status};
 use crate::monitoring::webhook::Webhook;
-use crate::output::print;
+use crate::output::{command_line, print};
 use crate::unknown::Unknown;
 use crate::{join, limits};
 
@@ -145,10 +145,13 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
         WriteSubcommand::Observe { service, switch, options } => {
             options.command(|_| Ok(Command::Observe { service, only: switch == "on" }))
         }
-        WriteSubcommand::Enrol { dir, force, options } => {
-            let report = enrol(&mut options.connect()?, &dir, force)?;
+        WriteSubcommand::Enrol { dir, consent, options } => {
+            let report = enrol(&mut options.connect()?, &dir, &consent)?;
             options.print(&report)?;
-            ensure!(force || report.own.doubtful.is_empty(), "the build is active, but may lack some of the signatures above");
+            ensure!(
+                report.objection(&consent, "").is_none(),
+                "the build is active, but may lack some of the signatures above"
+            );
             Ok(())
         }
         WriteSubcommand::Retire { service, options } => {
@@ -157,7 +160,11 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
         WriteSubcommand::Import { export, options } => {
             let imported = import(&mut options.connect()?, Export::load(&export)?)?;
             options.print(&imported)?;
-            ensure!(imported.doubtful == 0, "{} of the entries above were not imported", imported.doubtful);
+            ensure!(
+                imported.doubtful == 0,
+                "{} of the entries above were not imported",
+                imported.doubtful
+            );
             Ok(())
         }
         WriteSubcommand::Rotate(WithFleetOptions { args, options }) => {
@@ -172,13 +179,15 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             print(&describe_draft(&session, &pending))?;
             review(&mut session, &pending)?.map_or(Ok(()), |report| print(&report.to_string()))
         }
-        WriteSubcommand::Approve { file, show: false, force, options } => {
+        WriteSubcommand::Approve { file, show: false, consent, options } => {
             options.saved(|session| {
                 let pending = PendingCommand::open(&file, session)?;
-                if let Some(report) = review(session, &pending)? {
-                    ensure!(force || report.own.doubtful.is_empty(), "these entries are in doubt:\n{report}To approve the build anyway, add --force");
+                let command = command_line("approve", &file);
+                let report = review(session, &pending)?;
+                if let Some(objection) = report.and_then(|it| it.objection(&consent, &command)) {
+                    bail!("these entries are in doubt:\n{objection}");
                 }
-                approve_safely(session, pending, &file, force)
+                approve_safely(session, pending, &file, consent.force)
             })
         }
     }
@@ -311,6 +320,7 @@ impl FleetOptions {
     fn command_about(&self, signature: &str, make: fn(LogIndex) -> Command) -> Result<()> {
         self.saved(|session| {
             let index = await_entry(session, signature)?;
+            let index = latest_entry(session, index)?;
             submit_command(session, make(index))
         })
     }

@@ -7,7 +7,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use cordon_agent::setup::module_path;
 use cordon_ledger::{Command, Module};
 use serde::Serialize;
@@ -16,16 +16,21 @@ use crate::audit::export::Export;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::commands::carry::carry_over;
-use crate::commands::carry::report::Report;
+use crate::commands::carry::report::{Consent, Report};
 use crate::commands::submit::submit_with_module;
 use crate::founding::roster::build_service;
+use crate::output::command_line;
 use crate::{file, limits};
 
 /// Builds the service in `folder`, and enrols or upgrades it. If this is interrupted, running it
 /// again carries on where it stopped.
-pub(crate) fn enrol(session: &mut Session, folder: &Path, force: bool) -> Result<Report> {
-    let module = enrol_module(session, folder)?;
-    carry_over(session, &module, None, force)
+pub(crate) fn enrol(session: &mut Session, folder: &Path, consent: &Consent) -> Result<Report> {
+    for &entry in &consent.lift {
+        let signature = session.chain().services().signature_at(entry);
+        ensure!(signature.is_some(), "--lift {entry}: that entry is not a signature");
+    }
+    let (module, command) = (enrol_module(session, folder)?, command_line("upgrade", folder));
+    carry_over(session, &module, None, (consent, &command))
 }
 
 /// The first step of [`enrol`]. The build is then staged, or active if the service had none.
@@ -61,7 +66,12 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     }
     let mut imported = Imported::default();
     for module in modules {
-        let report = carry_over(session, module, Some(&export), false)?;
+        let report = carry_over(
+            session,
+            module,
+            Some(&export),
+            (&Consent::default(), "cordon upgrade SERVICE_DIR"),
+        )?;
         if let Some(fates) = &report.imported {
             imported.signatures += fates.carried.len();
             imported.doubtful += fates.doubtful.len();

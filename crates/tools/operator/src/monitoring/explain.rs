@@ -67,6 +67,7 @@ pub(crate) fn explain_request(
     service: &str,
     request: &[u8],
 ) -> Result<Explanation> {
+    let is_watched = session.chain().services().watched(service).next().is_some();
     let service = *session.chain().services().get(service).with_context(|| {
         format!("no service named `{service}` is enrolled; `cordon status` lists those that are")
     })?;
@@ -91,7 +92,7 @@ pub(crate) fn explain_request(
             unordered.push(Explained { faults, ..explained_unordered(session, row)? });
         }
     }
-    let enforces = !build.ordered.is_empty() && !service.observe_only;
+    let enforces = (is_watched || !build.ordered.is_empty()) && !service.observe_only;
     let unchecked = enforces
         && (outcome.over_budget
             || outcome.depends_on_guess

@@ -1,6 +1,6 @@
 //! `cordon status`: asks every host for its state, and says whether the fleet is healthy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Instant;
 
@@ -91,6 +91,8 @@ pub struct Service {
     pub module: String,
     pub signatures: usize,
     pub revoked: usize,
+    /// The entries of earlier builds that no upgrade has carried over, and that are not revoked.
+    pub watched: Vec<LogIndex>,
     pub observe_only: bool,
     /// A new build is enrolled, and not yet active.
     pub upgrading: bool,
@@ -236,6 +238,7 @@ fn service_rows(session: &Session) -> Vec<Service> {
             module: build.module.digest.to_string(),
             signatures: build.ordered.len(),
             revoked: build.revoked.len(),
+            watched: Vec::from_iter(BTreeSet::from_iter(services.watched(name).map(|it| it.1))),
             observe_only: service.observe_only,
             upgrading: service.staged.is_some(),
         })
@@ -374,12 +377,18 @@ impl fmt::Display for Status {
         for Datacenter { name, hosts, current } in &self.datacenters {
             writeln!(f, "datacenter   {name}: {current} of {hosts} current")?;
         }
-        for Service { name, signatures, revoked, observe_only, upgrading, .. } in &self.services {
+        for Service { name, signatures, revoked, watched, observe_only, upgrading, .. } in
+            &self.services
+        {
+            let watched = match watched.len() {
+                0 => String::new(),
+                count => format!(", {count} watched"),
+            };
             let mode = if *observe_only { ", observe-only" } else { "" };
             let staged = if *upgrading { ", upgrade staged" } else { "" };
             writeln!(
                 f,
-                "service      {name}: {signatures} in force, {revoked} revoked{mode}{staged}"
+                "service      {name}: {signatures} in force, {revoked} revoked{watched}{mode}{staged}"
             )?;
         }
         Ok(())

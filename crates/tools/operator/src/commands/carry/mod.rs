@@ -3,6 +3,9 @@
 //! A signature holds only for the build that it was proved on. So every known exploit is replayed on
 //! the build (`successors`), and the latest decision about each bug wins (`plan`). This file makes the
 //! log agree with that plan, checks that it does, and only then activates the build.
+//!
+//! A signature whose exploits no longer work is not lifted: it stays *watched* on its own build
+//! ([`cordon_ledger::Services::watched`]). One that is in doubt stops the upgrade, until the operator names it.
 
 mod plan;
 pub mod report;
@@ -11,7 +14,7 @@ mod variants;
 
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cordon_ledger::{
     BuildId, Command, Module, SUCCESSORS_MAX, Service, Signature, SignatureState, Successor,
 };
@@ -23,21 +26,21 @@ use crate::commands::exploits::{Exploits, submit};
 use crate::commands::submit::{submit_command, submit_with_module};
 use crate::{file, limits};
 use plan::{Findings, Plan, State, plan};
-use report::Report;
+use report::{Consent, Report};
 use variants::find_variants;
 
 /// Returns once the service's active build has `module`, and all that its earlier builds and `export`
 /// have decided. The module must be active or staged. If this is interrupted, running it again
-/// carries on where it stopped.
+/// carries on where it stopped. `command` is what the operator has run, for an error to quote.
 pub(crate) fn carry_over(
     session: &mut Session,
     module: &Module,
     export: Option<&OpenExport>,
-    force: bool,
+    (consent, command): (&Consent, &str),
 ) -> Result<Report> {
     let Service { active, staged, .. } = service(session, module)?;
     if has_module(session, active, module) {
-        let plan = plan(session, active, export, force, &mut Findings::default())?;
+        let plan = plan(session, active, export, consent.force, &mut Findings::default())?;
         if plan.wanted.values().all(|(state, _)| *state != State::Revoked) {
             apply(session, active, &plan)?;
             ensure!(service(session, module)?.active == active, OVERTAKEN);
@@ -57,7 +60,7 @@ pub(crate) fn carry_over(
     let (mut findings, mut deadline) = (Findings::default(), None);
     loop {
         let before = changed_at(session);
-        let outcome = activate(session, staged, export, force, &mut findings);
+        let outcome = activate(session, staged, export, (consent, command), &mut findings);
         let deadline = *deadline.get_or_insert(Instant::now() + limits::UPGRADE_RETRY_TIMEOUT);
         if outcome.is_ok() || changed_at(session) == before || deadline < Instant::now() {
             return outcome;
@@ -80,21 +83,19 @@ fn activate(
     session: &mut Session,
     build: BuildId,
     export: Option<&OpenExport>,
-    force: bool,
+    (consent, command): (&Consent, &str),
     findings: &mut Findings,
 ) -> Result<Report> {
     session.poll_log();
     let carried_through = session.chain().last().0;
-    let plan = plan(session, build, export, force, findings)?;
-    if !force {
-        // `--force` overrides both reasons to stop, so the operator is told of both at once.
-        let variants = find_variants(session, build, &plan, &mut findings.dropped)?;
-        ensure!(
-            plan.report.own.doubtful.is_empty() && variants.is_empty(),
-            "the old build stays active, because of these entries:\n{}{variants}\
-             Fix the new build, or run `cordon upgrade` with --force",
-            plan.report
-        );
+    let mut plan = plan(session, build, export, consent.force, findings)?;
+    // Lying hosts can slow the search, so it is not made for a signature that the operator has named.
+    findings.dropped.retain(|entry, _| !consent.lift.contains(entry));
+    for (entry, host) in find_variants(session, build, &plan, &mut findings.dropped)? {
+        plan.report.add_survivor(entry, host);
+    }
+    if let Some(objection) = plan.report.objection(consent, command) {
+        bail!("the old build stays active, because of these entries:\n{objection}");
     }
     apply(session, build, &plan)?;
     let successors = send_ahead(session, build, &successors(session, build, &plan))?;

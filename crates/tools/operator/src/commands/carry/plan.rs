@@ -42,6 +42,11 @@ impl Decision {
         (self.imported, self.entry, self.state)
     }
 
+    /// Whether this fleet's guards block by its signature now.
+    fn is_blocked_here(&self) -> bool {
+        !self.imported && self.is_current && self.state == State::InForce
+    }
+
     fn age(&self) -> (bool, BuildId) {
         (!self.imported, self.signature.build)
     }
@@ -50,7 +55,7 @@ impl Decision {
 pub(super) struct Plan {
     /// The state that each bug should have on the build, with an input that trips it there.
     pub wanted: BTreeMap<BugId, (State, Bytes)>,
-    /// For each bug that should be in force, the entries that it is carried over from.
+    /// For each bug that should be in force or revoked, the entries that it is carried over from.
     pub origins: Vec<(BugId, LogIndex)>,
     pub report: Report,
 }
@@ -216,7 +221,10 @@ fn resolve(decisions: &[Decision], own: &Build, force: bool) -> Plan {
             deciding.insert((winner.imported, winner.entry));
             outcomes.insert(bug, winner.state);
             let carried = claims.iter().filter(|it| {
-                !it.imported && it.age() == winner.age() && it.state == State::InForce
+                !it.imported
+                    && it.age() == winner.age()
+                    && it.state == winner.state
+                    && it.state != State::Allowed
             });
             origins.extend(carried.map(|it| (bug, it.entry)));
             wanted.insert(bug, (winner.state, winner.successors.bugs[&bug].clone()));
@@ -228,6 +236,7 @@ fn resolve(decisions: &[Decision], own: &Build, force: bool) -> Plan {
         let states: Option<Vec<State>> =
             bugs.keys().map(|bug| outcomes.get(bug).copied()).collect();
         let fate = match (doubt, states) {
+            (Some(why), _) if bugs.is_empty() && it.is_blocked_here() => Fate::Endangered(why),
             (Some(why), _) => Fate::Doubtful(why),
             _ if !it.is_current && !deciding.contains(&(it.imported, it.entry)) => continue,
             (_, None) => Fate::Doubtful(

@@ -1,10 +1,22 @@
 //! What became of each earlier signature, by its entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use cordon_ledger::{LogIndex, Module};
+use cordon_ledger::{HostId, LogIndex, Module};
 use serde::Serialize;
+
+/// What an operator has agreed to, beyond an upgrade that leaves no doubt.
+#[derive(Default, clap::Args)]
+pub struct Consent {
+    /// Go on in spite of doubts that lift no signature. For a draft that removes or moves a host, do
+    /// not wait until the members can spare it
+    #[arg(long)]
+    pub(crate) force: bool,
+    /// Upgrade even if this signature cannot be carried over, and its bug may not be fixed. May be repeated
+    #[arg(long, value_name = "INDEX", value_parser = |text: &str| text.parse().map(LogIndex))]
+    pub(crate) lift: Vec<LogIndex>,
+}
 
 pub(super) enum Fate {
     Carried,
@@ -12,6 +24,8 @@ pub(super) enum Fate {
     StillRevoked,
     Overruled,
     Doubtful(&'static str),
+    /// The doubt is about a signature that guards block now, and that the new build would lack.
+    Endangered(&'static str),
 }
 
 #[derive(Serialize)]
@@ -29,14 +43,16 @@ pub(crate) struct Report {
 pub(crate) struct Fates {
     /// The exploit still works, and is blocked on the new build too.
     pub carried: Vec<LogIndex>,
-    /// The captured exploit no longer trips the bug on the new build.
+    /// The captured exploit no longer trips the bug on the new build. Guards go on watching for faults.
     fixed: Vec<LogIndex>,
     still_revoked: Vec<LogIndex>,
     /// A later decision about the same bug holds instead.
     overruled: Vec<LogIndex>,
-    /// The replay proves nothing either way, for the reason given. These stop an upgrade without
-    /// `--force`.
-    pub doubtful: BTreeMap<LogIndex, &'static str>,
+    /// The replay proves nothing either way, for the reason given. [`Report::objection`] says
+    /// what it takes to go on.
+    pub doubtful: BTreeMap<LogIndex, String>,
+    /// Those of the doubtful that guards block now, and that the new build lacks.
+    endangered: BTreeSet<LogIndex>,
     /// The bugs that have other names on the new build.
     renamed: BTreeMap<LogIndex, Vec<String>>,
 }
@@ -54,9 +70,40 @@ impl Report {
             Fate::Fixed => fates.fixed.push(entry),
             Fate::StillRevoked => fates.still_revoked.push(entry),
             Fate::Overruled => fates.overruled.push(entry),
-            Fate::Doubtful(why) => drop(fates.doubtful.insert(entry, why)),
+            Fate::Doubtful(why) => drop(fates.doubtful.insert(entry, why.into())),
+            Fate::Endangered(why) => {
+                fates.doubtful.insert(entry, why.into());
+                fates.endangered.insert(entry);
+            }
         }
         fates.renamed.extend((!names.is_empty()).then_some((entry, names)));
+    }
+
+    /// Takes back the finding that the bug of `entry` is fixed, since `host` has an exploit that works.
+    pub(super) fn add_survivor(&mut self, entry: LogIndex, host: HostId) {
+        let why = format!("its evidence no longer works, but an exploit from host {host} does");
+        self.own.fixed.retain(|&it| it != entry);
+        self.own.doubtful.insert(entry, why);
+        self.own.endangered.insert(entry);
+    }
+
+    /// Why the build may not become active with only this consent, if it may not. `command` is what
+    /// the operator has run, without its options.
+    pub fn objection(&self, consent: &Consent, command: &str) -> Option<String> {
+        let Fates { doubtful, endangered, .. } = &self.own;
+        let is_unnamed = |entry: &&LogIndex| !consent.lift.contains(entry);
+        let needs_force = doubtful.keys().filter(is_unnamed).any(|it| !endangered.contains(it));
+        if endangered.iter().filter(is_unnamed).count() == 0 && (consent.force || !needs_force) {
+            return None;
+        }
+        let named = BTreeSet::from_iter(endangered.iter().chain(&consent.lift));
+        let lifts = String::from_iter(named.iter().map(|entry| format!(" --lift {entry}")));
+        let force = if needs_force || consent.force { " --force" } else { "" };
+        let effect =
+            if named.is_empty() { "go on" } else { "stop blocking by the entries that it names" };
+        Some(format!(
+            "{self}Fix the new build, or bring back what is missing. This would {effect}:\n  {command}{force}{lifts}"
+        ))
     }
 }
 
@@ -69,8 +116,9 @@ impl Fates {
             (&self.overruled, "a later decision about this bug holds instead"),
         ];
         let settled =
-            outcomes.iter().flat_map(|(all, outcome)| all.iter().map(move |i| (i, outcome)));
-        for (index, outcome) in BTreeMap::from_iter(settled.chain(&self.doubtful)) {
+            outcomes.iter().flat_map(|(all, outcome)| all.iter().map(move |i| (i, *outcome)));
+        let doubtful = self.doubtful.iter().map(|(index, why)| (index, &why[..]));
+        for (index, outcome) in BTreeMap::from_iter(settled.chain(doubtful)) {
             let names = self.renamed.get(index).map(|it| format!(", now as bug {}", it.join(", ")));
             writeln!(f, "  {noun} {index}: {outcome}{}", names.unwrap_or_default())?;
         }

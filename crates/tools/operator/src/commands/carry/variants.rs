@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use cordon_ledger::{BuildId, Digest, LogIndex, Signature};
+use cordon_ledger::{BuildId, Digest, HostId, LogIndex, Signature};
 
 use super::plan::{Plan, State};
 use super::successors::survivor;
@@ -17,15 +17,15 @@ use crate::client::session::Session;
 /// Signatures of one build, by their entries, each with the digests of the members' evidence for it.
 pub(super) type Dropped = BTreeMap<LogIndex, (Signature, BTreeSet<Digest>)>;
 
-/// Returns a line for each `dropped` signature whose bug a capture trips on the `staged` build, where the `plan`
-/// would not block it. If there is none, it empties `dropped`.
+/// Returns each `dropped` signature whose bug a capture trips on the `staged` build, where the `plan`
+/// would not block it, with the host that has the capture. If there is none, it empties `dropped`.
 pub(super) fn find_variants(
     session: &mut Session,
     staged: BuildId,
     plan: &Plan,
     dropped: &mut Dropped,
-) -> Result<String> {
-    let Some((active, _)) = dropped.values().next() else { return Ok(String::new()) };
+) -> Result<BTreeMap<LogIndex, HostId>> {
+    let Some((active, _)) = dropped.values().next() else { return Ok(BTreeMap::new()) };
     let (old, new) = (load_program(session, active.build)?, load_program(session, staged)?);
     let services = session.chain().shared_services();
     let name = &services.build(staged).expect("its module was loaded").module.name;
@@ -50,10 +50,5 @@ pub(super) fn find_variants(
     if survivors.is_empty() {
         dropped.clear();
     }
-    Ok(String::from_iter(survivors.iter().map(|(entry, host)| {
-        format!(
-            "  entry {entry}: its evidence no longer works, but an exploit from host {host} does; \
-             --force drops its signature\n"
-        )
-    })))
+    Ok(survivors)
 }
