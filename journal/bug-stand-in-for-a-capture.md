@@ -1,6 +1,6 @@
 # A liar could pass a trimmed exploit off as the whole one while its host was down
 
-Ids: outside-26. Partly fixed.
+Ids: outside-26. Fixed.
 
 **How it showed.** The host that [kept the whole exploit](bug-trimmed-padding-at-upgrade.md) was down, and a liar offered the trimmed input in its place. Every witness has that input, and it trips the old build.
 The new build had the bug only for the whole exploit, so `cordon upgrade` called it fixed, and the exploit got a plain `allow`. Without the liar the upgrade said that it could not tell.
@@ -37,13 +37,11 @@ On a disk with no room for it, the host goes on guarding, but does not vote or a
 An upgrade surveys the fleet once for every 64 signatures that it would drop or that those were carried over from. By calculation, that takes 0.3 s with 40,000 hosts, and about 1 s if any is down.
 Each liar that withholds what it offered adds over 3 s, for up to sixteen liars a signature. `--force` skips all of it.
 
-**What stays open.** The bug is still called fixed if every host that has the whole exploit is down or removed. No fix is possible that lets an upgrade finish while any host is down: nothing tells that fleet from one in which the part was the whole exploit.
-It is also called fixed if the correct capture is not among the sixteen, or if its host had first detected another exploit that the new build stops, such as the part, or failed to save it, or if the new build has moved its fault or takes no request so long. To doubt the bug in those cases would let any sixteen hosts, or any one, hold up every upgrade that fixes a bug.
-Even a capture that arrives only stops the upgrade. No option moves to that build and keeps the signature: fix the build, or force it and have that exploit detected again.
-Nobody is asked about a signature that an earlier upgrade dropped, so a build that brings its bug back only for the whole exploit lacks it too.
+**What asking could not fix.** The bug was still called fixed if every host that had the whole exploit was down or removed, if the right capture was not among the sixteen, and in a few other cases. Nothing tells such a fleet from one in which the part was the whole exploit.
+So an upgrade no longer acts on that finding: [the signature stays watched](watched-signatures.md), and `--force` no longer skips the search or drops a signature.
 
 **Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
 [`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
 as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/capture_keeps_revocation.py) show the detectors' captures at work.
-[`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) is expected to fail.
+[`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) shows the watch at work.
