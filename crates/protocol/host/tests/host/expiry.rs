@@ -129,3 +129,15 @@ fn an_expired_token_admits_nobody_though_the_log_still_has_it() {
     assert!(reaction(EARLY, &log, &join, Vec::new()).0);
     assert!(!reaction(EXPIRES, &log, &join, Vec::new()).0);
 }
+
+/// Two correct members prevote for a command in time, and a traitor withholds the third prevote until
+/// the command has expired. Others may be locked on that polka, so a member cannot refuse it. This is why an
+/// operator who has waited in vain is told that the outcome is unknown.
+#[test]
+fn a_withheld_prevote_can_revive_an_expired_command() {
+    let ([_, others @ ..], entry) = (members::<4>(), retirement());
+    let prevotes = others.map(|from| prevote(from, 0, Some(&entry)));
+    let votes_after = |count: usize| reaction(EXPIRES, &[], &entry, prevotes[..count].into()).0;
+    assert!(!votes_after(2), "the control, in which the traitor stays silent");
+    assert!(votes_after(3));
+}

@@ -38,9 +38,9 @@ pub(crate) fn remove_host(
     }
     let (leave, expel) = (Command::Leave(host), Command::Expel(host));
     if when == ShutOut::NowIfSpared && session.chain().committee().has(host) {
-        wait_before(session, &leave, force)?;
         // The check is repeated if another operator's command comes first.
         let outcome = submit_checked(session, expel.clone(), |it| {
+            wait_before(it, &leave, force)?;
             ensure!(can_spare(it, host), VoteIsNeeded);
             Ok(())
         });

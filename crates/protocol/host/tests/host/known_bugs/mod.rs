@@ -4,5 +4,4 @@
 mod crowds_of_liars;
 mod kept_term_keys;
 mod lone_detector;
-mod withheld_polka;
 pub mod world;
