@@ -39,6 +39,9 @@ The state remembers a past committee only if it ordered a signature. If the outg
 It costs each handover a round trip. A refusal looks like silence, so the substitutes and the second draw are used up, and rotation shows as stalled until the next term or `cordon rotate`.
 Nominees that are named together refuse together, even if there was room for some of them.
 
+With that rule alone, two dead members of 11 hosts left the fleet with a stalled rotation after 30 s, which would have outlasted their return. So members also do not vote to replace the dead
+when the fleet's size already shows that too few witnesses would be left.
+
 ## The size of a fleet
 
 Neither rule helps if the f failures are all witnesses, which takes 5f+2 hosts. The check is in the operator's commands and not in the ledger, so stored fleets stay valid and the lab can still run small ones.

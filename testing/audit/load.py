@@ -36,7 +36,7 @@ class Load:
         self.fleet.note("detecting", host=host, bug=bug)
         for _ in range(2):
             answer = await self.fleet.post(host, "detections", bug.split("/")[0], bug, self.attack(bug, True, size))
-            if not answer["retry"]:
+            if not answer["retry"] or "kept" in answer["reply"]:
                 break
             await asyncio.sleep(int(answer["retry"]))
         return answer

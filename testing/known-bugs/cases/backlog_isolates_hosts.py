@@ -11,7 +11,7 @@ import os
 import time
 
 from rig.fleet import LabFleet
-from rig.network import cut, heal
+from rig.network import cut, heal, pile_up
 from rig.program import each
 from rig.services import bug
 from rig.verdict import expect, open_bug, say
@@ -27,7 +27,7 @@ def case():
     def isolated_after_a_cut(routes, seconds):
         cut(members[:16])
         began = time.time()
-        each(lambda route: others[route % 4].detect(bytes(60_000) + bug(route)), routes)
+        pile_up(others[:4], (bytes(60_000) + bug(route) for route in routes))
         time.sleep(max(0, began + 3 - time.time()))
         heal()
         time.sleep(5)

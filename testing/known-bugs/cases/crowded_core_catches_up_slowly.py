@@ -18,7 +18,7 @@ from rig.verdict import expect, fixed_bug, say
 def confirm_many(fleet, away, numbers):
     detectors = [host for host in fleet.split()[1] if host not in away]
     goal = detectors[0].height() + len(numbers)
-    each(lambda n: wait_for(lambda: detectors[n % len(detectors)].detect(bug(n))[0] in (200, 202), 0.2), numbers, 8)
+    each(lambda n: wait_for(lambda: detectors[n % len(detectors)].detect(bug(n))[0] in (200, 202), 0.2), numbers, 128)
     wait_for(lambda: detectors[0].height() >= goal, every=0.2)
 
 

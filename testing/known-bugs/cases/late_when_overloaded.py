@@ -28,14 +28,15 @@ def case():
         host.pin(cores[host.id % 2])
 
     def outbreaks(where):
-        started = []
+        started, answers = [], []
         for detector in fleet.split()[1][:6]:
             time.sleep(0.5)
             attack = bug(next(numbers))
             began, is_accepted = start_outbreak([detector], attack)
-            assert is_accepted
             started.append((began, attack))
+            answers.append(is_accepted)
         time.sleep(2)
+        assert all(is_accepted() for is_accepted in answers)
         for _, attack in started:
             wait_for(lambda: all(each(lambda host: host.blocks(attack), fleet.hosts, 30)), every=1)
         times = each(lambda outbreak: delays(outbreak[0], fleet.hosts, outbreak[1], PATIENCE), started)

@@ -9,8 +9,7 @@ import itertools
 import time
 
 from rig.fleet import LabFleet
-from rig.network import are_in_time, cut, delays, heal, start_outbreak
-from rig.program import each
+from rig.network import are_in_time, cut, delays, heal, pile_up, start_outbreak
 from rig.services import bug
 from rig.verdict import expect, open_bug, say
 
@@ -23,7 +22,7 @@ def case():
 
     def outbreaks(backlog):
         cut(members[:16])
-        each(lambda n: flooded[n % 4].detect(bytes(60_000) + bug(n)), list(itertools.islice(numbers, backlog)), 8)
+        pile_up(flooded, (bytes(60_000) + bug(n) for n in itertools.islice(numbers, backlog)))
         time.sleep(2)
         heal()
         started = []
@@ -31,7 +30,7 @@ def case():
             time.sleep(0.5)
             started.append((attack, *start_outbreak(reporters, attack)))
         time.sleep(2)
-        times = [delays(began, fleet.hosts, attack) for attack, began, is_accepted in started if is_accepted]
+        times = [delays(began, fleet.hosts, attack) for attack, began, is_accepted in started if is_accepted()]
         say(f"behind {backlog} detections, the first and the last host:", times)
         return times
 

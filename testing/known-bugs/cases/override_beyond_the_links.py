@@ -28,7 +28,7 @@ def case():
     def allowed():
         return sum(host.verdict(bug(number))["verdict"] == "allow" for number in range(BUGS))
 
-    each(detect, range(BUGS), 8)
+    each(detect, range(BUGS), 128)
     wait_for(lambda: host.height() >= BUGS)
     (host.keys / "override.toml").write_text(f"entries = {list(range(1, BUGS + 1))}")
     host.restart()

@@ -19,7 +19,7 @@ def detect_new_bugs(detectors, numbers):
     rng = random.Random(1)
     for number in numbers:
         time.sleep(rng.expovariate(4))
-        rng.choice(detectors).detect(bug(number))
+        background(rng.choice(detectors).detect, bug(number))
 
 
 @fixed_bug("outside-11", alone=True)

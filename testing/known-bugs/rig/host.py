@@ -58,7 +58,7 @@ class Host:
     def keeps(self, request):
         """Hands in a detection, and returns whether the host has taken it, confirmed or not."""
         code, reply = self.detect(request)
-        return code == 202 or reply.get("kept", False)
+        return code in (200, 202) or reply.get("kept", False)
 
     def check(self, request, service=None, report=False, **options):
         """The guard's reply. With `report`, the guard may report a new fault, as it does for the proxy."""

@@ -2,8 +2,9 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from rig.program import each, within
+from rig.program import background, each, within
 
 
 def filter_input(rules):
@@ -22,9 +23,20 @@ def heal():
 
 
 def start_outbreak(detectors, attack):
-    """Gives the attack to all these hosts at once. Returns the time at which it began, and whether all took it."""
-    began = time.time()
-    return began, all(code in (200, 202) for code, _ in each(lambda host: host.detect(attack), detectors))
+    """Gives the attack to all these hosts at once. Returns the time at which it began, and a function that says
+    whether all took it. A host answers only once the attack is confirmed, so this does not wait for the answers.
+    """
+    began, pool = time.time(), ThreadPoolExecutor(len(detectors))
+    answers = [pool.submit(host.keeps, attack) for host in detectors]
+    pool.shutdown(wait=False)
+    return began, lambda: all(answer.result() for answer in answers)
+
+
+def pile_up(detectors, attacks):
+    """Gives the attacks to these hosts in turn, without waiting for the answers."""
+    for number, attack in enumerate(attacks):
+        background(detectors[number % len(detectors)].detect, attack)
+        time.sleep(0.001)
 
 
 def delays(began, hosts, attack, seconds_max=30):

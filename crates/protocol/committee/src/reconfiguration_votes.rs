@@ -88,8 +88,15 @@ impl ReconfigurationVotes {
         let mut failed = BTreeSet::new();
         // A new committee waits before it replaces any member, which limits the rate of handovers.
         if cx.now >= self.seated + genesis.replace_after / 3 {
-            let is_dead =
-                |seat| cx.now >= peers.last_heard(seat).max(self.cut_off) + genesis.replace_after;
+            // Nominees refuse the seats if too few witnesses would be left. Asking them in vain would use up
+            // this term's substitutes and draws, so the dead keep their seats if the fleet's size shows that.
+            let absent = committee.seats().filter(|&seat| !peers.is_present(cx.now, seat)).count();
+            let has_room =
+                cx.chain.fleet().count() >= committee.size() + absent + committee.weak_quorum();
+            let is_dead = |seat| {
+                has_room
+                    && cx.now >= peers.last_heard(seat).max(self.cut_off) + genesis.replace_after
+            };
             let has_lied =
                 |seat| peers.first_lied(seat).is_some_and(|at| cx.now >= at + EVICT_AFTER);
             let seats = committee.seats().filter(|&seat| is_dead(seat) || has_lied(seat));

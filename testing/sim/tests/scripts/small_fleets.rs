@@ -31,8 +31,18 @@ fn replacing_dead_members_does_not_use_up_the_witnesses() -> Verdict {
     SIZES.into_par_iter().try_for_each(|(seats, hosts)| {
         let mut world = with_f_members_down(seats, hosts, 0)?;
         world.run_for(ms(60_000))?;
+        assert_eq!(world.chain().height(), Height(0), "a hopeless try wastes the substitutes");
         confirms(&mut world, 1)
     })
+}
+
+/// The fleet has 5f+2 hosts, and the members do not know that two ordinary hosts are down too.
+#[test]
+fn a_substitute_does_not_take_a_seat_if_it_is_one_of_the_last_witnesses() -> Verdict {
+    let mut world = with_f_members_down(7, 12, 0)?;
+    world.ordinary()[..2].iter().for_each(|&host| world.crash(host));
+    world.run_for(ms(60_000))?;
+    confirms(&mut world, 1)
 }
 
 #[test]
