@@ -1,4 +1,4 @@
-"""Evidence that is lost with the disks is never restored, `cordon status` calls that healthy, and `--force` lifts its signature.
+"""Lost evidence is never restored, `cordon status` calls that healthy, and `--force` lifts its signature.
 
 Trigger: every host that has a signature's evidence loses its disk. The bug is later detected again.
 Control: the log survives, and the bug stays blocked.
@@ -37,7 +37,8 @@ def case():
     expect(f"--lift {entry}" in forced.stderr and survivor.blocks(bug(1)), "`--force` lifts nothing")
 
     assert survivor.detect(bug(1, 17))[0] in (200, 202)
-    expect(eventually(lambda: not any(it["copying"] for it in fleet.query("status")["members"])), "a detection restores it")
-    expect(fleet.attempt("audit").returncode == fleet.attempt("upgrade", new).returncode == 0, "it is as good as the old")
+    is_restored = eventually(lambda: not any(it["copying"] for it in fleet.query("status")["members"]))
+    expect(is_restored and fleet.attempt("audit").returncode == 0, "a detection restores it")
+    expect(fleet.attempt("upgrade", new).returncode == 0, "an upgrade accepts the new evidence")
     fleet.settle()
     expect(survivor.blocks(bug(1)), "the upgrade carries the signature over")

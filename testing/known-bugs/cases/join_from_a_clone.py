@@ -25,7 +25,8 @@ def case():
     (copy / "agent.toml").write_text(original.config.read_text().replace(str(original.home), str(copy)))
 
     def is_moved():
-        say(summary(done := attempt("join", "-", "--dir", copy, "--name", original.name, "--address", ELSEWHERE, input=token)))
+        done = attempt("join", "-", "--dir", copy, "--name", original.name, "--address", ELSEWHERE, input=token)
+        say(summary(done))
         has_moved = ELSEWHERE in [host["address"] for host in fleet.query("host", "list")]
         assert has_moved == (done.returncode == 0)
         return has_moved
