@@ -10,9 +10,10 @@ from blocks import COVERED, CUMULATIVE, ORDINARY
 from certificates import Certificate, read_certificate
 from chain import Chain
 from codec import H, Reader, cumulative_precommit, listed, number, report, sized, vote
-from link import SHARD, Link
+from link import Link
 
 LIES_A_SECOND = 300
+PUSHED_BYTES_MAX = 45_024
 PESTERS_A_SECOND = 2  # For each host.
 
 
@@ -78,7 +79,7 @@ class Liars:
         """Sends an ordinary host a certificate in a member's name, as a traitor would, since hosts listen to members."""
         member, plan = self.fleet.newest()["committee"][0], self.plan
         link = Link(member, plan.secret("identity", member), plan.roster.hosts[host].link, plan.behind_relay(host))
-        if len(message := certificates.MESSAGE + certificates.encoded(c)) <= 32 * SHARD:
+        if len(message := certificates.MESSAGE + certificates.encoded(c)) <= PUSHED_BYTES_MAX:
             link.send(self.udp, message)
 
     def mislead(self, host, status):

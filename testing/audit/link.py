@@ -11,7 +11,7 @@ from blocks import read_block
 from codec import Reader, number
 
 OPERATOR = 2**32 - 1
-SHARD = 1407
+VERSION, WHOLE_MAX, SHARD_MAX = 3, 1166, 1155
 sodium = ctypes.CDLL("libsodium.so.23")
 sodium.sodium_init()
 
@@ -20,6 +20,21 @@ def box(step, size, *arguments):
     out = ctypes.create_string_buffer(size)
     failed = getattr(sodium, f"crypto_box_curve25519xchacha20poly1305_{step}")(out, *arguments)
     return None if failed else out.raw
+
+
+def frames(message):
+    """The frames that carry a message, with no parity."""
+    if len(message) <= WHOLE_MAX:
+        yield b"\0" + message
+        return
+    name, size = os.urandom(4), -(-len(message) // shard_count(len(message)))
+    for index, at in enumerate(range(0, len(message), size)):
+        head = b"\1" + name + struct.pack("<IHB", len(message), index // 32, index % 32)
+        yield head + message[at : at + size].ljust(size, b"\0")
+
+
+def shard_count(size):
+    return -(-size // SHARD_MAX)
 
 
 class Link:
@@ -31,17 +46,12 @@ class Link:
         self.timestamp, self.fragments = 0, {}
 
     def send(self, udp, message):
-        """For messages of one group of shards at most. It sends no parity."""
-        if len(message) <= 1418:
-            return self.send_frame(udp, b"\0" + message)
-        message_id = self.timestamp % 2**32
-        for index, at in enumerate(range(0, len(message), SHARD)):
-            shard = message[at : at + SHARD].ljust(SHARD, b"\0")
-            self.send_frame(udp, struct.pack("<BIIHB", 1, message_id, len(message), 0, index) + shard)
+        for frame in frames(message):
+            self.send_frame(udp, frame)
 
     def send_frame(self, udp, frame):
         self.timestamp = max(self.timestamp + 1, time.time_ns())
-        header = struct.pack("<BI4sQ", 2, self.sender, os.urandom(4), self.timestamp)
+        header = struct.pack("<BI4sQ", VERSION, self.sender, os.urandom(4), self.timestamp)
         sealed = box("easy_afternm", len(frame) + 16, frame, ctypes.c_uint64(len(frame)), header + bytes(7), self.key)
         udp.sendto(header + sealed, self.address)
 
@@ -58,7 +68,7 @@ class Link:
             self.timestamp = max(self.timestamp, int.from_bytes(frame[1:], "little"))
             return None
         message_id, size, group, index = struct.unpack("<IIHB", frame[1:12])
-        shards, needed = self.fragments.setdefault((message_id, size), {}), -(-size // SHARD)
+        shards, needed = self.fragments.setdefault((message_id, size), {}), shard_count(size)
         if index >= min(32, needed - 32 * group):
             return None
         shards[32 * group + index] = frame[12:]

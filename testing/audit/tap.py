@@ -9,7 +9,7 @@ from functools import cache
 import certificates
 from blocks import ACCEPT, ACTIVATE, COMMAND, read_entry
 from codec import Invalid, Reader
-from link import OPERATOR, SHARD, Link
+from link import OPERATOR, SHARD_MAX, Link, shard_count
 
 BALLOT, POLKA, SUBMIT = b"\2\0", b"\2\1", b"\5"
 LARGE_BATCH = 65
@@ -43,14 +43,15 @@ class Tap:
 
     def passes(self, sender, host, datagram):
         rule = self.network.rule.value
-        too_short_for_a_certificate = len(datagram) < 64 * (2 * self.plan.f + 1)
+        # Each shard of a fragmented certificate is over half the greatest size.
+        too_short_for_a_certificate = len(datagram) < min(64 * (2 * self.plan.f + 1), SHARD_MAX // 2)
         if sender in self.plan.liars or not rule and too_short_for_a_certificate:
             return True
         frame = self.link(host, sender).decrypt(datagram)
         if not frame or frame[0] != 1:
             return not frame or frame[0] != 0 or self.reads(rule, sender, host, frame[1:])
         message_id, size, group, index = struct.unpack("<IIHB", frame[1:12])
-        shards, needed = self.fragments.setdefault((sender, host, message_id, size), {}), -(-size // SHARD)
+        shards, needed = self.fragments.setdefault((sender, host, message_id, size), {}), shard_count(size)
         if len(self.fragments) > FRAGMENTED_MESSAGES:
             del self.fragments[next(iter(self.fragments))]
         if 0 in shards and not shards[0].startswith(

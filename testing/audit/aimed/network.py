@@ -10,7 +10,7 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 from codec import H, digest, listed, number
-from link import Link
+from link import VERSION, Link
 
 from aimed.enrolment import join, token, udp
 from aimed.trial import ANY_FLEET
@@ -138,7 +138,8 @@ def lie_about_joins(t, squatter, state):
         if query[:1] == b"\x80":
             nonce = query[1 : 2 + next(at for at, byte in enumerate(query[1:]) if byte < 128)]
             own = b"\0" + bytes([127, 0, 0, 1]) + number(squatter.getsockname()[1])
-            squatter.sendto(b"\x81" + nonce + b"\0" + os.urandom(32) + listed([own] * 8) + b"\1" + state, asker)
+            head = b"\x82" + nonce + bytes([VERSION, 0])
+            squatter.sendto(head + os.urandom(32) + listed([own] * 8) + b"\1" + state, asker)
 
     asyncio.get_running_loop().add_reader(squatter, answer)
 

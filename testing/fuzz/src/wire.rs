@@ -1,12 +1,11 @@
 //! What arrives on the socket: datagrams from anyone, and frames and messages from enrolled liars.
 
 use std::cell::RefCell;
-use std::sync::LazyLock;
 
 use cordon_host::Message;
 use cordon_ledger::{HostId, LinkKey, Time, encode};
 use cordon_link::discovery::{Answer, EnrolmentState, Question};
-use cordon_link::{Frame, Link};
+use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link, OVERHEAD_BYTES};
 
 use crate::fleet::{HOSTS, ROSTER, secret};
 use crate::{MARK, pieces, samples};
@@ -14,8 +13,12 @@ use crate::{MARK, pieces, samples};
 /// What comes before a shard's contents.
 const SHARD_HEADER_BYTES: usize = 12;
 
-static SHARD_FRAME_BYTES: LazyLock<usize> =
-    LazyLock::new(|| Frame::split(&[0; 2000])[0].bytes().len());
+/// The size that a shard's frame must have, if its header claims the size of the message that it does.
+fn shard_frame_bytes(frame: &[u8]) -> Option<usize> {
+    let claimed = u32::from_le_bytes(*frame.get(5..)?.first_chunk()?) as usize;
+    let shards = claimed.div_ceil(DATAGRAM_BYTES_MAX - OVERHEAD_BYTES - SHARD_HEADER_BYTES);
+    Some(SHARD_HEADER_BYTES + claimed.div_ceil(shards.max(1)))
+}
 
 thread_local! {
     /// The links last from one input to the next, so that incomplete fragmented messages pile up.
@@ -34,7 +37,7 @@ fn key(host: HostId) -> Option<LinkKey> {
 
 fn seal(from: usize, frame: &Frame) -> Vec<u8> {
     LINKS.with_borrow_mut(|links| {
-        links[from].encrypt(Time::ZERO, HostId(0), ROSTER.hosts()[0].link(), frame)
+        links[from].encrypt(Time::ZERO, HostId(0), ROSTER.hosts()[0].link(), frame).to_vec()
     })
 }
 
@@ -52,7 +55,8 @@ pub fn discoveries() -> Vec<Vec<u8>> {
     let (addresses, state) =
         (vec![ROSTER.hosts()[1].address()], Some(EnrolmentState::Refused("no".into())));
     let answer = Answer { id: HostId(1), link: [1; 32], addresses, state }.to_datagram(7);
-    questions.iter().map(|question| question.to_datagram(ROSTER.id(), 7)).chain(answer).collect()
+    let queries = questions.iter().filter_map(|question| question.to_datagram(ROSTER.id(), 7));
+    queries.chain(answer).map(|packet| packet.to_vec()).collect()
 }
 
 pub fn discovery(input: &[u8]) {
@@ -73,8 +77,8 @@ pub fn fragmented_messages() -> Vec<Vec<u8>> {
 pub fn fragmented_message(input: &[u8]) {
     for (&sender, frame) in pieces(input).into_iter().filter_map(<[u8]>::split_first) {
         let mut frame = frame.to_vec();
-        if sender % 2 == 1 {
-            frame.resize(*SHARD_FRAME_BYTES, 0);
+        if let Some(bytes) = shard_frame_bytes(&frame).filter(|_| sender % 2 == 1) {
+            frame.resize(bytes, 0);
         }
         datagram(&seal(usize::from(sender % HOSTS), &Frame::from(frame)));
     }

@@ -12,6 +12,7 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 from codec import Reader, listed, number
+from link import VERSION
 
 from rig.fleet import LabFleet
 from rig.network import filter_input
@@ -19,7 +20,7 @@ from rig.program import wait_for
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, link_between
 
-QUERY, ANSWER, RECOVERY_QUERY, PRESENT = b"\x80", b"\x81", b"\3", b"\4"
+QUERY, ANSWER, RECOVERY_QUERY, PRESENT = b"\x80", b"\x82", b"\3", b"\4"
 OPEN_PORT = 5555
 
 
@@ -42,7 +43,7 @@ def answer_search(victim, stranger, peer, *keys):
     drain(stranger)
     nonce = number(Reader(wait_for(query, every=1.2)[1:]).number())
     for key in keys:
-        stranger.sendto(ANSWER + nonce + number(peer.id) + key + listed([]) + b"\0", victim.address)
+        stranger.sendto(ANSWER + nonce + bytes([VERSION]) + number(peer.id) + key + listed([]) + b"\0", victim.address)
         time.sleep(0.05)
 
 

@@ -6,13 +6,14 @@ Before the fix: the command exits with 0, and writes the new address into agent.
 """
 
 from codec import Reader, number
+from link import VERSION
 
 from rig.fleet import FoundedFleet
 from rig.program import background
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound
 
-QUERY, ANSWER, ENROLLED = b"\x80", b"\x81", b"\0\1\2"
+QUERY, ANSWER, ENROLLED = b"\x80", b"\x82", b"\0\1\2"
 
 
 def lie(udp, liar, claim):
@@ -20,7 +21,7 @@ def lie(udp, liar, claim):
         query, source = udp.recvfrom(2048)
         if query.startswith(QUERY):
             nonce = number(Reader(query[1:]).number())
-            udp.sendto(ANSWER + nonce + number(liar.id) + bytes(32) + claim, source)
+            udp.sendto(ANSWER + nonce + bytes([VERSION]) + number(liar.id) + bytes(32) + claim, source)
 
 
 @fixed_bug("operator-20")

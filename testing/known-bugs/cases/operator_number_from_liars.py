@@ -8,6 +8,7 @@ Before the fix: one of 30 commands fails.
 import shutil
 
 from codec import Reader, number
+from link import VERSION
 
 from rig.fleet import FoundedFleet
 from rig.host import Host
@@ -15,7 +16,7 @@ from rig.program import background, each
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound
 
-QUERY, ANSWER, YOU_ARE_OPERATOR_119 = b"\x80", b"\x81", b"\0\1\0\1\x77"
+QUERY, ANSWER, YOU_ARE_OPERATOR_119 = b"\x80", b"\x82", b"\0\1\0\1\x77"
 
 
 def lie(udp, liar):
@@ -23,7 +24,7 @@ def lie(udp, liar):
         query, source = udp.recvfrom(2048)
         if query.startswith(QUERY):
             nonce = number(Reader(query[1:]).number())
-            udp.sendto(ANSWER + nonce + number(liar.id) + bytes(32) + YOU_ARE_OPERATOR_119, source)
+            udp.sendto(ANSWER + nonce + bytes([VERSION]) + number(liar.id) + bytes(32) + YOU_ARE_OPERATOR_119, source)
 
 
 @fixed_bug("operator-21")

@@ -11,7 +11,7 @@ import threading
 from contextlib import suppress
 
 from codec import Reader, number
-from link import Link
+from link import VERSION, Link
 
 from rig.fleet import FoundedFleet
 from rig.program import summary, wait_for
@@ -26,7 +26,7 @@ def repeat(udp, link, presence, asked):
     while True:
         with suppress(OSError):
             datagram, link.address = udp.recvfrom(2048)
-            if datagram[0] == 2 and (query := link.open(datagram) or b"")[:1] in (RECOVERY_QUERY, WANT_SEALED_PRESENCE):
+            if datagram[0] == VERSION and (query := link.open(datagram) or b"")[:1] in (RECOVERY_QUERY, WANT_SEALED_PRESENCE):
                 asked.add(udp)
                 link.send(udp, PRESENT + number(Reader(query[1:]).number()) + presence)
 

@@ -1,13 +1,11 @@
 """Speaks for a host, with its keys and the audit's codecs. A case that uses this must follow docs/protocol.md."""
 
 import asyncio
-import os
 import socket
-import struct
 import time
 
 from codec import Secret, listed, number, report, sized
-from link import SHARD, Link
+from link import Link, frames
 
 
 def secret(file):
@@ -36,10 +34,8 @@ def ask_as(sender, receiver, message, wanted, key=None):
 
 def send_whole(link, udp, message):
     """Sends a message of any size, with no parity, and slowly enough that a socket's buffer loses little of it."""
-    name = os.urandom(4)
-    for index, at in enumerate(range(0, len(message), SHARD)):
-        head = b"\1" + name + struct.pack("<IHB", len(message), index // 32, index % 32)
-        link.send_frame(udp, head + message[at : at + SHARD].ljust(SHARD, b"\0"))
+    for index, frame in enumerate(frames(message)):
+        link.send_frame(udp, frame)
         if index % 64 == 63:
             time.sleep(0.001)
 

@@ -7,12 +7,13 @@ use std::os::fd::BorrowedFd;
 
 use cordon_host::{Host, Protocol, Setup};
 use cordon_ledger::{HostId, LogIndex, Time};
+use cordon_link::Packet;
 
 /// An outgoing UDP datagram, already encrypted.
 pub struct Datagram {
     pub to: HostId,
     pub address: SocketAddr,
-    pub bytes: Vec<u8>,
+    pub bytes: Packet,
 }
 
 /// A wrapper around the agent's sockets, with which the lab delays and drops datagrams.

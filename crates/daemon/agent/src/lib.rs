@@ -78,5 +78,6 @@ pub use files::{peers, setup};
 pub use guard::programs::chunk_of;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use join::{OwnRecord, catch_up};
+pub use net::buffers::enlarge_buffers;
 pub use seals::parallel::ParallelVerifier;
 pub use start::{keep_program_in_memory, run, start_logging};

@@ -96,9 +96,12 @@ pub const CAPTURE_BACKLOG_BYTES_MAX: usize = 32 << 20;
 
 // The network.
 
-/// Each socket asks for buffers of this size, to absorb bursts. The system may grant less, and uses
-/// the memory only while datagrams are queued.
+/// Each socket asks for buffers of this size, to absorb bursts. The system uses the memory only while
+/// datagrams are queued. `packaging/sysctl.conf` permits the same size.
 pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// A failed send is logged at most this often, and so is a peer that speaks another wire version.
+pub const NETWORK_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An ordinary host caches this many link keys, which covers the committee, its gossip neighbours
 /// and the witnesses that it deals with.
@@ -121,7 +124,7 @@ pub const UNCACHED_SENDER_BURST: Duration = Duration::from_millis(250);
 pub const IMMEDIATE_BYTES_MAX: usize = 11 << 10;
 
 /// The engine sends this many frames of the bulk queue, about 34 KB, before it reads again.
-pub const BULK_FRAMES_PER_TURN: usize = 24;
+pub const BULK_FRAMES_PER_TURN: usize = 29;
 
 /// The bulk queue holds this many bytes, about 90 MB on the wire, or one message for all its
 /// recipients if that is more. A message that does not fit is dropped, as if the network had lost
@@ -131,7 +134,7 @@ pub const BULK_BYTES_MAX: usize = 76 << 20;
 /// A member that has waited this long for a proof has asked other members for it too.
 pub const PROOF_STALE_AFTER: Duration = Duration::from_millis(100);
 
-/// This many datagrams, about 6 MB, may wait for room in the send buffer. Further ones are dropped.
+/// This many datagrams, about 5 MB, may wait for room in the send buffer. Further ones are dropped.
 pub const DEFERRED_DATAGRAMS_MAX: usize = 4096;
 
 /// Those datagrams are tried again after this long, because the engine polls only for reading.
@@ -193,7 +196,7 @@ pub const AMPLIFICATION_MAX: usize = 3;
 
 /// This many frames may wait for an operator's echo, which is enough for a page of blocks. Further
 /// ones are dropped, and the operator asks again.
-pub const OPERATOR_FRAMES_HELD_MAX: usize = 64;
+pub const OPERATOR_FRAMES_HELD_MAX: usize = 78;
 
 /// This many operators' addresses are remembered as validated. An older one is challenged again.
 pub const VALIDATED_ADDRESSES_MAX: usize = 16;

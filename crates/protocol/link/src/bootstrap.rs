@@ -11,8 +11,9 @@ use cordon_ledger::{Digest, Fleet, HostId, LinkKey};
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use crate::discovery::{Answer, Question};
+use crate::discovery::{Answer, Question, answer_heading};
 use crate::limits::{ADDRESSES_MAX, BOOTSTRAP_PEERS_MAX, LEARNED_ADDRESSES_MAX};
+use crate::{Packet, WIRE_VERSION};
 
 /// A peer that has answered a query. Only its address has been verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,13 +73,20 @@ impl Bootstrap {
     }
 
     /// The datagram that puts `question` to whoever is at `address`.
-    pub fn query(&self, address: SocketAddr, question: &Question) -> Vec<u8> {
+    pub fn query(&self, address: SocketAddr, question: &Question) -> Option<Packet> {
         question.to_datagram(self.fleet, self.nonce(address))
     }
 
     /// Only a peer that has received our query at this address can know the nonce.
     fn nonce(&self, address: SocketAddr) -> u64 {
         Digest::of("cordon query", &(self.secret, address)).word(0)
+    }
+
+    /// The wire version of the host at `source`, if the datagram answers our query and that version is
+    /// not ours. Nothing else in such an answer can be read.
+    pub fn other_version(&self, source: SocketAddr, datagram: &[u8]) -> Option<u8> {
+        let (nonce, version) = answer_heading(datagram)?;
+        (version != WIRE_VERSION && nonce == self.nonce(source)).then_some(version)
     }
 
     /// Records the peer that sent an answer. Returns `None` unless the datagram answers a query

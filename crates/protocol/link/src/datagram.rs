@@ -11,10 +11,11 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::limits::{DATAGRAM_BYTES_MAX, OVERHEAD_BYTES};
+use crate::packet::Packet;
 use crate::replay_window::Timestamp;
 
-/// This changes whenever an older host would misread a datagram instead of ignoring it.
-const VERSION: u8 = 2;
+/// The version of everything on the wire. Raise it for any change to a datagram or to an existing message.
+pub const WIRE_VERSION: u8 = 3;
 const TAG_BYTES: usize = 16;
 const _: () = assert!(size_of::<Header>() + TAG_BYTES == OVERHEAD_BYTES);
 
@@ -24,7 +25,9 @@ const _: () = assert!(size_of::<Header>() + TAG_BYTES == OVERHEAD_BYTES);
 pub enum Dropped {
     Truncated,
     Oversized,
-    Version,
+    /// The sender speaks another version of the wire format.
+    #[strum(to_string = "version")]
+    Version(u8),
     /// The receiver knows no key for the id that the datagram claims, or that id is its own.
     Stranger,
     Forged,
@@ -92,12 +95,16 @@ pub(crate) struct Encrypted<'a> {
 
 impl<'a> Encrypted<'a> {
     pub fn parse(datagram: &'a mut [u8]) -> Result<Self, Dropped> {
+        // Nothing else about a datagram of another version is known, not even its greatest size.
+        if let Some(&version) = datagram.first().filter(|&&it| it != WIRE_VERSION) {
+            return Err(Dropped::Version(version));
+        }
         if datagram.len() > DATAGRAM_BYTES_MAX {
             return Err(Dropped::Oversized);
         }
         let (header, rest) = Header::mut_from_prefix(datagram).map_err(|_| Dropped::Truncated)?;
         let (tag, frame) = rest.split_first_chunk_mut().ok_or(Dropped::Truncated)?;
-        (header.version == VERSION).then_some(Self { header, tag, frame }).ok_or(Dropped::Version)
+        Ok(Self { header, tag, frame })
     }
 }
 
@@ -105,14 +112,14 @@ impl<'a> Encrypted<'a> {
 pub(crate) struct SharedKey(XChaCha20Poly1305);
 
 impl SharedKey {
-    pub fn encrypt(&self, sender: HostId, timestamp: Timestamp, frame: &[u8]) -> Vec<u8> {
+    pub fn encrypt(&self, sender: HostId, timestamp: Timestamp, frame: &[u8]) -> Packet {
         let (sender, salt) = (sender.0.into(), rand::random::<u32>().into());
-        let header = Header { version: VERSION, sender, salt, timestamp: timestamp.into() };
+        let header = Header { version: WIRE_VERSION, sender, salt, timestamp: timestamp.into() };
         let mut datagram = [header.as_bytes(), &[0; TAG_BYTES], frame].concat();
         let (tag, body) = datagram[size_of::<Header>()..].split_at_mut(TAG_BYTES);
         let computed = self.0.encrypt_in_place_detached(&header.nonce(), &[], body);
         tag.copy_from_slice(&computed.expect("a box without associated data cannot fail"));
-        datagram
+        Packet::new(datagram).expect("a frame leaves room for the header and the tag")
     }
 
     /// Authenticates the datagram, and decrypts its frame in place.
@@ -137,7 +144,7 @@ mod tests {
         for peer in arbitrary.chain([zero, one, minus_one, [0xff; 32]]) {
             let point = secret.0.diffie_hellman(&peer.into());
             let key = XChaCha20Poly1305::kdf(point.as_bytes().into(), &Default::default());
-            let mut datagram = secret.shared_with(peer).encrypt(HostId(0), 1, b"frame");
+            let mut datagram = secret.shared_with(peer).encrypt(HostId(0), 1, b"frame").to_vec();
             let expected = SharedKey(XChaCha20Poly1305::new(&key));
             assert!(expected.decrypt(Encrypted::parse(&mut datagram).unwrap()).is_ok());
         }

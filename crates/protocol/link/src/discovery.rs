@@ -4,6 +4,9 @@
 //! still in use. These two datagrams are therefore not encrypted. A host tells its id, its link key
 //! and some other hosts' addresses to anyone who knows the fleet's hash. The asker trusts none of
 //! this. It uses the answer only to fetch the log, and then verifies the log's certificates.
+//!
+//! The query `Hello` and the start of an answer stay the same in every version of the wire format. An
+//! asker can therefore always find out which version a host speaks.
 
 use std::net::SocketAddr;
 
@@ -12,10 +15,13 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::limits::ADDRESSES_MAX;
 use crate::limits::QUERY_BYTES;
+use crate::{Packet, WIRE_VERSION};
 
 // A query or an answer begins with one of these, where an encrypted datagram has its version.
 const QUERY: u8 = 0x80;
-const ANSWER: u8 = 0x81;
+const ANSWER: u8 = 0x82;
+/// Version 2 began its answers with this, and did not name itself.
+const ANSWER_OF_VERSION_2: u8 = 0x81;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
@@ -51,7 +57,7 @@ pub enum EnrolmentState {
 
 /// Whether this is a query or an answer, and not an encrypted datagram.
 pub fn is_discovery(datagram: &[u8]) -> bool {
-    matches!(datagram, [QUERY | ANSWER, ..])
+    matches!(datagram, [QUERY | ANSWER | ANSWER_OF_VERSION_2, ..])
 }
 
 /// Shows that the sender knows the fleet's hash, without revealing the hash.
@@ -60,10 +66,11 @@ fn proof(fleet: Digest, nonce: u64) -> Digest {
 }
 
 impl Question {
-    pub fn to_datagram(&self, fleet: Digest, nonce: u64) -> Vec<u8> {
+    /// Returns `None` if the question does not fit a datagram, which takes a name that no host may have.
+    pub fn to_datagram(&self, fleet: Digest, nonce: u64) -> Option<Packet> {
         let mut datagram = encode(&(QUERY, nonce, proof(fleet, nonce), self));
         datagram.resize(datagram.len().max(QUERY_BYTES), 0);
-        datagram
+        Packet::new(datagram)
     }
 
     /// The nonce and the question, if this is a query for this fleet.
@@ -74,14 +81,26 @@ impl Question {
     }
 }
 
+/// The nonce and the sender's wire version, if this is an answer of any version.
+pub(crate) fn answer_heading(datagram: &[u8]) -> Option<(u64, u8)> {
+    match datagram {
+        [ANSWER, rest @ ..] => postcard::from_bytes(rest).ok(),
+        [ANSWER_OF_VERSION_2, rest @ ..] => Some((postcard::from_bytes(rest).ok()?, 2)),
+        _ => None,
+    }
+}
+
 impl Answer {
     /// Returns `None` if the answer would be larger than a query.
-    pub fn to_datagram(&self, nonce: u64) -> Option<Vec<u8>> {
-        Some(encode(&(ANSWER, nonce, self))).filter(|datagram| datagram.len() <= QUERY_BYTES)
+    pub fn to_datagram(&self, nonce: u64) -> Option<Packet> {
+        let datagram = Packet::new(encode(&(ANSWER, nonce, WIRE_VERSION, self)));
+        datagram.filter(|datagram| datagram.len() <= QUERY_BYTES)
     }
 
-    /// The nonce of the query that this datagram answers, and the answer.
+    /// The nonce of the query that this datagram answers, and the answer, if it is of this version.
     pub fn from_datagram(datagram: &[u8]) -> Option<(u64, Self)> {
-        decode(datagram.strip_prefix(&[ANSWER]).filter(|_| datagram.len() <= QUERY_BYTES)?)
+        let body = datagram.strip_prefix(&[ANSWER]).filter(|_| datagram.len() <= QUERY_BYTES)?;
+        let (nonce, version, answer): (_, u8, _) = decode(body)?;
+        (version == WIRE_VERSION).then_some((nonce, answer))
     }
 }

@@ -15,7 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::Dropped;
 use crate::limits::{
     DELIVERED_MESSAGES_MAX, FRAME_BYTES_MAX, GROUP_DATA_SHARDS_MAX, INCOMPLETE_MESSAGES_MAX,
-    INCOMPLETE_MESSAGES_PER_SENDER_MAX, MESSAGE_BYTES_MAX, SHARD_BYTES, SHARDS_HELD_MAX,
+    INCOMPLETE_MESSAGES_PER_SENDER_MAX, MESSAGE_BYTES_MAX, SHARD_BYTES_MAX, SHARDS_HELD_MAX,
     parity_shards,
 };
 
@@ -25,7 +25,7 @@ const SHARD: u8 = 1;
 /// The link itself handles these frames: see [`crate::Link::take_notice`].
 pub(crate) const CLOCK_NOTICE: u8 = 2;
 
-const _: () = assert!(size_of::<ShardHeader>() + SHARD_BYTES == FRAME_BYTES_MAX);
+const _: () = assert!(size_of::<ShardHeader>() + SHARD_BYTES_MAX == FRAME_BYTES_MAX);
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -39,7 +39,18 @@ struct ShardHeader {
     index: u8,
 }
 
-/// The contents of one datagram, before they are encrypted for a receiver.
+/// The size of each shard of a message. The message is spread evenly over the fewest shards that can
+/// hold it, so a certificate that just exceeds one datagram is not padded to the size of two.
+fn shard_bytes(message_bytes: usize) -> usize {
+    message_bytes.div_ceil(shard_count(message_bytes).max(1))
+}
+
+/// How many data shards a message has.
+fn shard_count(message_bytes: usize) -> usize {
+    message_bytes.div_ceil(SHARD_BYTES_MAX)
+}
+
+/// The contents of one datagram, before they are encrypted for a receiver. They always fit.
 #[derive(Clone)]
 pub struct Frame(Vec<u8>);
 
@@ -58,16 +69,16 @@ impl Frame {
         if message.len() < FRAME_BYTES_MAX {
             return vec![Self([&[WHOLE_MESSAGE], message].concat())];
         }
-        let message_id: u32 = rand::random();
+        let (message_id, size) = (rand::random::<u32>(), shard_bytes(message.len()));
         let mut frames = Vec::new();
-        for (group, bytes) in message.chunks(GROUP_DATA_SHARDS_MAX * SHARD_BYTES).enumerate() {
-            let data_shards = bytes.len().div_ceil(SHARD_BYTES);
-            let mut shards = vec![vec![0; SHARD_BYTES]; data_shards];
-            for (shard, chunk) in shards.iter_mut().zip(bytes.chunks(SHARD_BYTES)) {
+        for (group, bytes) in message.chunks(GROUP_DATA_SHARDS_MAX * size).enumerate() {
+            let data_shards = bytes.len().div_ceil(size);
+            let mut shards = vec![vec![0; size]; data_shards];
+            for (shard, chunk) in shards.iter_mut().zip(bytes.chunks(size)) {
                 shard[..chunk.len()].copy_from_slice(chunk);
             }
             if with_parity {
-                shards.resize(data_shards + parity_shards(data_shards), vec![0; SHARD_BYTES]);
+                shards.resize(data_shards + parity_shards(data_shards), vec![0; size]);
                 codec(data_shards).encode(&mut shards).expect("the shards are of one size");
             }
             frames.extend(shards.iter().enumerate().map(|(index, shard)| {
@@ -89,9 +100,11 @@ impl Frame {
     }
 }
 
-/// Makes a frame of arbitrary bytes, so that a test can send what a hostile peer could.
+/// Makes a frame of arbitrary bytes, so that a test can send what a hostile peer could. Bytes that do
+/// not fit are cut off.
 impl From<Vec<u8>> for Frame {
-    fn from(bytes: Vec<u8>) -> Self {
+    fn from(mut bytes: Vec<u8>) -> Self {
+        bytes.truncate(FRAME_BYTES_MAX);
         Self(bytes)
     }
 }
@@ -118,7 +131,7 @@ impl MessageKey {
     /// How many data shards a group has. This is 0 for a group beyond the end of the message.
     fn data_shards(&self, group: u16) -> usize {
         let before = usize::from(group) * GROUP_DATA_SHARDS_MAX;
-        self.message_bytes.div_ceil(SHARD_BYTES).saturating_sub(before).min(GROUP_DATA_SHARDS_MAX)
+        shard_count(self.message_bytes).saturating_sub(before).min(GROUP_DATA_SHARDS_MAX)
     }
 }
 
@@ -135,7 +148,7 @@ struct Incomplete {
 
 impl Incomplete {
     fn assemble(self) -> Option<Vec<u8>> {
-        let mut message = Vec::with_capacity(self.shards_held * SHARD_BYTES);
+        let mut message = Vec::with_capacity(self.shards_held * SHARD_BYTES_MAX);
         for (group, arrived) in self.groups {
             let data_shards = self.key.data_shards(group);
             let mut shards = vec![None; data_shards + parity_shards(data_shards)];
@@ -175,7 +188,7 @@ impl Reassembler {
             return Err(Dropped::Oversized);
         }
         let in_range = needed > 0 && usize::from(header.index) < needed + parity_shards(needed);
-        if header.kind != SHARD || shard.len() != SHARD_BYTES || !in_range {
+        if header.kind != SHARD || shard.len() != shard_bytes(message_bytes) || !in_range {
             return Err(Dropped::Malformed);
         }
         if self.delivered.contains(&key) {
@@ -190,7 +203,7 @@ impl Reassembler {
             message.shards_held += 1;
             self.shards_held += 1;
         }
-        if message.shards_held < message_bytes.div_ceil(SHARD_BYTES) {
+        if message.shards_held < shard_count(message_bytes) {
             return Ok(None);
         }
         self.delivered.truncate(DELIVERED_MESSAGES_MAX - 1);

@@ -8,6 +8,7 @@
 //! | Module | What it holds |
 //! |---|---|
 //! | this file | [`Link`], which caches each peer's key and puts the other modules together |
+//! | `packet` | the type of an outgoing datagram, which bounds its size |
 //! | `datagram` | the format and the encryption of one datagram |
 //! | `replay_window` | refusing a datagram that was recorded and sent again |
 //! | `fast_clocks` | doing so after a restart, if the sender's clock is ahead |
@@ -21,6 +22,7 @@ pub mod discovery;
 mod fast_clocks;
 mod fragmented_message;
 mod limits;
+mod packet;
 mod replay_window;
 
 use std::collections::BTreeMap;
@@ -30,12 +32,13 @@ use lru::LruCache;
 use zerocopy::FromBytes;
 
 pub use bootstrap::{Bootstrap, BootstrapPeer};
-pub use datagram::{Dropped, LinkSecret};
+pub use datagram::{Dropped, LinkSecret, WIRE_VERSION};
 use datagram::{Encrypted, Header, SharedKey};
 pub use fast_clocks::FastClocks;
 pub use fragmented_message::Frame;
 use fragmented_message::{CLOCK_NOTICE, Reassembler};
 pub use limits::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, OVERHEAD_BYTES};
+pub use packet::Packet;
 use replay_window::{Freshness, ReplayWindow, Timestamp};
 
 struct Peer {
@@ -69,7 +72,7 @@ pub struct Link {
     /// The last timestamp for each evicted peer that has sent a clock notice. There is at most one
     /// item for each key that was ever enrolled.
     evicted_corrections: BTreeMap<(HostId, KeyPrefix), Timestamp>,
-    clock_notice: Option<(HostId, Vec<u8>)>,
+    clock_notice: Option<(HostId, Packet)>,
     reassembler: Reassembler,
 }
 
@@ -130,7 +133,7 @@ impl Link {
     }
 
     /// Makes the datagram that carries `frame` to the peer `to`, whose public key is `key`.
-    pub fn encrypt(&mut self, now: Time, to: HostId, key: LinkKey, frame: &Frame) -> Vec<u8> {
+    pub fn encrypt(&mut self, now: Time, to: HostId, key: LinkKey, frame: &Frame) -> Packet {
         // If our clock was far ahead at the start and has since been corrected, the old start time
         // would make us refuse every peer.
         self.started = self.started.min(timestamp_of(now));
@@ -164,7 +167,7 @@ impl Link {
 
     /// The clock notice to send back, if [`Link::open`] has just refused a datagram as too old.
     /// The notice tells a peer whose clock is behind which timestamp its datagrams must exceed.
-    pub fn take_notice(&mut self) -> Option<(HostId, Vec<u8>)> {
+    pub fn take_notice(&mut self) -> Option<(HostId, Packet)> {
         self.clock_notice.take()
     }
 

@@ -5,16 +5,17 @@
 
 // Sizes on the wire. Changing one of these changes the format in `docs/protocol.md`.
 
-/// An Ethernet MTU of 1,500 bytes, less 40 for an IPv6 header and 8 for a UDP header.
-pub const DATAGRAM_BYTES_MAX: usize = 1452;
+/// With its IPv6 and UDP headers, a datagram of this size fits the least MTU that IPv6 allows, 1,280
+/// bytes. It therefore crosses tunnels that drop fragments. QUIC assumes the same (RFC 9000, section 14).
+pub const DATAGRAM_BYTES_MAX: usize = 1200;
 
 /// What encryption adds to a frame: a header of 17 bytes and a Poly1305 tag of 16.
 pub const OVERHEAD_BYTES: usize = 33;
 
 pub(crate) const FRAME_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - OVERHEAD_BYTES;
 
-/// A shard fills a frame, apart from its own header of 12 bytes.
-pub(crate) const SHARD_BYTES: usize = FRAME_BYTES_MAX - 12;
+/// The largest shard fills a frame, apart from its own header of 12 bytes.
+pub(crate) const SHARD_BYTES_MAX: usize = FRAME_BYTES_MAX - 12;
 
 /// Room for a detected input of 4 MiB, and 64 KiB for the reports and fields that travel with it.
 pub const MESSAGE_BYTES_MAX: usize = (4 << 20) + (64 << 10);
@@ -25,7 +26,7 @@ pub(crate) const GROUP_DATA_SHARDS_MAX: usize = 32;
 
 /// How many parity shards follow a group's data shards: from 2 for one shard to 4 for a full group.
 ///
-/// At 1% loss, a message of 64 KiB (47 data shards) arrives whole only 62 times in 100 without
+/// At 1% loss, a message of 64 KiB (57 data shards) arrives whole only 56 times in 100 without
 /// parity. With it, fewer than one message in 10,000 must be sent again.
 pub(crate) fn parity_shards(data_shards: usize) -> usize {
     1 + data_shards.div_ceil(12)
@@ -42,7 +43,7 @@ pub const ADDRESSES_MAX: usize = 16;
 // Reassembly. When one of these limits is reached, the oldest incomplete message is dropped.
 
 /// The memory for all incomplete messages, 12 MiB, which is nearly three of the largest size.
-pub(crate) const SHARDS_HELD_MAX: usize = (12 << 20) / SHARD_BYTES;
+pub(crate) const SHARDS_HELD_MAX: usize = (12 << 20) / SHARD_BYTES_MAX;
 
 /// Bounds the list of incomplete messages, which is searched for every shard that arrives.
 pub(crate) const INCOMPLETE_MESSAGES_MAX: usize = 256;

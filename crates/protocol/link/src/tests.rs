@@ -24,12 +24,15 @@ fn started_at(host: u32, started: Time) -> Link {
 
 fn send(from: &mut Link, to: u32, message: &[u8]) -> Vec<Vec<u8>> {
     let key = key(HostId(to)).unwrap();
-    Frame::split(message).iter().map(|frame| from.encrypt(NOW, HostId(to), key, frame)).collect()
+    Frame::split(message)
+        .iter()
+        .map(|frame| from.encrypt(NOW, HostId(to), key, frame).to_vec())
+        .collect()
 }
 
 /// One datagram for host 1, with the timestamp `now`.
 fn heartbeat(from: &mut Link, now: Time) -> Vec<u8> {
-    from.encrypt(now, HostId(1), key(HostId(1)).unwrap(), &Frame::split(b"ping")[0])
+    from.encrypt(now, HostId(1), key(HostId(1)).unwrap(), &Frame::split(b"ping")[0]).to_vec()
 }
 
 fn accepts(receiver: &mut Link, datagram: &[u8]) -> bool {
@@ -40,7 +43,9 @@ fn accepts(receiver: &mut Link, datagram: &[u8]) -> bool {
 fn any_size_arrives_once_despite_loss_and_reordering() {
     let mut rng = StdRng::seed_from_u64(1);
     let (mut sender, mut receiver) = (link(0), link(1));
-    for size in [0, 1, FRAME_BYTES_MAX - 1, FRAME_BYTES_MAX, 5000, 45_024, 45_025, 65_536] {
+    for size in
+        [0, 1, FRAME_BYTES_MAX - 1, FRAME_BYTES_MAX, 5000, 36_960, 36_961, 45_024, 45_025, 65_536]
+    {
         let mut message = vec![0; size];
         rng.fill_bytes(&mut message);
         let mut datagrams = send(&mut sender, 1, &message);
@@ -49,6 +54,47 @@ fn any_size_arrives_once_despite_loss_and_reordering() {
         let lost = if datagrams.len() > 1 { 2 } else { 0 };
         let opened = datagrams[lost..].iter_mut().filter_map(|d| receiver.open(d, key).unwrap().1);
         assert_eq!(opened.collect::<Vec<_>>(), [message]);
+    }
+}
+
+#[test]
+fn no_datagram_exceeds_1200_bytes_and_every_size_arrives() {
+    let (mut sender, mut receiver) = (link(0), link(1));
+    for size in (0..5000).chain(36_950..36_970).chain([MESSAGE_BYTES_MAX]) {
+        let mut datagrams = send(&mut sender, 1, &vec![7; size]);
+        assert!(datagrams.iter().all(|datagram| datagram.len() <= 1200), "{size}");
+        let opened = datagrams.iter_mut().filter_map(|d| receiver.open(d, key).unwrap().1);
+        assert!(opened.eq([vec![7; size]]), "{size}");
+    }
+    assert_eq!(sender.encrypt(NOW, HostId(1), [9; 32], &vec![0; 9000].into()).len(), 1200);
+}
+
+/// Padding the second datagram would send 2,400 bytes.
+#[test]
+fn a_pushed_certificate_of_21_seals_takes_two_datagrams_and_no_padding() {
+    let frames = Frame::split_without_parity(&[7; 1400]);
+    let sizes = frames.iter().map(|frame| OVERHEAD_BYTES + frame.bytes().len());
+    assert_eq!(Vec::from_iter(sizes), [745, 745]);
+}
+
+#[test]
+fn an_answer_of_another_version_gives_that_version_and_nothing_else() {
+    let (fleet, address) = (cordon_ledger::Digest([1; 32]), ([127, 0, 0, 1], 1).into());
+    let mut asker = Bootstrap::new(fleet, Vec::new());
+    let query = asker.query(address, &discovery::Question::Hello([2; 32])).unwrap();
+    let (nonce, _) = discovery::Question::from_datagram(fleet, &query).unwrap();
+    let answer = discovery::Answer { id: HostId(1), link: [3; 32], addresses: vec![], state: None };
+    let ours = answer.to_datagram(nonce).unwrap();
+    assert!(asker.other_version(address, &ours).is_none());
+    assert!(asker.on_answer(None, address, &ours).is_some());
+    for (version, datagram) in [
+        (2, cordon_ledger::encode(&(0x81_u8, nonce, &answer))),
+        (9, cordon_ledger::encode(&(0x82_u8, nonce, 9_u8, &answer))),
+        (9, cordon_ledger::encode(&(0x82_u8, nonce, 9_u8, "another layout"))),
+    ] {
+        assert_eq!(asker.other_version(address, &datagram), Some(version));
+        assert_eq!(asker.other_version(([127, 0, 0, 2], 1).into(), &datagram), None);
+        assert!(asker.on_answer(None, address, &datagram).is_none());
     }
 }
 
@@ -69,7 +115,8 @@ fn bad_packets_are_dropped_for_the_right_reason() {
     };
     assert_eq!(open(|d| d.truncate(20)), Err(Dropped::Truncated));
     assert_eq!(open(|d| d.resize(2000, 0)), Err(Dropped::Oversized));
-    assert_eq!(open(|d| d[0] = 9), Err(Dropped::Version));
+    assert_eq!(open(|d| d[0] = 9), Err(Dropped::Version(9)));
+    assert_eq!(open(|d| *d = vec![2; 1452]), Err(Dropped::Version(2)));
     assert_eq!(open(|d| d[1] = 7), Err(Dropped::Stranger));
     assert_eq!(open(|d| d[1] = 2), Err(Dropped::Forged));
     assert_eq!(open(|d| d[13] += 1), Err(Dropped::Forged));
@@ -183,7 +230,7 @@ fn a_fast_clock_costs_one_write_and_one_datagram_at_each_restart() {
             recorded.push(heartbeat(&mut sender, now + ahead));
             if !accepts_at(&mut receiver, now, recorded.last().unwrap()) {
                 lost += 1;
-                sender.open(&mut receiver.0.take_notice().unwrap().1, key).unwrap_err();
+                sender.open(&mut receiver.0.take_notice().unwrap().1.to_vec(), key).unwrap_err();
             }
             saved = receiver.1.take_changed().inspect(|_| writes += 1).unwrap_or(saved);
         }
@@ -210,7 +257,7 @@ fn one_run_with_a_slow_clock_costs_datagrams_only_after_the_next_start() {
     let now = NOW + SECOND;
     receiver = restarted(&receiver.1.take_changed().unwrap(), now);
     assert!(!accepts_at(&mut receiver, now, &heartbeat(&mut sender, now)));
-    sender.open(&mut receiver.0.take_notice().unwrap().1, key).unwrap_err();
+    sender.open(&mut receiver.0.take_notice().unwrap().1.to_vec(), key).unwrap_err();
     assert!(accepts_at(&mut receiver, now, &heartbeat(&mut sender, now)));
 
     let now = NOW + SECOND * 7200;
@@ -241,7 +288,7 @@ fn a_clock_that_is_behind_costs_one_datagram() {
     let (to, notice) = receiver.take_notice().unwrap();
     assert_eq!(to, HostId(0));
     for _ in 0..3 {
-        assert_eq!(sender.open(&mut notice.clone(), key), Err(Dropped::ClockNotice));
+        assert_eq!(sender.open(&mut notice.to_vec(), key), Err(Dropped::ClockNotice));
         assert_eq!(sender.take_notice(), None);
         assert!(accepts(&mut receiver, &heartbeat(&mut sender, NOW)));
     }
@@ -255,8 +302,8 @@ fn a_clock_that_is_behind_costs_one_datagram_however_often_the_peer_leaves_the_c
     let evict = |sender: &mut Link| sender.warm(HostId(2), key(HostId(2)).unwrap());
     assert!(!accepts(&mut receiver, &heartbeat(&mut sender, NOW)));
     evict(&mut sender);
-    let (_, mut notice) = receiver.take_notice().unwrap();
-    assert_eq!(sender.open(&mut notice, key), Err(Dropped::ClockNotice));
+    let (_, notice) = receiver.take_notice().unwrap();
+    assert_eq!(sender.open(&mut notice.to_vec(), key), Err(Dropped::ClockNotice));
     for _ in 0..3 {
         assert!(accepts(&mut receiver, &heartbeat(&mut sender, NOW)), "network-26");
         evict(&mut sender);

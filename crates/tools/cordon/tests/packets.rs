@@ -64,7 +64,7 @@ impl Attack {
     }
 
     fn seal(&self, link: &mut Link, message: &[u8]) -> Vec<u8> {
-        link.encrypt(wall_clock(), TARGET, self.target().1, &Frame::split(message)[0])
+        link.encrypt(wall_clock(), TARGET, self.target().1, &Frame::split(message)[0]).to_vec()
     }
 
     fn send(&mut self, datagram: &[u8]) {

@@ -72,6 +72,11 @@ fn the_samples_of_every_released_version_open_whole() {
 }
 
 #[test]
+fn no_datagram_is_fragmented_and_another_wire_version_is_named() {
+    run_isolated("crates/tools/cordon/tests/transcripts/wire.md");
+}
+
+#[test]
 fn commands_need_two_of_three_keys() {
     run("crates/tools/cordon/tests/transcripts/two_keys.md");
 }

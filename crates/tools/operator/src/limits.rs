@@ -13,6 +13,9 @@ pub const REPLY_SLACK: Duration = Duration::from_millis(120);
 /// The receive buffer to ask for, so that replies can queue while a page of blocks is verified.
 pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
+/// A subcommand remembers this many hosts that speak another wire version, which covers a whole fleet.
+pub const OTHER_VERSIONS_MAX: usize = 1 << 16;
+
 /// How often one chunk of a file is requested from a host, since datagrams can be lost.
 pub const REQUESTS_PER_CHUNK: usize = 3;
 

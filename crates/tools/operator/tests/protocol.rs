@@ -157,10 +157,14 @@ fn the_code_opens_the_datagrams() {
     let opened =
         Link::new(host, host_secret, 1, Time::ZERO).open(&mut pull, |_| Some(operator_key));
     let message = Message::Gossip(gossip::Message::Pull { first: Height(1) });
-    assert_eq!(opened, Ok((operator, Some(encode(&message)))));
+    let mut asker = Link::new(operator, operator_secret.clone(), 1, Time::ZERO);
+    let made =
+        asker.encrypt(Time::from_secs(1), host, host_key, &Frame::split(&encode(&message))[0]);
+    let advice = format!("the code now makes:\ndatagram-pull {}", hex::encode(&*made));
+    assert_eq!(opened, Ok((operator, Some(encode(&message)))), "{advice}");
 
     let mut link = Link::new(operator, operator_secret, 1, Time::ZERO);
-    let open = |mut shard: Vec<u8>| link.open(&mut shard, |_| Some(host_key)).unwrap().1;
+    let open = |mut shard: Vec<u8>| link.open(&mut shard, |_| Some(host_key)).ok()?.1;
     let (opened, page) =
         (published("datagram-page").find_map(open), published("page").next().unwrap());
     let mut sender = Link::new(host, secret(host).link(), 1, Time::ZERO);
@@ -168,7 +172,7 @@ fn the_code_opens_the_datagrams() {
     let line = |shard| {
         format!(
             "datagram-page {}\n",
-            hex::encode(sender.encrypt(Time::from_secs(1), operator, operator_key, &shard))
+            hex::encode(&*sender.encrypt(Time::from_secs(1), operator, operator_key, &shard))
         )
     };
     assert!(opened == Some(page), "the code now makes:\n{}", shards.map(line).collect::<String>());

@@ -8,8 +8,8 @@ use std::thread::{self, JoinHandle};
 
 use cordon_host::{Host, Input, Message, NotReady, gossip, transfer};
 use cordon_ledger::{Chain, Entry, HostId, Join, LinkKey, RateLimiter, Rejection, Time};
-use cordon_link::Bootstrap;
 use cordon_link::discovery::{ADDRESSES_MAX, Answer, EnrolmentState, Question};
+use cordon_link::{Bootstrap, Packet};
 
 use crate::clock::wall_clock;
 use crate::files::peers::{self, PeersFile};
@@ -20,7 +20,7 @@ use crate::limits::{
 
 /// Something that discovery asks the network to do.
 pub(crate) enum DiscoveryAction {
-    Datagram(SocketAddr, Vec<u8>),
+    Datagram(SocketAddr, Packet),
     Send(HostId, Message),
     Input(Input),
 }
@@ -130,7 +130,7 @@ impl Discovery {
             (Question::Hello(self.link), self.bootstrap.next_addresses(SEARCH_ADDRESSES));
         addresses
             .into_iter()
-            .map(|to| DiscoveryAction::Datagram(to, self.bootstrap.query(to, &hello)))
+            .filter_map(|to| Some(DiscoveryAction::Datagram(to, self.bootstrap.query(to, &hello)?)))
             .collect()
     }
 

@@ -5,13 +5,13 @@
 //! log. So each datagram is sent under every identity, and any of them may open one that arrives.
 
 use cordon_ledger::{HostId, LinkKey, Time};
-use cordon_link::{Dropped, Frame, Link};
+use cordon_link::{Dropped, Frame, Link, Packet};
 
 /// Oldest first, and never empty.
 pub(crate) struct Links(pub Vec<Link>);
 
 impl Links {
-    pub fn encrypt(&mut self, now: Time, to: HostId, key: LinkKey, frame: &Frame) -> Vec<Vec<u8>> {
+    pub fn encrypt(&mut self, now: Time, to: HostId, key: LinkKey, frame: &Frame) -> Vec<Packet> {
         self.0.iter_mut().map(|link| link.encrypt(now, to, key, frame)).collect()
     }
 
@@ -25,7 +25,7 @@ impl Links {
         outcomes.find(|it| !matches!(it, Err(Dropped::Forged))).unwrap_or(Err(Dropped::Forged))
     }
 
-    pub fn take_notice(&mut self) -> Option<(HostId, Vec<u8>)> {
+    pub fn take_notice(&mut self) -> Option<(HostId, Packet)> {
         self.0.iter_mut().find_map(Link::take_notice)
     }
 

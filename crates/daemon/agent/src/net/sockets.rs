@@ -15,7 +15,7 @@ use rustix::net::sockopt::set_socket_reuseport;
 use socket2::{Domain, Socket, Type};
 
 use crate::files::previous_agent::retry_while_held;
-use crate::limits::SOCKET_BUFFER_BYTES;
+use crate::net::buffers;
 
 pub(crate) struct PolledSocket {
     pub socket: UdpSocket,
@@ -210,8 +210,7 @@ fn open(address: SocketAddr, peer: Option<SocketAddr>) -> io::Result<UdpSocket> 
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     set_socket_reuseport(&socket, peer.is_some())?;
-    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    buffers::enlarge_or_warn(&socket)?;
     socket.bind(&address.into())?;
     if let Some(peer) = peer {
         socket.connect(&peer.into())?;

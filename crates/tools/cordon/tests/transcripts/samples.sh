@@ -1,4 +1,4 @@
-# Opens copies of the fleets in testing/samples. Their ports are fixed, so this needs a network of its own.
+# Helpers for the transcripts that have a network of their own. The fleets in testing/samples need one, as their ports are fixed.
 . crates/tools/cordon/tests/transcripts/fleet.sh
 ip link set lo up
 

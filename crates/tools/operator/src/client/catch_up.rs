@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cordon_agent::wall_clock;
 use cordon_host::{Message, Presence};
 use cordon_ledger::{Chain, Height, HostId, Time};
@@ -37,12 +37,18 @@ impl Session {
         let deadline = Instant::now() + patience;
         while self.catch_up() == Reached::SomeHosts && Instant::now() < deadline {}
         self.check_key()?;
+        if self.reached == Reached::Nobody {
+            self.peer.check_versions()?;
+        }
         ensure!(self.reached != Reached::Nobody, NOBODY_ANSWERS);
         Ok(())
     }
 
     /// Fails unless the last catch-up showed that this session has the current log.
     pub(crate) fn ensure_current(&self) -> Result<()> {
+        if self.reached != Reached::Quorum {
+            self.peer.check_versions().context("the current log could not be read")?;
+        }
         ensure!(
             self.reached == Reached::Quorum,
             "the current log could not be read: fewer than 2f+1 members say that it ends at entry {}, \

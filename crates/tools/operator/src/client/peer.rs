@@ -8,14 +8,15 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use cordon_agent::wall_clock;
+use anyhow::{Context, Result, bail};
+use cordon_agent::{enlarge_buffers, wall_clock};
 use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
 use cordon_link::discovery::{Answer, EnrolmentState, Question, is_discovery};
-use cordon_link::{Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret};
+use cordon_link::{
+    Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret, Packet, WIRE_VERSION,
+};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use crate::limits;
 
@@ -25,7 +26,7 @@ pub(crate) struct Socket(UdpSocket);
 impl Socket {
     pub fn bind(address: SocketAddr) -> std::io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
-        set_socket_recv_buffer_size(&socket, limits::SOCKET_BUFFER_BYTES)?;
+        enlarge_buffers(&socket, limits::SOCKET_BUFFER_BYTES)?;
         socket.set_nonblocking(true)?;
         Ok(Self(socket))
     }
@@ -41,7 +42,7 @@ impl Socket {
     }
 
     /// An error is ignored like any other loss of a datagram, since every caller asks again.
-    pub fn send(&self, to: SocketAddr, datagram: &[u8]) {
+    pub fn send(&self, to: SocketAddr, datagram: &Packet) {
         self.0.send_to(datagram, to).ok();
     }
 
@@ -79,6 +80,8 @@ pub(crate) struct Peer {
     /// A link for each id that this peer has used. There are at most 256 operators' ids.
     links: BTreeMap<HostId, Link>,
     pub bootstrap: Bootstrap,
+    /// The wire version at each address that has answered a query in another version than ours.
+    pub other_versions: BTreeMap<SocketAddr, u8>,
 }
 
 impl Peer {
@@ -90,6 +93,7 @@ impl Peer {
             reported_numbers: BTreeMap::new(),
             links: BTreeMap::new(),
             bootstrap,
+            other_versions: BTreeMap::new(),
         }
     }
 
@@ -118,7 +122,22 @@ impl Peer {
     }
 
     pub fn ask(&self, address: SocketAddr, question: &Question) {
-        self.socket.send(address, &self.bootstrap.query(address, question));
+        self.bootstrap.query(address, question).inspect(|query| self.socket.send(address, query));
+    }
+
+    /// Asks whoever is at `address` who it is.
+    pub fn greet(&self, address: SocketAddr) {
+        self.ask(address, &Question::Hello(self.secret.public()));
+    }
+
+    /// Fails if a host has answered in another wire version. A caller that got too few answers calls this
+    /// first, since such hosts would otherwise seem to be down.
+    pub fn check_versions(&self) -> Result<()> {
+        let Some((address, version)) = self.other_versions.first_key_value() else { return Ok(()) };
+        bail!(
+            "the host at {address} speaks wire version {version}, and this program speaks {WIRE_VERSION}; \
+             use the same version of Cordon as the fleet"
+        )
     }
 
     /// Asks `count` seeds who they are, and as many of the addresses that earlier answers gave.
@@ -165,6 +184,11 @@ impl Peer {
         loop {
             let (mut datagram, source) = self.socket.receive(until)?;
             if is_discovery(&datagram) {
+                if let Some(version) = self.bootstrap.other_version(source, &datagram)
+                    && self.other_versions.len() < limits::OTHER_VERSIONS_MAX
+                {
+                    self.other_versions.insert(source, version);
+                }
                 if let Some((peer, answer)) = self.bootstrap.on_answer(fleet, source, &datagram) {
                     if let (Some(_), Some(EnrolmentState::Operator(number))) =
                         (fleet, &answer.state)

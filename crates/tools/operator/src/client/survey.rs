@@ -44,6 +44,23 @@ impl Session {
         answers
     }
 
+    /// Finds out which of these silent hosts speak another wire version, and which version that is.
+    pub(crate) fn query_other_versions(&mut self, hosts: &[HostId]) -> BTreeMap<HostId, u8> {
+        let address = |&host: &HostId| Some((host, self.chain().fleet().get(host)?.address()));
+        let hosts = Vec::from_iter(hosts.iter().filter_map(address));
+        self.peer.other_versions.clear();
+        let mut bursts = hosts.chunks(limits::SURVEY_BURST_HOSTS).peekable();
+        while let Some(burst) = bursts.next() {
+            burst.iter().for_each(|&(_, address)| self.peer.greet(address));
+            let is_last = bursts.peek().is_none();
+            let until = Instant::now()
+                + if is_last { self.reply_timeout() } else { limits::SURVEY_BURST_GAP };
+            while self.receive(until).is_some() {}
+        }
+        let version = |(host, at)| Some((host, *self.peer.other_versions.get(&at)?));
+        hosts.into_iter().filter_map(version).collect()
+    }
+
     /// Surveys hosts with a recovery query, which each answers with its height and its health.
     pub(crate) fn query_presence(
         &mut self,

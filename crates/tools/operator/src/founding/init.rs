@@ -18,7 +18,7 @@ use cordon_ledger::{
     Verifier, check_address, check_host_name, check_name, encode,
 };
 use cordon_link::discovery::{Answer, EnrolmentState, Question};
-use cordon_link::{Frame, Link};
+use cordon_link::{Frame, Link, Packet};
 
 use crate::client::peer::Socket;
 use crate::founding::keys::make_operator_key;
@@ -107,7 +107,7 @@ impl Founders {
         datagram: &[u8],
         operator: &Secret,
         fleet: Option<Digest>,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Packet> {
         let (nonce, Question::Join { join, .. }) = Question::from_datagram(self.scope, datagram)?
         else {
             return None;

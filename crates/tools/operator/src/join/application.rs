@@ -104,6 +104,9 @@ impl Application {
                 _ => refused_at = None,
             }
         }
+        if answers.0.is_empty() {
+            peer.check_versions()?;
+        }
         match (answers.0.is_empty(), is_founding) {
             (true, true) => bail!(
                 "`cordon init` does not answer; if it has ended, use a token from `cordon token create`"

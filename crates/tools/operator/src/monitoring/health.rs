@@ -12,6 +12,7 @@ pub struct Unprotected {
 }
 
 pub(crate) const LAGGING: &str = "lagging";
+pub(crate) const OTHER_VERSION: &str = "other version";
 pub(crate) const OVERRIDDEN: &str = "overridden";
 
 /// Why the host that gave `answer` is not current, or `None` if it is. `certificate` is the

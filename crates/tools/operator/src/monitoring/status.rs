@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use cordon_host::Presence;
 use cordon_ledger::{Epoch, HostId, LogIndex};
+use cordon_link::WIRE_VERSION;
 use serde::Serialize;
 
 use crate::client::names::HostNames;
@@ -14,8 +15,8 @@ use crate::client::unordered::{Unordered, list_unordered};
 use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
-use crate::monitoring::health::{LAGGING, OVERRIDDEN, Unprotected, why_not_current};
 use crate::monitoring::lost_evidence::find_lost_evidence;
+use crate::monitoring::health::{LAGGING, OTHER_VERSION, OVERRIDDEN, Unprotected, why_not_current};
 
 /// The fleet's state, as `cordon status --json` prints it.
 #[derive(Debug, Serialize)]
@@ -27,6 +28,8 @@ pub struct Status {
     /// Every host that is not known to be current, the unreachable ones included.
     pub behind: Vec<HostId>,
     pub unreachable: Vec<HostId>,
+    /// The wire version of each host that speaks another than this program. Nothing else is known of them.
+    pub wire_versions: BTreeMap<HostId, u8>,
     /// Hosts on which a local override allows what the log blocks.
     pub overridden: Vec<HostId>,
     /// The hosts that are behind or overridden.
@@ -155,6 +158,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         current: hosts.len() - behind.len(),
         behind,
         unreachable: hosts_where(&|host| !answers.contains_key(&host)),
+        wire_versions: BTreeMap::new(),
         overridden: hosts_where(&|host| answers.get(&host).is_some_and(|answer| answer.overridden)),
         stale: session.ensure_current().is_err(),
         too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
@@ -183,6 +187,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         session.history(),
         [behind, overridden, committee, awaited].into_iter().flatten(),
     );
+    status.note_other_versions(session.query_other_versions(&status.unreachable));
     status.assess(0)
 }
 
@@ -247,6 +252,26 @@ fn service_rows(session: &Session) -> Vec<Service> {
 }
 
 impl Status {
+    /// Corrects what the survey took for silence. Such hosts may be working well among themselves.
+    fn note_other_versions(&mut self, versions: BTreeMap<HostId, u8>) {
+        self.unreachable.retain(|host| !versions.contains_key(host));
+        let unprotected = self.unprotected.iter_mut().map(|it| (it.host, &mut it.why));
+        let members = self.members.iter_mut().map(|it| (it.host, &mut it.state));
+        for (_, state) in unprotected.chain(members).filter(|it| versions.contains_key(&it.0)) {
+            *state = OTHER_VERSION;
+        }
+        self.wire_versions = versions;
+        if self.is_committee_of_other_version() {
+            (self.paused, self.too_few_witnesses) = (false, false);
+        }
+    }
+
+    /// Whether 2f+1 members speak another wire version, so that this program cannot tell how they are.
+    fn is_committee_of_other_version(&self) -> bool {
+        let others = self.members.iter().filter(|member| member.state == OTHER_VERSION);
+        3 * others.count() > 2 * self.members.len()
+    }
+
     fn has_recovering_member(&self) -> bool {
         self.members.iter().any(|member| member.state == "recovering")
     }
@@ -265,7 +290,13 @@ impl Status {
         // There are as many archivists as seats, so this means that fewer than 2f+1 have the whole
         // log.
         let is_thin = |it: &Archive| 3 * it.complete.len() < 2 * it.archivists.len();
+        let theirs = BTreeSet::from_iter(self.wire_versions.values().map(u8::to_string));
+        let versions = format!(
+            "this program speaks wire version {WIRE_VERSION}, and cannot ask the hosts that speak {}",
+            Vec::from_iter(theirs).join(" or ")
+        );
         let problems = [
+            (!self.wire_versions.is_empty(), versions.as_str()),
             (unprotected > tolerated, hosts.as_str()),
             (self.paused, "too few members can vote, so no new exploit can be confirmed"),
             (self.stale, "the current log could not be read, so this status may be out of date"),
@@ -342,8 +373,9 @@ impl fmt::Display for Status {
             writeln!(f, "to be seated {}", self.names.abridged(&self.awaited))?;
         }
         let state = if self.paused { "PAUSED: too few members can vote" } else { "confirming" };
+        let state = if self.is_committee_of_other_version() { "state unknown" } else { state };
         writeln!(f, "committee    epoch {}, {state}", self.epoch)?;
-        for state in ["voting", "paused", "recovering", "elsewhere", "unreachable"] {
+        for state in ["voting", "paused", "recovering", "elsewhere", OTHER_VERSION, "unreachable"] {
             let members = self.members.iter().filter(|member| member.state == state);
             let hosts: Vec<HostId> = members.map(|member| member.host).collect();
             if !hosts.is_empty() {
