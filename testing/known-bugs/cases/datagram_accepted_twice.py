@@ -36,7 +36,7 @@ def answer_search(victim, stranger, peer, *keys):
     """Waits until the victim searches and asks the stranger, who then claims the peer's id with each key."""
 
     def query():
-        stranger.sendto(b"\2" + b"\x7f" * 40, victim.address)
+        stranger.sendto(bytes([VERSION]) + b"\x7f" * 40, victim.address)
         return next((datagram for datagram in drain(stranger) if datagram.startswith(QUERY)), None)
 
     wait_for(lambda: not victim.is_ready())

@@ -10,14 +10,14 @@ import contextlib
 import threading
 
 from codec import listed, number, sized
-from link import Link
+from link import VERSION, Link
 from rig.fleet import FoundedFleet
 from rig.services import bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, secret
 
 KNOWN, WRONG, SECRET = 1, 2, 3
-EVIDENCE, FROM_THE_OPERATOR = b"\7", b"\2\xff\xff\xff\xff"
+EVIDENCE, FROM_THE_OPERATOR = b"\7", bytes([VERSION]) + b"\xff\xff\xff\xff"
 STRICT = "    sink = 1;", "    if (size && data[0] != 'R') return 0;"
 
 

@@ -19,9 +19,6 @@ pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 /// or scheduling delay, and do not matter to the expiry of tokens.
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 
-/// The notes on peers whose clocks are ahead are written at most this often, so that liars cannot keep the disk busy.
-pub const FAST_CLOCKS_SAVED_EVERY: Duration = Duration::from_secs(1);
-
 /// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
 /// A member's is lowered by 15, which is as far as the packaged unit permits.
 pub const NICENESS_PER_URGENCY: i32 = 5;
@@ -99,6 +96,11 @@ pub const CAPTURE_BACKLOG_BYTES_MAX: usize = 32 << 20;
 /// Each socket asks for buffers of this size, to absorb bursts. The system uses the memory only while
 /// datagrams are queued. `packaging/sysctl.conf` permits the same size.
 pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// This many messages, of this size in all, may wait for a note on their sender's clock to be saved. That
+/// covers a write of 20 ms on a member that gets 50,000 messages a second. Further ones are dropped.
+pub const HELD_MESSAGES_MAX: usize = 1024;
+pub const HELD_BYTES_MAX: usize = 3 * cordon_link::MESSAGE_BYTES_MAX;
 
 /// A failed send is logged at most this often, and so is a peer that speaks another wire version.
 pub const NETWORK_WARNING_INTERVAL: Duration = Duration::from_secs(10);

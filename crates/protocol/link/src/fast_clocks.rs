@@ -3,6 +3,9 @@
 //! A new link refuses the timestamps from before its start. That covers all that an earlier one accepted,
 //! except from such peers. Saving their timestamps would take a write for each datagram. So the host saves
 //! how far ahead each has been, rounded up to a power of two, which no peer can change more than 44 times in a run.
+//!
+//! A crash can come at any moment, so the host must not act on such a peer's message before the note that
+//! covers it is durable, or its own clock has passed the message's timestamp.
 
 use std::collections::BTreeMap;
 
@@ -18,51 +21,86 @@ use crate::{KeyPrefix, Link, prefix, timestamp_of};
 struct Note {
     ceiling: Timestamp,
     lead: Timestamp,
+    /// The version of the notes in which this one last changed.
+    #[serde(skip)]
+    since: NotesVersion,
+}
+
+/// Counts the changes to the notes during this run.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NotesVersion(u64);
+
+/// A timestamp that a restarted host could accept again. See [`FastClocks::is_safe`].
+#[derive(Clone, Copy)]
+pub struct Ahead {
+    timestamp: Timestamp,
+    noted_in: NotesVersion,
+}
+
+impl Ahead {
+    /// When this host's clock reaches the timestamp.
+    pub fn passed_at(self) -> Time {
+        Time::from_nanos(self.timestamp)
+    }
 }
 
 /// There is at most one note for each key that was ever enrolled.
 #[derive(Default)]
 pub struct FastClocks {
     notes: BTreeMap<(HostId, KeyPrefix), Note>,
-    is_changed: bool,
+    version: NotesVersion,
+    saved: NotesVersion,
 }
 
 impl FastClocks {
     /// Has the new `links` refuse whatever an earlier run may have accepted. `saved` is the last result of
-    /// [`FastClocks::take_changed`], and counts as empty if it is damaged.
+    /// [`FastClocks::unsaved`], and counts as empty if it is damaged.
     ///
     /// Each lead becomes a ceiling, which lapses once the clock has passed it. So one run with a
     /// wrong clock does not cost a datagram from every peer at each later start.
     pub fn restore(saved: &[u8], links: &mut [Link]) -> Self {
         let started = links.iter().map(|link| link.started).max().unwrap_or(0);
         let mut notes: BTreeMap<_, Note> = decode(saved).unwrap_or_default();
-        let is_changed = !notes.is_empty();
+        let version = NotesVersion((!notes.is_empty()).into());
         notes.retain(|&name, note| {
             let floor = note.ceiling.max(started.saturating_add(note.lead));
             if floor > started {
                 links.iter_mut().for_each(|link| _ = link.evicted_floors.insert(name, floor));
             }
-            *note = Note { ceiling: floor.saturating_add(CORRECTED_TIMESTAMPS), lead: 0 };
+            let ceiling = floor.saturating_add(CORRECTED_TIMESTAMPS);
+            *note = Note { ceiling, lead: 0, since: version };
             floor > started
         });
-        Self { notes, is_changed }
+        Self { notes, version, saved: NotesVersion::default() }
     }
 
-    /// Takes note of `from`, whose datagram [`Link::open`] has just accepted, if its clock is ahead.
-    pub fn observe(&mut self, now: Time, link: &Link, from: HostId) {
-        let Some(peer) = link.peers.peek(&from) else { return };
-        let (name, highest) = ((from, prefix(peer.key)), peer.received.highest());
-        let ahead = highest.saturating_sub(timestamp_of(now));
-        let note = self.notes.get(&name).copied().unwrap_or_default();
-        if highest > note.ceiling && ahead > note.lead {
-            let lead = ahead.max(CLOCK_LEAD_MIN).checked_next_power_of_two();
-            self.notes.insert(name, Note { lead: lead.unwrap_or(Timestamp::MAX), ..note });
-            self.is_changed = true;
+    /// Takes note of `from`, whose datagram `link` has just accepted, if its clock is ahead. If this
+    /// returns a value, the message must wait until [`FastClocks::is_safe`] holds for it.
+    #[must_use]
+    pub fn observe(&mut self, now: Time, link: &Link, from: HostId) -> Option<Ahead> {
+        let peer = link.peers.peek(&from)?;
+        let timestamp = peer.received.highest();
+        let lead = timestamp.checked_sub(timestamp_of(now)).filter(|&lead| lead > 0)?;
+        let note = self.notes.entry((from, prefix(peer.key))).or_default();
+        if timestamp > note.ceiling && lead > note.lead {
+            let rounded = lead.max(CLOCK_LEAD_MIN).checked_next_power_of_two();
+            self.version.0 += 1;
+            (note.lead, note.since) = (rounded.unwrap_or(Timestamp::MAX), self.version);
         }
+        Some(Ahead { timestamp, noted_in: note.since }).filter(|&it| !self.is_safe(now, it))
     }
 
-    /// The bytes to save, if they have changed since the last call.
-    pub fn take_changed(&mut self) -> Option<Vec<u8>> {
-        std::mem::take(&mut self.is_changed).then(|| encode(&self.notes))
+    /// Whether a host that restarted now would refuse the timestamp.
+    pub fn is_safe(&self, now: Time, ahead: Ahead) -> bool {
+        ahead.noted_in <= self.saved || ahead.passed_at() <= now
+    }
+
+    /// The bytes to save, unless they have been saved, and the version to give to [`FastClocks::on_saved`].
+    pub fn unsaved(&self) -> Option<(NotesVersion, Vec<u8>)> {
+        (self.version > self.saved).then(|| (self.version, encode(&self.notes)))
+    }
+
+    pub fn on_saved(&mut self, version: NotesVersion) {
+        self.saved = version;
     }
 }

@@ -34,7 +34,7 @@ use zerocopy::FromBytes;
 pub use bootstrap::{Bootstrap, BootstrapPeer};
 pub use datagram::{Dropped, LinkSecret, WIRE_VERSION};
 use datagram::{Encrypted, Header, SharedKey};
-pub use fast_clocks::FastClocks;
+pub use fast_clocks::{Ahead, FastClocks, NotesVersion};
 pub use fragmented_message::Frame;
 use fragmented_message::{CLOCK_NOTICE, Reassembler};
 pub use limits::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, OVERHEAD_BYTES};

@@ -197,24 +197,43 @@ fn restarted(saved: &[u8], at: Time) -> (Link, FastClocks) {
     (link, notes)
 }
 
-fn accepts_at((link, notes): &mut (Link, FastClocks), now: Time, datagram: &[u8]) -> bool {
-    let opened = link.open(&mut datagram.to_vec(), key);
-    opened.inspect(|&(from, _)| notes.observe(now, link, from)).is_ok()
+/// Whether the link accepts the datagram, and if so, what its message must wait for.
+fn open_at(
+    (link, notes): &mut (Link, FastClocks),
+    now: Time,
+    datagram: &[u8],
+) -> Option<Option<Ahead>> {
+    let (from, _) = link.open(&mut datagram.to_vec(), key).ok()?;
+    Some(notes.observe(now, link, from))
 }
 
-/// The receiver accepts a datagram, and restarts a second later.
-fn is_accepted_twice(clock_ahead: Time, has_time_to_save: bool) -> bool {
+fn accepts_at(receiver: &mut (Link, FastClocks), now: Time, datagram: &[u8]) -> bool {
+    open_at(receiver, now, datagram).is_some()
+}
+
+/// Saves the notes, and returns them if they had changed.
+fn save(notes: &mut FastClocks) -> Option<Vec<u8>> {
+    let (version, bytes) = notes.unsaved()?;
+    notes.on_saved(version);
+    Some(bytes)
+}
+
+/// The receiver gets a datagram, and restarts a second later. Returns in how many of its two runs it
+/// acts on the message. The second run has time for everything.
+fn deliveries(clock_ahead: Time, has_time_to_save: bool) -> usize {
     let (recorded, mut first) =
         (heartbeat(&mut link(0), NOW + clock_ahead), restarted(&[], NOW - SECOND));
-    assert!(accepts_at(&mut first, NOW, &recorded));
-    let saved = first.1.take_changed().filter(|_| has_time_to_save).unwrap_or_default();
-    accepts_at(&mut restarted(&saved, NOW + SECOND), NOW + SECOND, &recorded)
+    let wait = open_at(&mut first, NOW, &recorded).unwrap();
+    let saved = has_time_to_save.then(|| save(&mut first.1)).flatten().unwrap_or_default();
+    let by_first = wait.is_none_or(|ahead| first.1.is_safe(NOW + SECOND, ahead));
+    let by_second = accepts_at(&mut restarted(&saved, NOW + SECOND), NOW + SECOND, &recorded);
+    usize::from(by_first) + usize::from(by_second)
 }
 
 #[test]
 fn a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock() {
     for ahead in [Time::ZERO, SECOND / 2, SECOND * 2, SECOND * 86_400, SECOND * u32::MAX * 4] {
-        assert!(!is_accepted_twice(ahead, true), "network-14: {ahead:?} ahead");
+        assert_eq!(deliveries(ahead, true), 1, "network-14: {ahead:?} ahead");
     }
 }
 
@@ -225,14 +244,14 @@ fn a_fast_clock_costs_one_write_and_one_datagram_at_each_restart() {
     for start in (0..4).map(|run| NOW + SECOND * 1000 * run) {
         let (mut receiver, mut writes, mut lost) = (restarted(&saved, start), 0, 0);
         assert!(recorded.iter().all(|datagram| !accepts_at(&mut receiver, start, datagram)));
-        saved = receiver.1.take_changed().unwrap_or(saved);
+        saved = save(&mut receiver.1).unwrap_or(saved);
         for now in (1..100).map(|tick| start + SECOND * 10 * tick) {
             recorded.push(heartbeat(&mut sender, now + ahead));
             if !accepts_at(&mut receiver, now, recorded.last().unwrap()) {
                 lost += 1;
                 sender.open(&mut receiver.0.take_notice().unwrap().1.to_vec(), key).unwrap_err();
             }
-            saved = receiver.1.take_changed().inspect(|_| writes += 1).unwrap_or(saved);
+            saved = save(&mut receiver.1).inspect(|_| writes += 1).unwrap_or(saved);
         }
         assert!(writes <= 1 && lost <= 1, "{writes} writes, {lost} lost");
     }
@@ -244,7 +263,7 @@ fn a_liar_can_change_the_notes_only_a_few_times() {
     let leads = std::iter::successors(Some(Time::from_micros(1)), |it| Some(it.mul_f64(1.05)));
     let changes = leads.take(800).filter(|&lead| {
         accepts_at(&mut receiver, NOW, &heartbeat(&mut liar, NOW + lead));
-        receiver.1.take_changed().is_some()
+        save(&mut receiver.1).is_some()
     });
     assert!(changes.count() <= 45);
 }
@@ -255,29 +274,36 @@ fn one_run_with_a_slow_clock_costs_datagrams_only_after_the_next_start() {
     let mut receiver = restarted(&[], slow);
     assert!(accepts_at(&mut receiver, slow, &heartbeat(&mut sender, NOW)));
     let now = NOW + SECOND;
-    receiver = restarted(&receiver.1.take_changed().unwrap(), now);
+    receiver = restarted(&save(&mut receiver.1).unwrap(), now);
     assert!(!accepts_at(&mut receiver, now, &heartbeat(&mut sender, now)));
     sender.open(&mut receiver.0.take_notice().unwrap().1.to_vec(), key).unwrap_err();
     assert!(accepts_at(&mut receiver, now, &heartbeat(&mut sender, now)));
 
     let now = NOW + SECOND * 7200;
-    receiver = restarted(&receiver.1.take_changed().unwrap(), now);
+    receiver = restarted(&save(&mut receiver.1).unwrap(), now);
     assert!(accepts_at(&mut receiver, now + SECOND, &heartbeat(&mut sender, now + SECOND)));
 }
 
-/// An open bug: see `testing/known-bugs/README.md`.
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "network-14: the datagram is accepted twice")]
-    fn a_receiver_that_crashes_just_as_it_meets_a_fast_clock_refuses_the_recorded_datagram() {
-        assert!(!is_accepted_twice(SECOND / 2, false), "the control");
-        assert!(
-            !is_accepted_twice(SECOND * 2, false),
-            "network-14: the datagram is accepted twice"
-        );
+#[test]
+fn a_receiver_that_crashes_just_as_it_meets_a_fast_clock_acts_on_the_datagram_once() {
+    for ahead in [Time::ZERO, SECOND / 2, SECOND, SECOND * 2, SECOND * 86_400] {
+        assert_eq!(deliveries(ahead, false), 1, "network-14: {ahead:?} ahead");
     }
+}
+
+#[test]
+fn a_message_waits_only_for_the_write_that_covers_its_own_sender() {
+    let mut receiver = restarted(&[], NOW - SECOND);
+    let mut wait =
+        |from: u32, ahead| open_at(&mut receiver, NOW, &heartbeat(&mut link(from), NOW + ahead));
+    assert!(wait(0, Time::ZERO).unwrap().is_none(), "a correct clock");
+    let first = wait(0, SECOND * 5).unwrap().unwrap();
+    let (running, _) = receiver.1.unsaved().unwrap();
+    let second = open_at(&mut receiver, NOW, &heartbeat(&mut link(2), NOW + SECOND));
+    receiver.1.on_saved(running);
+    assert!(receiver.1.is_safe(NOW, first) && !receiver.1.is_safe(NOW, second.unwrap().unwrap()));
+    let again = open_at(&mut receiver, NOW, &heartbeat(&mut link(0), NOW + SECOND * 6));
+    assert!(again.unwrap().is_none(), "a steady clock waits once");
 }
 
 #[test]

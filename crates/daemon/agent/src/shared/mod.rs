@@ -51,6 +51,8 @@ pub(crate) enum EngineEvent {
     /// A background write of the store has finished.
     Flushed(io::Result<Box<Flushed<FileDisk>>>),
     KeyWriteFailed(KeyWrite, io::Error),
+    /// A write of the notes on fast clocks has ended. This is `None` if it failed.
+    FastClocksSaved(Option<cordon_link::NotesVersion>),
     Stop,
 }
 
