@@ -38,6 +38,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The flood](flood.md): sending each block to all near neighbours at once beats announcing it later.
 - [The last few hosts](the-last-host.md): a host raises its priority while it checks the newest block.
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
+- [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.
 - [Replayed datagrams](replays.md): rising timestamps refuse a recorded datagram without a handshake.
 
 ## Restarts, disks and catching up
@@ -50,6 +51,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Catching up at 83 hosts to a core](cumulative-certificates.md): one certificate for thousands of signatures, and enforcing new ones meanwhile.
 - [Tuning the catch-up and the restart](catch-up-tuning.md): a sixth less CPU for one and a tenth for the other, and what gained nothing.
 - [Checkpoints](checkpoints.md): what a new host trusts in an old fleet, and who keeps the old blocks.
+- [Formats](formats.md): everything stored or sent has a number, and samples of each release must keep opening.
 
 ## The sandbox and its signatures
 
@@ -133,7 +135,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
-| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
 | network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
@@ -235,6 +236,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-9 | [After a handover with a backlog, a former member's new detection waited](bug-retry-debt.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](bug-old-member-made-ready.md) |
+| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replayed a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
 | network-20 | [A late tick made a host with a backlog spin](bug-late-tick-spins.md) |

@@ -27,5 +27,5 @@ and counter became a 4-byte salt and an 8-byte stamp. A host keeps 16 bytes, plu
 each peer that it has ever heard and no longer caches: about 1 MB once it has met all of 40,000.
 
 **What is left.** A sender whose clock is ahead of the receiver's by more than the receiver was down had
-its last moments accepted once more by the new process. [A note on the disk](bug-datagram-from-a-fast-clock.md) has since closed most of that. A datagram that an attacker withholds can also still be delivered late, once,
+its last moments accepted once more by the new process. [A note on the disk](bug-datagram-from-a-fast-clock.md) has since closed that. A datagram that an attacker withholds can also still be delivered late, once,
 unless 127 later ones have arrived; that is delay, which the protocol must bear anyway.

@@ -109,7 +109,7 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 ## Limits that the documents admitted
 
 - A retired committee makes a host with an old disk ready: reproduced as [network-12](bug-old-member-made-ready.md), which is fixed, and [network-13](bug-kept-term-keys.md), which cannot be.
-- A restarted host accepts a datagram twice if the sender's clock is ahead: reproduced as [network-14](bug-datagram-from-a-fast-clock.md), which is partly fixed.
+- A restarted host accepts a datagram twice if the sender's clock is ahead: reproduced as [network-14](bug-datagram-from-a-fast-clock.md), which is fixed.
 - A detection is lost if the only host that has it leaves: reproduced as [agent-17 and agent-18](bug-leave-takes-detection.md).
 - A detector's read is dropped if an upgrade overtakes it and the old module is gone: reproduced as [agent-19](bug-overtaken-read-dropped.md).
 - A host with hundreds of large detections and dead witnesses is slow to get them confirmed: reproduced as [network-18](bug-backlog-behind-dead-witnesses.md).

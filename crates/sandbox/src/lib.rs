@@ -41,6 +41,7 @@ pub use build::{Built, Config, build, build_with_progress};
 pub use error::Error;
 pub use evidence::{TRIMMED_HEADER_BYTES, trimmed_from, trimmed_header};
 pub use limits::{EVIDENCE_BYTES_MAX, REQUEST_BYTES_MAX};
+pub use module::FORMAT as MODULE_HEADING;
 pub use outcome::Outcome;
 pub use program::Program;
 pub use replay::TrustedCopy;

@@ -74,7 +74,7 @@ pub use files::config::Config;
 pub use files::key_folder::KeyFolder;
 pub use files::overrides::{Guarded, Overrides};
 pub use files::replace::replace_file;
-pub use files::{peers, setup};
+pub use files::{formats, peers, setup};
 pub use guard::programs::chunk_of;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use join::{OwnRecord, catch_up};

@@ -274,7 +274,7 @@ pub const SHORT_PAGE_BLOCKS_MAX: u64 = 64;
 pub const PRESENCE_COST_PER_SIGNATURE: Time = Time::from_nanos(200);
 /// With up to this many, that costs no more than a seal, and is not charged for.
 pub const PRESENCE_FREE_SIGNATURES_MAX: usize = 64;
-/// A certificate of up to this many signatures fits one datagram, so it is never held back.
+/// A certificate of up to this many signatures is hardly larger than its seals, so it is never held back.
 pub const SMALL_CERTIFICATE_SIGNATURES_MAX: usize = 3;
 
 // Looking ahead to a later committee.

@@ -1,6 +1,8 @@
 //! The frame around each record on the disk: a start mark, a version, a length, a keyed hash of those
 //! two, a keyed hash of the record, the record and an end mark.
 
+use cordon_ledger::Format;
+
 use crate::limits::RECORD_BYTES_MAX;
 
 const MARK: [u8; 3] = [0xC0, 0xD0, 0x4E];
@@ -8,6 +10,8 @@ const MARK: [u8; 3] = [0xC0, 0xD0, 0x4E];
 /// torn one.
 const END: u8 = 0xED;
 const VERSION: u8 = 1;
+/// The format of the store and of `keys/unordered`.
+pub const FORMAT: Format = Format("store", VERSION as u32);
 /// A captured input can be full of false headers, which a scan meets if the frame around them is
 /// damaged. The header has a check of its own, so that none of them makes the scan read any further.
 const HEADER_CHECK_BYTES: usize = 4;
@@ -21,8 +25,8 @@ pub(crate) enum DiskFrame<'a> {
     /// The bytes end too soon. This many are needed to read the frame.
     Short(usize),
     Damaged,
-    /// An intact frame in a format that this version does not know.
-    Newer,
+    /// An intact frame that has this other version.
+    OtherVersion(u8),
 }
 
 /// The host's secret for the keyed hash that authenticates each frame.
@@ -49,6 +53,28 @@ impl FrameKey {
         HEADER_BYTES + body.len() + 1
     }
 
+    /// Whether `bytes` begin with an intact frame of the builds before 0.1.0, such as commit b254e36.
+    /// Those had the same version byte and size of header, but a single check of 16 bytes.
+    pub fn is_unreleased(&self, bytes: &[u8]) -> bool {
+        let is_intact = || {
+            let (length, rest) =
+                bytes.strip_prefix(&MARK)?.strip_prefix(&[1])?.split_first_chunk()?;
+            let (check, rest) = rest.split_first_chunk::<16>()?;
+            Some(self.check(1, rest.get(..u32::from_le_bytes(*length) as usize)?) == *check)
+        };
+        is_intact() == Some(true)
+    }
+
+    /// The version that a file claims, if it begins with `bytes` and has no intact frame. There is none if
+    /// damage explains the claim: 0 is what a torn write leaves, and a lone frame of ours may have lost only that byte.
+    pub fn claimed_version(&self, bytes: &[u8]) -> Option<u8> {
+        let (&version, rest) = bytes.strip_prefix(&MARK)?.split_first()?;
+        let mended = [&MARK[..], &[VERSION], rest].concat();
+        let is_lone = |length: usize| !bytes[length..].starts_with(&bytes[..=MARK.len()]);
+        let is_ours = matches!(self.read(&mended), DiskFrame::Intact(_, length) if is_lone(length));
+        Some(version).filter(|_| version != 0 && !is_ours)
+    }
+
     /// Reads the frame at the start of `bytes`.
     pub fn read<'a>(&self, bytes: &'a [u8]) -> DiskFrame<'a> {
         let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref checks @ ..]) =
@@ -71,6 +97,13 @@ impl FrameKey {
         if *end != END || self.check::<RECORD_CHECK_BYTES>(version, body) != of_record {
             return DiskFrame::Damaged;
         }
-        if version == VERSION { DiskFrame::Intact(body, whole) } else { DiskFrame::Newer }
+        if version == VERSION {
+            DiskFrame::Intact(body, whole)
+        } else {
+            DiskFrame::OtherVersion(version)
+        }
     }
 }
+
+/// How many bytes the largest frame has.
+pub(crate) const FRAME_BYTES_MAX: usize = HEADER_BYTES + RECORD_BYTES_MAX + 1;

@@ -8,7 +8,7 @@ use cordon_host::{Candidates, Record};
 use cordon_ledger::{CertificateKind, Digest, Epoch, Height, LogIndex, Signature};
 
 use crate::disk::Disk;
-use crate::frame::{DiskFrame, FrameKey};
+use crate::frame::{DiskFrame, FORMAT, FRAME_BYTES_MAX, FrameKey};
 use crate::limits::{PAGE_BYTES, READ_AHEAD_BYTES};
 
 /// The position of one frame in the store.
@@ -101,13 +101,30 @@ impl Index {
     }
 }
 
+/// Decodes an intact record. An error is of the kind [`UNKNOWN`].
 pub(crate) fn decode(body: &[u8]) -> io::Result<Record> {
-    cordon_ledger::decode(body).ok_or_else(newer_format_error)
+    let advice = "a newer version of Cordon wrote a kind of record that this one does not know; \
+        it is left as it was, so upgrade this host";
+    cordon_ledger::decode(body).ok_or_else(|| io::Error::new(UNKNOWN, advice))
 }
 
-fn newer_format_error() -> io::Error {
-    let advice = "a newer version of cordon wrote this data; upgrade this host";
-    io::Error::new(io::ErrorKind::InvalidData, advice)
+/// The kind of error for data that is not damaged, but is of a format that this version does not know.
+pub(crate) const UNKNOWN: io::ErrorKind = io::ErrorKind::Unsupported;
+
+fn check_version(version: u8) -> io::Result<()> {
+    FORMAT.check(version.into()).map_err(|error| io::Error::new(UNKNOWN, error))
+}
+
+/// Fails if a file that begins with `start`, and not with an intact frame, has another format and is
+/// not merely damaged.
+fn check_start(key: &FrameKey, start: &[u8], has_intact_frames: bool) -> io::Result<()> {
+    if key.is_unreleased(start) {
+        let advice = "its format is that of the builds before 0.1.0, such as commit b254e36, which no \
+            release reads; it is left as it was, so use the build that wrote it, or found a new fleet";
+        return Err(io::Error::new(UNKNOWN, advice));
+    }
+    // Another version may have other checks, so its frames cannot be told from damage one by one.
+    key.claimed_version(start).filter(|_| !has_intact_frames).map_or(Ok(()), check_version)
 }
 
 /// Reads as [`Disk::read_at`] does, but gives zeros for each page that cannot be read. A disk reports
@@ -127,7 +144,7 @@ pub(crate) fn read_around_errors(disk: &impl Disk, mut offset: u64, mut into: &m
 }
 
 /// Passes each intact record in the first `size` bytes to `each`, with its position and whether
-/// there is damage just before it. Damage is skipped one byte at a time.
+/// there is damage just before it. Damage is skipped one byte at a time. It fails if the file has another format.
 pub(crate) fn scan(
     read_at: impl Fn(u64, &mut [u8]) -> io::Result<()>,
     key: &FrameKey,
@@ -135,7 +152,7 @@ pub(crate) fn scan(
     mut each: impl FnMut(&[u8], FileSpan, bool) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut window, mut start, mut at) = (Vec::new(), 0, 0);
-    let mut damaged = false;
+    let (mut damaged, mut first_intact) = (false, None);
     while start + (at as u64) < size {
         let offset = start + at as u64;
         match key.read(&window[at..]) {
@@ -146,12 +163,15 @@ pub(crate) fn scan(
             }
             DiskFrame::Short(_) if at == window.len() => break,
             DiskFrame::Short(_) | DiskFrame::Damaged => (at, damaged) = (at + 1, true),
-            DiskFrame::Newer => return Err(newer_format_error()),
+            DiskFrame::OtherVersion(version) => return check_version(version),
             DiskFrame::Intact(body, bytes) => {
                 each(body, FileSpan { offset, bytes: bytes as u32 }, std::mem::take(&mut damaged))?;
+                first_intact.get_or_insert(offset);
                 at += bytes;
             }
         }
     }
-    Ok(())
+    window.resize(first_intact.unwrap_or(size).min(FRAME_BYTES_MAX as u64) as usize, 0);
+    read_at(0, &mut window)?;
+    check_start(key, &window, first_intact.is_some())
 }

@@ -32,5 +32,6 @@ mod unordered;
 
 pub use disk::{Disk, SideFile};
 pub use flush::{Flush, Flushed};
+pub use frame::FORMAT;
 pub use snapshot::first_anchors;
 pub use store::{Records, Store};

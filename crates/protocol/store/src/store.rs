@@ -154,8 +154,12 @@ impl<D: Disk> Store<D> {
                 each(Record::Lost(true));
             }
             if block.is_none_or(|height| height > known) {
-                // The scan has read this record, so an error means that it has just been damaged.
-                each(self.read(span).unwrap_or(Record::Lost(true)));
+                each(match self.read(span) {
+                    // The scan decodes only the start of a block, so its entries may be of unknown kinds.
+                    Err(error) if error.kind() == index::UNKNOWN => return Err(error),
+                    // The scan has read this record, so any other error means that it has just been damaged.
+                    read => read.unwrap_or(Record::Lost(true)),
+                });
             }
         }
         Ok(())

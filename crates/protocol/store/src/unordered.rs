@@ -64,7 +64,8 @@ impl UnorderedCopies {
         let mut copies = Self::default();
         index::scan(read_at, key, file.len() as u64, |body, _, _| {
             index::decode(body).map(|record| copies.add(&record))
-        })?;
+        })
+        .map_err(|error| io::Error::new(error.kind(), format!("keys/unordered: {error}")))?;
         copies.written_changes = copies.changes;
         Ok(copies)
     }

@@ -205,3 +205,40 @@ fn a_certificate_is_written_unless_later_records_cover_all_its_signatures() {
     assert_eq!(written(&all), [block(1), second.clone(), third]);
     assert_eq!(written(&[first.clone(), second.clone()]), [first, second]);
 }
+
+/// A frame around `record` with sound checks, as a version with this number would write it.
+fn frame(version: u8, record: &[u8]) -> Vec<u8> {
+    let check = |bytes: &[u8]| *blake3::keyed_hash(&KEY, &[&[version], bytes].concat()).as_bytes();
+    let size = (record.len() as u32).to_le_bytes();
+    let head = [0xC0, 0xD0, 0x4E, version];
+    [&head, &size, &check(&size)[..4], &check(record)[..12], record, &[0xED]].concat()
+}
+
+fn refusal(bytes: Vec<u8>) -> Option<String> {
+    let opened = Store::open(Arc::new(MemoryDisk::holding(bytes)), KEY);
+    let read = opened.and_then(|(store, records)| store.replay(records, Height(0), drop));
+    read.err().map(|error| error.to_string())
+}
+
+#[test]
+fn another_format_is_refused_by_name_and_never_taken_for_damage() {
+    let (ours, record) = (extended(&[], KEY, &records()), cordon_ledger::encode(&block(4)));
+    assert_eq!(refusal([ours.clone(), frame(1, &record)].concat()), None);
+    let mut relabelled = frame(1, &record);
+    relabelled[3] = 2;
+    assert_eq!(refusal(relabelled.clone()), None, "one damaged byte");
+    for later in [
+        [ours.clone(), frame(2, &record)].concat(),
+        b"\xC0\xD0\x4E\x02 and another layout".to_vec(),
+        relabelled.repeat(2),
+    ] {
+        assert!(refusal(later).unwrap().contains("`cordon store 2`"));
+    }
+    // The first entry's kind comes just before its build and its bug.
+    let mut unknown_entry = record.clone();
+    unknown_entry[record.windows(16).position(|it| it == [4; 16]).unwrap() - 2] = 100;
+    for unknown in [vec![100], unknown_entry] {
+        let refused = refusal([ours.clone(), frame(1, &unknown)].concat());
+        assert!(refused.unwrap().contains("a newer version"));
+    }
+}

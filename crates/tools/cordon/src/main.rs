@@ -39,6 +39,8 @@ enum CliCommand {
     Override(local_override::Override),
     #[command(flatten)]
     Proxy(Box<cordon_proxy::CliCommand>),
+    /// List the formats that this version stores and speaks, with their numbers
+    Formats,
     /// Print a shell's completions
     Completions { shell: clap_complete::Shell },
     /// Write the manual's pages into a folder
@@ -98,6 +100,7 @@ fn run(command: CliCommand) -> Result<()> {
             cordon_agent::start_logging();
             cordon_proxy::run(*command)
         }
+        CliCommand::Formats => Ok(std::io::stdout().write_all(&cordon_operator::list_formats())?),
         CliCommand::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cordon", &mut script);

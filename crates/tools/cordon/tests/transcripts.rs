@@ -72,6 +72,11 @@ fn the_samples_of_every_released_version_open_whole() {
 }
 
 #[test]
+fn samples_of_unknown_formats_are_refused_by_name_and_left_alone() {
+    run_isolated("crates/tools/cordon/tests/transcripts/unknown_formats.md");
+}
+
+#[test]
 fn no_datagram_is_fragmented_and_another_wire_version_is_named() {
     run_isolated("crates/tools/cordon/tests/transcripts/wire.md");
 }

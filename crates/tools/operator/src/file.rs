@@ -11,27 +11,27 @@ use serde::de::DeserializeOwned;
 
 /// A value that is saved as a binary file.
 pub(crate) trait Format: Serialize + DeserializeOwned {
-    /// The format's name with its version, such as `cordon log 1`.
-    const NAME: &str;
+    const FORMAT: cordon_ledger::Format;
 
     /// Whether the file must survive a power cut.
     const IS_DURABLE: bool = true;
 
     fn save(&self, path: &Path) -> Result<()> {
         let body = encode(self);
-        let bytes = [Self::NAME.as_bytes(), b"\n", &Digest::of_bytes(&body).0, &body].concat();
+        let bytes = [&Self::FORMAT.heading()[..], &Digest::of_bytes(&body).0, &body].concat();
         write(path, &bytes, 0o600, Self::IS_DURABLE)
     }
 
     fn load(path: &Path) -> Result<Self> {
         let file = read(path)?;
+        let rest =
+            Self::FORMAT.body(&file).with_context(|| format!("cannot use {}", path.display()))?;
         let value = || {
-            let rest = file.strip_prefix(Self::NAME.as_bytes())?.strip_prefix(b"\n")?;
-            let (checksum, body) = rest.split_first_chunk()?;
+            let (checksum, body) = rest?.split_first_chunk()?;
             (Digest::of_bytes(body).0 == *checksum).then(|| decode(body))?
         };
         value().with_context(|| {
-            format!("{} is damaged or is no `{}` file; get it again", path.display(), Self::NAME)
+            format!("{} is damaged or is no `{}` file; get it again", path.display(), Self::FORMAT)
         })
     }
 }

@@ -13,3 +13,7 @@ cordon_metrics: ""
 # How many hosts a play may restart at once, for a new package or setting. Any host may be on the
 # committee, so this must be at most f, which is 10 by default. Give the play a `serial` no greater.
 cordon_restarts_at_once: 1
+
+# Whether the play may install a package with another wire version. That restarts every agent at once, and until
+# 2f+1 members are back, hosts block what they know and vouch for nothing else. Set it only for such an upgrade.
+cordon_change_wire: false

@@ -9,14 +9,28 @@
     cmd: |
       [ -S /run/cordon/api.sock ] || exit 0
       [ "$(dpkg-deb --field /var/cache/cordon.deb Version)" = "$(dpkg-query --show --showformat '${Version}' cordon)" ] || echo package
+      [ "$(dpkg-deb --field /var/cache/cordon.deb Provides)" = "$(dpkg-query --show --showformat '${Provides}' cordon)" ] || echo wire
       [ "$(sed -n 's/^metrics = "\(.*\)"$/\1/p' /var/lib/cordon/agent.toml)" = {{ cordon_metrics | quote }} ] || echo metrics
   register: cordon_restart
   changed_when: false
 
+# Hosts with different wire versions cannot talk, so a first batch would wait in vain to be ready.
+- name: Refuse to change the wire version on only some hosts
+  ansible.builtin.fail:
+    msg: >-
+      This package speaks another wire version than the running agent, so the whole fleet must be upgraded at once.
+      Read "Upgrade Cordon" in operating.md, and then run the play on every host, with no `serial` and with cordon_change_wire=true.
+  when:
+    - "'wire' in cordon_restart.stdout_lines | default([])"
+    - not cordon_change_wire | bool or ansible_play_batch | length < ansible_play_hosts_all | length
+  any_errors_fatal: true
+
 - name: Refuse to restart so many agents that the committee could lose its quorum
   ansible.builtin.fail:
     msg: "This would restart running agents. Give the play `serial: {{ cordon_restarts_at_once }}`, or raise cordon_restarts_at_once."
-  when: cordon_restart.stdout | default('') != '' and ansible_play_batch | length > cordon_restarts_at_once | int
+  when:
+    - cordon_restart.stdout | default('') != '' and 'wire' not in cordon_restart.stdout_lines
+    - ansible_play_batch | length > cordon_restarts_at_once | int
   any_errors_fatal: true
 
 - name: Install the package

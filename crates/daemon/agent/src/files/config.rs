@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::files::formats::{self, check_folder};
 use crate::files::setup::read_toml;
 
 /// The contents of `agent.toml`.
@@ -75,7 +76,14 @@ impl Config {
             "fix {}: compiled code must not be kept under `data`; move `code_cache` or `keys`",
             path.display()
         );
+        config.check_formats()?;
         Ok(config)
+    }
+
+    /// Fails if the key folder or the data folder has a format that this version does not know.
+    pub fn check_formats(&self) -> Result<()> {
+        check_folder(&self.keys, formats::KEYS)?;
+        check_folder(&self.data, formats::DATA)
     }
 
     pub(crate) fn code_folder(&self) -> PathBuf {

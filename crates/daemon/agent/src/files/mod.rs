@@ -5,6 +5,7 @@
 
 pub mod config;
 pub mod disk;
+pub mod formats;
 pub mod key_folder;
 pub(crate) mod key_writes;
 pub mod overrides;

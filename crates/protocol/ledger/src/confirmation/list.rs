@@ -34,7 +34,7 @@ impl Sequence {
 pub struct Confirmation {
     pub sequence: Sequence,
     pub height: Height,
-    /// The signatures, in ascending order. Three of them fit one datagram together with 21 seals.
+    /// The signatures, in ascending order.
     pub signatures: Arc<[Signature]>,
 }
 

@@ -143,7 +143,7 @@ pub enum CertificateKind {
 /// Milosevic, "The latest gossip on BFT consensus", 2018).
 ///
 /// The height, the epoch and the previous hash are sealed but not sent. A host that can install the
-/// block already knows them, and without them 21 seals and a few signatures fit one datagram.
+/// block already knows them, and every host receives each block several times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     pub kind: CertificateKind,

@@ -15,17 +15,17 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::limits::{OPERATORS_MAX, SEATS_MAX};
 use crate::membership::index::{FounderIndex, Key};
 use crate::{
-    Digest, Ed25519, Genesis, HostId, HostRecord, Operators, PublicKey, Seal, Statement,
-    check_address, check_host_name, check_name, encode,
+    Digest, Ed25519, Format, Genesis, HostId, HostRecord, Operators, PublicKey, Seal, Statement,
+    UnknownFormat, check_address, check_host_name, check_name, encode,
 };
-
-const MAGIC: &[u8] = b"cordon roster 1\n";
 
 /// Why a roster cannot be made or used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RosterError {
     #[error("this is not a roster that this version can read; copy it from the operator again")]
     Malformed,
+    #[error(transparent)]
+    UnknownFormat(#[from] UnknownFormat),
     #[error("the roster has {have} of the {need} operators' seals that it needs; have it signed")]
     Unsigned { have: usize, need: usize },
     #[error("{0}")]
@@ -45,6 +45,8 @@ pub struct Roster {
 }
 
 impl Roster {
+    pub const FORMAT: Format = Format("roster", 1);
+
     /// A roster that nobody has sealed yet. `hosts` must be grouped by datacenter, in order.
     pub fn draft(genesis: Genesis, hosts: &[HostRecord]) -> Result<Self, RosterError> {
         let last = genesis.datacenters.len();
@@ -74,7 +76,7 @@ impl Roster {
 
     /// Reads a roster file, sealed or not. Use [`Roster::check_seals`] before trusting it.
     pub fn read(file: Bytes) -> Result<Self, RosterError> {
-        let rest = file.strip_prefix(MAGIC).ok_or(RosterError::Malformed)?;
+        let rest = Self::FORMAT.body(&file)?.ok_or(RosterError::Malformed)?;
         let ((seals, genesis), records) =
             postcard::take_from_bytes(rest).map_err(|_| RosterError::Malformed)?;
         Self::assemble(genesis, file.slice_ref(records), seals)
@@ -94,7 +96,8 @@ impl Roster {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [MAGIC, &encode(&(&self.seals, &self.genesis)), &self.records].concat()
+        [&Self::FORMAT.heading()[..], &encode(&(&self.seals, &self.genesis)), &self.records]
+            .concat()
     }
 
     /// Adds an operator's seal over [`Statement::Roster`].

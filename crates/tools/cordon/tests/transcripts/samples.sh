@@ -6,7 +6,7 @@ ip link set lo up
 sample() {
     cd "$(mktemp -d)"
     cp -rT "$source/testing/samples/$1" .
-    sed -i "s|/tmp/cordon-sample|$PWD|" *.toml host*/agent.toml
+    find . -name "*.toml" -exec sed -i "s|/tmp/cordon-sample|$PWD|" {} +
 }
 # shows FILE [FIELD]...: the JSON on standard input has all that shown/FILE has, or those fields of it. It may have more
 # fields and later items. Times and signers are left out, since they depend on which host was asked.

@@ -28,7 +28,7 @@ pub(crate) struct Export {
 }
 
 impl Format for Export {
-    const NAME: &str = "cordon export 2";
+    const FORMAT: cordon_ledger::Format = cordon_ledger::Format("export", 2);
 }
 
 impl Export {

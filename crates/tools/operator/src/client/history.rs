@@ -6,11 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use cordon_agent::ParallelVerifier;
 use cordon_ledger::{
     Block, BuildId, Chain, Command, Digest, Entry, Height, HostId, Installed, LogIndex, Rejection,
-    Roster, SealClaim, Verifier,
+    Roster, SealClaim, UnknownFormat, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub(crate) struct CachedLog {
 }
 
 impl Format for CachedLog {
-    const NAME: &str = "cordon log 1";
+    const FORMAT: cordon_ledger::Format = cordon_ledger::Format("log", 1);
     const IS_DURABLE: bool = false;
 }
 
@@ -68,15 +68,20 @@ impl History {
         }
     }
 
-    /// Loads the cache. If it is missing, damaged or another fleet's, the history is empty.
-    pub fn cached(roster: Roster, path: &Path) -> Self {
+    /// Loads the cache. If it is missing, damaged or another fleet's, the history is empty. One of
+    /// another format is an error, so that it is not overwritten.
+    pub fn cached(roster: Roster, path: &Path) -> Result<Self> {
         let mut history = Self::new(roster);
-        if let Ok(cached) = CachedLog::load(path)
-            && cached.fleet == history.chain.fleet().id()
-        {
-            history.add(&cached.blocks, true, |_, _| ()).ok();
+        match CachedLog::load(path) {
+            Ok(cached) if cached.fleet == history.chain.fleet().id() => {
+                history.add(&cached.blocks, true, |_, _| ()).ok();
+            }
+            Err(error) if error.is::<UnknownFormat>() => {
+                bail!("{error:#}, or delete it, as it is only a cache")
+            }
+            _ => {}
         }
-        history
+        Ok(history)
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

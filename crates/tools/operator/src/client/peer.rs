@@ -125,11 +125,6 @@ impl Peer {
         self.bootstrap.query(address, question).inspect(|query| self.socket.send(address, query));
     }
 
-    /// Asks whoever is at `address` who it is.
-    pub fn greet(&self, address: SocketAddr) {
-        self.ask(address, &Question::Hello(self.secret.public()));
-    }
-
     /// Fails if a host has answered in another wire version. A caller that got too few answers calls this
     /// first, since such hosts would otherwise seem to be down.
     pub fn check_versions(&self) -> Result<()> {

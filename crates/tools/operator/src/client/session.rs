@@ -64,7 +64,7 @@ impl Session {
         let (roster, secret) =
             (load_roster(&config.roster, &config.fleet)?, Secret::load(&config.key)?);
         let socket = Socket::towards(roster.hosts()[0].address())?;
-        let history = History::cached(roster, &log_cache(&config));
+        let history = History::cached(roster, &log_cache(&config))?;
         let (fleet, mut seeds) = (history.chain.fleet(), peers::resolve(&config.seeds));
         seeds.extend(config.peers().addresses());
         seeds.extend(peers::sample(&history.chain, limits::DISCOVERIES_PER_ROUND).into_values());

@@ -35,7 +35,7 @@ pub(crate) struct PendingCommand {
 }
 
 impl Format for PendingCommand {
-    const NAME: &str = "cordon command 4";
+    const FORMAT: cordon_ledger::Format = cordon_ledger::Format("command", 4);
 }
 
 impl PendingCommand {

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use cordon_agent::KeyFolder;
 use cordon_agent::setup::{Secret, read_toml};
+use cordon_agent::{KeyFolder, formats};
 use cordon_ledger::{LinkKey, Operator, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ pub(crate) fn make_operator_key(path: &Path) -> Result<String> {
 
 /// Makes a host's keys in `folder`, or with `renew` adds an identity. Returns their card.
 pub(crate) fn make_host_keys(folder: &Path, renew: bool) -> Result<String> {
+    formats::check_folder(folder, formats::KEYS)?;
     let (keys, secret) = (KeyFolder::at(folder), Secret::random());
     let card = if renew { keys.renew(&secret)? } else { keys.create(&secret, rand::random())? };
     keys.sync()?;

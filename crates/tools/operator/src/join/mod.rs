@@ -9,7 +9,7 @@
 mod application;
 mod clones;
 mod founder;
-mod moves;
+pub mod moves;
 pub mod token;
 
 use std::collections::BTreeSet;
@@ -126,6 +126,7 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<(HostId, bo
         modules: vec![home.join("modules")],
         ..Config::default()
     };
+    config.check_formats()?;
     let (keys, deadline) = (make_keys(&config.keys)?, options.deadline(token));
     if let Some((fleet, host)) = founded_already(options, token.trust, &config, &keys)? {
         (config.fleet, config.host) = (fleet.to_string(), Some(host.0));

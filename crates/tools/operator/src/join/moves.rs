@@ -15,10 +15,10 @@ use crate::file::Format;
 
 /// Each address that was asked for, with the latest `seen` of those requests.
 #[derive(Default, Serialize, Deserialize)]
-struct Moves(BTreeMap<SocketAddr, LogIndex>);
+pub(crate) struct Moves(BTreeMap<SocketAddr, LogIndex>);
 
 impl Format for Moves {
-    const NAME: &str = "cordon moves 1";
+    const FORMAT: cordon_ledger::Format = cordon_ledger::Format("moves", 1);
 }
 
 /// The file is in the key folder, because the data folder may be emptied.

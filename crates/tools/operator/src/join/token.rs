@@ -5,11 +5,16 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use cordon_ledger::{Anchor, Digest, Genesis, LogIndex, PublicKey, SecretKey, decode, encode};
+use cordon_ledger::{
+    Anchor, Digest, Format, Genesis, LogIndex, PublicKey, SecretKey, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
 /// The start of every token's text.
 pub const TOKEN_PREFIX: &str = "cordon1.";
+
+/// A token has no heading. Its prefix gives this number.
+pub const TOKEN_FORMAT: Format = Format("token", 1);
 
 const CHECKSUM_BYTES: usize = 4;
 
@@ -66,6 +71,8 @@ impl JoinToken {
 
     /// Parses a token. The error never quotes `text`, which may be a secret.
     pub fn from_text(text: &str) -> Result<Self> {
+        let number = || text.trim().strip_prefix("cordon")?.split_once('.')?.0.parse().ok();
+        number().map(|it| TOKEN_FORMAT.check(it)).transpose().context("cannot use that token")?;
         let token = || {
             let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
             let (checksum, body) = bytes.split_at_checked(CHECKSUM_BYTES)?;

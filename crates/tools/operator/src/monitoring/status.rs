@@ -15,8 +15,8 @@ use crate::client::unordered::{Unordered, list_unordered};
 use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
-use crate::monitoring::lost_evidence::find_lost_evidence;
 use crate::monitoring::health::{LAGGING, OTHER_VERSION, OVERRIDDEN, Unprotected, why_not_current};
+use crate::monitoring::lost_evidence::find_lost_evidence;
 
 /// The fleet's state, as `cordon status --json` prints it.
 #[derive(Debug, Serialize)]
@@ -284,7 +284,8 @@ impl Status {
     }
 
     fn problems_beyond(&self, tolerated: usize) -> Vec<String> {
-        let unprotected = self.unprotected.len();
+        // A host of another version may well be protected. It is a problem of its own.
+        let unprotected = self.unprotected.len() - self.wire_versions.len();
         let verb = if unprotected == 1 { "is" } else { "are" };
         let hosts = format!("{unprotected} of {} hosts {verb} not protected", self.hosts);
         // There are as many archivists as seats, so this means that fewer than 2f+1 have the whole
