@@ -17,7 +17,7 @@ use cordon_sandbox::Program;
 
 use crate::fleet::layout;
 
-/// With f+1 reports, a candidate of this size still fits one datagram.
+/// With f+1 reports, a candidate of this size is about one datagram long.
 const HARMLESS_BYTES: usize = 400;
 
 pub struct LabEnvironment {

@@ -10,8 +10,7 @@ use rand::seq::IteratorRandom;
 use crate::forge::{BlockPosition, Endorsers, forge_certificate};
 use crate::{Context, Sample};
 
-/// The size of a costly input. With f+1 reports it fits one datagram, which causes the most work
-/// for the least sending.
+/// The size of a costly input. It is small, which causes the most work for the least sending.
 const COSTLY_BYTES: usize = 600;
 /// A replay's budget grows with its input, so a few inputs are nearly as large as a request can be.
 const LARGEST_BYTES: usize = 60_000;
