@@ -29,6 +29,11 @@ struct Cli {
 enum CliCommand {
     /// Run one host
     Agent(Agent),
+    /// Become a server that was built with `cordon cc`, protected by this host's agent
+    Run(cordon_sidecar::Run),
+    /// Link a server to its agent. `run` starts this
+    #[command(hide = true)]
+    Sidecar(cordon_sidecar::Sidecar),
     /// Create, build and try out a service to protect
     #[command(subcommand)]
     Service(cordon_sandbox::cli::CliCommand),
@@ -94,6 +99,8 @@ fn main() -> ExitCode {
 fn run(command: CliCommand) -> Result<()> {
     match command {
         CliCommand::Agent(agent) => agent.run(),
+        CliCommand::Run(server) => match server.run()? {},
+        CliCommand::Sidecar(sidecar) => sidecar.run(),
         CliCommand::Operator(command) => cordon_operator::run(command),
         CliCommand::Override(command) => command.run(),
         CliCommand::Proxy(command) => {

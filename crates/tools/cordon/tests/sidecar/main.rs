@@ -1,0 +1,225 @@
+//! `cordon run`, its sidecar and runtime/live, between a scripted agent and a scripted server.
+
+mod rig;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::process::Command;
+
+use cordon_native::link::{self, COUNTS_MAX, Outcome, ToAgent, ToSidecar};
+use cordon_native::{BugName, Class, Fault, SiteKey, TRANSCRIPT_BYTES_MAX, Table, Tolerated};
+use rig::{Agent, Host};
+
+fn name(site: u64, object: u64) -> BugName {
+    let [site, object] = [site, object].map(|key| SiteKey::new(key).unwrap());
+    BugName { class: Class::Bounds, site, object }
+}
+
+fn write(site: u64, object: u64) -> Fault {
+    Fault { name: name(site, object), write: true, extent: 100, far: false }
+}
+
+fn read(site: u64, object: u64, extent: u64) -> Fault {
+    Fault { write: false, extent, ..write(site, object) }
+}
+
+fn certified(names: impl IntoIterator<Item = BugName>) -> Table {
+    let tolerated = Some(BTreeSet::new());
+    Table { certified: names.into_iter().collect(), tolerated, ..Table::default() }
+}
+
+#[test]
+fn a_fault_is_judged_by_the_first_rule_that_applies() {
+    let table = Table {
+        revoked: [name(1, 20), name(3, 30)].into(),
+        overridden: Some([name(4, 40)].into()),
+        tolerated: Some([Tolerated(read(5, 50, 16))].into()),
+        ..certified([name(1, 10), name(4, 40), name(6, 0)])
+    };
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("--detect always", &table);
+    assert_eq!(server.ask("armed"), "2 everything recording");
+    let far = |fault| Fault { far: true, ..fault };
+    let freed = Fault { name: BugName { class: Class::Freed, ..name(1, 10) }, ..write(1, 10) };
+    let cases = [
+        (read(5, 10, 16), None),
+        (read(5, 10, 17), Some(Outcome::Blocked)),
+        (write(5, 10), Some(Outcome::Blocked)),
+        (write(1, 20), None),
+        (write(1, 10), Some(Outcome::Blocked)),
+        (write(1, 30), Some(Outcome::Blocked)),
+        (read(2, 10, 1), Some(Outcome::Blocked)),
+        (far(write(1, 11)), Some(Outcome::Blocked)),
+        (far(write(7, 10)), None),
+        (write(3, 31), None),
+        (write(8, 30), None),
+        (write(4, 40), None),
+        (write(4, 41), None),
+        (read(9, 0, 8), Some(Outcome::ShortRead)),
+        (freed, Some(Outcome::StoppedByDetector)),
+    ];
+    let mut expected = BTreeMap::new();
+    for (fault, outcome) in cases {
+        let stops = matches!(outcome, Some(Outcome::Blocked | Outcome::StoppedByDetector));
+        assert_eq!(server.stops(fault), stops, "{fault:?}");
+        outcome.inspect(|&it| *expected.entry((fault.name, it)).or_insert(0) += 1);
+    }
+    drop(server);
+
+    let (mut counted, mut reported) = (BTreeMap::new(), Vec::new());
+    while let Some(message) = agent.receive() {
+        if let ToAgent::Report { fault, .. } = message {
+            reported.push(fault);
+            agent.send(&ToSidecar::Answer { submitted: true });
+        } else if let ToAgent::Counts(counts) = message {
+            for count in counts {
+                *counted.entry((count.fault.name, count.outcome)).or_insert(0) += count.times;
+                let is_stopped = count.outcome != Outcome::ShortRead;
+                assert_eq!(count.client, is_stopped.then(|| "192.0.2.1:80".parse().unwrap()));
+            }
+        }
+    }
+    assert_eq!((counted, reported), (expected, vec![freed]));
+}
+
+#[test]
+fn a_server_that_only_observes_stops_nothing() {
+    for (observed, switched_off) in [(true, false), (false, true)] {
+        let (host, table) =
+            (Host::new(), Table { observed, switched_off, ..certified([name(1, 2)]) });
+        let (mut server, _agent) = host.linked("--detect always", &table);
+        assert!(!server.stops(write(1, 2)) && !server.stops(write(3, 4)));
+    }
+}
+
+#[test]
+fn an_undecided_fault_is_reported_and_held_once() {
+    let (host, mut table) = (Host::new(), certified([name(1, 2)]));
+    let (mut server, mut agent) = host.linked("", &table);
+    // The agent never answers, so the hold runs out. The name's later faults go ahead at once.
+    assert!((0..1000).all(|_| !server.stops(write(3, 4))));
+    assert_eq!(agent.report(), (write(3, 4), b"recent input".into()));
+    table.certified.insert(name(3, 4));
+    agent.publish(&table, false);
+    assert_eq!(agent.armed().signatures, 2);
+    assert!(server.stops(write(3, 4)));
+}
+
+#[test]
+fn a_signature_that_comes_during_the_hold_stops_the_fault() {
+    let (host, mut table) = (Host::new(), certified([name(1, 2)]));
+    let (mut server, mut agent) = host.linked("", &table);
+    // A busy machine may let any one hold run out, but not all of them.
+    let stopped = (10..30).filter(|&site| {
+        server.trip(write(site, 0));
+        assert_eq!(agent.report().0, write(site, 0));
+        table.certified.insert(name(site, 0));
+        agent.publish(&table, false);
+        agent.send(&ToSidecar::Answer { submitted: true });
+        server.line() == "stop"
+    });
+    assert!(stopped.count() > 0);
+}
+
+#[test]
+fn a_worker_with_nothing_left_meets_an_agent_that_starts_later_and_its_successor() {
+    let host = Host::new();
+    let mut server = host.start("");
+    assert_eq!(server.ask("armed"), "0");
+    server.ask("exec");
+    server.ask("worker");
+    let mut agent = Agent::accept(&host.listen());
+    agent.publish(&certified([name(1, 2)]), true);
+    assert_eq!(agent.armed().pid, server.child.id());
+    assert_eq!(server.ask("armed"), "1 everything recording");
+    assert!(server.stops(write(3, 4)));
+    assert_eq!(agent.report().0, write(3, 4));
+
+    // The next agent has lost its folder and its disk, and is sent the unanswered report.
+    let listener = host.listen();
+    drop(agent);
+    assert!(server.stops(write(1, 2)));
+    let mut agent = Agent::accept(&listener);
+    agent.publish(&Table { provisional: true, ..Table::default() }, false);
+    assert_eq!(agent.armed().signatures, 1);
+    assert_eq!(agent.report().0, write(3, 4));
+    assert!(server.stops(write(1, 2)));
+    agent.send(&ToSidecar::Answer { submitted: false });
+
+    agent.publish(&Table { revoked: [name(1, 2)].into(), ..certified([]) }, false);
+    assert_eq!(agent.armed().signatures, 0);
+    assert_eq!(server.ask("armed"), "0");
+    // An agent with an old disk does not bring the revoked signature back.
+    agent.publish(&Table { provisional: true, ..certified([name(1, 2), name(5, 6)]) }, false);
+    assert_eq!(agent.armed().signatures, 1);
+    assert!(!server.stops(write(1, 2)) && server.stops(write(5, 6)));
+}
+
+#[test]
+fn a_server_starts_with_the_saved_table_if_the_agent_is_dead_or_stuck() {
+    for is_stuck in [false, true] {
+        let host = Host::new();
+        let _listener = Some(host.listen()).filter(|_| is_stuck);
+        let (folder, bytes) = (link::tables_path(&host.api()), certified([name(1, 2)]).encode());
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join("depot"), &bytes).unwrap();
+        let mut server = host.start("");
+        assert!(server.stops(write(1, 2)));
+        // Each would be held for a second if there were an agent to wait for.
+        assert!((10..1000).all(|site| !server.stops(write(site, 0))));
+
+        fs::write(folder.join("depot"), &bytes[..bytes.len() - 1]).unwrap();
+        assert_eq!(host.start("--detect always").ask("armed"), "0");
+    }
+}
+
+#[test]
+fn a_daemon_is_followed_and_the_sidecar_ends_with_it() {
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("", &certified([]));
+    let (daemon, input) = (server.ask("daemon"), server.child.stdin.take());
+    server.child.wait().unwrap();
+    assert_eq!(agent.armed().pid.to_string(), daemon);
+    drop(input);
+    assert_eq!(std::iter::from_fn(|| agent.receive()).last(), Some(ToAgent::Ended));
+}
+
+#[test]
+fn a_server_never_arms_half_of_one_table_and_half_of_another() {
+    let table = |length| certified((1..=length).map(|site| name(site, length)));
+    let (host, tables) = (Host::new(), [3000, 4000, 5000].map(table));
+    let (mut server, mut agent) = host.linked("", &tables[0]);
+    server.tell("follow");
+    tables.iter().cycle().take(600).for_each(|table| agent.publish(table, false));
+    agent.publish(&table(1), false);
+    assert_eq!(server.line(), "whole");
+}
+
+#[test]
+fn a_server_that_is_taken_over_cannot_change_its_table_or_send_more_than_the_limits() {
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
+    assert_eq!(server.ask("tamper"), "refused");
+    assert_eq!(server.ask("scribble"), "done");
+    let transcript = agent.wait_for(|message| match message {
+        ToAgent::Report { transcript, .. } => Some(transcript),
+        _ => None,
+    });
+    assert_eq!(transcript.len(), TRANSCRIPT_BYTES_MAX);
+    agent.send(&ToSidecar::Answer { submitted: false });
+    let counts = agent.wait_for(|it| if let ToAgent::Counts(it) = it { Some(it) } else { None });
+    assert_eq!(counts.len(), COUNTS_MAX);
+    agent.publish(&certified([name(1, 2), name(3, 4)]), false);
+    assert_eq!(agent.armed().signatures, 2);
+}
+
+#[test]
+fn run_becomes_only_a_program_that_it_can_protect() {
+    assert_eq!(Host::new().start("").child.wait().unwrap().code(), Some(42));
+    for (program, error) in [("true", "not built with `cordon cc`"), ("./none", "cannot find")] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+        let output = command.args(["run", "depot", "--api", "x", "--", program]).output().unwrap();
+        assert!(!output.status.success());
+        assert!(String::from_utf8_lossy(&output.stderr).contains(error), "{output:?}");
+    }
+}

@@ -1,0 +1,104 @@
+/* A program with runtime/live and nothing else of the runtime. It answers each line on its input. */
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "cordon_runtime.h"
+#include "cordon_shared.h"
+
+extern struct cordon_mailbox *cordon_mailbox;
+_Alignas(4096) volatile uint64_t cordon_generation_page[512];
+
+static size_t armed;
+static bool armed_everything, recording, torn;
+
+/* In the test of torn tables, every name's object is the length of its table. */
+void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {
+    armed = count;
+    armed_everything = everything;
+    for (size_t i = 0; i < count; i++) torn |= names[i].object != count;
+}
+
+void cordon_contain_enable(bool enabled) { recording = enabled; }
+
+size_t cordon_record_copy(void *buffer, size_t capacity) { return snprintf(buffer, capacity, "recent input"); }
+
+bool cordon_current_client(struct sockaddr_storage *address) {
+    static const uint8_t client[] = {AF_INET, 0, 0, 80, 192, 0, 2, 1};
+    memcpy(address, client, sizeof client);
+    return true;
+}
+
+static const char *judge(const char *line) {
+    struct cordon_fault fault = {0};
+    if (sscanf(line, "judge %hhu %lu %lu %hhu %lu %hhu", &fault.kind, &fault.site, &fault.object, &fault.write,
+               &fault.extent, &fault.far) != 6) {
+        abort();
+    }
+    return cordon_judge(&fault) == CORDON_STOP ? "stop" : "proceed";
+}
+
+/* Goes on in a worker that has no descriptors, environment or files, and no privileges. */
+static void become_worker(bool parent_waits) {
+    if (fork() != 0) {
+        if (parent_waits) wait(NULL);
+        _exit(0);
+    }
+    closefrom(3);
+    clearenv();
+    if (getuid() == 0 && (chroot("empty") != 0 || setuid(65534) != 0)) abort();
+}
+
+static bool can_change_table(void) {
+    char path[32];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", CORDON_TABLE_DESCRIPTOR);
+    int file = open(path, O_RDWR);
+    if (file < 0) abort();
+    return write(file, "x", 1) == 1 || ftruncate(file, 0) == 0 ||
+           fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4096) == 0 ||
+           mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, file, 0) != MAP_FAILED ||
+           mprotect((void *)cordon_generation_page, 4096, PROT_READ | PROT_WRITE) == 0 ||
+           ftruncate(CORDON_TABLE_DESCRIPTOR + 1, 0) == 0;
+}
+
+/* Fills the mailbox with nonsense, but for one well-formed fault in each tally and in one report. */
+static void scribble(void) {
+    const struct cordon_fault fault = {.kind = CORDON_BOUNDS, .site = 1};
+    memset((void *)cordon_mailbox, 0xfe, offsetof(struct cordon_mailbox, transcripts));
+    for (size_t i = 0; i < CORDON_TALLIES; i++) cordon_mailbox->tallies[i].fault = fault;
+    cordon_mailbox->reports[0].fault = fault;
+    for (size_t i = 0; i < CORDON_REPORTS; i++) cordon_mailbox->reports[i].state = CORDON_READY;
+}
+
+int main(int count, char **arguments) {
+    (void)count;
+    cordon_live_start();
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    printf("%d\n", getpid());
+    for (char line[128]; fgets(line, sizeof line, stdin);) {
+        cordon_live_refresh();
+        if (strncmp(line, "judge", 5) == 0) {
+            puts(judge(line));
+        } else if (strcmp(line, "armed\n") == 0) {
+            printf("%zu%s%s\n", armed, armed_everything ? " everything" : "", recording ? " recording" : "");
+        } else if (strcmp(line, "worker\n") == 0 || strcmp(line, "daemon\n") == 0) {
+            become_worker(line[0] == 'w');
+            printf("%d\n", getpid());
+        } else if (strcmp(line, "exec\n") == 0) {
+            execve("/proc/self/exe", arguments, (char *[]){NULL});
+        } else if (strcmp(line, "tamper\n") == 0) {
+            puts(can_change_table() ? "changed" : "refused");
+        } else if (strcmp(line, "scribble\n") == 0) {
+            scribble();
+            puts("done");
+        } else if (strcmp(line, "follow\n") == 0) {
+            for (torn = false; armed != 1 && !torn;) cordon_live_refresh();
+            puts(torn ? "torn" : "whole");
+        }
+    }
+    return 42;
+}

@@ -1,0 +1,165 @@
+//! A puppet under `cordon run`, and the agent's end of its sidecar's socket.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use cordon_native::link::{self, Armed, Hello, ToAgent, ToSidecar};
+use cordon_native::{Fault, Table};
+use tempfile::TempDir;
+
+/// A test that waits this long for a message has failed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn puppet() -> &'static Path {
+    static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
+    PROGRAM.get_or_init(|| {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+        let runtime = root.join("../../native/runtime");
+        let built = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let built = built.into_temp_path();
+        let mut compile = Command::new("cc");
+        compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections", "-I"]);
+        compile.arg(runtime.join("include")).arg(root.join("tests/sidecar/puppet.c"));
+        compile.args(["judge.c", "mailbox.c", "table.c"].map(|it| runtime.join("live").join(it)));
+        assert!(compile.arg("-o").arg(&built).status().unwrap().success());
+        let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("puppet");
+        built.persist(&program).unwrap();
+        program
+    })
+}
+
+pub struct Host(pub TempDir);
+
+impl Host {
+    pub fn new() -> Self {
+        let host = Self(tempfile::tempdir().unwrap());
+        fs::create_dir(host.0.path().join("empty")).unwrap();
+        host
+    }
+
+    /// Its folder does not exist until there is an agent.
+    pub fn api(&self) -> PathBuf {
+        self.0.path().join("run/api.sock")
+    }
+
+    /// Makes the agent's folder anew, as systemd does.
+    pub fn listen(&self) -> UnixListener {
+        fs::remove_dir_all(self.0.path().join("run")).ok();
+        fs::create_dir(self.0.path().join("run")).unwrap();
+        UnixListener::bind(link::socket_path(&self.api())).unwrap()
+    }
+
+    pub fn start(&self, options: &str) -> Server {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+        command.args(["run", "depot", "--api", "run/api.sock"]).args(options.split_whitespace());
+        command.arg("--").arg(puppet()).current_dir(&self.0);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        let mut server = Server { child, output };
+        assert_eq!(server.line(), server.child.id().to_string());
+        server
+    }
+
+    /// Starts a server, and then an agent that gives it this table.
+    pub fn linked(&self, options: &str, table: &Table) -> (Server, Agent) {
+        let server = self.start(options);
+        let mut agent = Agent::accept(&self.listen());
+        agent.publish(table, false);
+        agent.armed();
+        (server, agent)
+    }
+}
+
+pub struct Server {
+    pub child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Server {
+    pub fn tell(&mut self, line: &str) {
+        writeln!(self.child.stdin.as_ref().unwrap(), "{line}").unwrap();
+    }
+
+    pub fn line(&mut self) -> String {
+        (&mut self.output).lines().next().expect("the server has ended").unwrap()
+    }
+
+    pub fn ask(&mut self, line: &str) -> String {
+        self.tell(line);
+        self.line()
+    }
+
+    pub fn trip(&mut self, Fault { name, write, extent, far }: Fault) {
+        let (class, site, object) = (name.class as u8, name.site.get(), name.object.get());
+        self.tell(&format!("judge {class} {site} {object} {} {extent} {}", write as u8, far as u8));
+    }
+
+    pub fn stops(&mut self, fault: Fault) -> bool {
+        self.trip(fault);
+        self.line() == "stop"
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        // This closes the puppet's input first, which ends it.
+        self.child.wait().unwrap();
+    }
+}
+
+pub struct Agent(pub UnixStream);
+
+impl Agent {
+    pub fn accept(listener: &UnixListener) -> Self {
+        let mut agent = Self(listener.accept().unwrap().0);
+        agent.0.set_read_timeout(Some(PATIENCE)).unwrap();
+        let Hello::V1 { service, .. } = link::parse(&agent.frame().unwrap()).unwrap();
+        assert_eq!(service, "depot");
+        agent
+    }
+
+    fn frame(&mut self) -> Option<Vec<u8>> {
+        let mut length = [0; 4];
+        if self.0.read(&mut length[..1]).unwrap() == 0 {
+            return None;
+        }
+        self.0.read_exact(&mut length[1..]).unwrap();
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        self.0.read_exact(&mut body).unwrap();
+        Some(body)
+    }
+
+    /// Returns `None` once the sidecar has ended.
+    pub fn receive(&mut self) -> Option<ToAgent> {
+        Some(link::parse(&self.frame()?).unwrap())
+    }
+
+    pub fn send(&mut self, message: &ToSidecar) {
+        self.0.write_all(&link::frame(message)).unwrap();
+    }
+
+    pub fn publish(&mut self, table: &Table, chosen: bool) {
+        self.send(&ToSidecar::Table { table: table.clone(), chosen });
+    }
+
+    /// Skips messages until `pick` takes one.
+    pub fn wait_for<T>(&mut self, pick: impl FnMut(ToAgent) -> Option<T>) -> T {
+        std::iter::from_fn(|| self.receive()).find_map(pick).expect("the sidecar has ended")
+    }
+
+    pub fn armed(&mut self) -> Armed {
+        self.wait_for(|it| if let ToAgent::Armed(armed) = it { Some(armed) } else { None })
+    }
+
+    pub fn report(&mut self) -> (Fault, Vec<u8>) {
+        self.wait_for(|message| match message {
+            ToAgent::Report { fault, transcript } => Some((fault, transcript.into())),
+            _ => None,
+        })
+    }
+}
