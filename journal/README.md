@@ -82,6 +82,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The guard's threads](proxy-throughput.md): the agent starts more API threads under load.
 - [A guard that cannot learn new signatures](blind-guards.md) stops reporting that it is ready, and survives a bad disk.
 - [The operator is a peer](operator-as-peer.md): the command line verifies the log itself, and believes no host. *Superseded in part.*
+- [An upgrade lifts no signature by itself](watched-signatures.md): one that looks fixed stays watched, and one in doubt must be named.
 - [Monitoring](monitoring.md): where events, descriptions of faults and times come from.
 - [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
 
@@ -138,16 +139,12 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
 | network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
-| operator-9 | [A command that had failed took effect later](bug-late-command.md) |
-| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
-| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](bug-backlog-isolates-hosts.md) |
 | outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](bug-large-exploit-is-late.md) |
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
-| outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](bug-stand-in-for-a-capture.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
@@ -255,11 +252,13 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-6 | [A power cut while keys were being renewed ended the fleet](bug-renewed-keys-lost.md) |
 | operator-7 | [With a cached log that the fleet had given up, `revoke` lifted the wrong signature](bug-stale-operator-cache.md) |
 | operator-8, operator-13, operator-26 | [An operator approved more than `approve --show` showed](bug-approval-hides-fields.md) |
+| operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-10 | [Whoever drafted `cordon rotate` chose the committee](bug-rotate-entropy.md) |
 | operator-11, operator-14, operator-22 | [A rollback, an interrupted upgrade and an import lost or reversed decisions](bug-rollback-and-import.md) |
 | operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
 | operator-17 | [An expired token admitted a host](bug-expired-token.md) |
 | operator-18 | [A host that was moved went back to its old address](bug-moved-host-goes-back.md) |
+| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
 | operator-20 | [`cordon join` believed one lying host that a move had happened](bug-join-believes-liar.md) |
 | operator-21 | [Lying hosts, or a new name, locked an operator out](bug-operator-locked-out.md) |
 | operator-23 | [`cordon join` said that a host had joined a fleet which had never heard of it](bug-join-refounded-fleet.md) |
@@ -277,6 +276,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-37 | [Two removals at once took the committee's quorum away](bug-removals-race.md) |
 | operator-38 | [`cordon host update` undid a change that came while it waited](bug-update-undoes-another.md) |
 | operator-39 | [A token's lifetime depended on the operator's clock](bug-token-from-wrong-clock.md) |
+| operator-40 | [`cordon join` told a removed founder that it had joined](bug-removed-founder-joins.md) |
 | operator-41 | [`cordon override` commands at once undid each other](bug-overrides-race.md) |
 | operator-42 | [A crafted draft could rewrite the approver's terminal](bug-crafted-draft.md) |
 | operator-43 | [Traitors and one fast clock prolonged a command for the next committee](bug-command-prolonged-for-next-committee.md) |
@@ -289,6 +289,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-51, operator-52 | [One ordinary host could make an upgrade undo a revocation, or keep it from being approved](bug-captures-steer-an-upgrade.md) |
 | operator-53, operator-54 | [An upgrade advised `--force` without naming all that it would drop, or without need](bug-pushed-to-force.md) |
 | operator-55 | [`cordon approve` reported success for a command that another approval had put in force](bug-approved-on-an-old-log.md) |
+| operator-56 | [A cloned machine took over a running host's record](bug-join-from-a-clone.md) |
 | operator-56 | [A fleet of the documented size did not survive f failures](room-for-failures.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
@@ -300,6 +301,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-22 | [An upgrade dropped a signature if the new build needed the padding that was trimmed](bug-trimmed-padding-at-upgrade.md) |
 | outside-24 | [Liars could pass a trimmed exploit off as the whole one, although its host was up](bug-withheld-capture.md) |
 | outside-25 | [An upgrade passed over a capture that did not arrive](bug-capture-that-never-came.md) |
+| outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](bug-stand-in-for-a-capture.md) |
 | outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](bug-status-ahead-of-guard.md) |
 | outside-32 | [The check of the promises reported two breaches that were its own faults](bug-check-blamed-the-product.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](bug-request-cut-short.md) |
@@ -374,6 +376,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-24 | [A new member that was wiped before its first block did not know it](bug-new-member-wiped-unnoticed.md) |
 | storage-25 | [Purging the package left exploits beside the keys](bug-purge-leaves-exploits.md) |
 | storage-26 | [A full disk under `keys` flooded the agent's log](bug-full-keys-flood-log.md) |
+| storage-31 | [Lost evidence was never restored, and the fleet was called healthy](bug-lost-evidence.md) |
 | none | [A damaged block cost a later detection](bug-detection-behind-a-hole.md) |
 | none | [A retired committee could make a wiped host ready on a stale log](bug-retired-committee-makes-ready.md) |
 | none | [A symbolic link in `data` let the agent overwrite its own key](bug-link-in-data.md) |
