@@ -9,12 +9,14 @@ mod arming;
 mod fault;
 pub mod link;
 mod name;
+mod sites;
 mod transcript;
 mod verdict;
 
 pub use arming::Table;
 pub use fault::{FAULT_BYTES, Fault, SHORT_READ_BYTES, Tolerated};
 pub use name::{BugId, BugName, Class, SiteKey};
+pub use sites::{Site, Sites, SitesError};
 pub use transcript::{
     Clock, Event, TRANSCRIPT_BYTES_MAX, TRANSCRIPT_EVENTS_MAX, TRANSCRIPT_FORMAT, Transcript,
     TranscriptError,

@@ -27,6 +27,13 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
  * the program handles any more input. So arming needs no thread or signal in the server. */
 extern volatile uint64_t cordon_generation_page[512];
 
+/* Makes that comparison. It follows every call that takes input. */
+void cordon_poll(void);
+
+/* Drops this thread's records of stack variables. Call it before any jump that abandons frames by other means
+ * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */
+void cordon_stack_forget(void);
+
 /* ---- live/ */
 
 enum cordon_decision { CORDON_PROCEED, CORDON_STOP };

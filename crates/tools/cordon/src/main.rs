@@ -9,12 +9,14 @@
 mod local_override;
 mod secrets;
 
+use std::ffi::OsString;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
+use cordon_compiler::Language;
 use cordon_operator::Unknown;
 
 /// One detected exploit protects a whole fleet.
@@ -34,6 +36,11 @@ enum CliCommand {
     /// Link a server to its agent. `run` starts this
     #[command(hide = true)]
     Sidecar(cordon_sidecar::Sidecar),
+    /// Compile and link C as clang does, with checks that stay dormant until a signature arms them
+    Cc(Compile),
+    /// The same for C++
+    #[command(name = "c++")]
+    Cxx(Compile),
     /// Create, build and try out a service to protect
     #[command(subcommand)]
     Service(cordon_sandbox::cli::CliCommand),
@@ -54,6 +61,13 @@ enum CliCommand {
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(cordon_lab::CliCommand),
+}
+
+#[derive(clap::Args)]
+struct Compile {
+    /// Clang's own arguments
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
 }
 
 #[derive(clap::Args)]
@@ -101,6 +115,12 @@ fn run(command: CliCommand) -> Result<()> {
         CliCommand::Agent(agent) => agent.run(),
         CliCommand::Run(server) => match server.run()? {},
         CliCommand::Sidecar(sidecar) => sidecar.run(),
+        CliCommand::Cc(compile) => {
+            Err(cordon_compiler::exec(Language::C, &compile.arguments).into())
+        }
+        CliCommand::Cxx(compile) => {
+            Err(cordon_compiler::exec(Language::Cxx, &compile.arguments).into())
+        }
         CliCommand::Operator(command) => cordon_operator::run(command),
         CliCommand::Override(command) => command.run(),
         CliCommand::Proxy(command) => {

@@ -1,0 +1,37 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is not installed. On Debian: apt-get install clang-19 llvm-19-dev")]
+    NotInstalled(&'static str),
+    #[error("cannot run {program}: {cause}")]
+    Run { program: &'static str, cause: io::Error },
+    #[error("cannot use {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error("there is no folder for the compiler's cache. Set HOME or CORDON_CACHE")]
+    NoCache,
+    #[error(
+        "cannot build Cordon's own {part}. On Debian it needs clang-19 and llvm-19-dev:\n{messages}"
+    )]
+    Build { part: String, messages: String },
+    #[error("{}: {reason}", path.display())]
+    Service { path: PathBuf, reason: String },
+    #[error("a protected program must use the shared C library. Leave out -static")]
+    Static,
+    #[error("{0} needs the allocator or the addresses that Cordon's checks use. Leave it out")]
+    Sanitizer(String),
+}
+
+impl Error {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        |cause| Self::File { path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn run(program: &'static str) -> impl FnOnce(io::Error) -> Self {
+        move |cause| match cause.kind() {
+            io::ErrorKind::NotFound => Self::NotInstalled(program),
+            _ => Self::Run { program, cause },
+        }
+    }
+}

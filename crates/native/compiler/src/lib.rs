@@ -1,0 +1,15 @@
+//! `cordon cc` and `cordon c++`, which stand in for clang in any build.
+//!
+//! They run clang with the pass in `crates/native/pass`, and link the runtime in `crates/native/runtime`
+//! into each executable. Both are built from embedded sources on first use, and kept in the user's cache.
+
+mod allocators;
+mod cache;
+mod driver;
+mod error;
+mod parts;
+
+pub use allocators::Allocator;
+pub use driver::{Language, command, exec};
+pub use error::Error;
+pub use parts::replay_library;

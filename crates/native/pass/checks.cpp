@@ -1,0 +1,287 @@
+// An access is safe if it touches only bytes of a live object. Where the source says which variable is meant, the
+// check compares offsets. Otherwise it reads the access's shadow, and calls the runtime if that is not zero.
+#include "checks.h"
+
+#include "llvm/ADT/PostOrderIterator.h"
+#include "llvm/Analysis/ValueTracking.h"
+#include "llvm/IR/CFG.h"
+#include "llvm/IR/IntrinsicInst.h"
+#include "llvm/Support/KnownBits.h"
+
+#include "library.h"
+
+using namespace llvm;
+
+namespace cordon {
+namespace {
+
+// One load of the shadow covers an access of up to this size, however it is aligned.
+constexpr uint64_t InlineBytesMax = 48;
+
+Value *withoutOffsets(Value *address) {
+    while (auto *step = dyn_cast<GEPOperator>(address)) address = step->getPointerOperand();
+    return address;
+}
+
+// Returns the one pointer that `address` is calculated from on every path, or null.
+Value *soleBase(Value *address) {
+    constexpr unsigned VisitsMax = 64;
+    SmallPtrSet<Value *, 8> seen;
+    SmallVector<Value *> pending{address};
+    Value *base = nullptr;
+    while (!pending.empty()) {
+        Value *value = withoutOffsets(pending.pop_back_val());
+        if (!seen.insert(value).second) continue;
+        if (seen.size() > VisitsMax) return nullptr;
+        if (auto *merge = dyn_cast<PHINode>(value)) {
+            append_range(pending, merge->incoming_values());
+        } else if (auto *choice = dyn_cast<SelectInst>(value)) {
+            pending.append({choice->getTrueValue(), choice->getFalseValue()});
+        } else if (std::exchange(base, value)) {
+            return nullptr;
+        }
+    }
+    return base;
+}
+
+// All the offsets from `storage` that `address` can have, going by the types and masks of its indices.
+ConstantRange offsetsFrom(const Value *storage, const Value *address, const DataLayout &layout) {
+    ConstantRange offsets(APInt(64, 0));
+    while (address != storage) {
+        auto *step = dyn_cast<GEPOperator>(address);
+        MapVector<Value *, APInt> indices;
+        APInt fixed(64, 0);
+        if (!step || !step->collectOffset(layout, 64, indices, fixed)) return ConstantRange::getFull(64);
+        offsets = offsets.add(fixed);
+        for (auto &[index, scale] : indices) {
+            KnownBits bits = computeKnownBits(index, layout, 0, nullptr, nullptr, nullptr, /*UseInstrInfo=*/false);
+            offsets = offsets.add(ConstantRange::fromKnownBits(bits, true).sextOrTrunc(64).multiply(scale));
+        }
+        address = step->getPointerOperand();
+    }
+    return offsets;
+}
+
+// Whether an object may be freed, or the program armed anew, during this instruction.
+bool changesWhatIsValid(const Instruction &instruction) {
+    return isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction);
+}
+
+} // namespace
+
+SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) const {
+    SmallVector<Access, 2> found;
+    if (instruction.hasMetadata(LLVMContext::MD_nosanitize)) return found;
+    auto add = [&](Value *address, uint64_t bytes, MaybeAlign alignment, bool writes) {
+        if (bytes && !address->getType()->getPointerAddressSpace()) {
+            found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes});
+        }
+    };
+    auto sizeOf = [&](Value *value) { return function.getDataLayout().getTypeStoreSize(value->getType()); };
+    if (auto *load = dyn_cast<LoadInst>(&instruction)) {
+        add(load->getPointerOperand(), sizeOf(load), load->getAlign(), false);
+    } else if (auto *store = dyn_cast<StoreInst>(&instruction)) {
+        add(store->getPointerOperand(), sizeOf(store->getValueOperand()), store->getAlign(), true);
+    } else if (isa<AtomicRMWInst, AtomicCmpXchgInst>(instruction)) {
+        add(instruction.getOperand(0), sizeOf(instruction.getOperand(1)), Align(1), true);
+    } else if (auto *range = dyn_cast<MemIntrinsic>(&instruction); range && isa<ConstantInt>(range->getLength())) {
+        uint64_t bytes = cast<ConstantInt>(range->getLength())->getZExtValue();
+        if (auto *copy = dyn_cast<MemTransferInst>(range)) add(copy->getRawSource(), bytes, copy->getSourceAlign(), false);
+        add(range->getRawDest(), bytes, range->getDestAlign(), true);
+    } else if (auto *call = dyn_cast<CallBase>(&instruction)) {
+        for (unsigned at = 0; at < call->arg_size(); at++) {
+            if (!call->isByValArgument(at)) continue;
+            add(call->getArgOperand(at), function.getDataLayout().getTypeStoreSize(call->getParamByValType(at)), Align(1), false);
+        }
+    }
+    return found;
+}
+
+// Lists the accesses that need checks, before any code changes. An access needs none if, on every path to it and
+// with no call since, the same bytes have been checked. A read does not vouch for a write, which matters more.
+void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &others) const {
+    constexpr size_t RememberedMax = 32;
+    DenseMap<BasicBlock *, SmallVector<size_t>> checkedAfter;
+    for (BasicBlock *block : ReversePostOrderTraversal<Function *>(&function)) {
+        SmallVector<size_t> checked;
+        if (!pred_empty(block)) checked = checkedAfter.lookup(*pred_begin(block));
+        for (BasicBlock *other : predecessors(block)) {
+            const SmallVector<size_t> theirs = checkedAfter.lookup(other);
+            erase_if(checked, [&](size_t earlier) { return !is_contained(theirs, earlier); });
+        }
+        DenseMap<Value *, size_t> leaders;
+        for (Instruction &instruction : *block) {
+            for (Access &access : accessesOf(instruction)) {
+                APInt offset(64, 0);
+                access.anchor = access.address->stripAndAccumulateConstantOffsets(function.getDataLayout(), offset, true);
+                access.offset = offset.getSExtValue();
+                if (offset.abs().uge(CORDON_SHARED_OFFSET_MAX) || access.anchor->getType() != access.address->getType()) {
+                    access.anchor = access.address;
+                    access.offset = 0;
+                }
+                auto vouches = [&](size_t number) {
+                    const Access &earlier = accesses[number];
+                    return earlier.anchor == access.anchor && earlier.writes >= access.writes &&
+                           earlier.offset <= access.offset && access.bytes <= earlier.bytes &&
+                           uint64_t(access.offset - earlier.offset) <= earlier.bytes - access.bytes;
+                };
+                if (any_of(checked, vouches)) continue;
+                if (checked.size() == RememberedMax) checked.erase(checked.begin());
+                checked.push_back(accesses.size());
+                access.leader = leaders.try_emplace(access.anchor, accesses.size()).first->second;
+                accesses.push_back(access);
+            }
+            if (isa<CallBase>(instruction) || instruction.isIntDivRem()) others.push_back(&instruction);
+            if (changesWhatIsValid(instruction)) {
+                checked.clear();
+                leaders.clear();
+            }
+        }
+        checkedAfter[block] = std::move(checked);
+    }
+}
+
+void Checker::run() {
+    std::vector<Access> accesses;
+    std::vector<Instruction *> others;
+    plan(accesses, others);
+    for (Access &access : accesses) {
+        Value *bytes = ConstantInt::get(Type::getInt64Ty(function.getContext()), access.bytes);
+        if (access.bytes > InlineBytesMax) {
+            checkRange(*access.instruction, access.address, bytes, access.writes);
+        } else if (!checkAgainstVariable(*access.instruction, access.address, bytes, flagsOf(access))) {
+            checkShadow(access, accesses[access.leader]);
+        }
+    }
+    for (Instruction *instruction : others) {
+        if (auto *call = dyn_cast<CallBase>(instruction)) {
+            checkLibraryCall(*call, *this);
+        } else {
+            checkDivision(*instruction);
+        }
+    }
+}
+
+Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
+    const SmallVector<Site, 1> merged = sites.of(instruction);
+    Constant *first = nullptr;
+    for (const Site &site : merged) {
+        unsigned more = &site == &merged.back() ? 0 : CORDON_SITE_MERGED;
+        Constant *record = unit.addSite(sites.publish(site), bytes, flags | more);
+        if (!first) first = record;
+    }
+    return first;
+}
+
+unsigned Checker::flagsOf(const Access &access) const {
+    if (access.writes) return CORDON_SITE_WRITES;
+    return sites.of(*access.instruction).front().loadBytes == access.bytes ? CORDON_SITE_FIRST_BYTE : 0;
+}
+
+Value *Checker::baseOf(Value *address) {
+    address = withoutOffsets(address);
+    if (!isa<PHINode, SelectInst>(address)) return address;
+    if (Value *known = bases.lookup(address)) return known;
+    if (Value *sole = soleBase(address)) return bases[address] = sole;
+    if (auto *choice = dyn_cast<SelectInst>(address)) {
+        auto *base = cast<SelectInst>(choice->clone());
+        base->insertBefore(choice);
+        bases[address] = base;
+        base->setTrueValue(baseOf(choice->getTrueValue()));
+        base->setFalseValue(baseOf(choice->getFalseValue()));
+        return base;
+    }
+    auto *merge = cast<PHINode>(address), *base = cast<PHINode>(merge->clone());
+    base->insertBefore(merge);
+    bases[address] = base;
+    for (Use &incoming : base->incoming_values()) incoming.set(baseOf(incoming));
+    if (!base->isIdenticalTo(merge)) return base;
+    base->replaceAllUsesWith(merge);
+    base->eraseFromParent();
+    return merge;
+}
+
+const Variable *Checker::variableAt(Value *storage) const {
+    for (const Variables *variables : {&frame, &globals}) {
+        if (const auto *entry = variables->find(storage); entry != variables->end()) return &entry->second;
+    }
+    return nullptr;
+}
+
+// Returns false if the source does not say what `address` is meant for.
+bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *bytes, unsigned flags) {
+    Value *storage = soleBase(address);
+    if (!storage) return false;
+    const Variable *variable = variableAt(storage);
+    const ConstantRange offsets = offsetsFrom(storage, address, function.getDataLayout());
+    auto *fixedBytes = dyn_cast<ConstantInt>(bytes);
+    if (!variable) {
+        auto *intrinsic = dyn_cast<IntrinsicInst>(storage);
+        auto *parameter = dyn_cast<Argument>(storage);
+        bool isNamed = isa<GlobalValue>(storage) || (parameter && parameter->hasByValAttr()) ||
+                       (intrinsic && intrinsic->getIntrinsicID() == Intrinsic::threadlocal_address);
+        return isNamed && fixedBytes && offsets.isSingleElement();
+    }
+    if (fixedBytes && fixedBytes->getZExtValue() <= variable->bytes) {
+        uint64_t last = variable->offset + variable->bytes - fixedBytes->getZExtValue();
+        if (ConstantRange(APInt(64, variable->offset), APInt(64, last + 1)).contains(offsets)) return true;
+    }
+    IRBuilder<> builder(&access);
+    Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), storage, variable->offset);
+    Value *size = builder.getInt64(variable->bytes);
+    Value *offset = builder.CreatePtrDiff(builder.getInt8Ty(), address, start);
+    Value *outside = builder.CreateOr(builder.CreateICmpUGT(offset, builder.CreateSub(size, bytes)), builder.CreateICmpUGT(bytes, size));
+    builder.SetInsertPoint(rarely(outside, &access));
+    // The variable's own record lets a signature that names only the variable arm the program.
+    Constant *record = unit.addSite(sites.publish(variable->site), 0, CORDON_SITE_STATIC);
+    runtime.call(builder, "cordon_check_variable", {siteOf(access, 0, flags | CORDON_SITE_STATIC), address, bytes, record, start, size});
+    return true;
+}
+
+void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool writes) {
+    if (checkAgainstVariable(access, address, bytes, writes ? CORDON_SITE_WRITES : 0)) return;
+    Value *base = baseOf(address);
+    IRBuilder<> builder(&access);
+    runtime.call(builder, writes ? "cordon_check_write" : "cordon_check_read", {siteOf(access), address, bytes, base});
+}
+
+void Checker::checkShadow(Access &access, Access &leader) {
+    Value *base = baseOf(access.address);
+    IRBuilder<> builder(access.instruction);
+    if (!leader.shadow) {
+        Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
+        Value *masked = builder.CreateAnd(builder.CreatePtrToInt(access.anchor, builder.getInt64Ty()), mask);
+        leader.shadow = builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
+    }
+    // The first byte is in this granule, or in the next if the anchor's own offset carries into it.
+    int64_t first = divideFloorSigned(access.offset, int64_t(CORDON_GRANULE));
+    uint64_t lead = CORDON_GRANULE - std::min<uint64_t>(access.alignment.value(), CORDON_GRANULE);
+    uint64_t granules = divideCeil(lead + access.bytes, CORDON_GRANULE) + (access.offset % CORDON_GRANULE != 0);
+    Value *shadow = builder.CreateConstGEP1_64(builder.getInt8Ty(), leader.shadow, CORDON_SHADOW_OFFSET + first);
+    Value *marks = bookkeeping(builder.CreateAlignedLoad(builder.getIntNTy(8 * PowerOf2Ceil(granules)), shadow, Align(1)));
+    if (!isPowerOf2_64(granules)) marks = builder.CreateAnd(marks, maskTrailingOnes<uint64_t>(8 * granules));
+
+    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), access.instruction));
+    // Calculating the address again here lets the access itself keep its addressing mode.
+    Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), access.anchor, access.offset);
+    Constant *site = siteOf(*access.instruction, access.bytes, flagsOf(access));
+    CallInst *call = runtime.call(builder, "cordon_check_access", {site, address, base});
+    call->setCallingConv(CallingConv::PreserveMost);
+    call->getCalledFunction()->setCallingConv(CallingConv::PreserveMost);
+}
+
+void Checker::checkDivision(Instruction &division) {
+    Value *dividend = division.getOperand(0), *divisor = division.getOperand(1);
+    if (isa<Constant>(divisor) || !divisor->getType()->isIntegerTy()) return;
+    IRBuilder<> builder(&division);
+    Value *traps = builder.CreateIsNull(divisor);
+    if (division.getOpcode() == Instruction::SDiv || division.getOpcode() == Instruction::SRem) {
+        Value *lowest = builder.getInt(APInt::getSignedMinValue(divisor->getType()->getIntegerBitWidth()));
+        Value *isMinusOne = builder.CreateICmpEQ(divisor, Constant::getAllOnesValue(divisor->getType()));
+        traps = builder.CreateOr(traps, builder.CreateAnd(isMinusOne, builder.CreateICmpEQ(dividend, lowest)));
+    }
+    builder.SetInsertPoint(rarely(traps, &division));
+    runtime.call(builder, "cordon_check_division", {siteOf(division, 0, CORDON_SITE_STATIC)});
+}
+
+} // namespace cordon

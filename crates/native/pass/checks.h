@@ -1,0 +1,58 @@
+// Puts the checks into a checked copy of a function.
+#pragma once
+
+#include "llvm/ADT/DenseMap.h"
+#include "llvm/IR/ValueHandle.h"
+
+#include "runtime.h"
+#include "sites.h"
+#include "variables.h"
+
+namespace cordon {
+
+class Checker {
+public:
+    Checker(llvm::Function &function, const Variables &frame, const Variables &globals, Sites &sites, Unit &unit)
+        : runtime(*function.getParent()), function(function), frame(frame), globals(globals), sites(sites), unit(unit) {}
+
+    void run();
+
+    // The record that tells the runtime which site `instruction` is.
+    llvm::Constant *siteOf(llvm::Instruction &instruction, uint64_t bytes = 0, unsigned flags = 0);
+    // The pointer from which `address` was calculated.
+    llvm::Value *baseOf(llvm::Value *address);
+    void checkRange(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, bool writes);
+
+    const Runtime runtime;
+
+private:
+    struct Access {
+        llvm::Instruction *instruction;
+        llvm::Value *address;
+        uint64_t bytes;
+        llvm::Align alignment;
+        bool writes;
+        // `address` is `anchor` plus `offset`.
+        llvm::Value *anchor = nullptr;
+        int64_t offset = 0;
+        // The access whose calculation of the anchor's shadow this one uses.
+        size_t leader = 0;
+        llvm::Value *shadow = nullptr;
+    };
+
+    llvm::SmallVector<Access, 2> accessesOf(llvm::Instruction &instruction) const;
+    void plan(std::vector<Access> &accesses, std::vector<llvm::Instruction *> &others) const;
+    const Variable *variableAt(llvm::Value *storage) const;
+    bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
+    void checkShadow(Access &access, Access &leader);
+    void checkDivision(llvm::Instruction &division);
+    unsigned flagsOf(const Access &access) const;
+
+    llvm::Function &function;
+    const Variables &frame, &globals;
+    Sites &sites;
+    Unit &unit;
+    llvm::DenseMap<llvm::Value *, llvm::WeakTrackingVH> bases;
+};
+
+} // namespace cordon

@@ -1,0 +1,95 @@
+#include "copies.h"
+
+#include "llvm/IR/InstIterator.h"
+#include "llvm/Transforms/Utils/Cloning.h"
+
+#include "runtime.h"
+
+using namespace llvm;
+
+namespace cordon {
+
+void numberLabels(Function &function) {
+    IRBuilder<> builder(function.getContext());
+    DenseMap<BasicBlock *, ConstantInt *> numbers;
+    for (BasicBlock &block : function) {
+        BlockAddress *address = BlockAddress::lookup(&block);
+        if (!address) continue;
+        ConstantInt *number = builder.getInt64(numbers.size() + 1);
+        numbers[&block] = number;
+        address->replaceAllUsesWith(ConstantExpr::getIntToPtr(number, address->getType()));
+        address->destroyConstant();
+    }
+    for (BasicBlock &block : function) {
+        auto *jump = dyn_cast<IndirectBrInst>(block.getTerminator());
+        if (!jump) continue;
+        BasicBlock *nowhere = BasicBlock::Create(function.getContext(), "", &function);
+        new UnreachableInst(function.getContext(), nowhere);
+        builder.SetInsertPoint(jump);
+        SwitchInst *choice = builder.CreateSwitch(builder.CreatePtrToInt(jump->getAddress(), builder.getInt64Ty()), nowhere);
+        for (BasicBlock *label : jump->successors()) {
+            ConstantInt *number = numbers.lookup(label);
+            if (number && choice->findCaseValue(number) == choice->case_default()) {
+                choice->addCase(number, label);
+            } else {
+                label->removePredecessor(&block, /*KeepOneInputPHIs=*/true);
+            }
+        }
+        jump->eraseFromParent();
+    }
+}
+
+Function *cloneForChecks(Function &original) {
+    ValueToValueMapTy clones;
+    Function *copy = CloneFunction(&original, clones);
+    copy->setName(original.getName() + ".checked");
+    return copy;
+}
+
+void settleCopy(Function &copy, Function &original) {
+    copy.setVisibility(GlobalValue::DefaultVisibility);
+    copy.setLinkage(GlobalValue::InternalLinkage);
+    copy.setComdat(original.getComdat());
+    // The linker gathers these, so the copies take none of the dormant program's cache or pages.
+    copy.setSectionPrefix("unlikely");
+    copy.removeFnAttr(Attribute::Memory);
+    copy.removeFnAttr(Attribute::WillReturn);
+}
+
+// The test is machine code that precedes the function's own. It therefore costs two instructions, leaves every
+// register as it was, and works for any parameters.
+void divertEntry(Function &original, Function &checked) {
+    LLVMContext &context = original.getContext();
+    IRBuilder<> builder(context);
+    SmallVector<Constant *> code;
+    uint64_t length = 0;
+    auto emitBytes = [&](ArrayRef<uint8_t> bytes) {
+        code.push_back(ConstantDataArray::get(context, bytes));
+        length += bytes.size();
+    };
+    auto emitDistance = [&](Constant *target, uint64_t bytesAfter) {
+        length += 4;
+        Constant *distance = ConstantExpr::getSub(ConstantExpr::getPtrToInt(target, builder.getInt64Ty()),
+                                                  ConstantExpr::getPtrToInt(&original, builder.getInt64Ty()));
+        distance = ConstantExpr::getSub(distance, builder.getInt64(length + bytesAfter));
+        code.push_back(ConstantExpr::getTrunc(distance, builder.getInt32Ty()));
+    };
+    if (original.getParent()->getModuleFlag("cf-protection-branch")) emitBytes({0xf3, 0x0f, 0x1e, 0xfa}); // endbr64
+    emitBytes({0x80, 0x3d}); // cmpb $0, cordon_armed(%rip)
+    emitDistance(Runtime(*original.getParent()).armed(), 1);
+    emitBytes({0x00, 0x0f, 0x85}); // jne checked
+    emitDistance(&checked, 0);
+    original.setPrologueData(ConstantStruct::getAnon(code, /*Packed=*/true));
+}
+
+void callCheckedCopies(Function &copy, const MapVector<Function *, Function *> &checked) {
+    for (Instruction &instruction : instructions(copy)) {
+        auto *call = dyn_cast<CallBase>(&instruction);
+        Function *callee = call ? call->getCalledFunction() : nullptr;
+        // The linker may discard or replace any other definition.
+        if (!callee || !callee->isDSOLocal() || !callee->hasExactDefinition() || callee->hasComdat()) continue;
+        if (Function *target = checked.lookup(callee)) call->setCalledFunction(target);
+    }
+}
+
+} // namespace cordon

@@ -1,0 +1,23 @@
+// Makes the checked copy of a function, and the jump that leads to it.
+#pragma once
+
+#include "llvm/ADT/MapVector.h"
+#include "llvm/IR/Function.h"
+
+namespace cordon {
+
+// Replaces the addresses of labels with numbers, which mean the same in every copy of the function.
+void numberLabels(llvm::Function &function);
+
+llvm::Function *cloneForChecks(llvm::Function &original);
+
+// Gives a copy the linkage, section and attributes that suit it.
+void settleCopy(llvm::Function &copy, llvm::Function &original);
+
+// Makes `original` jump to `checked` while the program is armed.
+void divertEntry(llvm::Function &original, llvm::Function &checked);
+
+// Makes a copy call the checked copies of this file's functions directly.
+void callCheckedCopies(llvm::Function &copy, const llvm::MapVector<llvm::Function *, llvm::Function *> &checked);
+
+} // namespace cordon

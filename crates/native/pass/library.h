@@ -1,0 +1,18 @@
+// What the pass knows of the C library, which is not compiled with checks.
+#pragma once
+
+#include "llvm/IR/InstrTypes.h"
+
+namespace cordon {
+
+class Checker;
+
+// Checks the memory that a call will touch, if it is a call of the C library. The call itself stays.
+void checkLibraryCall(llvm::CallBase &call, Checker &checker);
+
+bool isChecked(const llvm::CallBase &call);
+
+// Whether the call may wait for input, or return some.
+bool takesInput(const llvm::CallBase &call);
+
+} // namespace cordon

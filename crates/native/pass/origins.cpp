@@ -1,0 +1,230 @@
+// Before a call that may allocate, the caller puts the call's number in the thread-local `cordon_origin`, where
+// `malloc` finds it. A wrapper passes on the number that it was called with, so a block is named after the caller of
+// the outermost wrapper. A caller cannot see whether a function in another file is a wrapper, so it marks every call
+// that looks like one: those that take a number and return a pointer.
+#include "origins.h"
+
+#include "llvm/ADT/SmallPtrSet.h"
+#include "llvm/ADT/StringExtras.h"
+#include "llvm/Analysis/TargetLibraryInfo.h"
+#include "llvm/IR/InstIterator.h"
+#include "llvm/IR/IntrinsicInst.h"
+#include "llvm/TargetParser/Triple.h"
+
+#include "runtime.h"
+
+using namespace llvm;
+
+namespace cordon {
+namespace {
+
+using Values = SmallPtrSet<Value *, 16>;
+
+// Collects all that `value` may be calculated from. The code is not optimised yet, so this looks through variables.
+void collectSources(Value *value, Values &sources, bool throughCalls) {
+    if (!sources.insert(value).second) return;
+    auto *instruction = dyn_cast<Instruction>(value);
+    if (auto *load = dyn_cast_or_null<LoadInst>(instruction)) {
+        auto *variable = dyn_cast<AllocaInst>(load->getPointerOperand());
+        if (!variable) return;
+        for (User *user : variable->users()) {
+            auto *store = dyn_cast<StoreInst>(user);
+            auto *call = dyn_cast<CallBase>(user);
+            if (store && store->getPointerOperand() == variable) collectSources(store->getValueOperand(), sources, throughCalls);
+            if (call && call->getCalledOperand()->getName() == "posix_memalign") sources.insert(call);
+            if (call && throughCalls && isa<IntrinsicInst>(call)) collectSources(call, sources, throughCalls);
+        }
+    } else if (auto *address = dyn_cast_or_null<GetElementPtrInst>(instruction)) {
+        collectSources(address->getPointerOperand(), sources, throughCalls);
+    } else if (instruction && (throughCalls || !isa<CallBase>(instruction))) {
+        for (Value *operand : instruction->operands()) collectSources(operand, sources, throughCalls);
+    }
+}
+
+Values sourcesOf(Value *value, bool throughCalls = false) {
+    Values sources;
+    collectSources(value, sources, throughCalls);
+    return sources;
+}
+
+bool isSize(const Value *value) { return value->getType()->isIntegerTy(64) || value->getType()->isIntegerTy(32); }
+
+bool isLibraryAllocator(StringRef name) {
+    static constexpr StringRef Names[] = {"malloc",  "calloc",  "realloc", "reallocarray",   "aligned_alloc", "memalign",
+                                          "valloc",  "pvalloc", "strdup",  "strndup",        "asprintf",      "vasprintf",
+                                          "getline", "getdelim", "wcsdup", "posix_memalign", "realpath",      "__getdelim",
+                                          "__asprintf_chk", "__vasprintf_chk"};
+    return is_contained(Names, name) || name.starts_with("_Znwm") || name.starts_with("_Znam");
+}
+
+// Whether the call's size, or the text that it duplicates, comes from the function's own parameters.
+bool isSizedByCaller(CallBase &call) {
+    bool duplicates = call.getCalledOperand()->getName() == "strdup";
+    return any_of(call.args(), [&](Value *argument) {
+        if (!isSize(argument) && !duplicates) return false;
+        return any_of(sourcesOf(argument, true), [&](Value *source) {
+            return isa<Argument>(source) && (duplicates || isSize(source));
+        });
+    });
+}
+
+// A function that fills in its block makes an object of some type, and is a better name for it than its callers are.
+bool fillsIn(Function &function, CallBase &call) {
+    return any_of(instructions(function), [&](Instruction &instruction) {
+        auto *store = dyn_cast<StoreInst>(&instruction);
+        if (!store || isa<AllocaInst>(store->getPointerOperand())) return false;
+        // A header that holds the block's size is still a wrapper's business.
+        Values stored = sourcesOf(store->getValueOperand());
+        bool isHeader = !isa<GetElementPtrInst>(store->getPointerOperand()) && isSize(store->getValueOperand()) &&
+                        any_of(stored, IsaPred<Argument>);
+        return !isHeader && sourcesOf(store->getPointerOperand()).contains(&call);
+    });
+}
+
+class Marker {
+public:
+    Marker(Module &module, Sites &sites)
+        : module(module), sites(sites), runtime(module), library(Triple(module.getTargetTriple())) {}
+
+    std::vector<uint64_t> run() {
+        findListed();
+        SmallVector<Function *> functions(make_pointer_range(module));
+        for (Function *function : functions) {
+            if (!function->isDeclaration() && !function->hasFnAttribute(Attribute::Naked)) forwardedCalls(*function);
+        }
+        // Which calls to mark is settled first, because marking changes what the analysis would see.
+        MapVector<Function *, SmallVector<CallBase *>> calls;
+        for (Function *function : functions) {
+            if (forwarded.contains(function)) calls[function] = allocatingCalls(*function);
+        }
+        for (auto &[function, list] : calls) mark(*function, list);
+        return keys;
+    }
+
+private:
+    // `cordon cc` passes service.toml's `allocators` as lines of a size's position, a space and a name.
+    void findListed() {
+        const char *list = getenv("CORDON_ALLOCATORS");
+        for (StringRef line : split(list ? list : "", '\n')) {
+            auto [number, name] = line.split(' ');
+            unsigned position = 0;
+            if (!to_integer(number, position) || !position) continue;
+            for (Function &function : module) {
+                if (function.isDeclaration() || sourceName(function.getName()) != name) continue;
+                if (!function.getReturnType()->isPointerTy() || position > function.arg_size() ||
+                    !function.getArg(position - 1)->getType()->isIntegerTy()) {
+                    continue;
+                }
+                listed[&function] = function.getArg(position - 1);
+                sites.publishAllocator(name);
+            }
+        }
+    }
+
+    bool mayAllocate(CallBase &call) {
+        if (call.isInlineAsm() || isa<IntrinsicInst>(call) || call.onlyReadsMemory()) return false;
+        Function *callee = call.getCalledFunction();
+        if (callee && isLibraryAllocator(callee->getName())) return true;
+        if (callee && !callee->isDeclarationForLinker()) return listed.contains(callee) || !forwardedCalls(*callee).empty();
+        LibFunc known;
+        if (callee && library.getLibFunc(callee->getName(), known)) return false;
+        return call.getType()->isPointerTy() && any_of(call.args(), isSize);
+    }
+
+    SmallVector<CallBase *> allocatingCalls(Function &function) {
+        SmallVector<CallBase *> calls;
+        for (Instruction &instruction : instructions(function)) {
+            auto *call = dyn_cast<CallBase>(&instruction);
+            if (call && mayAllocate(*call)) calls.push_back(call);
+        }
+        return calls;
+    }
+
+    // The calls whose blocks the function returns as they are. If it has any, it is a wrapper.
+    SmallVector<CallBase *> forwardedCalls(Function &function) {
+        if (auto [entry, isNew] = forwarded.try_emplace(&function); !isNew) return entry->second;
+        Values returned;
+        for (BasicBlock &block : function) {
+            auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
+            if (exit && function.getReturnType()->isPointerTy()) collectSources(exit->getReturnValue(), returned, false);
+        }
+        SmallVector<CallBase *> calls;
+        for (Value *source : returned) {
+            auto *call = dyn_cast<CallBase>(source);
+            if (!call || !mayAllocate(*call) || !isSizedByCaller(*call)) continue;
+            if (listed.contains(&function) || !fillsIn(function, *call)) calls.push_back(call);
+        }
+        return forwarded[&function] = calls;
+    }
+
+    GlobalVariable *origin() { return runtime.threadLocal("cordon_origin", Type::getInt32Ty(module.getContext())); }
+
+    // The store is volatile, because the optimiser believes that `malloc` reads no variable.
+    void setOrigin(Instruction *before, Value *number) {
+        IRBuilder<> builder(runtime.ifPresent(before));
+        bookkeeping(builder.CreateStore(number, builder.CreateThreadLocalAddress(origin()), /*isVolatile=*/true));
+    }
+
+    Value *originAtEntry(Function &function) {
+        Instruction *first = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
+        BasicBlock *entry = first->getParent();
+        IRBuilder<> builder(runtime.ifPresent(first));
+        Value *number = bookkeeping(builder.CreateLoad(builder.getInt32Ty(), builder.CreateThreadLocalAddress(origin())));
+        if (builder.GetInsertBlock() == entry) return number;
+        PHINode *either = PHINode::Create(number->getType(), 2, "", first->getIterator());
+        either->addIncoming(number, builder.GetInsertBlock());
+        either->addIncoming(builder.getInt32(0), entry);
+        return either;
+    }
+
+    void mark(Function &function, ArrayRef<CallBase *> calls) {
+        const SmallVector<CallBase *> passedOn = forwarded.lookup(&function);
+        Argument *poolBytes = listed.lookup(&function);
+        Value *inherited = poolBytes || !passedOn.empty() ? originAtEntry(function) : nullptr;
+        for (CallBase *call : calls) {
+            if (is_contained(passedOn, call)) {
+                setOrigin(call, inherited);
+            } else if (keys.size() < CORDON_UNIT_ORIGINS_MAX && !call->isMustTailCall()) {
+                IRBuilder<> builder(call);
+                Value *first = bookkeeping(builder.CreateLoad(builder.getInt32Ty(), Unit::firstOrigin(module)));
+                setOrigin(call, builder.CreateAdd(first, builder.getInt32(keys.size() << CORDON_ORIGIN_SHIFT)));
+                setOrigin(afterCall(*call), builder.getInt32(0));
+                keys.push_back(sites.publish(sites.of(*call).front()));
+            }
+        }
+        if (poolBytes) hookReturns(function, poolBytes, inherited);
+    }
+
+    void hookReturns(Function &function, Value *bytes, Value *number) {
+        for (BasicBlock &block : function) {
+            auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
+            if (!exit || block.getTerminatingMustTailCall()) continue;
+            IRBuilder<> builder(exit);
+            Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(bytes, builder.getInt64Ty()), number};
+            exit->setOperand(0, runtime.call(builder, PoolHook, arguments, builder.getPtrTy()));
+        }
+    }
+
+    Module &module;
+    Sites &sites;
+    Runtime runtime;
+    TargetLibraryInfoImpl library;
+    DenseMap<Function *, Argument *> listed;
+    DenseMap<Function *, SmallVector<CallBase *>> forwarded;
+    std::vector<uint64_t> keys;
+};
+
+} // namespace
+
+std::vector<uint64_t> markOrigins(Module &module, Sites &sites) { return Marker(module, sites).run(); }
+
+void removePoolHooks(Function &function) {
+    for (Instruction &instruction : make_early_inc_range(instructions(function))) {
+        auto *call = dyn_cast<CallInst>(&instruction);
+        if (!call || call->getCalledOperand()->getName() != PoolHook) continue;
+        call->replaceAllUsesWith(call->getArgOperand(0));
+        call->eraseFromParent();
+    }
+}
+
+} // namespace cordon

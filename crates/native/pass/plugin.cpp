@@ -1,0 +1,159 @@
+// The compiler pass that `cordon cc` loads into clang. `journal/native-checks.md` gives the design.
+//
+// Before the optimiser, it names the places in the source, and marks the calls that allocate. After the optimiser,
+// it gives each function a checked copy, which runs only while the program is armed.
+#include <memory>
+
+#include "llvm/IR/InstIterator.h"
+#include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/Verifier.h"
+#include "llvm/Passes/PassBuilder.h"
+#include "llvm/Passes/PassPlugin.h"
+#include "llvm/TargetParser/Triple.h"
+#include "llvm/Transforms/Utils/Local.h"
+
+#include "checks.h"
+#include "copies.h"
+#include "library.h"
+#include "origins.h"
+#include "resume.h"
+
+using namespace llvm;
+
+namespace cordon {
+namespace {
+
+// What the first half of the pass hands to the second.
+struct Names {
+    Sites sites;
+    std::vector<uint64_t> origins;
+};
+
+// Such a module comes from `-emit-llvm`, and has been through the pass already.
+bool isDone(const Module &module) { return module.getNamedGlobal("cordon.table"); }
+
+struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
+    explicit BeforeOptimiser(std::shared_ptr<Names> names) : names(std::move(names)) {}
+    static bool isRequired() { return true; }
+
+    PreservedAnalyses run(Module &module, ModuleAnalysisManager &) {
+        if (isDone(module)) return PreservedAnalyses::all();
+        const Triple target(module.getTargetTriple());
+        if (target.getArch() != Triple::x86_64 || !target.isOSLinux() || target.isX32()) {
+            module.getContext().emitError("cordon cc compiles only for 64-bit x86 Linux");
+            return PreservedAnalyses::all();
+        }
+        for (Function &function : module) {
+            if (function.isDeclaration()) continue;
+            names->sites.name(function);
+            // This keeps the optimiser from inventing loads that the source does not make.
+            function.addFnAttr(Attribute::SanitizeAddress);
+            for (Instruction &instruction : instructions(function)) {
+                auto *call = dyn_cast<CallBase>(&instruction);
+                if (call && isChecked(*call)) call->setCannotMerge();
+            }
+        }
+        names->origins = markOrigins(module, names->sites);
+        return PreservedAnalyses::none();
+    }
+
+    std::shared_ptr<Names> names;
+};
+
+class Instrumenter {
+public:
+    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module) {}
+
+    void run() {
+        SmallVector<Function *> functions;
+        for (Function &function : module) {
+            function.removeFnAttr(Attribute::SanitizeAddress);
+            if (needsCopy(function)) functions.push_back(&function);
+        }
+        for (Function *function : functions) prepare(*function);
+        globals = padGlobals(module, names.sites, unit);
+        const Waits waits(module);
+        for (Function *function : functions) checked[function] = cloneForChecks(*function);
+        for (Function *function : functions) instrument(*function, waits);
+        unit.emit(names.origins);
+        names.sites.emitTable(module);
+    }
+
+private:
+    static bool needsCopy(const Function &function) {
+        if (function.isDeclarationForLinker() || function.hasFnAttribute(Attribute::Naked)) return false;
+        return any_of(instructions(function), [](const Instruction &instruction) {
+            return instruction.mayReadOrWriteMemory() || instruction.isIntDivRem();
+        });
+    }
+
+    void prepare(Function &function) {
+        numberLabels(function);
+        removeUnreachableBlocks(function);
+        gatherAllocas(function);
+        const Runtime runtime(module);
+        for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
+            auto *call = dyn_cast<CallBase>(instruction);
+            if (!call || !takesInput(*call) || call->isMustTailCall()) continue;
+            IRBuilder<> builder(runtime.ifPresent(afterCall(*call)));
+            runtime.call(builder, "cordon_poll", {});
+        }
+    }
+
+    void instrument(Function &original, const Waits &waits) {
+        unit.startFunction();
+        Function &copy = *checked[&original];
+        const Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
+        addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+
+        if (auto points = findResumePoints(original, waits); !points.empty()) {
+            Resumed resumed = makeResumable(original, points, padFrame(original, names.sites, /*isResumable=*/true));
+            if (resumed.function) addChecks(*resumed.function, original, resumed.frame, resumed.start);
+        }
+        removePoolHooks(original);
+        divertEntry(original, copy);
+    }
+
+    void addChecks(Function &copy, Function &original, const Variables &frame, Instruction *start) {
+        settleCopy(copy, original);
+        publishFrame(start, frame, names.sites, unit);
+        Checker(copy, frame, globals, names.sites, unit).run();
+        callCheckedCopies(copy, checked);
+    }
+
+    Module &module;
+    Names &names;
+    Unit unit;
+    Variables globals;
+    MapVector<Function *, Function *> checked;
+};
+
+struct AfterOptimiser : PassInfoMixin<AfterOptimiser> {
+    explicit AfterOptimiser(std::shared_ptr<Names> names) : names(std::move(names)) {}
+    static bool isRequired() { return true; }
+
+    PreservedAnalyses run(Module &module, ModuleAnalysisManager &) {
+        if (isDone(module)) return PreservedAnalyses::all();
+        Instrumenter(module, *names).run();
+        // A release build of clang does not verify its code, and would compile a mistake here into a wrong program.
+        if (verifyModule(module, &errs())) report_fatal_error("Cordon's pass made invalid code. Please report this.", false);
+        return PreservedAnalyses::none();
+    }
+
+    std::shared_ptr<Names> names;
+};
+
+void registerPasses(PassBuilder &passes) {
+    auto names = std::make_shared<Names>();
+    passes.registerPipelineStartEPCallback(
+        [names](ModulePassManager &manager, OptimizationLevel) { manager.addPass(BeforeOptimiser(names)); });
+    passes.registerOptimizerLastEPCallback(
+        [names](ModulePassManager &manager, OptimizationLevel) { manager.addPass(AfterOptimiser(names)); });
+}
+
+} // namespace
+} // namespace cordon
+
+extern "C" LLVM_ATTRIBUTE_VISIBILITY_DEFAULT PassPluginLibraryInfo llvmGetPassPluginInfo() {
+    return {LLVM_PLUGIN_API_VERSION, "cordon", "1", cordon::registerPasses};
+}

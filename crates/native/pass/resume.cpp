@@ -1,0 +1,275 @@
+// The values that are live at a point go to the copy through a thread-local buffer, and the original's variables
+// stay where they are. A dormant function therefore pays one comparison for each point, and keeps its registers.
+#include "resume.h"
+
+#include "llvm/Analysis/TargetLibraryInfo.h"
+#include "llvm/Analysis/ValueTracking.h"
+#include "llvm/IR/CFG.h"
+#include "llvm/IR/InstIterator.h"
+#include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/MDBuilder.h"
+#include "llvm/TargetParser/Triple.h"
+#include "llvm/Transforms/Utils/BasicBlockUtils.h"
+#include "llvm/Transforms/Utils/Cloning.h"
+#include "llvm/Transforms/Utils/Local.h"
+#include "llvm/Transforms/Utils/SSAUpdater.h"
+
+#include "library.h"
+#include "origins.h"
+
+using namespace llvm;
+
+namespace cordon {
+
+Waits::Waits(Module &module) {
+    TargetLibraryInfoImpl library(Triple(module.getTargetTriple()));
+    SmallVector<const Function *> pending;
+    for (const Function &function : module) {
+        LibFunc known;
+        bool isUnknown = !function.hasExactDefinition() && !function.isIntrinsic() && function.getName() != PoolHook &&
+                         (function.isDeclaration() || function.isInterposable()) &&
+                         !library.getLibFunc(function.getName(), known);
+        auto callsPointer = [&](const Instruction &instruction) {
+            auto *call = dyn_cast<CallBase>(&instruction);
+            return call && !call->getCalledFunction() && mayWait(*call);
+        };
+        if (isUnknown || any_of(instructions(function), callsPointer)) pending.push_back(&function);
+    }
+    while (!pending.empty()) {
+        const Function *function = pending.pop_back_val();
+        if (!waiting.insert(function).second) continue;
+        for (const User *user : function->users()) {
+            if (auto *call = dyn_cast<CallBase>(user); call && mayWait(*call)) pending.push_back(call->getFunction());
+        }
+    }
+}
+
+bool Waits::mayWait(const CallBase &call) const {
+    if (call.isInlineAsm() || call.onlyReadsMemory() || call.doesNotReturn()) return false;
+    return !call.getCalledFunction() || waiting.contains(call.getCalledFunction());
+}
+
+namespace {
+
+using Blocks = SmallPtrSet<const BasicBlock *, 16>;
+
+// Whether the instruction may need a check. A call of a compiled function needs none, as the callee tests for itself.
+bool touchesMemory(const Instruction &instruction) {
+    if (instruction.hasMetadata(LLVMContext::MD_nosanitize) || instruction.isLifetimeStartOrEnd()) return false;
+    if (const Value *address = getLoadStorePointerOperand(&instruction)) {
+        return !isa<AllocaInst, GlobalVariable>(address->stripInBoundsConstantOffsets());
+    }
+    auto *call = dyn_cast<CallBase>(&instruction);
+    if (!call) return instruction.mayWriteToMemory() || (instruction.isIntDivRem() && !isa<Constant>(instruction.getOperand(1)));
+    // The callee needs the bounds of any variable that it is given.
+    auto isVariable = [](const Value *value) { return value->getType()->isPointerTy() && isa<AllocaInst>(getUnderlyingObject(value)); };
+    return isa<MemIntrinsic>(call) || isChecked(*call) || any_of(call->args(), isVariable);
+}
+
+// Adds every block from which one of `blocks` can be reached through blocks that are `passable`.
+void addPredecessors(Blocks &blocks, function_ref<bool(const BasicBlock *)> passable) {
+    SmallVector<const BasicBlock *> pending(blocks.begin(), blocks.end());
+    while (!pending.empty()) {
+        for (const BasicBlock *earlier : predecessors(pending.pop_back_val())) {
+            if (passable(earlier) && blocks.insert(earlier).second) pending.push_back(earlier);
+        }
+    }
+}
+
+// These work only in the frame that was called.
+bool needsOwnFrame(const Instruction &instruction) {
+    auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction);
+    return intrinsic && is_contained({Intrinsic::vastart, Intrinsic::returnaddress, Intrinsic::localescape,
+                                      Intrinsic::addressofreturnaddress, Intrinsic::eh_dwarf_cfa},
+                                     intrinsic->getIntrinsicID());
+}
+
+class Builder {
+public:
+    Builder(Function &function, const Variables &frame)
+        : original(function), frame(frame), runtime(*function.getParent()), builder(function.getContext()) {}
+
+    Resumed run(ArrayRef<CallBase *> calls) {
+        for (CallBase *call : calls) {
+            Instruction *next = afterCall(*call);
+            points[next->getParent()->splitBasicBlock(next)];
+        }
+        for (Argument &parameter : original.args()) noteWhereLive(parameter, nullptr);
+        for (Instruction &instruction : instructions(original)) {
+            if (!frame.contains(&instruction)) noteWhereLive(instruction, instruction.getParent());
+        }
+        points.remove_if([&](auto &point) { return bytesFor(point.second) > CORDON_RESUME_BYTES; });
+        if (points.empty()) return {};
+        Resumed resumed = copy();
+        divert(*resumed.function);
+        return resumed;
+    }
+
+private:
+    void noteWhereLive(Value &value, const BasicBlock *home) {
+        Blocks liveAtStart;
+        for (const Use &use : value.uses()) {
+            auto *merge = dyn_cast<PHINode>(use.getUser());
+            const BasicBlock *block = merge ? merge->getIncomingBlock(use) : cast<Instruction>(use.getUser())->getParent();
+            if (block != home) liveAtStart.insert(block);
+        }
+        addPredecessors(liveAtStart, [&](const BasicBlock *block) { return block != home; });
+        for (const BasicBlock *block : liveAtStart) {
+            auto *point = points.find(const_cast<BasicBlock *>(block));
+            if (point != points.end()) point->second.push_back(&value);
+        }
+    }
+
+    // The buffer holds the variables' addresses, and then the point's own values.
+    uint64_t bytesFor(ArrayRef<Value *> values) const {
+        uint64_t bytes = frame.size() * sizeof(void *);
+        for (Value *value : values) bytes += original.getDataLayout().getTypeAllocSize(value->getType());
+        return bytes;
+    }
+
+    Value *place(uint64_t offset) {
+        GlobalVariable *buffer = runtime.threadLocal("cordon_resume_values", ArrayType::get(builder.getInt8Ty(), CORDON_RESUME_BYTES));
+        return builder.CreateConstGEP1_64(builder.getInt8Ty(), builder.CreateThreadLocalAddress(buffer), offset);
+    }
+
+    Value *load(Type *type, uint64_t offset) { return bookkeeping(builder.CreateAlignedLoad(type, place(offset), Align(1))); }
+    void store(Value *value, uint64_t offset) { bookkeeping(builder.CreateAlignedStore(value, place(offset), Align(1))); }
+
+    Function *cloneBody() {
+        auto *type = FunctionType::get(original.getReturnType(), {builder.getInt32Ty()}, false);
+        Function *function = Function::Create(type, GlobalValue::ExternalLinkage, original.getName() + ".resumed", original.getParent());
+        SmallVector<Instruction *> parameters;
+        for (Argument &parameter : original.args()) {
+            clones[&parameter] = parameters.emplace_back(new FreezeInst(PoisonValue::get(parameter.getType())));
+        }
+        SmallVector<ReturnInst *> returns;
+        CloneFunctionInto(function, &original, clones, CloneFunctionChangeType::LocalChangesOnly, returns);
+        for (Instruction *parameter : parameters) parameter->insertBefore(&function->front().front());
+        function->setCallingConv(CallingConv::C);
+        function->setAttributes(AttributeList().addFnAttributes(original.getContext(), AttrBuilder(original.getContext(), original.getAttributes().getFnAttrs())));
+        function->removeFnAttr(Attribute::AllocSize);
+        return function;
+    }
+
+    Resumed copy() {
+        Resumed resumed;
+        Function *function = resumed.function = cloneBody();
+        builder.SetInsertPoint(BasicBlock::Create(original.getContext(), "", function, &function->front()));
+        for (auto [number, entry] : enumerate(frame)) {
+            Value *storage = load(builder.getPtrTy(), number * sizeof(void *)), *stale = clones[entry.first];
+            stale->replaceAllUsesWith(storage);
+            resumed.frame[storage] = entry.second;
+        }
+        adaptToOwnFrame(*function);
+
+        // Everything leaves the buffer at once, before any call could use it again.
+        MapVector<Value *, SmallVector<Instruction *>> definitions;
+        BasicBlock *entry = builder.GetInsertBlock();
+        SwitchInst *choice = builder.CreateSwitch(function->getArg(0), entry, points.size());
+        resumed.start = choice;
+        for (auto [number, point] : enumerate(points)) {
+            builder.SetInsertPoint(BasicBlock::Create(original.getContext(), "", function));
+            if (number) choice->addCase(builder.getInt32(number), builder.GetInsertBlock());
+            if (!number) choice->setDefaultDest(builder.GetInsertBlock());
+            for (auto [at, value] : enumerate(point.second)) {
+                Value *loaded = load(value->getType(), bytesFor(ArrayRef(point.second).take_front(at)));
+                definitions[clones[value]].push_back(cast<Instruction>(loaded));
+            }
+            builder.CreateBr(cast<BasicBlock>(clones[point.first]));
+        }
+        for (auto &[value, loads] : definitions) mergeDefinitions(*cast<Instruction>(value), loads);
+        removeUnreachableBlocks(*function);
+        resumed.start = function->front().getTerminator();
+        return resumed;
+    }
+
+    void adaptToOwnFrame(Function &function) {
+        Value *ownStack = nullptr;
+        for (Instruction &instruction : make_early_inc_range(instructions(function))) {
+            instruction.dropDbgRecords();
+            auto *call = dyn_cast<CallInst>(&instruction);
+            if (call && call->isMustTailCall()) call->setTailCallKind(CallInst::TCK_Tail);
+            if (!call || call->getIntrinsicID() != Intrinsic::stackrestore) continue;
+            // A stack pointer that the original saved lies above this frame.
+            if (!ownStack) ownStack = builder.CreateStackSave();
+            IRBuilder<> here(call);
+            Value *saved = call->getArgOperand(0);
+            call->setArgOperand(0, here.CreateSelect(here.CreateICmpULT(saved, ownStack), saved, ownStack));
+        }
+    }
+
+    static void mergeDefinitions(Instruction &value, ArrayRef<Instruction *> loads) {
+        SSAUpdater updater;
+        updater.Initialize(value.getType(), "");
+        updater.AddAvailableValue(value.getParent(), &value);
+        for (Instruction *load : loads) updater.AddAvailableValue(load->getParent(), load);
+        for (Use *use : to_vector(make_pointer_range(value.uses()))) updater.RewriteUseAfterInsertions(*use);
+    }
+
+    void divert(Function &resumed) {
+        LLVMContext &context = original.getContext();
+        builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
+        if (DISubprogram *scope = original.getSubprogram()) builder.SetCurrentDebugLocation(DILocation::get(context, 0, 0, scope));
+        PHINode *chosen = builder.CreatePHI(builder.getInt32Ty(), points.size());
+        for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
+        Value *result = builder.CreateCall(&resumed, {chosen});
+        builder.CreateRet(original.getReturnType()->isVoidTy() ? nullptr : result);
+
+        for (auto [number, point] : enumerate(points)) {
+            Instruction *jump = point.first->getSinglePredecessor()->getTerminator();
+            builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
+            BasicBlock *leave = builder.GetInsertBlock();
+            for (auto [at, value] : enumerate(point.second)) store(value, bytesFor(ArrayRef(point.second).take_front(at)));
+            builder.CreateBr(chosen->getParent());
+            chosen->addIncoming(builder.getInt32(number), leave);
+
+            builder.SetInsertPoint(jump);
+            Value *isArmed = builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), runtime.armed())));
+            builder.CreateCondBr(isArmed, leave, point.first, MDBuilder(context).createUnlikelyBranchWeights());
+            jump->eraseFromParent();
+        }
+    }
+
+    Function &original;
+    const Variables &frame;
+    Runtime runtime;
+    IRBuilder<> builder;
+    ValueToValueMapTy clones;
+    // The block that follows each point, with the values that are live there.
+    MapVector<BasicBlock *, SmallVector<Value *>> points;
+};
+
+} // namespace
+
+SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits) {
+    auto waitsAt = [&](const Instruction &instruction) {
+        auto *call = dyn_cast<CallBase>(&instruction);
+        return call && !call->isMustTailCall() && waits.mayWait(*call);
+    };
+    Blocks needChecks, needOwnFrame;
+    for (BasicBlock &block : function) {
+        auto first = find_if(block, [&](Instruction &each) { return touchesMemory(each) || waitsAt(each); });
+        if (first != block.end() && touchesMemory(*first)) needChecks.insert(&block);
+        if (any_of(block, needsOwnFrame)) needOwnFrame.insert(&block);
+    }
+    addPredecessors(needChecks, [&](const BasicBlock *block) { return none_of(*block, waitsAt); });
+    addPredecessors(needOwnFrame, [](const BasicBlock *) { return true; });
+
+    SmallVector<CallBase *> points;
+    for (BasicBlock &block : function) {
+        bool isNeeded = any_of(successors(&block), [&](BasicBlock *next) { return needChecks.contains(next); });
+        bool isPossible = none_of(successors(&block), [&](BasicBlock *next) { return needOwnFrame.contains(next); });
+        for (Instruction &instruction : reverse(block)) {
+            if (waitsAt(instruction) && std::exchange(isNeeded, false) && isPossible) points.push_back(cast<CallBase>(&instruction));
+            isNeeded |= touchesMemory(instruction);
+            isPossible &= !needsOwnFrame(instruction);
+        }
+    }
+    return points;
+}
+
+Resumed makeResumable(Function &function, ArrayRef<CallBase *> points, const Variables &frame) {
+    return Builder(function, frame).run(points);
+}
+
+} // namespace cordon

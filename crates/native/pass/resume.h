@@ -1,0 +1,36 @@
+// Lets a function that was entered while the program was dormant carry on in a checked copy. An event loop, or a
+// thread that waits for its client, would otherwise handle its next input unchecked.
+#pragma once
+
+#include "llvm/ADT/DenseSet.h"
+#include "llvm/IR/Function.h"
+
+#include "variables.h"
+
+namespace cordon {
+
+// Knows which calls may wait for input, or for another thread, while the program becomes armed.
+class Waits {
+public:
+    explicit Waits(llvm::Module &module);
+    bool mayWait(const llvm::CallBase &call) const;
+
+private:
+    llvm::DenseSet<const llvm::Function *> waiting;
+};
+
+// The calls that may wait, and are followed by an access before the next such call.
+llvm::SmallVector<llvm::CallBase *> findResumePoints(llvm::Function &function, const Waits &waits);
+
+struct Resumed {
+    llvm::Function *function = nullptr;
+    // The original's variables, and the place from which the copy knows their addresses.
+    Variables frame;
+    llvm::Instruction *start = nullptr;
+};
+
+// Makes `function` test whether it is armed after each of `points`, and if so call the returned copy of the rest of
+// itself. The copy has no checks yet.
+Resumed makeResumable(llvm::Function &function, llvm::ArrayRef<llvm::CallBase *> points, const Variables &frame);
+
+} // namespace cordon

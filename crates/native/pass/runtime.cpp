@@ -1,0 +1,148 @@
+#include "runtime.h"
+
+#include "llvm/IR/MDBuilder.h"
+#include "llvm/Transforms/Utils/BasicBlockUtils.h"
+#include "llvm/Transforms/Utils/ModuleUtils.h"
+
+using namespace llvm;
+
+namespace cordon {
+
+bool Runtime::mayBeAbsent() const {
+    return module.getPICLevel() != PICLevel::NotPIC && module.getPIELevel() == PIELevel::Default;
+}
+
+Function *Runtime::function(StringRef name, FunctionType *type) const {
+    auto *function = cast<Function>(module.getOrInsertFunction(name, type).getCallee());
+    if (!function->isDeclaration()) return function;
+    if (mayBeAbsent()) function->setLinkage(GlobalValue::ExternalWeakLinkage);
+    // Lazy binding would overwrite registers that some of these functions promise to keep.
+    function->addFnAttr(Attribute::NonLazyBind);
+    function->setDoesNotThrow();
+    return function;
+}
+
+GlobalVariable *Runtime::threadLocal(StringRef name, Type *type) const {
+    auto *variable = cast<GlobalVariable>(module.getOrInsertGlobal(name, type));
+    if (mayBeAbsent()) variable->setLinkage(GlobalValue::ExternalWeakLinkage);
+    variable->setThreadLocalMode(mayBeAbsent() ? GlobalValue::InitialExecTLSModel : GlobalValue::LocalExecTLSModel);
+    return variable;
+}
+
+CallInst *Runtime::call(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments, Type *result) const {
+    SmallVector<Type *> types(map_range(arguments, [](Value *argument) { return argument->getType(); }));
+    auto *type = FunctionType::get(result ? result : builder.getVoidTy(), types, false);
+    return builder.CreateCall(type, function(name, type), arguments);
+}
+
+Instruction *Runtime::ifPresent(Instruction *before) const {
+    if (!mayBeAbsent()) return before;
+    IRBuilder<> builder(before);
+    Value *isPresent = builder.CreateIsNotNull(function("cordon_poll", FunctionType::get(builder.getVoidTy(), false)));
+    return SplitBlockAndInsertIfThen(isPresent, before, false, MDBuilder(module.getContext()).createLikelyBranchWeights());
+}
+
+GlobalVariable *Runtime::armed() const {
+    if (GlobalVariable *known = module.getGlobalVariable("cordon_armed")) return known;
+    Constant *zero = ConstantInt::get(Type::getInt8Ty(module.getContext()), 0);
+    auto *armed = new GlobalVariable(module, zero->getType(), false, GlobalValue::WeakAnyLinkage, zero, "cordon_armed");
+    armed->setVisibility(GlobalValue::HiddenVisibility);
+    armed->setComdat(module.getOrInsertComdat(armed->getName()));
+    return armed;
+}
+
+Instruction *afterCall(CallBase &call) {
+    auto *invoke = dyn_cast<InvokeInst>(&call);
+    if (!invoke) return call.getNextNode();
+    BasicBlock *from = invoke->getParent(), *to = invoke->getNormalDest();
+    BasicBlock *between = BasicBlock::Create(call.getContext(), "", from->getParent(), to);
+    Instruction *jump = BranchInst::Create(to, between);
+    jump->setDebugLoc(call.getDebugLoc());
+    to->replacePhiUsesWith(from, between);
+    invoke->setNormalDest(between);
+    return jump;
+}
+
+Instruction *rarely(Value *condition, Instruction *before) {
+    return SplitBlockAndInsertIfThen(condition, before, false, MDBuilder(before->getContext()).createUnlikelyBranchWeights());
+}
+
+static GlobalVariable *placeholder(Module &module, StringRef name) {
+    Constant *zero = ConstantInt::get(Type::getInt32Ty(module.getContext()), 0);
+    auto *global = new GlobalVariable(module, zero->getType(), false, GlobalValue::PrivateLinkage, zero, name);
+    global->setExternallyInitialized(true);
+    return global;
+}
+
+Unit::Unit(Module &module)
+    : module(module), sitesPlaceholder(placeholder(module, "cordon.sites")),
+      masksPlaceholder(placeholder(module, "cordon.masks")) {}
+
+GlobalVariable *Unit::firstOrigin(Module &module) {
+    if (GlobalVariable *known = module.getNamedGlobal("cordon.unit")) return known;
+    GlobalVariable *unit = placeholder(module, "cordon.unit");
+    appendToCompilerUsed(module, {unit});
+    return unit;
+}
+
+static Constant *offsetFrom(GlobalVariable *global, uint64_t bytes) {
+    IRBuilder<> builder(global->getContext());
+    return ConstantExpr::getGetElementPtr(builder.getInt8Ty(), global, builder.getInt64(bytes));
+}
+
+Constant *Unit::addressMask() const { return offsetFrom(masksPlaceholder, (functionCount - 1) * sizeof(uint64_t)); }
+
+Constant *Unit::addSite(uint64_t key, uint64_t bytes, unsigned flags) {
+    sites.push_back({key, functionCount - 1, static_cast<uint16_t>(bytes), static_cast<uint16_t>(flags)});
+    return offsetFrom(sitesPlaceholder, (sites.size() - 1) * sizeof(cordon_site));
+}
+
+void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t key) {
+    IRBuilder<> builder(module.getContext());
+    globals.push_back(ConstantStruct::getAnon({start, builder.getInt64(bytes), builder.getInt64(key)}));
+}
+
+Constant *Unit::table(Constant *value, bool isConstant, GlobalVariable *placeholder) {
+    auto *global = new GlobalVariable(module, value->getType(), isConstant, GlobalValue::PrivateLinkage, value, "cordon.list");
+    global->setAlignment(Align(8));
+    if (placeholder) {
+        global->takeName(placeholder);
+        placeholder->replaceAllUsesWith(global);
+        placeholder->eraseFromParent();
+    }
+    return global;
+}
+
+void Unit::emit(ArrayRef<uint64_t> origins) {
+    LLVMContext &context = module.getContext();
+    IRBuilder<> builder(context);
+    Runtime runtime(module);
+    StringRef siteBytes(reinterpret_cast<const char *>(sites.data()), sites.size() * sizeof(cordon_site));
+    Constant *null = ConstantPointerNull::get(builder.getPtrTy());
+    Constant *fields = ConstantStruct::getAnon({
+        builder.getInt32(0),
+        builder.getInt32(origins.size()),
+        builder.getInt32(sites.size()),
+        builder.getInt32(functionCount),
+        builder.getInt32(globals.size()),
+        null,
+        table(ConstantDataArray::get(context, origins), true),
+        table(ConstantDataArray::getString(context, siteBytes, false), true, sitesPlaceholder),
+        table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), functionCount)), false, masksPlaceholder),
+        globals.empty() ? null : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),
+        runtime.armed(),
+    });
+    Constant *unit = table(fields, false, firstOrigin(module));
+
+    auto announcer = [&](StringRef name) {
+        Function *function = createSanitizerCtor(module, (name + ".call").str());
+        builder.SetInsertPoint(runtime.ifPresent(function->getEntryBlock().getTerminator()));
+        runtime.call(builder, name, {unit});
+        return function;
+    };
+    // Programs may use priorities from 101 on.
+    appendToGlobalCtors(module, announcer("cordon_unit_loaded"), 1);
+    appendToGlobalDtors(module, announcer("cordon_unit_unloaded"), 1);
+}
+
+} // namespace cordon

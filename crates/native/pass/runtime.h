@@ -1,0 +1,70 @@
+// How compiled code refers to the runtime, and the tables that a translation unit gives it.
+#pragma once
+
+#include <vector>
+
+#include "llvm/IR/IRBuilder.h"
+#include "llvm/IR/Module.h"
+
+#include "cordon_units.h"
+
+namespace cordon {
+
+// Code for a shared library refers to the runtime only by weak symbols. It therefore links with `-z defs`, and runs
+// unchecked in a program that has no runtime. Only checked copies may assume that the symbols are there.
+class Runtime {
+public:
+    explicit Runtime(llvm::Module &module) : module(module) {}
+
+    llvm::Function *function(llvm::StringRef name, llvm::FunctionType *type) const;
+    llvm::GlobalVariable *threadLocal(llvm::StringRef name, llvm::Type *type) const;
+    llvm::CallInst *call(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments,
+                         llvm::Type *result = nullptr) const;
+    // Returns a place just ahead of `before` that is reached only if the program has the runtime.
+    llvm::Instruction *ifPresent(llvm::Instruction *before) const;
+    // The byte that is nonzero while functions must run their checked copies.
+    llvm::GlobalVariable *armed() const;
+
+private:
+    bool mayBeAbsent() const;
+
+    llvm::Module &module;
+};
+
+// Marks the pass's own loads and stores, which are neither checked nor logged.
+template <typename Access> Access *bookkeeping(Access *access) {
+    access->setNoSanitizeMetadata();
+    return access;
+}
+
+// Returns the place just after a call has returned normally.
+llvm::Instruction *afterCall(llvm::CallBase &call);
+// Returns a place just ahead of `before` that is reached only if `condition` holds, which is rare.
+llvm::Instruction *rarely(llvm::Value *condition, llvm::Instruction *before);
+
+// Collects a `struct cordon_unit`.
+class Unit {
+public:
+    explicit Unit(llvm::Module &module);
+
+    // The stand-in for `first_origin`, which code needs before the optimiser runs.
+    static llvm::GlobalVariable *firstOrigin(llvm::Module &module);
+
+    // Sites that are added from now on belong to a new function.
+    void startFunction() { functionCount++; }
+    llvm::Constant *addressMask() const;
+    llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags);
+    void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t key);
+    void emit(llvm::ArrayRef<uint64_t> origins);
+
+private:
+    llvm::Constant *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);
+
+    llvm::Module &module;
+    llvm::GlobalVariable *sitesPlaceholder, *masksPlaceholder;
+    std::vector<cordon_site> sites;
+    std::vector<llvm::Constant *> globals;
+    uint32_t functionCount = 0;
+};
+
+} // namespace cordon

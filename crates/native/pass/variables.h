@@ -1,0 +1,36 @@
+// Pads stack variables and globals, and tells the runtime where they are.
+#pragma once
+
+#include "llvm/ADT/MapVector.h"
+#include "llvm/IR/Function.h"
+
+#include "runtime.h"
+#include "sites.h"
+
+namespace cordon {
+
+struct Variable {
+    Site site;
+    uint64_t bytes = 0;
+    // Where the variable starts in its storage.
+    uint64_t offset = 0;
+    // Whether it is padded, and the runtime is told of it. Otherwise every access to it is checked on the spot.
+    bool isPublished = false;
+};
+
+// The keys are the variables' storage: globals, allocas, or in a resumed copy, pointers to its caller's allocas.
+using Variables = llvm::MapVector<llvm::Value *, Variable>;
+
+Variables padGlobals(llvm::Module &module, Sites &sites, Unit &unit);
+
+// Moves the allocas of a fixed size to the top of the function, so that splitting a block leaves them static.
+void gatherAllocas(llvm::Function &function);
+
+// With `isResumable`, a variable is published if any access to it needs a check, since a resumed copy cannot tell
+// where the pointers that it inherits lead.
+Variables padFrame(llvm::Function &function, const Sites &sites, bool isResumable);
+
+// Makes a checked copy keep the runtime's list of stack variables up to date. `start` is where its variables exist.
+void publishFrame(llvm::Instruction *start, const Variables &variables, Sites &sites, Unit &unit);
+
+} // namespace cordon

@@ -1,0 +1,130 @@
+/* Works out, from the signatures' names alone, what each translation unit must check. */
+#include <string.h>
+
+#include "checks.h"
+
+volatile uint8_t cordon_mode;
+__thread char cordon_resume_values[CORDON_RESUME_BYTES];
+uint64_t cordon_origin_keys[ORIGINS_MAX];
+uint8_t cordon_origin_roles[ORIGINS_MAX];
+cordon_lock cordon_units_lock;
+static struct cordon_unit *units;
+/* Origin 0 is that of blocks which unchecked code allocates. */
+static uint32_t origin_count = 1;
+/* Whether `cordon_arm` was last given any name. The program stays dormant if it has none of the keys. */
+static bool has_names;
+static bool older_blocks_need_marks;
+
+/* Returns the mode that the names in this unit call for. */
+static unsigned needs_of(const struct cordon_unit *unit) {
+    unsigned mode = 0;
+    for (const struct cordon_site *site = unit->sites; site < unit->sites + unit->site_count; site++) {
+        unsigned roles = roles_of(site->key);
+        if (LIKELY(!roles)) continue;
+        mode |= ARMED;
+        if (roles & SITE_OF_BOUNDS && !(site->flags & CORDON_SITE_STATIC)) mode |= BOUNDS_EVERYTHING;
+        if (roles & SITE_OF_FREED) mode |= HOLDS_EVERYTHING;
+    }
+    for (uint32_t at = 0; at < unit->origin_count; at++) mode |= roles_of(unit->origins[at]) ? ARMED : 0;
+    for (uint32_t at = 0; at < unit->global_count; at++) mode |= roles_of(unit->globals[at].key) ? ARMED : 0;
+    return mode;
+}
+
+/* A unit lists its sites function by function. Each mask is written only once, because its function may be running. */
+static void arm_functions(const struct cordon_unit *unit) {
+    const struct cordon_site *site = unit->sites, *end = site + unit->site_count;
+    for (uint32_t number = 0; number < unit->function_count; number++) {
+        uint64_t mask = CORDON_ADDRESS_MASK;
+        for (; site < end && site->function == number; site++) {
+            if (site->bytes && roles_of(site->key) & NAMED_SITE) mask = 0;
+        }
+        unit->address_masks[number] = mask;
+    }
+}
+
+static void arm_origins(const struct cordon_unit *unit) {
+    for (uint32_t at = 0; at < unit->origin_count; at++) {
+        uint32_t origin = unit->first_origin + (at << CORDON_ORIGIN_SHIFT);
+        unsigned roles = roles_of(origin_key(origin)) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+        if (roles & ~*origin_roles(origin) & NAMED_FOR_BOUNDS) older_blocks_need_marks = true;
+        if (roles != *origin_roles(origin)) *origin_roles(origin) = roles;
+    }
+}
+
+static void arm_globals(const struct cordon_unit *unit, unsigned mode) {
+    for (const struct cordon_global *global = unit->globals; global < unit->globals + unit->global_count; global++) {
+        bool named = roles_of(global->key) & NAMED_FOR_BOUNDS;
+        if (!named && !(mode & WATCHES_EVERYTHING)) continue;
+        if (named) cordon_shadow_mark(global->start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
+        cordon_shadow_mark_after(global->start + global->bytes, global->start + cordon_padded_bytes(global->bytes));
+    }
+}
+
+static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
+    arm_origins(unit);
+    arm_functions(unit);
+    arm_globals(unit, mode);
+}
+
+static void enter_mode(unsigned mode) {
+    if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
+    for (const struct cordon_unit *unit = units; unit; unit = unit->next) arm_unit(unit, mode);
+    cordon_mode = mode;
+    __atomic_thread_fence(__ATOMIC_SEQ_CST);
+    if (older_blocks_need_marks) cordon_watch_older_blocks();
+    older_blocks_need_marks = false;
+    cordon_threads_visit(cordon_watch_variables);
+    for (const struct cordon_unit *unit = units; unit; unit = unit->next) *unit->armed = mode != 0;
+}
+
+void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {
+    lock(&cordon_units_lock);
+    has_names = count > 0;
+    if (has_names || everything || cordon_mode) {
+        cordon_names_replace(names, count);
+        unsigned mode = everything ? ARMED | WATCHES_EVERYTHING : 0;
+        for (const struct cordon_unit *unit = units; unit && has_names; unit = unit->next) mode |= needs_of(unit);
+        enter_mode(mode);
+    }
+    unlock(&cordon_units_lock);
+}
+
+/* Once the numbers run out, all further units share the last ones, whose keys stay unknown. */
+static void number_origins(struct cordon_unit *unit) {
+    enum { SHARED = ORIGINS_MAX - CORDON_UNIT_ORIGINS_MAX };
+    if (origin_count + unit->origin_count > SHARED) {
+        unit->first_origin = (uint32_t)SHARED << CORDON_ORIGIN_SHIFT;
+        return;
+    }
+    unit->first_origin = origin_count << CORDON_ORIGIN_SHIFT;
+    memcpy(&cordon_origin_keys[origin_count], unit->origins, unit->origin_count * sizeof *unit->origins);
+    origin_count += unit->origin_count;
+}
+
+/* Each unit's first constructor calls this. */
+void cordon_unit_loaded(struct cordon_unit *unit) {
+    cordon_globals_add(unit);
+    lock(&cordon_units_lock);
+    number_origins(unit);
+    unit->next = units;
+    units = unit;
+    unsigned mode = cordon_mode | (has_names ? needs_of(unit) : 0);
+    if (mode != cordon_mode) {
+        enter_mode(mode);
+    } else if (mode) {
+        arm_unit(unit, mode);
+        older_blocks_need_marks = false;
+        *unit->armed = true;
+    }
+    unlock(&cordon_units_lock);
+}
+
+/* Each unit's last destructor calls this. */
+void cordon_unit_unloaded(struct cordon_unit *unit) {
+    lock(&cordon_units_lock);
+    struct cordon_unit **link = &units;
+    while (*link && *link != unit) link = &(*link)->next;
+    if (*link) *link = unit->next;
+    unlock(&cordon_units_lock);
+    cordon_globals_remove(unit);
+}

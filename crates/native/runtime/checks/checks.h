@@ -1,0 +1,197 @@
+/* The calls between the files of checks/. `journal/native-checks.md` gives the design.
+ *
+ * The shadow is only a filter: an access whose shadow is zero goes ahead, and any other is looked up in the records
+ * of heap blocks, stack variables and globals. Only the surroundings of watched objects are marked in it. A stale
+ * mark therefore costs time, and can never cause a fault. */
+#ifndef CORDON_CHECKS_H
+#define CORDON_CHECKS_H
+
+#include "cordon_runtime.h"
+#include "cordon_units.h"
+#include "heap.h"
+#include "platform.h"
+
+/* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
+extern __thread uint32_t cordon_origin;
+
+/* The calls that compiled code makes, and that other files here make too. `base` is the pointer from which
+ * `address` was calculated. */
+void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base);
+void cordon_check_write(const struct cordon_site *site, const char *address, size_t bytes, const char *base);
+void cordon_check_string(const struct cordon_site *site, const char *text, size_t limit, const char *base);
+
+#pragma GCC visibility push(hidden)
+
+/* An object, and the bytes around it that belong to no other. */
+struct object {
+    const char *start;
+    size_t bytes;
+    uint64_t key;
+    enum block_state state; /* A variable is always BLOCK_LIVE, and no object is BLOCK_MARKED. */
+};
+
+/* ---- start.c */
+
+_Noreturn void cordon_give_up(const char *message);
+
+/* ---- threads.c */
+
+struct variable {
+    const char *start;
+    size_t bytes;
+    uint64_t key;
+    const void *frame;
+};
+enum { THREAD_VARIABLES_MAX = 8192 };
+struct variables {
+    uint32_t count;
+    uint32_t doubted; /* This many of the oldest are not to be relied on. */
+    struct variable list[THREAD_VARIABLES_MAX];
+};
+extern __thread struct variables *cordon_variables;
+extern cordon_lock cordon_threads_lock;
+
+/* Gives this thread its bins and its list of variables, unless it has them or is ending. */
+void cordon_thread_attach(void);
+void cordon_threads_start(void);
+void cordon_threads_visit(void (*visit)(const struct variables *));
+
+/* ---- shadow.c */
+
+/* No program maps memory below this address. */
+enum { NULL_BYTES = 65536 };
+
+static inline int8_t *shadow_of(const void *address) {
+    return (int8_t *)(((uintptr_t)address & CORDON_ADDRESS_MASK) / CORDON_GRANULE + CORDON_SHADOW_OFFSET);
+}
+
+/* Whether the shadow shows that the range, which must not be empty, needs no closer look. A positive byte of shadow
+ * says how many bytes of its granule are in bounds. */
+static inline bool shadow_allows(const char *address, size_t bytes) {
+    const char *last_byte = address + bytes - 1;
+    const int8_t *shadow = shadow_of(address), *last = shadow_of(last_byte);
+    for (uint64_t word; last - shadow >= 8; shadow += 8) {
+        __builtin_memcpy(&word, shadow, sizeof word);
+        if (word) return false;
+    }
+    uint64_t rest;
+    __builtin_memcpy(&rest, shadow, sizeof rest);
+    if (rest & ((1UL << 8 * (last - shadow & 7)) - 1)) return false;
+    return !*last || *last > (int)((uintptr_t)last_byte % CORDON_GRANULE);
+}
+
+void cordon_shadow_start(void);
+/* Both take a range whose start is a multiple of CORDON_GRANULE, and round its end up. */
+void cordon_shadow_mark(const char *start, size_t bytes);
+void cordon_shadow_clear(const char *start, size_t bytes);
+/* Marks from the end of an object, which may be inside a granule, to `limit`. */
+void cordon_shadow_mark_after(const char *end, const char *limit);
+
+/* ---- names.c */
+
+/* How the signatures name a key. One key can be both, because a call such as `strdup` accesses and allocates. */
+enum role {
+    NAMED_FOR_BOUNDS = 1, /* As the object of an overrun. */
+    NAMED_FOR_FREED = 2,  /* As the object of a use after free. */
+    NAMED_OBJECT = 4,     /* As the object of any class of fault. */
+    NAMED_SITE = 8,
+    SITE_ROLES_SHIFT = 4,
+    SITE_OF_BOUNDS = NAMED_FOR_BOUNDS << SITE_ROLES_SHIFT,
+    SITE_OF_FREED = NAMED_FOR_FREED << SITE_ROLES_SHIFT,
+    HELD_FOR_SITE = 64, /* Only for an origin: a site of a use after free has been given its blocks. */
+};
+
+struct name_table {
+    uint64_t mask;
+    struct name_entry {
+        uint64_t key;
+        uint8_t roles, next_roles;
+    } entries[];
+};
+extern struct name_table *cordon_names;
+
+static inline struct name_entry *name_entry(struct name_table *table, uint64_t key) {
+    uint64_t at = key & table->mask;
+    while (table->entries[at].key && table->entries[at].key != key) at = (at + 1) & table->mask;
+    return &table->entries[at];
+}
+
+/* Only call this after the first `cordon_names_replace`. */
+static inline unsigned roles_of(uint64_t key) {
+    const struct name_entry *entry = name_entry(__atomic_load_n(&cordon_names, __ATOMIC_ACQUIRE), key);
+    return entry->key == key ? entry->roles : 0;
+}
+
+void cordon_names_replace(const struct cordon_fault *names, size_t count);
+
+/* ---- arm.c */
+
+enum mode {
+    ARMED = 1,
+    WATCHES_EVERYTHING = 2,
+    /* A named site may be given any object, so every pool block needs known bounds. */
+    BOUNDS_EVERYTHING = 4,
+    /* A named site may be given any freed block, so each one spends a moment in quarantine. */
+    HOLDS_EVERYTHING = 8,
+};
+extern volatile uint8_t cordon_mode;
+extern cordon_lock cordon_units_lock;
+
+enum { ORIGINS_MAX = 1 << (32 - CORDON_ORIGIN_SHIFT) };
+extern uint64_t cordon_origin_keys[ORIGINS_MAX];
+extern uint8_t cordon_origin_roles[ORIGINS_MAX];
+
+static inline uint64_t origin_key(uint32_t origin) { return cordon_origin_keys[origin >> CORDON_ORIGIN_SHIFT]; }
+static inline uint8_t *origin_roles(uint32_t origin) { return &cordon_origin_roles[origin >> CORDON_ORIGIN_SHIFT]; }
+
+/* ---- watched.c */
+
+extern cordon_lock cordon_quarantine_lock;
+
+/* Allocates as the armed signatures require. `alignment` is a power of two. */
+void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin);
+/* Changes the size and origin of a block without moving it, and returns whether it could. */
+bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin);
+/* Frees a live block as the armed signatures require. */
+void cordon_release(struct slot slot);
+/* Marks the surroundings of the live blocks that have become watched. */
+void cordon_watch_older_blocks(void);
+bool cordon_find_block(const char *address, struct object *found);
+
+/* ---- pools.c */
+
+extern cordon_lock cordon_pools_lock;
+
+/* Frees the stand-ins of the pool blocks that lay in this range. */
+void cordon_pools_release(const char *start, size_t bytes);
+
+/* ---- stack.c and globals.c */
+
+extern cordon_lock cordon_globals_lock;
+
+/* Marks the surroundings of a thread's variables that have become watched. That thread may be running. */
+void cordon_watch_variables(const struct variables *variables);
+bool cordon_find_variable(const char *address, struct object *found);
+bool cordon_find_global(const char *address, struct object *found);
+void cordon_globals_add(const struct cordon_unit *unit);
+void cordon_globals_remove(const struct cordon_unit *unit);
+
+/* ---- faults.c */
+
+/* Finds the object whose bytes or padding include `address`. */
+bool cordon_find_object(const char *address, struct object *found);
+/* Of the sites that the optimiser merged into one, returns the one that a signature names, or else the first. */
+static inline const struct cordon_site *named_site(const struct cordon_site *first) {
+    for (const struct cordon_site *site = first; UNLIKELY(site->flags & CORDON_SITE_MERGED);) {
+        if (roles_of((++site)->key) & NAMED_SITE && !(roles_of(first->key) & NAMED_SITE)) return site;
+    }
+    return first;
+}
+/* Asks live/ about a fault, and has it contained if it must stop. */
+void cordon_raise(struct cordon_fault fault, bool intact);
+/* Reports `bytes` at `address`, which reach outside the live object `object`. */
+void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address,
+                          size_t bytes, bool write, bool far);
+
+#pragma GCC visibility pop
+#endif

@@ -1,0 +1,138 @@
+/* The closer look at an access, and the fault that it may find.
+ *
+ * An access is a fault only if it touches a byte that belongs to no live object. Correct programs keep pointers
+ * that lie outside their objects, so the base pointer only says whom to blame. The exception is a site that a
+ * signature names, where a jump from the base's object into any other counts too. */
+#include <errno.h>
+
+#include "checks.h"
+
+/* Scanning the shadow of a longer range would take longer than looking up its object. */
+enum { SCANNED_BYTES_MAX = 1024 };
+
+bool cordon_find_object(const char *address, struct object *found) {
+    if (in_heap(address)) return cordon_find_block(address, found);
+    return cordon_find_variable(address, found) || cordon_find_global(address, found);
+}
+
+void cordon_raise(struct cordon_fault fault, bool intact) {
+    int saved_errno = errno;
+    uint32_t origin = cordon_origin;
+    if (cordon_judge(&fault) == CORDON_STOP) cordon_contain(&fault, intact);
+    cordon_origin = origin;
+    errno = saved_errno;
+}
+
+static bool contains(const struct object *object, const char *address, size_t bytes) {
+    size_t offset = (uintptr_t)address - (uintptr_t)object->start;
+    return offset <= object->bytes && bytes <= object->bytes - offset;
+}
+
+void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address,
+                          size_t bytes, bool write, bool far) {
+    uint64_t extent = (uintptr_t)object->start - (uintptr_t)address;
+    if (address >= object->start) {
+        if (__builtin_add_overflow((uintptr_t)address - (uintptr_t)object->start, bytes, &extent)) extent = UINT64_MAX;
+        extent -= object->bytes;
+    }
+    struct cordon_fault fault = {
+        .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
+    cordon_raise(fault, false);
+}
+
+static void report_misuse(const struct cordon_site *site, const struct object *object, const char *address,
+                          size_t bytes, bool write) {
+    if (object->state == BLOCK_LIVE) {
+        cordon_raise_bounds(site, object, address, bytes, write, false);
+        return;
+    }
+    struct cordon_fault fault = {.kind = CORDON_FREED, .site = site->key, .object = object->key, .write = write};
+    cordon_raise(fault, object->state == BLOCK_HELD && contains(object, address, bytes));
+}
+
+/* With no base to go by, an address in the padding between two objects belongs to the nearer. */
+static void prefer_next_object(const char *address, struct object *object) {
+    const char *end = object->start + object->bytes;
+    struct object next;
+    if (address < object->start || (object->state == BLOCK_LIVE && address < end)) return;
+    size_t reach = address > end ? smaller(address - end - 1, CORDON_PAD_BEFORE) : 0;
+    if (reach && cordon_find_object(address + reach, &next) && next.start > address && next.state == BLOCK_LIVE &&
+        next.start <= address + reach) {
+        *object = next;
+    }
+}
+
+static __attribute__((noinline)) void look_closely(const struct cordon_site *site, const char *address, size_t bytes,
+                                                   const char *base, bool write, unsigned roles) {
+    size_t judged = site->flags & CORDON_SITE_FIRST_BYTE ? 1 : bytes;
+    struct object touched, meant;
+    bool known = cordon_find_object(address, &touched);
+    bool inside = known && touched.state == BLOCK_LIVE && contains(&touched, address, judged);
+    if (inside && roles & SITE_OF_FREED && in_heap(address)) {
+        /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */
+        uint8_t *origin = origin_roles(slot_origin(slot_at(address)));
+        if (!(*origin & NAMED_FOR_FREED)) *origin |= HELD_FOR_SITE;
+    }
+    if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
+
+    bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
+    if (known && !inside) {
+        /* A freed block that the base merely strays into is not the one that was meant. */
+        if (has_base && (meant.state == BLOCK_LIVE || touched.state != BLOCK_LIVE)) {
+            touched = meant;
+        } else {
+            prefer_next_object(address, &touched);
+        }
+        report_misuse(site, &touched, address, bytes, write);
+    } else if (has_base && meant.state == BLOCK_LIVE) {
+        bool certain = !known && in_heap(address);
+        if (certain || roles & SITE_OF_BOUNDS) cordon_raise_bounds(site, &meant, address, bytes, write, !certain);
+    } else if (!known && in_heap(address) && cordon_find_block(address + CORDON_PAD_BEFORE, &meant)) {
+        report_misuse(site, &meant, address, bytes, write);
+    } else if ((uintptr_t)address < NULL_BYTES || (uintptr_t)address > CORDON_ADDRESS_MASK) {
+        cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, false);
+    }
+}
+
+static inline void check(const struct cordon_site *site, const char *address, size_t bytes, const char *base,
+                         bool write) {
+    if (!bytes) return;
+    site = named_site(site);
+    unsigned roles = roles_of(site->key);
+    if (UNLIKELY(roles & NAMED_SITE || bytes > SCANNED_BYTES_MAX || !shadow_allows(address, bytes))) {
+        look_closely(site, address, bytes, base, write, roles);
+    }
+}
+
+void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
+    check(site, address, bytes, base, false);
+}
+
+void cordon_check_write(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
+    check(site, address, bytes, base, true);
+}
+
+/* Checked code calls this when a load or a store finds a mark in the shadow. */
+COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base) {
+    check(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+}
+
+/* Checked code calls this when an access leaves the variable that the source says it is meant for. */
+void cordon_check_variable(const struct cordon_site *site, const char *address, size_t bytes,
+                           const struct cordon_site *variable, const char *start, size_t variable_bytes) {
+    struct object meant = {start, variable_bytes, variable->key, BLOCK_LIVE}, touched;
+    site = named_site(site);
+    if (!bytes || (site->flags & CORDON_SITE_FIRST_BYTE && contains(&meant, address, 1))) return;
+    /* A correct program may add the distance between two variables to one of them. The other's address was then
+     * taken, so it is on record. */
+    bool far = cordon_find_object(address, &touched) && touched.state == BLOCK_LIVE && contains(&touched, address, 1) &&
+               touched.start != start;
+    if (!far || roles_of(site->key) & SITE_OF_BOUNDS) {
+        cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far);
+    }
+}
+
+/* Checked code calls this before an integer division that would trap. */
+void cordon_check_division(const struct cordon_site *site) {
+    cordon_raise((struct cordon_fault){.kind = CORDON_DIVISION, .site = site->key}, false);
+}

@@ -1,0 +1,81 @@
+/* The checks that come before a call of the `printf` family: the strings that it reads, and the text that it writes. */
+#include <errno.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <string.h>
+
+#include "checks.h"
+
+/* Returns the width or precision at `*format`, and steps over it. */
+static long read_number(const char **format, va_list *arguments) {
+    if (**format == '*') {
+        ++*format;
+        return va_arg(*arguments, int);
+    }
+    long number = 0;
+    for (; **format >= '0' && **format <= '9'; ++*format) number = (number * 10 + (**format - '0')) & INT32_MAX;
+    return number;
+}
+
+/* It stops at anything that it does not know, including numbered arguments. */
+static void check_strings(const struct cordon_site *site, const char *format, va_list *arguments) {
+    while ((format = strchr(format, '%'))) {
+        format += 1 + strspn(format + 1, "#0- +'I");
+        if (*format == '*' && format[1] >= '0' && format[1] <= '9') return;
+        read_number(&format, arguments);
+        long precision = -1;
+        if (*format == '.') {
+            format++;
+            precision = read_number(&format, arguments);
+        }
+        bool is_long = *format == 'l', is_long_double = *format == 'L';
+        format += strspn(format, "hlLqjzZt");
+        char conversion = *format++;
+        if (!conversion) return;
+        if (conversion == 's') {
+            const char *text = va_arg(*arguments, const char *);
+            if (text && !is_long) cordon_check_string(site, text, precision < 0 ? SIZE_MAX : (size_t)precision, text);
+        } else if (strchr("diouxXcpn", conversion)) { // NOLINT(bugprone-branch-clone): the types differ.
+            (void)va_arg(*arguments, long);
+        } else if (strchr("eEfFgGaA", conversion) && is_long_double) {
+            (void)va_arg(*arguments, long double);
+        } else if (strchr("eEfFgGaA", conversion)) {
+            (void)va_arg(*arguments, double);
+        } else if (conversion != '%' && conversion != 'm') {
+            return;
+        }
+    }
+}
+
+/* `to` is null if the text goes to a stream. */
+void cordon_check_vprintf(const struct cordon_site *site, const char *to, size_t capacity, const char *base,
+                          const char *format, va_list arguments) {
+    cordon_check_string(site, format, SIZE_MAX, format);
+    va_list copy;
+    va_copy(copy, arguments);
+    check_strings(site, format, &copy);
+    va_end(copy);
+
+    /* Formatting twice is slow, so it is done only if the capacity is more than the buffer has. */
+    struct object object;
+    if (!to || !capacity) return;
+    if (capacity <= PAGE_BYTES && !(roles_of(site->key) & NAMED_SITE) && shadow_allows(to, capacity)) return;
+    size_t written = 1;
+    if (cordon_find_object(to, &object) && capacity > (size_t)(object.start + object.bytes - to)) {
+        int saved_errno = errno;
+        va_copy(copy, arguments);
+        int length = vsnprintf(NULL, 0, format, copy);
+        va_end(copy);
+        errno = saved_errno;
+        if (length >= 0) written = smaller((size_t)length + 1, capacity);
+    }
+    cordon_check_write(site, to, written, base);
+}
+
+void cordon_check_printf(const struct cordon_site *site, const char *to, size_t capacity, const char *base,
+                         const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    cordon_check_vprintf(site, to, capacity, base, format, arguments);
+    va_end(arguments);
+}

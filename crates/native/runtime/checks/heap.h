@@ -1,0 +1,130 @@
+/* The heap's layout. Each size of slot has a region of addresses, so any address leads to its slot by arithmetic.
+ * Each slot has a tag, kept apart from the program's bytes, with the block's state, exact size and origin. The last
+ * byte of a slot never belongs to its block. The zeroed state is valid, because `malloc` runs before start-up. */
+#ifndef CORDON_CHECKS_HEAP_H
+#define CORDON_CHECKS_HEAP_H
+
+#include "cordon_units.h"
+#include "platform.h"
+
+#pragma GCC visibility push(hidden)
+
+enum {
+    REGION_SHIFT = 36,
+    /* Slots grow by 16 bytes up to this size, and by an eighth of a power of two after it. */
+    SMALL_SLOT_MAX = 1024,
+    CLASS_COUNT = 256,
+    /* Watched blocks have regions of their own, so that their neighbours are padded too. */
+    PLAIN_REGIONS = 0,
+    WATCHED_REGIONS = CLASS_COUNT,
+    REGION_COUNT = 2 * CLASS_COUNT,
+    BIN_SLOTS = 31,
+};
+#define BLOCK_BYTES_MAX ((1UL << 34) - 1)
+
+enum block_state {
+    BLOCK_FREE,   /* The rest of the tag describes the last block. A slot that was never used has a tag of zero. */
+    BLOCK_LIVE,
+    BLOCK_MARKED, /* Live, with marks in the shadow or with pool blocks that its release must deal with. */
+    BLOCK_HELD,   /* Freed, and in quarantine with its bytes intact. */
+};
+enum { STATE_MASK = 3, SLACK_SHIFT = 2, SLACK_MASK = SMALL_SLOT_MAX - 1 };
+
+struct region {
+    char *slots;
+    uint64_t slot_bytes;
+    uint64_t reciprocal;
+    uint32_t used;      /* Slots from here on were never handed out. Slot 0 never is. */
+    uint16_t tag_words; /* A large slot keeps its slack in a second word. */
+    uint16_t bin_limit;
+};
+
+/* Free slots that one thread may use without a lock. */
+struct bin {
+    uint32_t count;
+    uint32_t slots[BIN_SLOTS];
+};
+
+struct slot {
+    struct region *region;
+    uint32_t index;
+};
+
+extern struct region cordon_regions[REGION_COUNT];
+extern uintptr_t cordon_heap_start, cordon_heap_bytes;
+extern __thread struct bin *cordon_bins;
+
+/* Returns a slot of `region`, or 0 if there is no memory. */
+uint32_t cordon_heap_refill(unsigned region);
+void cordon_heap_spill(struct slot slot);
+void cordon_heap_start_once(void);
+void cordon_heap_lock_all(void);
+void cordon_heap_unlock_all(void);
+
+/* The smallest class whose slots are larger than `bytes`. */
+static inline unsigned class_for(size_t bytes) {
+    if (LIKELY(bytes < SMALL_SLOT_MAX)) return bytes / 16;
+    unsigned power = 63 - __builtin_clzl(bytes);
+    return SMALL_SLOT_MAX / 16 + (power - 10) * 8 + (bytes >> (power - 3) & 7);
+}
+
+static inline bool in_heap(const void *address) { return (uintptr_t)address - cordon_heap_start < cordon_heap_bytes; }
+
+/* `address` must be in the heap. Outside the slots that are in use, the index is 0. */
+static inline struct slot slot_at(const void *address) {
+    struct region *region = &cordon_regions[((uintptr_t)address - cordon_heap_start) >> REGION_SHIFT];
+    uint64_t offset = (uintptr_t)address - (uintptr_t)region->slots;
+    uint64_t index = (unsigned __int128)offset * region->reciprocal >> 64;
+    return (struct slot){region, index < region->used ? index : 0};
+}
+
+static inline char *slot_start(struct slot slot) { return slot.region->slots + slot.index * slot.region->slot_bytes; }
+
+/* Tags grow downwards from the first slot, so that a small region needs only one page table. */
+static inline uint32_t *slot_tag(struct slot slot) {
+    return (uint32_t *)slot.region->slots - ((uint64_t)slot.index + 1) * slot.region->tag_words;
+}
+
+static inline enum block_state slot_state(struct slot slot) { return *slot_tag(slot) & STATE_MASK; }
+static inline uint32_t slot_origin(struct slot slot) { return round_down(*slot_tag(slot), 1 << CORDON_ORIGIN_SHIFT); }
+
+static inline size_t block_bytes(struct slot slot) {
+    const uint32_t *tag = slot_tag(slot);
+    return slot.region->slot_bytes - 1 - (slot.region->tag_words == 1 ? *tag >> SLACK_SHIFT & SLACK_MASK : tag[1]);
+}
+
+static inline void set_state(struct slot slot, enum block_state state) {
+    *slot_tag(slot) = (*slot_tag(slot) & ~STATE_MASK) | state;
+}
+
+static inline void set_tag(struct slot slot, size_t bytes, uint32_t origin, enum block_state state) {
+    uint32_t *tag = slot_tag(slot), slack = slot.region->slot_bytes - 1 - bytes;
+    if (LIKELY(slot.region->tag_words == 1)) {
+        *tag = origin | slack << SLACK_SHIFT | state;
+    } else {
+        tag[1] = slack;
+        *tag = origin | state;
+    }
+}
+
+/* The index is 0 if there is no memory. */
+static inline struct slot take_slot(unsigned region) {
+    struct bin *bins = cordon_bins;
+    bool cached = bins && bins[region].count;
+    uint32_t index = LIKELY(cached) ? bins[region].slots[--bins[region].count] : cordon_heap_refill(region);
+    return (struct slot){&cordon_regions[region], index};
+}
+
+static inline void recycle_slot(struct slot slot) {
+    set_state(slot, BLOCK_FREE);
+    struct bin *bins = cordon_bins;
+    size_t region = slot.region - cordon_regions;
+    if (LIKELY(bins && bins[region].count < slot.region->bin_limit)) {
+        bins[region].slots[bins[region].count++] = slot.index;
+    } else {
+        cordon_heap_spill(slot);
+    }
+}
+
+#pragma GCC visibility pop
+#endif

@@ -1,0 +1,149 @@
+/* The checks that come before calls of the C library. Each works out which bytes the call will touch. */
+#include <ctype.h>
+#include <string.h>
+#include <sys/uio.h>
+
+#include "checks.h"
+
+static void check_overlap(const struct cordon_site *site, const char *to, size_t to_bytes, const char *from,
+                          size_t from_bytes) {
+    bool overlap = (uintptr_t)from - (uintptr_t)to < to_bytes || (uintptr_t)to - (uintptr_t)from < from_bytes;
+    /* A compiler copies a struct onto itself with `memcpy`. */
+    if (LIKELY(!overlap) || to == from || !to_bytes || !from_bytes) return;
+    struct object object;
+    uint64_t key = cordon_find_object(to, &object) ? object.key : 0;
+    cordon_raise((struct cordon_fault){.kind = CORDON_OVERLAP, .site = site->key, .object = key, .write = true}, false);
+}
+
+/* A length that runs out of its object is the mistake, and any overlap only follows from it. */
+static bool fits(const char *address, size_t bytes) {
+    struct object object;
+    return !cordon_find_object(address, &object) || bytes <= (size_t)(object.start + object.bytes - address);
+}
+
+void cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
+                         const char *to_base, const char *from_base) {
+    cordon_check_read(site, from, bytes, from_base);
+    cordon_check_write(site, to, bytes, to_base);
+    size_t distance = to > from ? to - from : from - to;
+    if (UNLIKELY(distance < bytes) && fits(to, bytes) && fits(from, bytes)) check_overlap(site, to, bytes, from, bytes);
+}
+
+/* Checks the text and its terminator, or its first `limit` bytes, and returns its length. */
+static size_t checked_length(const struct cordon_site *site, const char *text, size_t limit, const char *base) {
+    if (!limit) return 0;
+    if (UNLIKELY((uintptr_t)text < NULL_BYTES)) cordon_check_read(site, text, 1, base);
+    size_t length = limit == SIZE_MAX ? strlen(text) : strnlen(text, limit);
+    cordon_check_read(site, text, smaller(length + 1, limit), base);
+    return length;
+}
+
+void cordon_check_string(const struct cordon_site *site, const char *text, size_t limit, const char *base) {
+    checked_length(site, text, limit, base);
+}
+
+/* `strcpy` has no limit. `strncpy` fills all of its limit. */
+void cordon_check_strcpy(const struct cordon_site *site, const char *to, const char *from, size_t limit,
+                         const char *to_base, const char *from_base) {
+    size_t copied = smaller(checked_length(site, from, limit, from_base) + 1, limit);
+    cordon_check_write(site, to, limit == SIZE_MAX ? copied : limit, to_base);
+    size_t distance = to > from ? to - from : from - to;
+    if (UNLIKELY(distance < copied) && fits(to, copied)) check_overlap(site, to, copied, from, copied);
+}
+
+void cordon_check_strcat(const struct cordon_site *site, const char *to, const char *from, size_t limit,
+                         const char *to_base, const char *from_base) {
+    size_t added = checked_length(site, from, limit, from_base);
+    cordon_check_write(site, to + checked_length(site, to, SIZE_MAX, to_base), added + 1, to_base);
+}
+
+static inline void check_comparison(const struct cordon_site *site, const char *a, const char *b, size_t limit,
+                                    const char *a_base, const char *b_base, bool ignores_case) {
+    size_t same = 0;
+    if (LIKELY((uintptr_t)a >= NULL_BYTES && (uintptr_t)b >= NULL_BYTES)) {
+        while (same < limit && a[same] &&
+               (a[same] == b[same] || (ignores_case && tolower((uint8_t)a[same]) == tolower((uint8_t)b[same])))) {
+            same++;
+        }
+    }
+    cordon_check_read(site, a, smaller(same + 1, limit), a_base);
+    cordon_check_read(site, b, smaller(same + 1, limit), b_base);
+}
+
+void cordon_check_strcmp(const struct cordon_site *site, const char *a, const char *b, size_t limit, const char *a_base,
+                         const char *b_base) {
+    check_comparison(site, a, b, limit, a_base, b_base, false);
+}
+
+void cordon_check_strcasecmp(const struct cordon_site *site, const char *a, const char *b, size_t limit,
+                             const char *a_base, const char *b_base) {
+    check_comparison(site, a, b, limit, a_base, b_base, true);
+}
+
+void cordon_check_memchr(const struct cordon_site *site, const char *start, size_t byte, size_t limit, const char *base) {
+    const char *found = limit && (uintptr_t)start >= NULL_BYTES ? memchr(start, (int)byte, limit) : NULL;
+    cordon_check_read(site, start, found ? (size_t)(found - start) + 1 : limit, base);
+}
+
+void cordon_check_strchr(const struct cordon_site *site, const char *text, size_t byte, const char *base) {
+    cordon_check_read(site, text, (uintptr_t)text < NULL_BYTES ? 1 : strchrnul(text, (int)byte) - text + 1, base);
+}
+
+void cordon_check_strstr(const struct cordon_site *site, const char *text, const char *part, const char *text_base,
+                         const char *part_base) {
+    size_t length = checked_length(site, part, SIZE_MAX, part_base);
+    const char *found = (uintptr_t)text < NULL_BYTES ? NULL : strstr(text, part);
+    checked_length(site, text, found ? (size_t)(found - text) + length : SIZE_MAX, text_base);
+}
+
+void cordon_check_strspn(const struct cordon_site *site, const char *text, const char *set, const char *base) {
+    cordon_check_read(site, text, (uintptr_t)text < NULL_BYTES ? 1 : strspn(text, set) + 1, base);
+}
+
+void cordon_check_strcspn(const struct cordon_site *site, const char *text, const char *set, const char *base) {
+    cordon_check_read(site, text, (uintptr_t)text < NULL_BYTES ? 1 : strcspn(text, set) + 1, base);
+}
+
+/* Whatever its radix, a conversion reads at least this far. */
+void cordon_check_number(const struct cordon_site *site, const char *text, size_t radix, const char *base) {
+    const char *end = text;
+    if ((uintptr_t)text >= NULL_BYTES) {
+        char last_digit = radix >= 10 ? '9' : radix ? (char)('0' + radix - 1) : '7';
+        while (isspace((uint8_t)*end)) end++;
+        end += *end == '-' || *end == '+';
+        while (*end >= '0' && *end <= last_digit) end++;
+    }
+    cordon_check_read(site, text, end - text + 1, base);
+}
+
+void cordon_check_items(const struct cordon_site *site, const char *start, size_t item_bytes, size_t count,
+                        const char *base) {
+    cordon_check_read(site, start, item_bytes * count, base);
+}
+
+void cordon_check_vectors(const struct cordon_site *site, const struct iovec *vectors, long count) {
+    if (count <= 0 || count > UIO_MAXIOV || !vectors) return;
+    cordon_check_read(site, (const char *)vectors, count * sizeof *vectors, (const char *)vectors);
+    for (long at = 0; at < count; at++) {
+        cordon_check_read(site, vectors[at].iov_base, vectors[at].iov_len, vectors[at].iov_base);
+    }
+}
+
+/* Correct programs give `read` more capacity than the buffer has, if they know that less will come. So the call is
+ * limited to the buffer and its padding, and what it did write is judged afterwards. */
+size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
+    struct object object;
+    if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
+    size_t offset = (uintptr_t)buffer - (uintptr_t)object.start;
+    size_t padded = in_heap(buffer) ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
+    return offset < padded ? smaller(count, (padded - offset) / item_bytes ?: 1) : count;
+}
+
+void cordon_check_input(const struct cordon_site *site, const char *buffer, long result, size_t limit,
+                        size_t item_bytes, const char *base) {
+    if (result > 0 && buffer) cordon_check_write(site, buffer, smaller(result, limit) * item_bytes, base);
+}
+
+void cordon_check_line(const struct cordon_site *site, const char *line, const char *base) {
+    if (line) cordon_check_write(site, line, strlen(line) + 1, base);
+}

@@ -1,0 +1,113 @@
+/* The C library's allocator. While the program is dormant, a block only gets its tag. */
+#include <errno.h>
+#include <malloc.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "checks.h"
+
+enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
+
+__thread uint32_t cordon_origin;
+
+static inline void *allocate(size_t bytes) {
+    struct bin *bins = cordon_bins;
+    size_t size_class = bytes / 16;
+    if (UNLIKELY(bytes >= SMALL_SLOT_MAX || cordon_mode || !bins || !bins[size_class].count)) {
+        return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
+    }
+    /* This is `take_slot` and `set_tag`, with what is known of a small slot worked in. */
+    size_t index = bins[size_class].slots[--bins[size_class].count];
+    char *slots = cordon_regions[PLAIN_REGIONS + size_class].slots;
+    ((uint32_t *)slots)[~index] = cordon_origin | (~bytes & 15) << SLACK_SHIFT | BLOCK_LIVE;
+    return slots + index * (size_class + 1) * 16;
+}
+
+static inline bool is_live_block(struct slot slot, const void *block) {
+    if (!slot.index || slot_start(slot) != block) return false;
+    return slot_state(slot) == BLOCK_LIVE || slot_state(slot) == BLOCK_MARKED;
+}
+
+/* Anything but a live block is ignored. Armed code has reported it already. */
+static inline void release(void *block) {
+    if (!in_heap(block)) return;
+    struct slot slot = slot_at(block);
+    if (UNLIKELY(!slot.index || slot_start(slot) != block)) return;
+    if (LIKELY(slot_state(slot) == BLOCK_LIVE && !cordon_mode)) {
+        recycle_slot(slot);
+    } else if (is_live_block(slot, block)) {
+        cordon_release(slot);
+    }
+}
+
+REPLACES_LIBC void *malloc(size_t bytes) { return allocate(bytes); }
+REPLACES_LIBC void free(void *block) { release(block); }
+
+REPLACES_LIBC void *calloc(size_t count, size_t size) {
+    size_t bytes;
+    if (__builtin_mul_overflow(count, size, &bytes)) bytes = SIZE_MAX;
+    void *block = allocate(bytes);
+    if (!block) return NULL;
+    /* A large slot is whole pages. Those that the program never touches should cost nothing. */
+    if (bytes >= ZERO_BY_KERNEL_BYTES && madvise(block, bytes, MADV_DONTNEED) == 0) return block;
+    return memset(block, 0, bytes);
+}
+
+REPLACES_LIBC size_t malloc_usable_size(void *block) {
+    if (!in_heap(block)) return 0;
+    struct slot slot = slot_at(block);
+    return slot.index ? block_bytes(slot) : 0;
+}
+
+REPLACES_LIBC void *realloc(void *block, size_t bytes) {
+    if (!block) return allocate(bytes);
+    if (!bytes) {
+        release(block);
+        return NULL;
+    }
+    struct slot slot = in_heap(block) ? slot_at(block) : (struct slot){NULL, 0};
+    if (!slot.index || slot_start(slot) != block) cordon_give_up("realloc(): invalid pointer\n");
+    bool fits = bytes <= BLOCK_BYTES_MAX && slot.region == &cordon_regions[PLAIN_REGIONS + class_for(bytes)];
+    if (fits && slot_state(slot) == BLOCK_LIVE && !cordon_mode) {
+        set_tag(slot, bytes, cordon_origin, BLOCK_LIVE);
+        return block;
+    }
+    if (cordon_mode && cordon_resize_in_place(slot, bytes, cordon_origin)) return block;
+    void *moved = allocate(bytes);
+    if (!moved) return NULL;
+    memcpy(moved, block, smaller(bytes, block_bytes(slot)));
+    release(block);
+    return moved;
+}
+
+REPLACES_LIBC void *memalign(size_t alignment, size_t bytes) {
+    size_t power = MALLOC_ALIGNMENT;
+    while (power < alignment && power <= BLOCK_BYTES_MAX) power *= 2;
+    return cordon_allocate(bytes, power, cordon_origin);
+}
+
+REPLACES_LIBC void *aligned_alloc(size_t alignment, size_t bytes) { return memalign(alignment, bytes); }
+REPLACES_LIBC void *valloc(size_t bytes) { return memalign(PAGE_BYTES, bytes); }
+REPLACES_LIBC void *pvalloc(size_t bytes) {
+    return memalign(PAGE_BYTES, bytes > BLOCK_BYTES_MAX ? bytes : round_up(bytes, PAGE_BYTES));
+}
+
+REPLACES_LIBC int posix_memalign(void **result, size_t alignment, size_t bytes) {
+    if (alignment < sizeof(void *) || alignment & (alignment - 1)) return EINVAL;
+    void *block = memalign(alignment, bytes);
+    if (!block) return ENOMEM;
+    *result = block;
+    return 0;
+}
+
+/* Checked code calls this before `free`, `realloc` and `delete`. */
+void cordon_check_release(const struct cordon_site *site, const char *block) {
+    if (!block || (in_heap(block) && is_live_block(slot_at(block), block))) return;
+    struct object object = {0};
+    /* An unknown address may have come from an allocator that the program links for itself. */
+    if (!cordon_find_object(block, &object)) return;
+    bool again = object.state != BLOCK_LIVE && object.start == block;
+    struct cordon_fault fault = {
+        .kind = again ? CORDON_FREED : CORDON_BAD_FREE, .site = named_site(site)->key, .object = object.key, .write = true};
+    cordon_raise(fault, again && object.state == BLOCK_HELD);
+}

@@ -1,0 +1,55 @@
+/* Locks and memory for the checks. They go straight to the kernel, because `malloc` is built on them, and
+ * because contain/ wraps the C library's locks. */
+#ifndef CORDON_CHECKS_PLATFORM_H
+#define CORDON_CHECKS_PLATFORM_H
+
+#include <linux/futex.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#define LIKELY(condition) __builtin_expect(!!(condition), 1)
+#define UNLIKELY(condition) __builtin_expect(!!(condition), 0)
+/* A program that defines one of the C library's functions itself keeps its own definition. */
+#define REPLACES_LIBC __attribute__((weak))
+/* Checked code calls such a function from its cold paths, and saves no integer registers for it. */
+#define COLD_ENTRY __attribute__((preserve_most))
+
+enum { PAGE_BYTES = 4096 };
+
+static inline uintptr_t round_down(uintptr_t value, uintptr_t power_of_two) { return value & -power_of_two; }
+static inline uintptr_t round_up(uintptr_t value, uintptr_t power_of_two) {
+    return round_down(value + power_of_two - 1, power_of_two);
+}
+static inline size_t smaller(size_t a, size_t b) { return a < b ? a : b; }
+
+/* Returns zeroed memory that costs nothing until it is touched, or NULL. */
+static inline void *reserve(size_t bytes, int protection) {
+    void *memory = mmap(NULL, bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    return memory == MAP_FAILED ? NULL : memory;
+}
+
+/* 0 is unlocked, 1 is locked, and 2 is locked with waiters. */
+typedef uint32_t cordon_lock;
+
+static inline void futex(cordon_lock *word, long operation, long value) {
+    long result = SYS_futex;
+    __asm__ volatile("xor %%r10d, %%r10d; syscall"
+                     : "+a"(result)
+                     : "D"(word), "S"(operation), "d"(value)
+                     : "rcx", "r10", "r11", "memory");
+}
+
+static inline void lock(cordon_lock *word) {
+    uint32_t unlocked = 0;
+    if (LIKELY(__atomic_compare_exchange_n(word, &unlocked, 1, false, __ATOMIC_ACQUIRE, __ATOMIC_RELAXED))) return;
+    while (__atomic_exchange_n(word, 2, __ATOMIC_ACQUIRE)) futex(word, FUTEX_WAIT_PRIVATE, 2);
+}
+
+static inline void unlock(cordon_lock *word) {
+    if (UNLIKELY(__atomic_exchange_n(word, 0, __ATOMIC_RELEASE) == 2)) futex(word, FUTEX_WAKE_PRIVATE, 1);
+}
+
+#endif

@@ -1,0 +1,86 @@
+/* Blocks from the program's own pool allocators. They have no room for padding, so the caller gets a heap block in
+ * place of each. That stand-in is freed when the pool frees the memory, or hands it out again. */
+#include <string.h>
+
+#include "checks.h"
+
+enum { BUCKET_COUNT = 1 << 14, ALIGNMENT_MAX = 64 };
+
+/* The lists are by the page of the original block, from the highest address down, as a pool mostly counts up. */
+struct stand_in {
+    struct stand_in *next;
+    const char *start, *end;
+    char *block;
+};
+
+cordon_lock cordon_pools_lock;
+static struct stand_in *buckets[BUCKET_COUNT];
+static size_t stand_in_count;
+
+static struct stand_in **bucket_of(uintptr_t page) { return &buckets[page * 0x9e3779b97f4a7c15 >> 50]; }
+
+/* Moves the stand-ins that start in `page` and overlap the range to `removed`, and returns where `start` belongs. */
+static struct stand_in **remove_overlaps(uintptr_t page, const char *start, const char *end, struct stand_in **removed) {
+    struct stand_in **link = bucket_of(page);
+    while (*link && (*link)->start >= end) link = &(*link)->next;
+    while (*link && (*link)->end > start) {
+        struct stand_in *dead = *link;
+        *link = dead->next;
+        dead->next = *removed;
+        *removed = dead;
+        stand_in_count--;
+    }
+    return link;
+}
+
+static void replace_range(const char *start, size_t bytes, struct stand_in *added) {
+    struct stand_in *removed = NULL, **place = NULL;
+    lock(&cordon_pools_lock);
+    for (uintptr_t page = (uintptr_t)(start + bytes - 1) / PAGE_BYTES; page >= (uintptr_t)start / PAGE_BYTES; page--) {
+        place = remove_overlaps(page, start, start + bytes, &removed);
+    }
+    if (added && place) {
+        added->next = *place;
+        *place = added;
+        stand_in_count++;
+    }
+    unlock(&cordon_pools_lock);
+    while (removed) {
+        struct stand_in *dead = removed;
+        removed = dead->next;
+        /* The program may have passed the stand-in to `free` itself. */
+        struct slot slot = slot_at(dead->block);
+        if (slot_state(slot) == BLOCK_LIVE || slot_state(slot) == BLOCK_MARKED) cordon_release(slot);
+        recycle_slot(slot_at(dead));
+    }
+}
+
+void cordon_pools_release(const char *start, size_t bytes) {
+    if (stand_in_count && bytes) replace_range(start, bytes, NULL);
+}
+
+/* A listed allocator returns this function's result in place of `block`. */
+void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
+    bool wanted = cordon_mode & (WATCHES_EVERYTHING | BOUNDS_EVERYTHING) || *origin_roles(origin);
+    if (!wanted || (uintptr_t)block < NULL_BYTES || !bytes || bytes > BLOCK_BYTES_MAX) return block;
+    if (in_heap(block)) {
+        struct slot parent = slot_at(block);
+        enum block_state state = parent.index ? slot_state(parent) : BLOCK_FREE;
+        if (state != BLOCK_LIVE && state != BLOCK_MARKED) return block;
+        /* The allocator passed this request on to `malloc`, so the block has its bounds already. */
+        if (slot_origin(parent) == origin && block + bytes > slot_start(parent) + block_bytes(parent) - 16) return block;
+        if (state == BLOCK_LIVE) set_state(parent, BLOCK_MARKED);
+    }
+    struct slot record = take_slot(PLAIN_REGIONS + class_for(sizeof(struct stand_in) - 1));
+    if (!record.index) return block;
+    size_t alignment = smaller((uintptr_t)block & -(uintptr_t)block, bytes % ALIGNMENT_MAX ? 16 : ALIGNMENT_MAX);
+    char *copy = cordon_allocate(bytes, alignment, origin);
+    if (!copy) {
+        recycle_slot(record);
+        return block;
+    }
+    struct stand_in *stand_in = (struct stand_in *)slot_start(record);
+    *stand_in = (struct stand_in){.start = block, .end = block + bytes, .block = memcpy(copy, block, bytes)};
+    replace_range(block, bytes, stand_in);
+    return copy;
+}

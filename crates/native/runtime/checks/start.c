@@ -1,0 +1,69 @@
+/* Start-up, forks, and noticing that the agent has new signatures. */
+#include <errno.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "checks.h"
+
+__attribute__((aligned(PAGE_BYTES))) volatile uint64_t cordon_generation_page[512];
+static volatile uint64_t generation_seen;
+static cordon_lock refresh_lock;
+static __thread volatile bool is_refreshing;
+
+void cordon_give_up(const char *message) {
+    syscall(SYS_write, STDERR_FILENO, message, strlen(message));
+    abort();
+}
+
+/* Other threads wait here, so that none handles input under the old signatures. */
+static __attribute__((noinline, cold)) void refresh(void) {
+    if (is_refreshing) return;
+    is_refreshing = true;
+    int saved_errno = errno;
+    lock(&refresh_lock);
+    if (cordon_generation_page[0] != generation_seen) generation_seen = cordon_live_refresh();
+    unlock(&refresh_lock);
+    errno = saved_errno;
+    is_refreshing = false;
+}
+
+void cordon_poll(void) {
+    if (UNLIKELY(cordon_generation_page[0] != generation_seen)) refresh();
+}
+
+/* A child must not inherit a lock that another thread holds. This is the order in which they may nest. */
+static cordon_lock *const locks[] = {&refresh_lock,      &cordon_units_lock,      &cordon_globals_lock,
+                                     &cordon_pools_lock, &cordon_quarantine_lock, &cordon_threads_lock};
+enum { LOCK_COUNT = sizeof locks / sizeof locks[0] };
+
+static void before_fork(void) {
+    is_refreshing = true;
+    for (size_t at = 0; at < LOCK_COUNT; at++) lock(locks[at]);
+    cordon_heap_lock_all();
+}
+
+static void after_fork(void) {
+    cordon_heap_unlock_all();
+    for (size_t at = LOCK_COUNT; at--;) unlock(locks[at]);
+    is_refreshing = false;
+}
+
+static void start(int argument_count, char **arguments, char **environment) {
+    (void)argument_count;
+    (void)arguments;
+    /* The C library has not yet set this, and live/ reads it. */
+    if (!environ) environ = environment;
+    cordon_shadow_start();
+    cordon_heap_start_once();
+    cordon_threads_start();
+    pthread_atfork(before_fork, after_fork, after_fork);
+    cordon_live_start();
+}
+
+/* This runs before the constructors of the program and of all its libraries. */
+__attribute__((section(".preinit_array"), used)) static void (*const run_first)(int, char **, char **) = start;
+
+/* Locking the shadow in memory must not fill it. */
+REPLACES_LIBC int mlockall(int flags) { return (int)syscall(SYS_mlockall, flags | MCL_ONFAULT); }

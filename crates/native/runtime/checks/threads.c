@@ -1,0 +1,57 @@
+/* Each thread's own records. They are mapped apart from its stack, which may be tiny. When a thread ends, the next
+ * new one takes them over, with the free slots that they hold. */
+#include <pthread.h>
+
+#include "checks.h"
+
+struct records {
+    struct bin bins[REGION_COUNT];
+    struct records *next, *next_spare;
+    struct variables variables;
+};
+
+__thread struct bin *cordon_bins;
+__thread struct variables *cordon_variables;
+cordon_lock cordon_threads_lock;
+static __thread bool was_attached;
+static struct records *all, *spares;
+static pthread_key_t detach_key;
+static bool has_key;
+
+static void detach(void *own) {
+    struct records *records = own;
+    cordon_stack_forget();
+    cordon_bins = NULL;
+    cordon_variables = NULL;
+    lock(&cordon_threads_lock);
+    records->next_spare = spares;
+    spares = records;
+    unlock(&cordon_threads_lock);
+}
+
+void cordon_thread_attach(void) {
+    /* The dynamic loader allocates before the first thread's own storage is final. */
+    if (was_attached || !has_key) return;
+    was_attached = true;
+    lock(&cordon_threads_lock);
+    struct records *records = spares;
+    if (records) {
+        spares = records->next_spare;
+    } else if ((records = reserve(sizeof *records, PROT_READ | PROT_WRITE))) {
+        records->next = all;
+        all = records;
+    }
+    unlock(&cordon_threads_lock);
+    if (!records) return;
+    cordon_bins = records->bins;
+    cordon_variables = &records->variables;
+    pthread_setspecific(detach_key, records);
+}
+
+void cordon_threads_start(void) { has_key = pthread_key_create(&detach_key, detach) == 0; }
+
+void cordon_threads_visit(void (*visit)(const struct variables *)) {
+    lock(&cordon_threads_lock);
+    for (const struct records *records = all; records; records = records->next) visit(&records->variables);
+    unlock(&cordon_threads_lock);
+}

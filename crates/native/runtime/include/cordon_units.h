@@ -1,0 +1,68 @@
+/* What the compiler pass emits for each translation unit, and the runtime in checks/ reads.
+ * Both include this file, and nothing else depends on these layouts. */
+#ifndef CORDON_UNITS_H
+#define CORDON_UNITS_H
+
+#include <stdint.h>
+
+/* One byte of shadow stands for eight bytes of memory. An access whose shadow is zero needs no closer look. */
+#define CORDON_SHADOW_OFFSET 0x7fff8000L
+#define CORDON_ADDRESS_MASK ((1UL << 47) - 1)
+enum {
+    CORDON_GRANULE = 8,
+    /* Accesses this close to one pointer share the calculation of its shadow. */
+    CORDON_SHARED_OFFSET_MAX = 16384,
+};
+
+/* A heap block's tag holds the number of its origin above this many other bits. */
+enum { CORDON_ORIGIN_SHIFT = 12, CORDON_UNIT_ORIGINS_MAX = 1 << 16 };
+
+/* Variables are followed, and stack variables also preceded, by bytes that belong to no object. */
+enum { CORDON_PAD_BEFORE = 16 };
+static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
+    uint64_t pad = bytes <= 16 ? 16 : bytes < 1792 ? 32 + bytes / 8 : 256;
+    return (bytes + pad + CORDON_GRANULE - 1) / CORDON_GRANULE * CORDON_GRANULE;
+}
+
+/* The room for the values that a running function hands to its checked copy. */
+enum { CORDON_RESUME_BYTES = 4096 };
+
+enum cordon_site_flag {
+    CORDON_SITE_WRITES = 1,
+    /* Correct string routines load whole words past the end, so a plain load is judged by its first byte. */
+    CORDON_SITE_FIRST_BYTE = 2,
+    /* The optimiser merged this access with the one that the next record names. */
+    CORDON_SITE_MERGED = 4,
+    /* The record needs no other object's bounds: it is a variable, a division, or an access to a known variable. */
+    CORDON_SITE_STATIC = 8,
+};
+
+/* One check, or one variable, in one function's machine code. */
+struct cordon_site {
+    uint64_t key;
+    uint32_t function; /* An index into the unit's `address_masks`. */
+    uint16_t bytes;    /* The size of the access, if that is constant. */
+    uint16_t flags;
+};
+
+struct cordon_global {
+    const char *start;
+    uint64_t bytes;
+    uint64_t key;
+};
+
+struct cordon_unit {
+    uint32_t first_origin; /* Set by the runtime, and already shifted by CORDON_ORIGIN_SHIFT. */
+    uint32_t origin_count, site_count, function_count, global_count;
+    struct cordon_unit *next;
+    const uint64_t *origins; /* The keys of the calls that may allocate. */
+    const struct cordon_site *sites;
+    /* A function masks each address with its word here before it reads the shadow. The word is zero if a signature
+     * names one of its sites. Every access then looks like a null pointer, and so gets a closer look. */
+    volatile uint64_t *address_masks;
+    const struct cordon_global *globals;
+    /* While this is nonzero, functions run their checked copies. The units of one ELF file share it. */
+    volatile uint8_t *armed;
+};
+
+#endif
