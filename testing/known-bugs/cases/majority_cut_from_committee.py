@@ -26,7 +26,7 @@ def case():
     fleet.command("observe", "toy", "off")
     for service in "fresh", "toy":
         detector.detect(bug(1), service)
-        wait_for(lambda: detector.check(bug(1), service).get("entry"))
+    wait_for(lambda: all(detector.check(bug(1), service).get("entry") for service in ("fresh", "toy")))
     wait_for(lambda: not victim.is_ready())
     expect(victim.check(bug(1), "fresh") == UNCHECKED, "a host that cannot hear the committee vouches for nothing")
     expect(victim.check(bug(1), "toy") == UNCHECKED, "nor does it rely on the mode that it last heard of")

@@ -165,7 +165,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         lease: cordon_host::Lease::AT_START.into(),
         started: Instant::now(),
         missing_lift: missing_lift.0.into(),
-        unsynced_lifts: Default::default(),
         reloads: Lane::new(1),
         events: Mutex::new(failures),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,

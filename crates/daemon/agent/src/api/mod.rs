@@ -143,7 +143,7 @@ async fn route(
             let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
             let outcome = agent.detect(service, &body).await;
             if matches!(outcome, DetectionOutcome::HostReply(Reply::Revoked)) {
-                agent.unsynced_lifts.wait().await;
+                agent.guard.unsynced_lifts.wait().await;
             }
             detected(service, outcome)
         }
@@ -191,7 +191,7 @@ async fn view(
     let shared = agent.clone();
     let shown = async {
         let shown = agent.views.turn().await.run(move || show(&shared)).await;
-        agent.unsynced_lifts.wait().await;
+        agent.guard.unsynced_lifts.wait().await;
         shown
     };
     tokio::select! {

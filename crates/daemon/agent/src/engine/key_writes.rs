@@ -16,7 +16,7 @@ impl Engine {
         let (agent, keys) = (self.agent.clone(), self.keys.clone());
         self.workers.spawn_blocking(move || match write.run(&keys) {
             Ok(Some(answer)) => agent.post(EngineEvent::Input(answer)),
-            Ok(None) => agent.unsynced_lifts.on_synced(write),
+            Ok(None) => agent.guard.unsynced_lifts.on_synced(write),
             Err(error) => agent.post(EngineEvent::KeyWriteFailed(write, error)),
         });
     }
@@ -49,7 +49,7 @@ impl Engine {
                 KeyWrite::LastLift(at) => self.keys.last_lift.raise_unsynced(at),
                 _ => continue,
             };
-            self.agent.unsynced_lifts.add(lift);
+            self.agent.guard.unsynced_lifts.add(lift);
             self.write_beside_keys(lift);
             self.state.flusher.sync_unasked();
         }

@@ -48,11 +48,14 @@ impl KeyWrite {
     }
 
     /// Whether this write makes `other` needless.
-    fn covers(self, other: Self) -> bool {
+    pub fn covers(self, other: Self) -> bool {
         match (self, other) {
             (Self::MakeTermKey(this), Self::MakeTermKey(other)) => this >= other,
             (Self::HighWater(this), Self::HighWater(other))
             | (Self::LastLift(this), Self::LastLift(other)) => this >= other,
+            (Self::Revocation(this, at), Self::Revocation(other, other_at)) => {
+                this == other && at >= other_at
+            }
             _ => self == other,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cordon_ledger::{BuildId, Digest, LogIndex};
+use cordon_ledger::{BuildId, Digest, LogIndex, Signature};
 use cordon_sandbox::{BugId, Outcome, Program};
 
 use crate::guard::trim::trim;
@@ -50,6 +50,8 @@ pub(crate) enum Reason {
     UnknownBytes,
     /// The host may have missed a signature, because it has no word from the committee or its engine is not running.
     Isolated,
+    /// The request matches a signature that has been lifted, and this host's disk has not saved that.
+    DiskFailing,
 }
 
 /// The guard's answer about one request.
@@ -110,8 +112,9 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn trips_bugs(&self) -> bool {
-        !self.outcome.bugs.is_empty()
+    /// Every signature that would match the request, if it were enforced.
+    pub fn signatures(&self) -> Vec<Signature> {
+        self.outcome.names(|_| false).map(|bug| Signature { build: self.build, bug }).collect()
     }
 
     /// What to report for the request: itself, with its date if its bug needs that.

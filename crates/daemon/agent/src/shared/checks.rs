@@ -21,8 +21,8 @@ pub(crate) struct CheckOutcome {
     pub undecided: Option<Replay>,
     /// An input to try as a detection, as `detect` in the configuration asks.
     pub sample: Option<Body>,
-    /// Whether the request might have been blocked before some signature was lifted.
-    pub may_show_lift: bool,
+    /// The signatures that would match the request, of which some may have been lifted.
+    pub signatures: Vec<Signature>,
 }
 
 impl Agent {
@@ -111,13 +111,9 @@ impl Agent {
         };
         let verdict = self.limit(service, verdict, not_ready);
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
-        let may_show_lift = match &replay {
-            Ok(replay) => replay.trips_bugs(),
-            // Nothing is replayed once a service's last signature has been revoked.
-            Err(_) => self.guard.has_revocations(service),
-        };
+        let signatures = replay.as_ref().map(Replay::signatures).unwrap_or_default();
         let undecided = replay.ok().filter(|_| must_report);
-        CheckOutcome { verdict, undecided, sample: None, may_show_lift }
+        CheckOutcome { verdict, undecided, sample: None, signatures }
     }
 
     /// Limits the guard's verdict to what the host can know. A host that is not ready blocks by the
@@ -138,6 +134,24 @@ impl Agent {
             (_, Some(NotReady::Isolated | NotReady::NoModule) | None) => verdict,
         };
         if verdict == CatchingUp && is_switched_off { Allow } else { verdict }
+    }
+
+    /// Holds back a verdict that a power cut could turn into `Block`, until the lift behind it is synced.
+    pub async fn once_durable(
+        &self,
+        service: &str,
+        verdict: Verdict,
+        signatures: &[Signature],
+    ) -> Verdict {
+        let may_be_undone = || signatures.iter().any(|&it| self.guard.may_come_back(service, it));
+        if !matches!(verdict, Verdict::Allow | Verdict::Observed(_)) || !may_be_undone() {
+            return verdict;
+        }
+        self.guard.unsynced_lifts.wait().await;
+        match may_be_undone() {
+            true => Verdict::Unchecked { block: false, reason: Reason::DiskFailing },
+            false => verdict,
+        }
     }
 
     /// Records in the event log which signature blocked the request, or which read left it

@@ -8,7 +8,6 @@ pub mod checks;
 mod detections;
 pub mod event_lines;
 mod holding;
-pub mod lifts;
 
 use std::collections::VecDeque;
 use std::io;
@@ -38,7 +37,6 @@ use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
-use crate::shared::lifts::UnsyncedLifts;
 
 /// What other threads hand to the engine. Only detections need a limit, which
 /// [`Agent::post_detection`] applies. Each other event ends a job that the engine began, or is the operator's doing.
@@ -89,7 +87,6 @@ pub(crate) struct Agent {
     /// The height of a block that may have lifted many signatures, if this host obeyed it before it
     /// started and has yet to read it again. Otherwise zero.
     pub missing_lift: AtomicU64,
-    pub unsynced_lifts: UnsyncedLifts,
     /// Where reloads of the override file run, one at a time, so that a slow one cannot undo a later one.
     pub reloads: Lane,
     /// Events that the engine has yet to handle.
