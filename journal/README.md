@@ -159,7 +159,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
-| storage-18, outside-4 | [A restart brought a revoked signature back](bug-revoked-again-after-restart.md) |
 
 ### Fixed
 
@@ -368,6 +367,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-15 | [Intact blocks behind a damaged one were never used](bug-blocks-behind-a-hole.md) |
 | storage-16 | [One unreadable sector kept an agent from starting](bug-unreadable-sector.md) |
 | storage-17, seeds-2 | [A pruning dropped records that were saved after it was chosen](bug-pruning-dropped-later-records.md) |
+| storage-18, outside-4 | [A restart brought a revoked signature back](bug-revoked-again-after-restart.md) |
 | storage-19 | [A detection got 202 on the strength of a record that a start would drop](bug-detection-not-saved-again.md) |
 | storage-20 | [A host with an old disk mistook which signature had been revoked](bug-revocation-noted-by-name.md) |
 | storage-21 | [The retry of a failed erasure did nothing](bug-erasure-not-finished.md) |
