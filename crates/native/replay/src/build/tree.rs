@@ -1,0 +1,203 @@
+//! Chooses the files that go into a bundle, and the paths at which the server sees them.
+//!
+//! A server's folder is packed whole, because a page or a script that start-up never opens can still
+//! decide what a request does. Only what a build leaves behind, and what is hidden, stays out.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Component, Path, PathBuf};
+
+use memchr::memmem;
+
+use super::config::Config;
+use super::{elf, keys};
+use crate::Error;
+use crate::bundle::{FILES_MAX, UNPACKED_BYTES_MAX};
+
+/// The first two are ground truth for scoring, from which no agent may learn.
+const NEVER_PACKED: [&str; 3] = ["attack", "legit", "build"];
+const NOT_FOR_THE_SERVER: [&str; 2] = ["benign", "service.toml"];
+const BUILD_INPUTS: [&str; 14] =
+    ["c", "cc", "cpp", "cxx", "h", "hh", "hpp", "o", "lo", "a", "la", "d", "gcda", "gcno"];
+const DEPTH_MAX: usize = 64;
+/// Where the server sees its folder, unless something that is packed names the real place.
+const NEUTRAL_FOLDER: &str = "/service";
+
+pub struct Packed {
+    /// Where it came from. It is empty for what the build makes up.
+    pub source: PathBuf,
+    /// A folder has none.
+    pub bytes: Option<Vec<u8>>,
+}
+
+pub struct Tree<'a> {
+    /// The service's folder, with no symbolic link in its path.
+    folder: &'a Path,
+    /// A relative path starts at the service's folder.
+    pub entries: BTreeMap<PathBuf, Packed>,
+    bytes: u64,
+}
+
+impl<'a> Tree<'a> {
+    pub fn gather(folder: &'a Path, config: &Config) -> Result<Self, Error> {
+        let mut tree = Self { folder, entries: BTreeMap::new(), bytes: 0 };
+        tree.add_folder(Path::new(""), folder, false, 0)?;
+        // An argument such as `app.conf` or `--config=../app.conf` names a file that the server needs.
+        for word in config.command[1..].iter().map(|word| word.rsplit('=').next().unwrap_or(word)) {
+            let is_system =
+                ["/dev", "/proc", "/sys"].iter().any(|it| Path::new(word).starts_with(it));
+            if !is_system && folder.join(word).is_file() {
+                tree.add_named(Path::new(word), word)?;
+            }
+        }
+        for (path, source) in &config.files {
+            tree.add_named(Path::new(path), source)?;
+        }
+        for key in &config.throwaway_keys {
+            if !tree.entries.values().any(|it| is_same_file(&it.source, &folder.join(key))) {
+                tree.add_named(Path::new(key), key)?;
+            }
+        }
+        Ok(tree)
+    }
+
+    fn is_forbidden(&self, source: &Path) -> bool {
+        let real = source.canonicalize().unwrap_or_default();
+        let forbidden = NEVER_PACKED.map(|name| self.folder.join(name));
+        forbidden.into_iter().any(|it| real.starts_with(it.canonicalize().unwrap_or(it)))
+    }
+
+    fn add_named(&mut self, path: &Path, source: &str) -> Result<(), Error> {
+        let source = self.folder.join(source);
+        if self.is_forbidden(&source) {
+            return Err(Error::service(
+                &source,
+                "no file in attack/, legit/ or build/ can be packed",
+            ));
+        }
+        match fs::metadata(&source).map_err(Error::file(&source))? {
+            status if status.is_dir() => self.add_folder(path, &source, true, 0),
+            status if status.is_file() => self.add_file(path, &source),
+            _ => Err(Error::service(&source, "only files and folders can be packed")),
+        }
+    }
+
+    /// Unless the folder was `named` in service.toml, what a build leaves behind stays out.
+    fn add_folder(
+        &mut self,
+        path: &Path,
+        source: &Path,
+        named: bool,
+        depth: usize,
+    ) -> Result<(), Error> {
+        if depth > DEPTH_MAX {
+            return Err(Error::service(source, "its folders are nested too deeply"));
+        }
+        self.add(path, Packed { source: source.into(), bytes: None })?;
+        for entry in fs::read_dir(source).map_err(Error::file(source))? {
+            let entry = entry.map_err(Error::file(source))?;
+            let (name, source) = (entry.file_name(), entry.path());
+            let path = path.join(&name);
+            let is_hidden =
+                name.as_encoded_bytes().starts_with(b".") && (depth == 0 || name == ".git");
+            let is_ours = depth == 0 && NOT_FOR_THE_SERVER.iter().any(|it| name == *it);
+            // A link to a folder above itself would never end.
+            let is_loop = source
+                .canonicalize()
+                .is_ok_and(|real| entry.path().parent().is_some_and(|it| it.starts_with(real)));
+            if (!named && (is_hidden || is_ours)) || is_loop || self.is_forbidden(&source) {
+                continue;
+            }
+            if source.is_dir() {
+                self.add_folder(&path, &source, named, depth + 1)?;
+            } else if source.is_file() && (named || !is_build_input(&source)) {
+                let bytes = self.read(&source)?;
+                if named || !elf::is_elf(&bytes) || elf::is_library(&bytes) {
+                    self.add(&path, Packed { source, bytes: Some(bytes) })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads no more than the bundle has room for.
+    pub fn read(&self, source: &Path) -> Result<Vec<u8>, Error> {
+        let mut file = File::open(source).map_err(Error::file(source))?;
+        if file.metadata().map_err(Error::file(source))?.len() > UNPACKED_BYTES_MAX - self.bytes {
+            return Err(Error::service(source, "with this file, the bundle would hold over 1 GiB"));
+        }
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).map_err(Error::file(source))?;
+        Ok(bytes)
+    }
+
+    pub fn add_file(&mut self, path: &Path, source: &Path) -> Result<(), Error> {
+        self.add(path, Packed { source: source.into(), bytes: Some(self.read(source)?) })
+    }
+
+    pub fn add(&mut self, path: &Path, packed: Packed) -> Result<(), Error> {
+        let size = |packed: &Packed| packed.bytes.as_ref().map_or(0, |it| it.len() as u64);
+        self.bytes += size(&packed);
+        if self.entries.len() >= FILES_MAX || self.bytes > UNPACKED_BYTES_MAX {
+            let problem =
+                format!("a bundle may hold {FILES_MAX} files and 1 GiB, and this is beyond that");
+            return Err(Error::service(&packed.source, problem));
+        }
+        let path = path.strip_prefix(self.folder).unwrap_or(path);
+        let path = path.components().filter(|part| *part != Component::CurDir).collect();
+        self.bytes -= self.entries.insert(path, packed).as_ref().map_or(0, size);
+        Ok(())
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (&Path, &[u8])> {
+        self.entries.values().filter_map(|it| Some((it.source.as_path(), it.bytes.as_deref()?)))
+    }
+
+    pub fn refuse_secret_keys(&self, config: &Config) -> Result<(), Error> {
+        let is_listed = |source: &Path| {
+            config.throwaway_keys.iter().any(|key| is_same_file(source, &self.folder.join(key)))
+        };
+        match self
+            .files()
+            .find(|(source, bytes)| keys::holds_private_key(bytes) && !is_listed(source))
+        {
+            Some((source, _)) => Err(Error::service(
+                source,
+                "it holds a private key, and every host could read it. Replace it with a key that \
+                 guards nothing, and list the file in `throwaway_keys`",
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns where the server sees its folder. Keeping the real place out of the bundle makes two
+    /// builds in different places equal, but a configuration with absolute paths needs it.
+    pub fn place(&self, config: &Config) -> PathBuf {
+        let real = self.folder.as_os_str().as_encoded_bytes();
+        let words = config.command.iter().map(String::as_bytes);
+        let mut texts = words.chain(self.files().map(|(_, bytes)| bytes));
+        let is_named = texts.any(|text| memmem::find(text, real).is_some());
+        if is_named { self.folder.into() } else { NEUTRAL_FOLDER.into() }
+    }
+}
+
+fn is_build_input(source: &Path) -> bool {
+    source.extension().is_some_and(|ending| BUILD_INPUTS.iter().any(|it| ending == *it))
+}
+
+pub fn is_same_file(one: &Path, other: &Path) -> bool {
+    one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|other| one == other))
+}
+
+/// Joins `path` to `folder` and removes its dots, as the replay library does.
+pub fn absolute(folder: &Path, path: &Path) -> Result<String, Error> {
+    let mut plain = PathBuf::new();
+    for part in folder.join(path).components() {
+        match part {
+            Component::ParentDir => _ = plain.pop(),
+            part => plain.push(part),
+        }
+    }
+    plain.into_os_string().into_string().map_err(|_| Error::service(path, "its name is not UTF-8"))
+}

@@ -1,0 +1,164 @@
+//! A server with all that it needs to run, as one file.
+//!
+//! The file is [`BUNDLE_FORMAT`], the length of a manifest, that manifest, and then the contents of the
+//! files that it lists, end to end. The manifest and the contents are compressed separately, so that a
+//! host which only enforces signatures never unpacks the program.
+
+use std::io::{self, Read};
+use std::path::{Component, Path};
+
+use bytes::{Buf, Bytes};
+use cordon_native::{Event, Sites, Tolerated, Transcript};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The first bytes of a bundle.
+pub const BUNDLE_FORMAT: &[u8] = b"cordon build 1\n";
+/// The largest bundle. The log takes no larger program.
+pub const BUNDLE_BYTES_MAX: usize = 64 << 20;
+/// The most that a bundle's files may hold once they are unpacked.
+pub(crate) const UNPACKED_BYTES_MAX: u64 = 1 << 30;
+pub(crate) const FILES_MAX: usize = 50_000;
+const MANIFEST_BYTES_MAX: u64 = 256 << 20;
+const COMPRESSION_LEVEL: i32 = 9;
+
+/// Where a bundle keeps the loader, the libraries and the replay library.
+pub(crate) const LOADER: &str = "/.cordon/ld.so";
+pub(crate) const LIBRARIES: &str = "/.cordon/lib";
+pub(crate) const REPLAY_LIBRARY: &str = "/.cordon/replay.so";
+
+/// The first byte of a TLS handshake.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+/// How the sandbox starts a server. Every path is absolute, as the server sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Launch {
+    pub command: Vec<String>,
+    pub program: String,
+    pub folder: String,
+    pub entries: Vec<Entry>,
+    /// The BLAKE3 hash of the compressed contents of `entries`.
+    pub contents: [u8; 32],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub path: String,
+    /// A folder has no size.
+    pub size: Option<u64>,
+}
+
+/// What a server's first listener takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Transport {
+    Stream,
+    Tls,
+    Datagrams,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub name: String,
+    pub max_request_bytes: u32,
+    pub program: [u8; 32],
+    pub transport: Transport,
+    pub launch: Launch,
+    pub tolerated: Vec<Tolerated>,
+    pub sites: Sites,
+}
+
+pub struct Bundle {
+    pub(crate) manifest: Manifest,
+    pub(crate) contents: Bytes,
+}
+
+impl Bundle {
+    /// Reads only the manifest. The files are checked when a sandbox first unpacks them.
+    pub fn open(mut bytes: Bytes) -> Result<Self, Error> {
+        let damaged = |problem: &str| Error::Bundle(problem.into());
+        if !bytes.starts_with(BUNDLE_FORMAT) {
+            return Err(damaged("it does not begin with `cordon build 1`"));
+        }
+        bytes.advance(BUNDLE_FORMAT.len());
+        let length = bytes.try_get_u32_le().map_or(usize::MAX, |length| length as usize);
+        let packed = bytes.get(..length).ok_or_else(|| damaged("it is cut short"))?;
+        let mut encoded = Vec::new();
+        zstd::Decoder::with_buffer(packed)
+            .and_then(|it| it.take(MANIFEST_BYTES_MAX).read_to_end(&mut encoded))
+            .map_err(|_| damaged("its manifest is damaged"))?;
+        let manifest: Manifest =
+            postcard::from_bytes(&encoded).map_err(|_| damaged("its manifest is damaged"))?;
+        if !manifest.launch.is_sound() {
+            return Err(damaged("its list of files is too large, or names a path outside it"));
+        }
+        Ok(Self { manifest, contents: bytes.split_off(length) })
+    }
+
+    pub(crate) fn encode(&self) -> io::Result<Vec<u8>> {
+        let manifest =
+            compress(&postcard::to_stdvec(&self.manifest).map_err(io::Error::other)?[..])?;
+        let length = (manifest.len() as u32).to_le_bytes();
+        Ok([BUNDLE_FORMAT, &length, &manifest, &self.contents].concat())
+    }
+
+    pub fn name(&self) -> &str {
+        &self.manifest.name
+    }
+
+    pub fn max_request_bytes(&self) -> usize {
+        self.manifest.max_request_bytes as usize
+    }
+
+    pub fn tolerated(&self) -> &[Tolerated] {
+        &self.manifest.tolerated
+    }
+
+    /// The sites of the program and of its libraries.
+    pub fn sites(&self) -> &Sites {
+        &self.manifest.sites
+    }
+
+    /// The BLAKE3 hash of the executable.
+    pub fn program(&self) -> [u8; 32] {
+        self.manifest.program
+    }
+
+    /// Makes a transcript of one connection, or of one datagram if the server has only those. For a TLS
+    /// server the request is plaintext, unless it begins with a handshake.
+    pub fn transcript_of(&self, request: Bytes) -> Transcript {
+        if self.manifest.transport == Transport::Datagrams {
+            return Transcript::of_datagram(request);
+        }
+        let handshake = request.first() == Some(&TLS_HANDSHAKE);
+        let mut transcript = Transcript::of_connection(request);
+        if let Event::Open { tls, .. } = &mut transcript.events[0] {
+            *tls = self.manifest.transport == Transport::Tls && !handshake;
+        }
+        transcript
+    }
+}
+
+impl Launch {
+    fn is_sound(&self) -> bool {
+        let is_plain = |path: &str| {
+            let mut parts = Path::new(path).components();
+            parts.next() == Some(Component::RootDir)
+                && parts.all(|part| matches!(part, Component::Normal(_)))
+        };
+        let sizes = self.entries.iter().filter_map(|entry| entry.size);
+        self.entries.len() <= FILES_MAX
+            && sizes.fold(0, u64::saturating_add) <= UNPACKED_BYTES_MAX
+            && self.entries.iter().all(|entry| is_plain(&entry.path))
+            && is_plain(&self.program)
+            && !self.command.is_empty()
+    }
+}
+
+pub(crate) fn compress(plain: impl Read) -> io::Result<Vec<u8>> {
+    let mut encoder = zstd::stream::read::Encoder::new(plain, COMPRESSION_LEVEL)?;
+    encoder.include_checksum(true)?;
+    let mut compressed = Vec::new();
+    encoder.read_to_end(&mut compressed)?;
+    Ok(compressed)
+}

@@ -1,0 +1,238 @@
+//! Cuts a detector's recording down to what its fault needs.
+//!
+//! The recording holds other clients' plaintext, and the result goes to other hosts. So an event of any
+//! connection but the faulting one stays only if a replay without it has failed to fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use cordon_native::{Abstention, BugName, Clock, Event, Transcript, Verdict};
+
+use crate::Sandbox;
+
+/// The most processor time for one replay.
+const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
+/// The most replays that are spent on the faulting connection's own events. An attacker who sends one
+/// byte at a time must not be able to delay the report.
+const OWN_REPLAYS_MAX: usize = 24;
+
+/// Whose an event is. Time belongs to nobody.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Owner {
+    Nobody,
+    Connection(u32),
+    Peer(u32),
+}
+
+/// Positions in the recording, in order.
+type Kept = Vec<usize>;
+
+/// The deadline has passed, or the sandbox cannot run.
+struct GaveUp;
+
+enum Trial {
+    /// The fault came, by the time that the server had been given this event.
+    Reproduced(usize),
+    /// This event stopped the server in some other way.
+    StoppedBy(usize),
+    Failed,
+}
+
+struct Search<'a> {
+    sandbox: &'a Sandbox,
+    events: &'a [Event],
+    owners: Vec<Owner>,
+    clock: Clock,
+    name: BugName,
+    deadline: Instant,
+}
+
+/// Returns `None` if the fault does not come again, or if the deadline passes while the transcript may
+/// still hold something of another client's that the fault does not need. A far access does not count.
+pub fn minimise(
+    sandbox: &Sandbox,
+    recording: &Transcript,
+    name: BugName,
+    deadline: Instant,
+) -> Option<Transcript> {
+    let (events, owners) = (&recording.events[..], owners(&recording.events));
+    let mut search = Search { sandbox, events, owners, clock: Clock::default(), name, deadline };
+    let kept = search.run(recording.clock).ok()??;
+    Some(search.transcript(&kept).0)
+}
+
+/// Random bytes belong to the client whose event made the server ask for them.
+fn owners(events: &[Event]) -> Vec<Owner> {
+    let mut last = Owner::Nobody;
+    let owner = |event: &Event| {
+        last = match event {
+            Event::Open { connection, .. }
+            | Event::Dial { connection, .. }
+            | Event::Data { connection, .. }
+            | Event::Close { connection } => Owner::Connection(*connection),
+            Event::Datagram { peer, .. } => Owner::Peer(*peer),
+            Event::Pause { .. } => Owner::Nobody,
+            Event::Random { .. } => last,
+        };
+        last
+    };
+    events.iter().map(owner).collect()
+}
+
+impl Search<'_> {
+    fn run(&mut self, clock: Clock) -> Result<Option<Kept>, GaveUp> {
+        let mut recent = Vec::new();
+        let mut seen = BTreeSet::from([Owner::Nobody]);
+        recent.extend(self.owners.iter().rev().copied().filter(|owner| seen.insert(*owner)));
+        let Some(&last) = recent.first() else { return Ok(None) };
+
+        // Most attacks are one connection, whatever the time and the random bytes.
+        let is_plain = |at: &usize| !matches!(self.events[*at], Event::Random { .. });
+        let mut kept: Kept = self.events_of(&[last]).filter(is_plain).collect();
+        if !self.reproduces(&kept)? {
+            self.clock = clock;
+            let Some(found) = self.widen(&recent)? else { return Ok(None) };
+            kept = found;
+            self.drop_others(&mut kept)?;
+        }
+        // What is left is safe to send, so running out of time no longer matters.
+        _ = self.drop_own(&mut kept);
+        Ok(Some(kept))
+    }
+
+    fn events_of(&self, owners: &[Owner]) -> impl Iterator<Item = usize> {
+        let owners: BTreeSet<_> = owners.iter().copied().collect();
+        (0..self.events.len()).filter(move |at| owners.contains(&self.owners[*at]))
+    }
+
+    /// Adds clients, the most recent first, until the fault comes. The recording may hold earlier attacks,
+    /// which the live server survived, so an event that stops the replay is left out from then on.
+    fn widen(&self, recent: &[Owner]) -> Result<Option<Kept>, GaveUp> {
+        let mut left_out = BTreeSet::new();
+        let mut count = 1;
+        loop {
+            let owners = [&recent[..count], &[Owner::Nobody]].concat();
+            let mut kept: Kept =
+                self.events_of(&owners).filter(|at| !left_out.contains(at)).collect();
+            match self.trial(&kept)? {
+                Trial::Reproduced(last) => {
+                    kept.retain(|at| *at <= last);
+                    return Ok(Some(kept));
+                }
+                // Without its last event, the recording cannot be expected to fault.
+                Trial::StoppedBy(at) if Some(&at) != kept.last() => _ = left_out.insert(at),
+                _ if count == recent.len() => return Ok(None),
+                _ => count = recent.len().min(count * 4),
+            }
+        }
+    }
+
+    fn faulting_owner(&self, kept: &Kept) -> Option<Owner> {
+        kept.iter().rev().map(|at| self.owners[*at]).find(|owner| *owner != Owner::Nobody)
+    }
+
+    /// Drops whole clients, the clock, and then single events, until nothing more can go.
+    fn drop_others(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let mut clients = BTreeMap::<_, Kept>::new();
+        kept.iter().for_each(|at| clients.entry(self.owners[*at]).or_default().push(*at));
+        self.reduce(kept, clients.into_values().collect(), usize::MAX)?;
+
+        let clock = std::mem::take(&mut self.clock);
+        if clock != self.clock && !self.reproduces(kept)? {
+            self.clock = clock;
+        }
+        let own = self.faulting_owner(kept);
+        // Pauses that have become neighbours are played as one, so they go or stay as one.
+        let runs = kept.chunk_by(|one, next| self.is_pause(*one) && self.is_pause(*next));
+        let parts = runs.filter(|run| Some(self.owners[run[0]]) != own && !self.opens(run[0]));
+        self.reduce(kept, parts.map(<[_]>::to_vec).collect(), usize::MAX)
+    }
+
+    /// A connection from a proxy carries many clients' requests, so its earlier events should go too.
+    fn drop_own(&self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let own = self.faulting_owner(kept);
+        let is_own = |at: &&usize| Some(self.owners[**at]) == own && !self.opens(**at);
+        let parts: Vec<_> = kept.iter().filter(is_own).map(|at| vec![*at]).collect();
+        if parts.len() > 1 { self.reduce(kept, parts, OWN_REPLAYS_MAX) } else { Ok(()) }
+    }
+
+    /// Delta debugging: removes ever smaller runs of `parts`, until no single one can be removed.
+    fn reduce(
+        &self,
+        kept: &mut Kept,
+        mut parts: Vec<Kept>,
+        mut replays: usize,
+    ) -> Result<(), GaveUp> {
+        let mut size = parts.len().div_ceil(2);
+        while !parts.is_empty() {
+            let (mut at, mut removed_late) = (0, false);
+            while at < parts.len() {
+                let run = at..parts.len().min(at + size);
+                let gone: BTreeSet<_> = parts[run.clone()].iter().flatten().collect();
+                let rest: Kept = kept.iter().copied().filter(|it| !gone.contains(it)).collect();
+                replays = replays.checked_sub(1).ok_or(GaveUp)?;
+                if self.reproduces(&rest)? {
+                    *kept = rest;
+                    parts.drain(run);
+                    // A part that had to stay earlier in this pass may have been needed only by these.
+                    removed_late |= at > 0;
+                } else {
+                    at += size;
+                }
+            }
+            if size == 1 && !removed_late {
+                break;
+            }
+            size = size.div_ceil(2);
+        }
+        Ok(())
+    }
+
+    fn is_pause(&self, at: usize) -> bool {
+        matches!(self.events[at], Event::Pause { .. })
+    }
+
+    fn opens(&self, at: usize) -> bool {
+        matches!(self.events[at], Event::Open { .. } | Event::Dial { .. })
+    }
+
+    /// Also returns the position in the recording of each event.
+    fn transcript(&self, kept: &[usize]) -> (Transcript, Kept) {
+        let (mut events, mut positions) = (Vec::new(), Vec::new());
+        for &at in kept {
+            if let (Some(Event::Pause { ns: total }), Event::Pause { ns }) =
+                (events.last_mut(), &self.events[at])
+            {
+                *total = total.saturating_add(*ns);
+                positions.pop();
+            } else {
+                events.push(self.events[at].clone());
+            }
+            positions.push(at);
+        }
+        (Transcript { clock: self.clock, events }, positions)
+    }
+
+    fn reproduces(&self, kept: &[usize]) -> Result<bool, GaveUp> {
+        Ok(matches!(self.trial(kept)?, Trial::Reproduced(_)))
+    }
+
+    fn trial(&self, kept: &[usize]) -> Result<Trial, GaveUp> {
+        let left = self.deadline.checked_duration_since(Instant::now()).ok_or(GaveUp)?;
+        let (transcript, positions) = self.transcript(kept);
+        let cpu = left.min(REPLAY_PROCESSOR_MAX);
+        let (verdict, played) = self.sandbox.replay_and_count(&transcript, cpu);
+        let last = played.and_then(|played| positions.get(played.checked_sub(1)?)).copied();
+        Ok(match verdict {
+            Verdict::Faulted(faults) if faults.iter().any(|it| it.name == self.name && !it.far) => {
+                Trial::Reproduced(last.unwrap_or(usize::MAX))
+            }
+            Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),
+            // A replay that was cut short does not show that what it lacked is needed.
+            Verdict::Abstained(Abstention::OverBudget) if cpu < REPLAY_PROCESSOR_MAX => {
+                return Err(GaveUp);
+            }
+            _ => last.map_or(Trial::Failed, Trial::StoppedBy),
+        })
+    }
+}

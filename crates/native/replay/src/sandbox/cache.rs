@@ -1,0 +1,126 @@
+//! Unpacks a bundle once, for every agent that shares a cache folder.
+//!
+//! A lock on the folder keeps everyone out while one agent unpacks. Each running sandbox holds a shared lock on its
+//! copy, and only a copy that nobody has locked is ever deleted. A copy's name includes the id of this
+//! boot, because its files are not synced, and may be damaged after a loss of power.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use crate::Error;
+use crate::bundle::{Bundle, LOADER, Launch};
+
+const PREFIX: &str = "bundle-";
+/// A copy that no sandbox has started for this long is deleted when another is unpacked.
+const UNUSED_MAX: Duration = Duration::from_secs(24 * 3600);
+/// Every file seems to date from the middle of 2025, shortly before the sandbox's clock starts.
+const MODIFIED: Duration = Duration::from_secs(1_750_000_000);
+const URANDOM_BYTES: u64 = 1 << 20;
+
+pub struct Unpacked {
+    /// The folder that the server sees as `/`.
+    pub root: PathBuf,
+    /// An empty folder, in which a mount namespace can build its own root.
+    pub jail: PathBuf,
+    _lock: File,
+}
+
+pub fn unpack(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
+    let launch = &bundle.manifest.launch;
+    let (cache, guard) = enter(cache).map_err(Error::file(cache))?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let boot = format!("-{}", boot.trim());
+    let key = blake3::hash(&postcard::to_stdvec(launch).map_err(io::Error::other)?);
+    let copy = cache.join(format!("{PREFIX}{}{boot}", &key.to_hex()[..32]));
+
+    guard.lock_shared()?;
+    if !is_whole(&copy, launch) {
+        guard.unlock()?;
+        guard.lock()?;
+    }
+    if !is_whole(&copy, launch) {
+        if blake3::hash(&bundle.contents) != launch.contents {
+            return Err(Error::Bundle("its files are damaged".into()));
+        }
+        sweep(&cache, &boot).and_then(|()| replace(&copy, bundle)).map_err(Error::file(&copy))?;
+    }
+    let lock = File::open(&copy)?;
+    lock.lock_shared()?;
+    lock.set_modified(SystemTime::now())?;
+    // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
+    guard.unlock()?;
+    Ok(Unpacked { root: copy.join("root"), jail: copy.join("jail"), _lock: lock })
+}
+
+/// The programs in the cache are run, so nobody else may be able to change them.
+fn enter(cache: &Path) -> io::Result<(PathBuf, File)> {
+    DirBuilder::new().recursive(true).mode(0o700).create(cache)?;
+    let cache = cache.canonicalize()?;
+    let guard = File::open(&cache)?;
+    let status = guard.metadata()?;
+    if status.uid() != rustix::process::geteuid().as_raw() || status.mode() & 0o002 != 0 {
+        return Err(io::Error::other("another user can write to this folder"));
+    }
+    if cache.as_os_str().as_encoded_bytes().iter().any(|byte| b":;$".contains(byte)) {
+        return Err(io::Error::other("the loader cannot use a path with `:`, `;` or `$` in it"));
+    }
+    Ok((cache, guard))
+}
+
+pub fn inside(root: &Path, path: &str) -> PathBuf {
+    root.join(path.trim_start_matches('/'))
+}
+
+/// Notices files that a cleaner of old files has deleted, which would silently change verdicts.
+fn is_whole(copy: &Path, launch: &Launch) -> bool {
+    let root = copy.join("root");
+    launch.entries.iter().all(|entry| {
+        let status = fs::symlink_metadata(inside(&root, &entry.path));
+        status.is_ok_and(|it| it.is_file().then_some(it.len()) == entry.size)
+    })
+}
+
+fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
+    for entry in fs::read_dir(cache)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let Some(name) = name.to_str().filter(|name| name.starts_with(PREFIX)) else { continue };
+        let age = entry.metadata()?.modified()?.elapsed().unwrap_or_default();
+        if (!name.ends_with(boot) || age > UNUSED_MAX)
+            && File::open(entry.path())?.try_lock().is_ok()
+        {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Puts each file in place by a rename, so that it also mends a copy that other sandboxes are using.
+fn replace(copy: &Path, bundle: &Bundle) -> io::Result<()> {
+    let root = copy.join("root");
+    let folders = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let write = |path: &str, mode: u32, contents: &mut dyn Read| {
+        let (draft, path) = (copy.join("draft"), inside(&root, path));
+        folders(path.parent().unwrap_or(&root))?;
+        _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        io::copy(contents, &mut file)?;
+        file.set_modified(SystemTime::UNIX_EPOCH + MODIFIED)?;
+        drop(file);
+        fs::rename(&draft, path)
+    };
+    let mut random = blake3::Hasher::new_derive_key("cordon sandbox urandom 1").finalize_xof();
+    write("/dev/urandom", 0o600, &mut (&mut random).take(URANDOM_BYTES))?;
+    let mut contents = zstd::Decoder::with_buffer(&bundle.contents[..])?;
+    for entry in &bundle.manifest.launch.entries {
+        let mode = if entry.path == LOADER { 0o700 } else { 0o600 };
+        match entry.size {
+            Some(size) => write(&entry.path, mode, &mut (&mut contents).take(size))?,
+            None => folders(&inside(&root, &entry.path))?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,65 @@
+//! Answers the system calls that a replay may make only with the supervisor's consent.
+//!
+//! The kernel's own limit on processes counts the whole user, and exempts root, so the supervisor counts
+//! instead. Each answer depends only on the call's registers, which the replay cannot change meanwhile.
+
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use super::tasks::Tasks;
+
+/// The most threads and processes that a replay may have at once, and may make in all.
+const THREADS_MAX: usize = 256;
+const CLONES_MAX: u32 = 4096;
+/// The most files that a replay may make.
+const FILES_MAX: u32 = 1024;
+
+pub struct Consent {
+    pub listener: OwnedFd,
+    clones: u32,
+    files: u32,
+}
+
+impl Consent {
+    pub fn new(listener: OwnedFd) -> Self {
+        Self { listener, clones: 0, files: 0 }
+    }
+
+    /// Answers one call. The listener must be readable.
+    #[expect(unsafe_code)]
+    pub fn answer(&mut self, tasks: &mut Tasks) {
+        let listener = self.listener.as_raw_fd();
+        // SAFETY: The structure holds only integers, and the kernel requires it to be zeroed.
+        let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+        // SAFETY: This request writes one such structure.
+        if unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) } != 0 {
+            return;
+        }
+        let refusal = self.refusal(call.data.nr.into(), call.data.args[0] as i32, tasks);
+        let flags =
+            if refusal.is_none() { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 } else { 0 };
+        let error = -refusal.unwrap_or(0);
+        let answer = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
+        // SAFETY: This request reads one such structure.
+        unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+    }
+
+    fn refusal(&mut self, call: libc::c_long, target: i32, tasks: &mut Tasks) -> Option<i32> {
+        match call {
+            libc::SYS_clone => {
+                tasks.expect_more();
+                self.clones += 1;
+                (self.clones > CLONES_MAX || tasks.thread_count() >= THREADS_MAX)
+                    .then_some(libc::EAGAIN)
+            }
+            libc::SYS_memfd_create => {
+                self.files += 1;
+                (self.files > FILES_MAX).then_some(libc::ENOSPC)
+            }
+            libc::SYS_kill | libc::SYS_tgkill => {
+                tasks.expect_more();
+                (!tasks.processes().contains(&target)).then_some(libc::EPERM)
+            }
+            _ => Some(libc::EPERM),
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The supervisor of replays.
+//!
+//! An input may take a replay over. So the supervisor bounds all that it reads from one, believes only
+//! the names that the build has, and measures time and memory from outside. The worst that a replay can
+//! do is to give a false verdict on its own transcript.
+
+mod cache;
+mod confine;
+mod consent;
+mod filters;
+mod peers;
+mod player;
+mod snapshot;
+mod tasks;
+mod watch;
+mod wire;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use cordon_native::{Abstention, Fault, SiteKey, Transcript, Verdict};
+
+use crate::{Bundle, Error};
+pub(crate) use snapshot::{Outcome, Snapshot};
+pub(crate) use watch::Stop;
+pub(crate) use wire::TOLERATED_MAX;
+
+/// A sandbox that is not kept warm stops after this long without a replay.
+const IDLE_MAX: Duration = Duration::from_secs(10);
+
+/// Replays transcripts against one bundle. Any number of threads may use it at once, and each replay
+/// takes up to about 550 of the caller's descriptors. Its processes end when it is dropped.
+pub struct Sandbox(Arc<Shared>);
+
+struct Shared {
+    bundle: Arc<Bundle>,
+    cache: PathBuf,
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Held while a snapshot starts, so that `state` is never held for long.
+    starting: Mutex<()>,
+}
+
+struct State {
+    snapshot: Option<Arc<Snapshot>>,
+    warm: bool,
+    dropped: bool,
+    last_used: Instant,
+}
+
+impl Sandbox {
+    /// Starts nothing yet. Agents that run as the same user may share `cache`.
+    pub fn new(bundle: Arc<Bundle>, cache: impl Into<PathBuf>) -> Self {
+        let state =
+            State { snapshot: None, warm: false, dropped: false, last_used: Instant::now() };
+        let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
+        Self(Arc::new(Shared { bundle, cache: cache.into(), state, changed, starting }))
+    }
+
+    pub fn bundle(&self) -> &Arc<Bundle> {
+        &self.0.bundle
+    }
+
+    /// Starts the server unless it is running, or says why replays will abstain.
+    pub fn start(&self) -> Result<(), Error> {
+        self.0.snapshot().map(drop)
+    }
+
+    /// A warm sandbox starts at once, in the background, and does not stop when it is idle.
+    pub fn keep_warm(&self, warm: bool) {
+        let was_warm = std::mem::replace(&mut self.0.state().warm, warm);
+        self.0.changed.notify_all();
+        if warm && !was_warm {
+            let shared = self.0.clone();
+            _ = spawn(move || shared.snapshot().map_err(|error| shared.complain(&error)));
+        }
+    }
+
+    /// `cpu` limits the processor time of all the server's threads and processes together.
+    pub fn replay(&self, transcript: &Transcript, cpu: Duration) -> Verdict {
+        self.replay_and_count(transcript, cpu).0
+    }
+
+    /// Also returns how many events the server was given, unless it took them all and fell idle.
+    pub(crate) fn replay_and_count(
+        &self,
+        transcript: &Transcript,
+        cpu: Duration,
+    ) -> (Verdict, Option<usize>) {
+        // The snapshot may have been killed since its last use, so a failure earns one fresh start.
+        match self.0.run(transcript, cpu).or_else(|error| match error {
+            Error::Sandbox(_) => self.0.run(transcript, cpu),
+            error => Err(error),
+        }) {
+            Ok(outcome) => {
+                (verdict(&self.0.bundle, &outcome), outcome.stop.map(|_| outcome.played))
+            }
+            Err(error) => {
+                self.0.complain(&error);
+                (Verdict::Abstained(Abstention::Unavailable), None)
+            }
+        }
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        let mut state = self.0.state();
+        state.dropped = true;
+        let snapshot = state.snapshot.take();
+        drop(state);
+        self.0.changed.notify_all();
+        drop(snapshot);
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn complain(&self, error: &Error) {
+        tracing::warn!(service = self.bundle.name(), %error, "cannot replay");
+    }
+
+    fn snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>, Error> {
+        let _starting = self.starting.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut state = self.state();
+        state.last_used = Instant::now();
+        if let Some(snapshot) = &state.snapshot {
+            return Ok(snapshot.clone());
+        }
+        drop(state);
+        let snapshot = Arc::new(Snapshot::start(&self.bundle, &self.cache, false)?);
+        snapshot.prepare()?;
+        let mut state = self.state();
+        if !state.dropped {
+            let (shared, address) = (self.clone(), Arc::as_ptr(&snapshot).addr());
+            spawn(move || shared.stop_when_idle(address))?;
+            (state.snapshot, state.last_used) = (Some(snapshot.clone()), Instant::now());
+        }
+        Ok(snapshot)
+    }
+
+    fn run(self: &Arc<Self>, transcript: &Transcript, cpu: Duration) -> Result<Outcome, Error> {
+        let snapshot = self.snapshot()?;
+        let outcome = snapshot.replay(transcript, cpu);
+        if outcome.is_err() {
+            self.state().snapshot.take_if(|current| Arc::ptr_eq(current, &snapshot));
+            self.changed.notify_all();
+        }
+        Ok(outcome?)
+    }
+
+    /// Returns when the snapshot at `address` has been stopped or replaced.
+    fn stop_when_idle(&self, address: usize) {
+        let mut state = self.state();
+        while state.snapshot.as_ref().is_some_and(|it| Arc::as_ptr(it).addr() == address) {
+            let left = IDLE_MAX.saturating_sub(state.last_used.elapsed());
+            if state.warm {
+                state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner);
+            } else if left.is_zero() {
+                let snapshot = state.snapshot.take();
+                drop(state);
+                return drop(snapshot);
+            } else {
+                state = self
+                    .changed
+                    .wait_timeout(state, left)
+                    .unwrap_or_else(PoisonError::into_inner)
+                    .0;
+            }
+        }
+    }
+}
+
+fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<()> {
+    std::thread::Builder::new().name("sandbox".into()).spawn(|| drop(work())).map(drop)
+}
+
+/// Returns whether the build has the site and the object that `fault` names.
+pub(crate) fn is_known(bundle: &Bundle, fault: &Fault) -> bool {
+    let has = |key| bundle.sites().get(key).is_some();
+    has(fault.name.site) && (fault.name.object == SiteKey::NONE || has(fault.name.object))
+}
+
+fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
+    let Outcome { stop, heard, .. } = outcome;
+    if heard.garbled || !heard.faults.iter().all(|fault| is_known(bundle, fault)) {
+        return Verdict::Abstained(Abstention::Inconclusive);
+    }
+    let is_tolerated = |fault: &Fault| bundle.tolerated().iter().any(|it| it.excuses(fault));
+    let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !is_tolerated(it)).collect();
+    match stop {
+        _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
+        // Far accesses alone are as good as clean to most callers, so the replay must have finished.
+        None if !faults.is_empty() => Verdict::Faulted(faults),
+        None => Verdict::Clean,
+        Some(Stop::OverBudget) => Verdict::Abstained(Abstention::OverBudget),
+        Some(Stop::Faulted | Stop::Ended | Stop::Hung) => {
+            Verdict::Abstained(Abstention::Inconclusive)
+        }
+        Some(Stop::Failed(_)) => Verdict::Abstained(Abstention::Unavailable),
+    }
+}

@@ -1,0 +1,182 @@
+//! The far ends of a server's sockets: its listeners, its clients and its back ends.
+//!
+//! The server may pass any descriptor as a socket, so every call here is one that cannot block, and a
+//! peer that gives an error is simply dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use bytes::{Buf, Bytes};
+use rustix::event::PollFlags;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdown};
+
+use super::wire::{pair, send_with};
+
+/// The most connections that are open at once. Beyond it, the one that has been quiet longest is closed.
+const CONNECTIONS_MAX: usize = 256;
+/// The most other sockets that a server may have. It finds any further one closed.
+const SOCKETS_MAX: usize = 256;
+/// The kernel may lower this, to about 400 KB by default.
+const SEND_BUFFER_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    /// A socket that the server made, by its inode.
+    Socket(u64),
+    /// A connection, by its number in the transcript.
+    Connection(u32),
+}
+
+struct Peer {
+    socket: OwnedFd,
+    unsent: VecDeque<Bytes>,
+    /// Whether the transcript has closed it, and whether the server has been told.
+    closing: bool,
+    closed: bool,
+    /// Whether the server has finished sending.
+    drained: bool,
+    last_used: u64,
+}
+
+/// A listener's inode, and a number that stands for its address.
+pub type Listener = (u64, u32);
+
+#[derive(Default)]
+pub struct Peers {
+    peers: BTreeMap<Key, Peer>,
+    pub listeners: Vec<Listener>,
+    pub datagram_sockets: Vec<Listener>,
+    /// The numbers that the server's next outgoing connections get.
+    pub dials: VecDeque<u32>,
+    uses: u64,
+}
+
+impl Peers {
+    pub fn add_socket(&mut self, inode: u64, socket: OwnedFd) {
+        if self.peers.range(..Key::Connection(0)).count() < SOCKETS_MAX {
+            self.insert(Key::Socket(inode), socket);
+        }
+    }
+
+    fn insert(&mut self, key: Key, socket: OwnedFd) {
+        _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES);
+        self.uses += 1;
+        let (unsent, last_used) = (VecDeque::new(), self.uses);
+        let peer =
+            Peer { socket, unsent, closing: false, closed: false, drained: false, last_used };
+        self.peers.insert(key, peer);
+        let connections = self.peers.range(Key::Connection(0)..);
+        if connections.clone().count() > CONNECTIONS_MAX {
+            let quietest = connections.min_by_key(|(_, peer)| peer.last_used).map(|(key, _)| *key);
+            quietest.map(|key| self.peers.remove(&key));
+        }
+    }
+
+    pub fn dialled(&mut self, inode: u64) {
+        if let Some((peer, number)) =
+            self.peers.remove(&Key::Socket(inode)).zip(self.dials.pop_front())
+        {
+            self.insert(Key::Connection(number), peer.socket);
+        }
+    }
+
+    /// Of the listeners that share an address, only the first is served by the worker in the snapshot.
+    fn listener(&self, among: &[Listener], position: u16) -> Option<BorrowedFd<'_>> {
+        let (_, address) = among.get(usize::from(position).checked_rem(among.len())?)?;
+        let (inode, _) = among.iter().find(|(_, other)| other == address)?;
+        Some(self.peers.get(&Key::Socket(*inode))?.socket.as_fd())
+    }
+
+    pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {
+        let Some(listener) = self.listener(&self.listeners, position) else { return Ok(()) };
+        let (near, far) = pair(SocketType::STREAM)?;
+        match send_with(listener, &[tls.into()], &[far.as_fd()]) {
+            Ok(()) => self.insert(Key::Connection(number), near),
+            // The server has closed the listener, or its backlog is full.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::BrokenPipe | io::ErrorKind::WouldBlock
+                ) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub fn send_datagram(&self, position: u16, bytes: &[u8]) {
+        // As on a network, a datagram is lost if it is too large or the server's queue is full.
+        self.listener(&self.datagram_sockets, position).map(|socket| send_with(socket, bytes, &[]));
+    }
+
+    pub fn queue(&mut self, number: u32, bytes: &Bytes) {
+        self.uses += 1;
+        if let Some(peer) = self.peers.get_mut(&Key::Connection(number)).filter(|it| !it.closing) {
+            peer.unsent.extend((!bytes.is_empty()).then(|| bytes.clone()));
+            peer.last_used = self.uses;
+        }
+    }
+
+    /// Closes one connection, or with `None` all of them, once their bytes are sent.
+    pub fn close(&mut self, number: Option<u32>) {
+        let (first, last) = (number.unwrap_or(0), number.unwrap_or(u32::MAX));
+        let peers = self.peers.range_mut(Key::Connection(first)..=Key::Connection(last));
+        peers.for_each(|(_, peer)| peer.closing = true);
+    }
+
+    pub fn has_open_connection(&self) -> bool {
+        self.peers.range(Key::Connection(0)..).any(|(_, peer)| !peer.closed)
+    }
+
+    /// The size of the largest piece that is next to be sent.
+    pub fn largest_unsent(&self) -> usize {
+        self.peers
+            .values()
+            .filter_map(|peer| peer.unsent.front())
+            .map(Bytes::len)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Sends the next piece on each connection that has room, and returns whether anything was sent.
+    pub fn flush(&mut self) -> bool {
+        let mut progress = false;
+        for peer in self.peers.values_mut() {
+            if let Some(piece) = peer.unsent.front_mut() {
+                match send(&peer.socket, piece, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+                    Err(Errno::AGAIN) => continue,
+                    Ok(sent) if sent < piece.len() => piece.advance(sent),
+                    _ => _ = peer.unsent.pop_front(),
+                }
+                progress = true;
+            } else if peer.closing && !peer.closed {
+                _ = shutdown(&peer.socket, Shutdown::Write);
+                (peer.closed, progress) = (true, true);
+            }
+        }
+        progress
+    }
+
+    /// Lists each peer with the events that it waits for.
+    pub fn watched(&self) -> impl Iterator<Item = (Key, BorrowedFd<'_>, PollFlags)> {
+        self.peers.iter().map(|(key, peer)| {
+            (
+                *key,
+                peer.socket.as_fd(),
+                if peer.drained { PollFlags::empty() } else { PollFlags::IN },
+            )
+        })
+    }
+
+    /// Throws away what the server has sent, so that it never waits for a slow client.
+    pub fn drain(&mut self, key: Key, events: PollFlags, buffer: &mut [u8]) {
+        let Some(peer) = self.peers.get_mut(&key) else { return };
+        match recv(&peer.socket, buffer, RecvFlags::DONTWAIT) {
+            _ if events.intersects(PollFlags::HUP | PollFlags::ERR) => _ = self.peers.remove(&key),
+            Ok((0, _)) => peer.drained = true,
+            Ok(_) | Err(Errno::AGAIN) => {}
+            Err(_) => _ = self.peers.remove(&key),
+        }
+    }
+}

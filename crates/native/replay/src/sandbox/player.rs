@@ -1,0 +1,117 @@
+//! Plays a transcript to a replay, one event each time that the server has nothing left to do.
+
+use cordon_native::{Clock, Event, Transcript};
+
+use super::watch::{Stop, TIME_MAX_NS, Watch};
+use super::wire::Word;
+
+/// The kernel hands a longer write to the reader in parts, and a quick server would see only the first.
+const ATOMIC_WRITE_BYTES: usize = 32 << 10;
+/// After the last event the clock takes these steps, in milliseconds, while the clients stay connected.
+const LINGER_MS: [u64; 5] = [8, 32, 128, 512, 1024];
+/// It takes these once the clients have closed.
+const AFTER_CLOSING_MS: [u64; 2] = [128, 1024];
+/// The most outgoing connections that may be promised and not yet made.
+const DIALS_MAX: usize = 256;
+
+/// `played` counts the events that the server was given, so it tells which one stopped it.
+///
+/// The end of a transcript means that the clients have no more to say. A server may act on a request
+/// only after a short wait, or only at the end of the stream, and any client can bring about both. So
+/// some time passes, every client closes, and some more time passes.
+pub fn play(watch: &mut Watch, transcript: &Transcript, played: &mut usize) -> Result<(), Stop> {
+    set_clock(watch, transcript.clock)?;
+    // A recorder sees a dial, or a request for random bytes, after the event that caused it. The server
+    // must find them ready when it handles that event.
+    let is_answer = |event: &Event| matches!(event, Event::Dial { .. } | Event::Random { .. });
+    for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
+        *played += events.len();
+        prepare_answers(watch, events)?;
+        deliver(watch, &events[0])?;
+    }
+    if watch.peers.has_open_connection() {
+        linger(watch, &LINGER_MS)?;
+        watch.peers.close(None);
+        flush(watch)?;
+    }
+    linger(watch, &AFTER_CLOSING_MS)?;
+    watch.check_budget()
+}
+
+fn set_clock(watch: &mut Watch, clock: Clock) -> Result<(), Stop> {
+    if clock == Clock::default() {
+        return Ok(());
+    }
+    let uptime_ns = clock.uptime_ns.max(watch.world.get(Word::UptimeNs)?).min(TIME_MAX_NS);
+    watch.world.set(Word::UptimeNs, uptime_ns)?;
+    if clock.date_ns != 0 {
+        watch
+            .world
+            .set(Word::StartedNs, clock.date_ns.min(TIME_MAX_NS).saturating_sub(uptime_ns))?;
+    }
+    watch.wake()
+}
+
+fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
+    let mut random = Vec::new();
+    for event in events {
+        match event {
+            Event::Random { bytes } => random.extend_from_slice(bytes),
+            Event::Dial { connection, .. } if watch.peers.dials.len() < DIALS_MAX => {
+                watch.peers.dials.push_back(*connection);
+                watch.world.set(Word::Dials, watch.peers.dials.len() as u64)?;
+            }
+            _ => {}
+        }
+    }
+    if !random.is_empty() {
+        watch.world.set_random(&random)?;
+    }
+    Ok(())
+}
+
+fn deliver(watch: &mut Watch, event: &Event) -> Result<(), Stop> {
+    match event {
+        Event::Open { connection, listener, tls } => {
+            watch.peers.open(*connection, *listener, *tls)?;
+            watch.settle()?;
+        }
+        Event::Datagram { peer, listener, bytes } => {
+            watch.world.set(Word::Peer, (*peer).into())?;
+            watch.peers.send_datagram(*listener, bytes);
+            watch.settle()?;
+        }
+        Event::Data { connection, bytes } => watch.peers.queue(*connection, bytes),
+        Event::Close { connection } => watch.peers.close(Some(*connection)),
+        Event::Pause { ns } => {
+            watch.advance_to(watch.world.get(Word::UptimeNs)?.saturating_add(*ns))?
+        }
+        Event::Dial { .. } | Event::Random { .. } => {}
+    }
+    flush(watch)
+}
+
+/// Sends what the connections have queued, for as long as the server takes it.
+fn flush(watch: &mut Watch) -> Result<(), Stop> {
+    loop {
+        let hold = watch.peers.largest_unsent() > ATOMIC_WRITE_BYTES;
+        if hold {
+            watch.world.set(Word::Held, 1)?;
+            watch.wake()?;
+        }
+        let sent = watch.peers.flush();
+        if hold {
+            watch.world.set(Word::Held, 0)?;
+            watch.wake()?;
+        } else if sent {
+            watch.settle()?;
+        }
+        if !sent {
+            return Ok(());
+        }
+    }
+}
+
+fn linger(watch: &mut Watch, steps_ms: &[u64]) -> Result<(), Stop> {
+    steps_ms.iter().try_for_each(|ms| deliver(watch, &Event::Pause { ns: ms * 1_000_000 }))
+}

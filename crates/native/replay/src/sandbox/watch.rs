@@ -1,0 +1,243 @@
+//! Supervises start-up or one replay until it has nothing left to do, and keeps it within its budget.
+
+use std::io::{self, PipeReader, Read};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use cordon_native::Fault;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::consent::Consent;
+use super::peers::Peers;
+use super::tasks::Tasks;
+use super::wire::{Channel, Kind, Message, Word, World};
+
+/// The most different faults that are kept. The one that ends a replay is kept in any case.
+pub const FAULTS_MAX: usize = 4096;
+const LISTENERS_MAX: usize = 256;
+const OUTPUT_BYTES_MAX: usize = 2048;
+/// The supervisor only yields for this long, because most events take less time than a sleep would.
+const SPIN: Duration = Duration::from_micros(200);
+/// It checks the budget this often, and sleeps no longer.
+const CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// The virtual clock stops at about 140 years, well before anything overflows.
+pub const TIME_MAX_NS: u64 = 1 << 62;
+
+/// Why a server can take no more input.
+#[derive(Debug)]
+pub enum Stop {
+    /// It reported a fault that cannot go ahead.
+    Faulted,
+    OverBudget,
+    /// It ended, or sent nonsense.
+    Ended,
+    /// It outlasted the wall clock, but not its budget.
+    Hung,
+    /// The supervisor itself failed, perhaps for lack of descriptors.
+    Failed(io::Error),
+}
+
+impl From<io::Error> for Stop {
+    fn from(cause: io::Error) -> Self {
+        Self::Failed(cause)
+    }
+}
+
+pub struct Budget {
+    pub processor: Duration,
+    pub memory_bytes: u64,
+    /// What each process may have in memory without being charged for it.
+    pub baseline_bytes: u64,
+    pub backstop: Instant,
+}
+
+/// What the library has said so far.
+#[derive(Default)]
+pub struct Heard {
+    /// Each has the greatest extent that was reported for it.
+    pub faults: Vec<Fault>,
+    /// Whether some record was not a fault at all.
+    pub garbled: bool,
+    pub waiting: Option<i32>,
+    pub frozen: bool,
+    pub plaintext: bool,
+    pub exit_status: Option<i32>,
+    /// The end of what start-up printed.
+    pub output: Vec<u8>,
+}
+
+pub struct Watch {
+    pub channel: Channel,
+    pub world: World,
+    pub peers: Peers,
+    pub tasks: Tasks,
+    pub budget: Budget,
+    pub heard: Heard,
+    pub output: Option<PipeReader>,
+    consent: Option<Consent>,
+    checked: Instant,
+    buffer: Vec<u8>,
+}
+
+impl Watch {
+    pub fn new(channel: Channel, world: World, tasks: Tasks, budget: Budget) -> Self {
+        let (peers, heard, checked) = (Peers::default(), Heard::default(), Instant::now());
+        let buffer = vec![0; 1 << 16];
+        Self {
+            channel,
+            world,
+            peers,
+            tasks,
+            budget,
+            heard,
+            output: None,
+            consent: None,
+            checked,
+            buffer,
+        }
+    }
+
+    /// Waits for a new replay to say that it is confined. From then on, nothing that it says is trusted.
+    pub fn await_ready(&mut self) -> Result<(), Stop> {
+        while self.consent.is_none() {
+            if Instant::now() > self.budget.backstop {
+                return Err(Stop::Hung);
+            }
+            self.serve(CHECK_INTERVAL * 100)?;
+        }
+        Ok(())
+    }
+
+    /// Returns once every thread sleeps, and nothing waits for the supervisor.
+    pub fn settle(&mut self) -> Result<(), Stop> {
+        let began = Instant::now();
+        loop {
+            let waited = began.elapsed();
+            if waited < SPIN {
+                std::thread::yield_now();
+            }
+            let patience =
+                if waited < SPIN { Duration::ZERO } else { CHECK_INTERVAL.min(waited / 8) };
+            let idle =
+                !self.serve(patience)? && self.tasks.is_idle() && !self.serve(Duration::ZERO)?;
+            if self.checked.elapsed() >= CHECK_INTERVAL {
+                self.check_budget()?;
+            }
+            if idle {
+                return if self.tasks.root_has_ended() { Err(Stop::Ended) } else { Ok(()) };
+            }
+        }
+    }
+
+    pub fn check_budget(&mut self) -> Result<(), Stop> {
+        self.checked = Instant::now();
+        if self.tasks.processor_time() > self.budget.processor
+            || self.tasks.resident_bytes_over(self.budget.baseline_bytes) > self.budget.memory_bytes
+        {
+            return Err(Stop::OverBudget);
+        }
+        if self.checked > self.budget.backstop { Err(Stop::Hung) } else { Ok(()) }
+    }
+
+    /// Moves the clock forward to this uptime, and runs whatever was waiting for it.
+    pub fn advance_to(&mut self, uptime_ns: u64) -> Result<(), Stop> {
+        let uptime_ns = uptime_ns.max(self.world.get(Word::UptimeNs)?).min(TIME_MAX_NS);
+        self.world.set(Word::UptimeNs, uptime_ns)?;
+        if self.world.get(Word::EarliestNs)? > uptime_ns {
+            return Ok(());
+        }
+        self.wake()
+    }
+
+    /// Makes each waiting thread look at the world again, and say anew when it wants to wake.
+    pub fn wake(&mut self) -> Result<(), Stop> {
+        self.world.set(Word::EarliestNs, u64::MAX)?;
+        self.tasks.wake();
+        self.settle()
+    }
+
+    /// Handles one round of whatever is waiting for the supervisor, and returns whether anything was.
+    fn serve(&mut self, patience: Duration) -> Result<bool, Stop> {
+        let channel = self.channel.0.as_fd();
+        let consent = self.consent.as_ref().map_or(channel, |it| it.listener.as_fd());
+        let output = self.output.as_ref().map_or(channel, AsFd::as_fd);
+        let own = [channel, consent, output].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+        let peers =
+            self.peers.watched().map(|(_, it, events)| PollFd::from_borrowed_fd(it, events));
+        let mut polled: Vec<_> = own.into_iter().chain(peers).collect();
+        match poll(&mut polled, Timespec::try_from(patience).ok().as_ref()) {
+            Ok(0) => return Ok(false),
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(cause) => return Err(Stop::Failed(cause.into())),
+        }
+        let events: Vec<_> = polled.iter().map(PollFd::revents).collect();
+        let keys: Vec<_> = self.peers.watched().map(|(key, ..)| key).collect();
+        for (key, events) in keys.into_iter().zip(&events[3..]).filter(|it| !it.1.is_empty()) {
+            self.peers.drain(key, *events, &mut self.buffer);
+        }
+        if let Some(consent) = self.consent.as_mut().filter(|_| events[1].contains(PollFlags::IN)) {
+            consent.answer(&mut self.tasks);
+        }
+        if !events[2].is_empty() {
+            self.read_output();
+        }
+        if let Some(message) = self.channel.receive().map_err(|_| Stop::Ended)? {
+            self.hear(message)?;
+        }
+        Ok(true)
+    }
+
+    fn read_output(&mut self) {
+        match self.output.as_mut().map(|output| output.read(&mut self.buffer)) {
+            Some(Ok(size @ 1..)) => {
+                let output = &mut self.heard.output;
+                output.extend(&self.buffer[..size]);
+                output.drain(..output.len().saturating_sub(OUTPUT_BYTES_MAX));
+            }
+            _ => self.output = None,
+        }
+    }
+
+    fn hear(&mut self, message: Message) -> Result<(), Stop> {
+        let Message { kind, number, id, fault, descriptor } = message;
+        let trusted = self.consent.is_none();
+        let add = |listeners: &mut Vec<_>| {
+            listeners.extend((listeners.len() < LISTENERS_MAX).then_some((id, number)));
+        };
+        match (kind, descriptor) {
+            (Kind::Fault, _) => return self.hear_fault(Fault::decode(&fault), number != 0),
+            (Kind::Socket, Some(socket)) => self.peers.add_socket(id, socket),
+            (Kind::Dialled, _) => self.peers.dialled(id),
+            (Kind::Plaintext, _) => self.heard.plaintext = true,
+            (Kind::Listener, _) if trusted => add(&mut self.peers.listeners),
+            (Kind::Datagrams, _) if trusted => add(&mut self.peers.datagram_sockets),
+            (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
+            (Kind::Frozen, _) if trusted => self.heard.frozen = true,
+            (Kind::Ready, Some(listener)) if trusted => {
+                self.tasks = Tasks::new(number as i32, true);
+                self.consent = Some(Consent::new(listener));
+            }
+            (Kind::Exited, _) if trusted => {
+                self.heard.exit_status = Some(number as i32);
+                return Err(Stop::Ended);
+            }
+            _ => return Err(Stop::Ended),
+        }
+        Ok(())
+    }
+
+    fn hear_fault(&mut self, fault: Option<Fault>, last: bool) -> Result<(), Stop> {
+        let Some(fault) = fault else {
+            self.heard.garbled = true;
+            return Err(Stop::Ended);
+        };
+        let faults = &mut self.heard.faults;
+        let kind = |fault: &Fault| (fault.name, fault.write, fault.far);
+        match faults.iter().position(|known| kind(known) == kind(&fault)) {
+            Some(at) => faults[at].extent = faults[at].extent.max(fault.extent),
+            None if last || faults.len() < FAULTS_MAX => faults.push(fault),
+            None => {}
+        }
+        if last { Err(Stop::Faulted) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,186 @@
+//! What the supervisor and the replay library exchange. `runtime/replay/wire.h` describes each field.
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+
+use bytes::{Buf, BufMut};
+use cordon_native::{FAULT_BYTES, Tolerated};
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+};
+use seccompiler::BpfProgramRef;
+
+pub const WAKE_SIGNAL: i32 = 64;
+pub const TOLERATED_MAX: usize = 4096;
+const PATH_BYTES: usize = 4096;
+const FILTER_MAX: usize = 256;
+const RANDOM_MAX: usize = 1 << 16;
+const MESSAGE_BYTES: usize = 16 + FAULT_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u32)]
+pub enum Kind {
+    Fault = 1,
+    Socket,
+    Listener,
+    Datagrams,
+    Dialled,
+    Waiting,
+    Frozen,
+    Ready,
+    Plaintext,
+    Exited,
+    Start,
+    Fork,
+    End,
+}
+
+pub struct Message {
+    pub kind: Kind,
+    pub number: u32,
+    pub id: u64,
+    pub fault: [u8; FAULT_BYTES],
+    pub descriptor: Option<OwnedFd>,
+}
+
+/// The supervisor's end of a channel. It never blocks.
+pub struct Channel(pub OwnedFd);
+
+impl Channel {
+    /// Also returns the library's end.
+    pub fn new() -> io::Result<(Self, OwnedFd)> {
+        let (near, far) = pair(SocketType::SEQPACKET)?;
+        Ok((Self(near), far))
+    }
+
+    pub fn send(&self, kind: Kind, id: u64, descriptors: &[BorrowedFd]) -> io::Result<()> {
+        let mut message = [0; MESSAGE_BYTES];
+        message[..4].copy_from_slice(&(kind as u32).to_le_bytes());
+        message[8..16].copy_from_slice(&id.to_le_bytes());
+        send_with(self.0.as_fd(), &message, descriptors)
+    }
+
+    /// Returns `None` if nothing has come, and an error if the channel is closed or carries nonsense.
+    pub fn receive(&self) -> io::Result<Option<Message>> {
+        let mut bytes = [0; MESSAGE_BYTES];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        let size = match recvmsg(&self.0, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags) {
+            Err(rustix::io::Errno::AGAIN) => return Ok(None),
+            received => received?.bytes,
+        };
+        let descriptor = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        });
+        let mut rest = &bytes[..];
+        let kind = Kind::from_repr(rest.get_u32_le()).filter(|_| size == MESSAGE_BYTES);
+        let kind = kind.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (number, id) = (rest.get_u32_le(), rest.get_u64_le());
+        let mut fault = [0; FAULT_BYTES];
+        rest.copy_to_slice(&mut fault);
+        Ok(Some(Message { kind, number, id, fault, descriptor }))
+    }
+}
+
+pub fn pair(kind: SocketType) -> io::Result<(OwnedFd, OwnedFd)> {
+    Ok(socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None)?)
+}
+
+pub fn send_with(socket: BorrowedFd, bytes: &[u8], descriptors: &[BorrowedFd]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    if !descriptors.is_empty() {
+        control.push(SendAncillaryMessage::ScmRights(descriptors));
+    }
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    sendmsg(socket, &[IoSlice::new(bytes)], &mut control, flags)?;
+    Ok(())
+}
+
+/// Writes a `struct settings` to a file in memory. The paths are the root, the folder and the program.
+pub fn settings(
+    paths: [&[u8]; 3],
+    learning: bool,
+    filter: BpfProgramRef,
+    tolerated: &[Tolerated],
+) -> io::Result<File> {
+    let too_long = paths.iter().any(|path| path.len() >= PATH_BYTES / 2);
+    if too_long || filter.len() > FILTER_MAX || tolerated.len() > TOLERATED_MAX {
+        return Err(io::Error::other("a path or a list is too long for the replay library"));
+    }
+    let mut bytes = Vec::new();
+    for path in paths {
+        bytes.put_slice(path);
+        bytes.put_bytes(0, PATH_BYTES - path.len());
+    }
+    bytes.put_u32_le(learning.into());
+    bytes.put_u16_le(filter.len() as u16);
+    bytes.put_u16_le(tolerated.len() as u16);
+    for instruction in filter {
+        bytes.put_u16_le(instruction.code);
+        bytes.put_slice(&[instruction.jt, instruction.jf]);
+        bytes.put_u32_le(instruction.k);
+    }
+    bytes.put_bytes(0, 8 * (FILTER_MAX - filter.len()));
+    tolerated.iter().for_each(|it| bytes.put_slice(&it.0.encode()));
+    let mut file = File::from(memfd_create("settings", MemfdFlags::CLOEXEC)?);
+    file.write_all(&bytes)?;
+    Ok(file)
+}
+
+/// The words of a `struct world`, in order.
+#[derive(Clone, Copy)]
+pub enum Word {
+    UptimeNs,
+    StartedNs,
+    EarliestNs,
+    Held,
+    Dials,
+    Peer,
+    RandomLength,
+    RandomTaken,
+    FirstRandom,
+}
+
+/// The memory that a server reads its clock from. The server can write anything to it. The supervisor
+/// uses it as a file and never maps it, so that no such write can harm the agent.
+pub struct World(pub File);
+
+impl World {
+    /// The date at which every server starts: the first moment of 2026.
+    const STARTED_NS: u64 = 1_767_225_600 * 1_000_000_000;
+
+    pub fn new(uptime_ns: u64) -> io::Result<Self> {
+        let world = Self(memfd_create("world", MemfdFlags::CLOEXEC)?.into());
+        world.0.set_len(Word::FirstRandom as u64 * 8 + RANDOM_MAX as u64)?;
+        world.set(Word::UptimeNs, uptime_ns)?;
+        world.set(Word::StartedNs, Self::STARTED_NS)?;
+        world.set(Word::EarliestNs, u64::MAX)?;
+        Ok(world)
+    }
+
+    pub fn get(&self, word: Word) -> io::Result<u64> {
+        let mut bytes = [0; 8];
+        self.0.read_exact_at(&mut bytes, word as u64 * 8)?;
+        Ok(u64::from_le_bytes(bytes))
+    }
+
+    pub fn set(&self, word: Word, value: u64) -> io::Result<()> {
+        self.0.write_all_at(&value.to_le_bytes(), word as u64 * 8)
+    }
+
+    /// Replaces the random bytes that the server has yet to ask for.
+    pub fn set_random(&self, bytes: &[u8]) -> io::Result<()> {
+        let bytes = &bytes[..bytes.len().min(RANDOM_MAX)];
+        self.0.write_all_at(bytes, Word::FirstRandom as u64 * 8)?;
+        self.set(Word::RandomLength, bytes.len() as u64)?;
+        self.set(Word::RandomTaken, 0)
+    }
+}

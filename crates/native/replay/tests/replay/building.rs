@@ -1,0 +1,195 @@
+//! What a build packs, refuses and tolerates.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use cordon_native::{Abstention, Verdict};
+use cordon_replay::{BUNDLE_FORMAT, Bundle};
+
+use crate::common::*;
+
+#[track_caller]
+fn assert_refused(service: &Service, words: &str) {
+    let error = service.build().map(drop).unwrap_err().to_string();
+    assert!(error.contains(words), "{error}");
+}
+
+fn make_key(service: &Service, name: &str, form: &str) {
+    let mut openssl = Command::new("openssl");
+    openssl.args(["genpkey", "-algorithm", "ed25519", "-outform", form, "-out", name]);
+    assert!(openssl.current_dir(service.path()).status().unwrap().success());
+}
+
+#[test]
+fn the_same_inputs_give_the_same_bytes_anywhere() {
+    let service = || Service::new("pool", "").with("benign/a", "peek 2");
+    let other = service().with("attack/bug/a", "boom").with("legit/a", "x").with("build/a", "x");
+    let bundle = service().build().unwrap().bundle;
+    assert!(bundle.starts_with(BUNDLE_FORMAT) && bundle == other.build().unwrap().bundle);
+    let bundle = Bundle::open(bundle.into()).unwrap();
+    assert_eq!((bundle.name(), bundle.max_request_bytes()), ("depot", 1 << 20));
+    assert_eq!(blake3::hash(&fs::read(&*SERVER).unwrap()), bundle.program());
+}
+
+#[test]
+fn the_folder_is_packed_without_sources_hidden_files_or_ground_truth() {
+    let outside = Service(tempfile::tempdir().unwrap()).with("named", "").with("unnamed", "");
+    let [named, unnamed] =
+        ["named", "unnamed"].map(|it| outside.path().join(it).display().to_string());
+    let mut service =
+        Service::new(&format!("epoll', '--config={named}"), "[files]\n'/etc/app' = 'src'\n");
+    for name in [
+        "html/deep/a",
+        "html/.htpasswd",
+        ".env",
+        "src/a.c",
+        "attack/a",
+        "legit/a",
+        "build/a",
+        "benign/a",
+    ] {
+        service = service.with(name, "");
+    }
+    symlink("../attack", service.path().join("html/link")).unwrap();
+    symlink("..", service.path().join("html/loop")).unwrap();
+    let server = service.run();
+    for path in ["html/deep/a", "html/.htpasswd", "html/../config", "/etc/app/a.c", "/tmp", &named]
+    {
+        assert!(server.trips(&format!("exists {path}")), "{path}");
+    }
+    for path in [
+        ".env",
+        "src/a.c",
+        "attack",
+        "legit",
+        "build",
+        "benign",
+        "html/link/a",
+        "/etc/shadow",
+        &unnamed,
+    ] {
+        assert!(!server.trips(&format!("exists {path}")), "{path}");
+    }
+}
+
+#[test]
+fn a_configuration_may_name_the_folder_by_its_real_path() {
+    let service = Service::new("epoll", "");
+    let page = service.path().join("page").display().to_string();
+    assert!(service.with("config", &page).run().trips(&format!("exists {page}")));
+}
+
+#[test]
+fn libraries_and_modules_are_packed_with_their_sites() {
+    let bug = |name| {
+        format!(
+            "#include <stdlib.h>\nvoid {name}(int at) {{ volatile char *it = malloc(8); it[at] = 1; }}"
+        )
+    };
+    let main = "#include \"server.h\"
+        void linked(int);
+        int main(void) {
+            struct sockaddr_in address = loopback(7000);
+            int listener = socket(AF_INET, SOCK_DGRAM, 0);
+            bind(listener, (void *)&address, sizeof address);
+            for (char byte; recv(listener, &byte, 1, 0) == 1;)
+                (byte == 'l' ? linked : (void (*)(int))dlsym(dlopen(\"./module.so\", RTLD_NOW), \"loaded\"))(8);
+        }";
+    let service = Service::new("", "")
+        .with("a.c", bug("linked"))
+        .with("b.c", bug("loaded"))
+        .with("main.c", main);
+    let outside = tempfile::tempdir().unwrap();
+    let library = outside.path().join("liblinked.so").display().to_string();
+    let include = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/tests/servers");
+    fs::remove_file(service.path().join("server")).unwrap();
+    compile(service.path(), &["-shared", "-fPIC", "a.c", "-o", &library]);
+    compile(service.path(), &["-shared", "-fPIC", "b.c", "-o", "module.so"]);
+    compile(service.path(), &[include, "main.c", &library, "-o", "server"]);
+    let server = service.run();
+    drop(outside);
+    assert_eq!(server.functions(&server.request("l")), ["linked"]);
+    assert_eq!(server.functions(&server.request("m")), ["loaded"]);
+    assert_refused(&service, "liblinked.so");
+}
+
+#[test]
+fn faults_of_start_up_and_of_benign_requests_are_tolerated_in_their_extent() {
+    let recorded = transcript(&[open(1), data(1, "other\npeek 3")]).encode();
+    let built = Service::new("epoll", "").with("benign/a.transcript", recorded).build().unwrap();
+    assert_eq!(built.warnings.len(), 2, "{:?}", built.warnings);
+    assert!(
+        built
+            .warnings
+            .iter()
+            .any(|it| it.contains("benign/a.transcript") && it.contains("over_read"))
+    );
+    let server = Running::new(built.bundle);
+    assert!(!server.trips("other\npeek 3") && server.trips("other\npeek 1\nboom"));
+    assert_eq!(server.functions(&server.request("peek 4")), ["over_read"]);
+
+    let built = Service::new("epoll", "").with("over-read-at-start", "").build().unwrap();
+    assert!(
+        built.warnings[0].contains("benign/ has no requests")
+            && built.warnings[1].starts_with("start-up")
+    );
+    assert!(!Running::new(built.bundle).trips("peek 2"));
+}
+
+#[test]
+fn private_keys_are_refused_unless_they_are_listed() {
+    for form in ["PEM", "DER"] {
+        let service = Service::new("epoll", "").with("conf/other", "");
+        make_key(&service, "conf/key", form);
+        assert_refused(&service, "conf/key: it holds a private key");
+        let settings = fs::read_to_string(service.path().join("service.toml")).unwrap();
+        let service = service.with("service.toml", settings + "throwaway_keys = ['./conf/key']");
+        assert!(service.run().trips("exists conf/key"));
+    }
+}
+
+#[test]
+fn mistakes_get_clear_errors() {
+    let with = |settings| Service::new("epoll", settings);
+    let running = |word| with("").with("service.toml", format!("name = 'a'\ncommand = [{word}]"));
+    assert_refused(&with("sources = []"), "unknown field `sources`");
+    assert_refused(&with("max_request_bytes = 0"), "max_request_bytes must be");
+    assert_refused(
+        &with("max_request_bytes = 2").with("benign/a", "abc"),
+        "benign/a: it is larger",
+    );
+    assert_refused(&with("").with("benign/a.transcript", "abc"), "does not begin with");
+    assert_refused(&with("files = { a = 'legit/a' }").with("legit/a", ""), "no file in attack/");
+    assert_refused(&with("files = { a = 'missing' }"), "missing: No such file");
+    assert_refused(
+        &with("allocators = [{ function = 'pool', size = 1 }]"),
+        "pool is in `allocators`",
+    );
+    assert_refused(&running(""), "must list the program");
+    assert_refused(&running("'./missing'"), "does not exist");
+    assert_refused(&running("'./page'"), "not built with `cordon cc`");
+    assert_refused(&running("'cat'"), "not built with `cordon cc`");
+    assert_refused(&Service::new("sleeper", ""), "never waits for a client");
+    assert_refused(
+        &Service::new("quitter", ""),
+        "(exit status: 3). It printed:\n  no such setting",
+    );
+}
+
+#[test]
+fn a_damaged_bundle_is_refused() {
+    let bundle = Service::new("epoll", "").build().unwrap().bundle;
+    let whole = Bundle::open(bundle.clone().into()).unwrap();
+    for at in 0..200 {
+        let mut damaged = bundle[..bundle.len().min(1 << 16)].to_vec();
+        assert!(Bundle::open(damaged[..at].to_vec().into()).is_err());
+        damaged[at] ^= 0x80;
+        // Compressed data has a few bits that do not affect what it holds.
+        let is_same = |it: Bundle| it.sites() == whole.sites() && it.program() == whole.program();
+        assert!(Bundle::open(damaged.into()).ok().is_none_or(is_same), "{at}");
+    }
+    let server = Running::new(bundle[..bundle.len() - 1].to_vec());
+    assert_eq!(server.request("boom"), Verdict::Abstained(Abstention::Unavailable));
+    assert!(server.sandbox.start().unwrap_err().to_string().contains("its files are damaged"));
+}

@@ -1,0 +1,251 @@
+//! A replay cannot harm its host, its snapshot or later replays, whatever it does.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read};
+use std::net::TcpListener;
+use std::os::unix::net::{UnixDatagram, UnixListener};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use cordon_native::{Abstention, Verdict};
+use cordon_replay::{Error, Sandbox};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
+
+use crate::common::*;
+
+/// How many calls `servers/probe.c` makes.
+const PROBES: i32 = 22;
+const INCONCLUSIVE: Verdict = Verdict::Abstained(Abstention::Inconclusive);
+const OVER_BUDGET: Verdict = Verdict::Abstained(Abstention::OverBudget);
+
+/// Runs `work` on a thread for which these calls fail, as they do under a service manager's filter.
+fn without<T: Send>(calls: &[libc::c_long], work: impl FnOnce() -> T + Send) -> T {
+    let rules = calls.iter().map(|call| (*call, vec![])).collect();
+    let refusal = SeccompAction::Errno(libc::EPERM as u32);
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, TargetArch::x86_64);
+    let filter = BpfProgram::try_from(filter.unwrap()).unwrap();
+    let filtered = || {
+        seccompiler::apply_filter(&filter).unwrap();
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(filtered).join().unwrap())
+}
+
+/// Gives `probe` a folder, sockets and a process of the test's own to aim at.
+fn with_targets(probe: impl FnOnce(&Path, &str)) {
+    let folder =
+        Service(tempfile::tempdir().unwrap()).with("secret", "text").with("dev/urandom", "");
+    let port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let _stream = UnixListener::bind(folder.path().join("stream")).unwrap();
+    let _datagrams = UnixDatagram::bind(folder.path().join("datagrams")).unwrap();
+    let mut bystander = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let port = port.local_addr().unwrap().port();
+    probe(folder.path(), &format!("{} {port} {}", bystander.id(), folder.path().display()));
+    assert!(bystander.wait().unwrap().success());
+}
+
+#[test]
+fn the_probe_escapes_when_it_is_not_confined() {
+    with_targets(|folder, targets| {
+        let mut probe = Command::new(&*SERVER);
+        let status =
+            probe.args(["probe", targets]).current_dir(folder).stdin(Stdio::null()).status();
+        assert_eq!(status.unwrap().code(), Some(PROBES));
+    });
+}
+
+#[test]
+fn no_probe_escapes_with_or_without_namespaces() {
+    for refused in [&[libc::SYS_swapon][..], &[libc::SYS_unshare], &[libc::SYS_mount]] {
+        let server = Running::shaped("epoll");
+        without(refused, || server.sandbox.start().unwrap());
+        with_targets(|folder, targets| {
+            assert!(!server.trips(&format!("escapes {targets}")));
+            assert_eq!(fs::read_to_string(folder.join("secret")).unwrap(), "text");
+        });
+        assert!(server.trips("leave\ntraces 9"));
+    }
+}
+
+/// Expands a system call's name, or a group of them, as systemd does.
+fn expand(name: &str) -> Vec<String> {
+    if !name.starts_with('@') {
+        return vec![name.into()];
+    }
+    let listing = Command::new("systemd-analyze").args(["syscall-filter", name]).output().unwrap();
+    let listing = String::from_utf8(listing.stdout).unwrap();
+    let members = listing.lines().skip(1).map(str::trim).filter(|it| !it.starts_with('#'));
+    members.flat_map(expand).collect()
+}
+
+/// The system calls that the package's unit refuses.
+fn refused_by_unit() -> Vec<libc::c_long> {
+    let unit = include_str!("../../../../../packaging/cordon.service");
+    let mut allowed = Vec::new();
+    for list in unit.lines().filter_map(|line| line.strip_prefix("SystemCallFilter=")) {
+        let calls: Vec<_> = list.trim_start_matches('~').split(' ').flat_map(expand).collect();
+        match list.starts_with('~') {
+            true => allowed.retain(|call| !calls.contains(call)),
+            false => allowed.extend(calls),
+        }
+    }
+    assert!(unit.contains("RestrictNamespaces=yes"));
+    allowed.retain(|call| call != "unshare");
+    let numbers = fs::read_to_string("/usr/include/x86_64-linux-gnu/asm/unistd_64.h").unwrap();
+    let calls = numbers.lines().filter_map(|it| it.strip_prefix("#define __NR_")?.split_once(' '));
+    let refused = calls.filter(|(name, _)| !allowed.iter().any(|call| call == name));
+    refused.map(|(_, number)| number.parse().unwrap()).collect()
+}
+
+#[test]
+fn an_unprivileged_agent_replays_under_the_filter_of_the_packaged_unit() {
+    let (server, refused) = (Running::shaped("pool"), refused_by_unit());
+    let as_agent = || {
+        if rustix::process::geteuid().is_root() {
+            let nobody = rustix::process::Uid::from_raw(65534);
+            rustix::fs::chown(server.cache.path(), Some(nobody), None).unwrap();
+            rustix::thread::set_thread_res_uid(nobody, nobody, nobody).unwrap();
+        }
+        with_targets(|_, targets| {
+            without(&refused, || {
+                server.sandbox.start().unwrap();
+                assert!(server.trips("leave\ntraces 9") && server.trips("traces 0"));
+                assert!(server.trips("wait 300\nforks 200") && !server.trips("forks 256"));
+                assert!(!server.trips(&format!("escapes {targets}")));
+            });
+        });
+    };
+    std::thread::scope(|scope| scope.spawn(as_agent).join().unwrap());
+}
+
+#[test]
+fn nothing_is_replayed_without_landlock_or_seccomp() {
+    let server = Running::shaped("epoll");
+    for call in
+        [libc::SYS_landlock_create_ruleset, libc::SYS_landlock_restrict_self, libc::SYS_seccomp]
+    {
+        without(&[call], || {
+            assert!(matches!(server.sandbox.start(), Err(Error::Unconfined(_))));
+            assert_eq!(server.request("boom"), Verdict::Abstained(Abstention::Unavailable));
+        });
+    }
+    assert!(server.trips("boom"));
+}
+
+#[test]
+fn a_replay_that_runs_away_or_ends_abstains_and_leaves_the_snapshot_whole() {
+    let server = Running::shaped("pool");
+    let briefly = |text| {
+        let transcript = server.sandbox.bundle().transcript_of(bytes(text));
+        server.sandbox.replay(&transcript, Duration::from_millis(50))
+    };
+    assert_eq!(briefly("spin"), OVER_BUDGET);
+    assert_eq!(briefly("spin-in-child"), OVER_BUDGET);
+    assert_eq!(server.request("hog"), OVER_BUDGET);
+    assert_eq!(server.request("exit"), INCONCLUSIVE);
+    assert_eq!(server.request("abort"), INCONCLUSIVE);
+    assert!(server.trips("forks 200") && !server.trips("forks 256"));
+    assert!(server.trips("traces 0"));
+}
+
+#[test]
+fn only_names_from_the_build_are_believed_and_never_a_tolerated_one() {
+    let server = Service::new("epoll", "").with("benign/a", "other").run();
+    assert_eq!(server.request("forge 12345"), INCONCLUSIVE);
+    assert_eq!(server.request("forge 0"), INCONCLUSIVE);
+    assert_eq!(server.request("peek 1\nforge 12345"), INCONCLUSIVE);
+    let tolerated = server.sandbox.bundle().tolerated()[0].0.name.site;
+    assert_eq!(server.request(&format!("forge {}", tolerated.get())), Verdict::Clean);
+}
+
+/// The processes whose command line names `cache`.
+fn processes_in(cache: &Path) -> Vec<rustix::fd::OwnedFd> {
+    let is_ours = |entry: &fs::DirEntry| {
+        fs::read_to_string(entry.path().join("cmdline"))
+            .is_ok_and(|it| it.starts_with(cache.to_str().unwrap()))
+    };
+    let ours = fs::read_dir("/proc").unwrap().flatten().filter(is_ours);
+    let ids = ours.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+    ids.filter_map(|id| pidfd_open(id, PidfdFlags::empty()).ok()).collect()
+}
+
+fn await_end(processes: &[rustix::fd::OwnedFd]) {
+    assert!(!processes.is_empty());
+    for process in processes {
+        poll(&mut [PollFd::new(process, PollFlags::IN)], None).unwrap();
+    }
+}
+
+#[test]
+fn a_killed_snapshot_is_replaced() {
+    let server = Running::shaped("workers");
+    assert!(server.trips("boom"));
+    let processes = processes_in(server.cache.path());
+    processes.iter().for_each(|process| _ = pidfd_send_signal(process, Signal::KILL));
+    await_end(&processes);
+    assert!(server.trips("boom"));
+}
+
+#[test]
+fn dropping_a_sandbox_ends_its_processes() {
+    let Running { sandbox, cache } = Running::shaped("daemon");
+    sandbox.start().unwrap();
+    assert!(!processes_in(cache.path()).is_empty());
+    drop(sandbox);
+    assert!(processes_in(cache.path()).is_empty());
+}
+
+/// The test starts a copy of itself as the agent, and kills that in the middle of an endless replay.
+#[test]
+fn a_sandbox_dies_with_its_agent() {
+    if let Some(folder) = std::env::var_os("SANDBOX_FOLDER") {
+        let bundle = cordon_replay::Bundle::open(
+            fs::read(Path::new(&folder).join("bundle")).unwrap().into(),
+        );
+        let sandbox = Sandbox::new(bundle.unwrap().into(), folder);
+        sandbox.start().unwrap();
+        println!("\nstarted");
+        sandbox.replay(&sandbox.bundle().transcript_of(bytes("forks 256\nspin")), Duration::MAX);
+        _ = std::io::stdin().read(&mut [0]);
+        return;
+    }
+    let bundle = Service::new("daemon", "").build().unwrap().bundle;
+    let folder = Service(tempfile::tempdir().unwrap()).with("bundle", bundle);
+    let mut agent = Command::new(std::env::current_exe().unwrap());
+    agent
+        .args(["a_sandbox_dies_with_its_agent", "--nocapture"])
+        .env("SANDBOX_FOLDER", folder.path());
+    let mut agent = agent.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(agent.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap() == "started"));
+    let processes =
+        std::iter::repeat_with(|| processes_in(folder.path())).find(|it| it.len() > 200);
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    await_end(&processes.unwrap());
+    assert!(processes_in(folder.path()).is_empty());
+}
+
+#[test]
+fn sandboxes_share_one_unpacked_copy_and_mend_it() {
+    let server = Running::shaped("epoll");
+    let another = || {
+        let sandbox = Sandbox::new(server.sandbox.bundle().clone(), server.cache.path());
+        assert!(
+            server.is_overflow(sandbox.replay(&transcript(&[open(0), data(0, "traces 0")]), CPU))
+        );
+    };
+    std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(another)));
+    let copies: Vec<_> =
+        fs::read_dir(server.cache.path()).unwrap().map(|it| it.unwrap().path()).collect();
+    assert_eq!(copies.len(), 1);
+
+    assert!(server.trips("traces 0"));
+    let of_another_boot = server.cache.path().join("bundle-old");
+    fs::create_dir(&of_another_boot).unwrap();
+    fs::remove_file(copies[0].join("root/service/page")).unwrap();
+    another();
+    assert!(server.trips("traces 0") && !of_another_boot.exists());
+}

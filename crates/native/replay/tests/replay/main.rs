@@ -1,0 +1,7 @@
+//! Tests of the native sandbox. They are one program, so that their server is compiled once.
+
+mod building;
+mod common;
+mod confinement;
+mod minimising;
+mod servers;

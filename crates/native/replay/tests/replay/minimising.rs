@@ -1,0 +1,82 @@
+//! A minimised transcript holds what its fault needs, and nothing of anyone else's.
+
+use std::time::{Duration, Instant};
+
+use cordon_native::{Clock, Event, Transcript};
+use cordon_replay::minimise;
+
+use crate::common::*;
+
+const CLOCK: Clock = Clock { date_ns: 2_000_000_000_000_000_000, uptime_ns: 1_000_000_000_000 };
+
+/// Puts the visits of twenty other clients before each part.
+fn among_others(parts: &[&[Event]]) -> Transcript {
+    let mut events = Vec::new();
+    for (index, part) in parts.iter().enumerate() {
+        for client in (100 * (index as u32 + 1)..).take(20) {
+            let random = Event::Random { bytes: bytes("secret") };
+            events.extend([
+                open(client),
+                data(client, "secret"),
+                random,
+                pause_seconds(1),
+                close(client),
+            ]);
+        }
+        events.extend_from_slice(part);
+    }
+    Transcript { clock: CLOCK, events }
+}
+
+fn minimised(server: &Running, parts: &[&[Event]]) -> Option<Transcript> {
+    let deadline = Instant::now() + Duration::from_secs(3600);
+    minimise(&server.sandbox, &among_others(parts), server.name_of("boom"), deadline)
+}
+
+#[test]
+fn one_connection_keeps_only_its_last_request() {
+    let parts: [&[_]; 2] = [&[open(1), data(1, "secret")], &[data(1, "secret"), data(1, "boom")]];
+    let expected = transcript(&[open(1), data(1, "boom")]);
+    assert_eq!(minimised(&Running::shaped("epoll"), &parts), Some(expected));
+}
+
+#[test]
+fn another_connection_keeps_only_what_is_needed_and_earlier_attacks_go() {
+    let first = [open(1), data(1, "secret"), data(1, "other"), data(1, "arm"), close(1)];
+    let parts: [&[_]; 3] = [&first, &[open(2), data(2, "other")], &[open(3), data(3, "fire")]];
+    let expected = transcript(&[open(1), data(1, "arm"), open(3), data(3, "fire")]);
+    assert_eq!(minimised(&Running::shaped("epoll"), &parts), Some(expected));
+}
+
+#[test]
+fn the_faulting_connection_need_not_be_the_last() {
+    let parts: [&[_]; 2] = [&[open(1), data(1, "boom")], &[]];
+    assert_eq!(minimised(&Running::shaped("threads"), &parts), Some(transcript(parts[0])));
+}
+
+#[test]
+fn time_random_bytes_and_back_ends_stay_when_they_are_needed() {
+    let server = Running::shaped("epoll");
+    let dated = [open(1), data(1, "after 2000000000")];
+    assert_eq!(
+        minimised(&server, &[&dated]),
+        Some(Transcript { clock: CLOCK, events: dated.to_vec() })
+    );
+    let expected = transcript(&[open(1), data(1, "arm"), pause_seconds(20), data(1, "fire 15")]);
+    let parts: [&[_]; 2] = [&[open(1), data(1, "arm")], &[data(1, "fire 15")]];
+    assert_eq!(minimised(&server, &parts), Some(expected));
+    let lucky = [open(1), data(1, "random abc"), Event::Random { bytes: bytes("abc") }];
+    assert_eq!(minimised(&server, &[&lucky]), Some(transcript(&lucky)));
+    let relayed =
+        [open(1), data(1, "dial"), Event::Dial { connection: 2, tls: false }, data(2, "boom")];
+    assert_eq!(minimised(&server, &[&relayed]), Some(transcript(&relayed)));
+}
+
+#[test]
+fn nothing_is_returned_for_another_fault_or_after_the_deadline() {
+    let server = Running::shaped("epoll");
+    assert_eq!(minimised(&server, &[&[open(1), data(1, "other")]]), None);
+    assert_eq!(minimised(&server, &[&[open(1), data(1, "fire")]]), None);
+    let (recording, name) = (among_others(&[&[open(1), data(1, "boom")]]), server.name_of("boom"));
+    assert_eq!(minimise(&server.sandbox, &recording, name, Instant::now()), None);
+}

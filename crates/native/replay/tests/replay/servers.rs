@@ -1,0 +1,157 @@
+//! Servers of every usual shape replay, and see the world that their transcript describes.
+
+use cordon_native::{Clock, Event, Transcript, Verdict};
+
+use crate::common::*;
+
+/// Each name is a shape in `servers/main.c`.
+macro_rules! shapes {
+    ($($shape:ident),*) => {$(
+        #[test]
+        fn $shape() {
+            judges_requests_and_forgets_them(stringify!($shape));
+        }
+    )*};
+}
+
+shapes!(blocking, epoll, poll, busy, select, threads, pool, workers, forks, daemon, datagrams, tls);
+
+fn judges_requests_and_forgets_them(shape: &str) {
+    let server = Running::shaped(shape);
+    for _ in 0..5 {
+        assert!(!server.trips("hello"));
+        assert!(server.trips("arm\nfire"));
+        assert!(!server.trips("fire"));
+        assert!(server.trips("leave\ntraces 9"), "a replay sees its own changes");
+        assert!(server.trips("traces 0"), "a replay sees no other's changes");
+    }
+}
+
+#[test]
+fn a_server_that_reads_to_the_end_of_the_stream_is_judged() {
+    judges_requests_and_forgets_them("end-of-file");
+}
+
+#[test]
+fn connections_share_the_server_and_keep_their_order() {
+    for shape in ["epoll", "select", "threads", "pool"] {
+        let server = Running::shaped(shape);
+        for _ in 0..20 {
+            assert!(server.plays(&[open(7), open(9), data(9, "arm"), data(7, "fire")]), "{shape}");
+            assert!(!server.plays(&[open(7), open(9), data(7, "fire"), data(9, "arm")]), "{shape}");
+        }
+        assert!(!server.plays(&[data(1, "boom"), open(1), close(1), data(1, "boom"), close(2)]));
+    }
+}
+
+#[test]
+fn the_processes_of_one_replay_share_memory_and_files() {
+    let server = Running::shaped("forks");
+    // They share the mapping, the log, the counter, the pipe and the offset. New names are private.
+    assert!(server.plays(&[open(1), data(1, "leave"), open(2), data(2, "traces 5")]));
+}
+
+#[test]
+fn more_connections_than_can_be_open_at_once_still_replay() {
+    let mut events: Vec<_> = (0..1200).map(open).collect();
+    events.push(data(1199, "boom"));
+    assert!(Running::shaped("epoll").plays(&events));
+}
+
+#[test]
+fn a_large_write_arrives_whole_and_a_huge_one_arrives_at_all() {
+    let server = Running::shaped("poll");
+    for _ in 0..20 {
+        assert!(server.trips(&"x".repeat(100_000)));
+    }
+    let huge = "x".repeat(4_000_001);
+    assert!(server.plays(&[open(0), data(0, &huge), data(0, "other-words\nboom")]));
+}
+
+#[test]
+fn time_passes_only_in_pauses_and_briefly_at_the_end() {
+    let server = Running::shaped("pool");
+    assert!(server.trips("wait 300\nboom"));
+    assert!(!server.trips("wait 30000\nboom"));
+    let waiting = [open(0), data(0, "wait 30000\nboom"), pause_seconds(10), pause_seconds(10)];
+    assert!(!server.plays(&waiting));
+    assert!(server.plays(&[&waiting[..], &[pause_seconds(10)]].concat()));
+    assert!(!server.plays(&[open(0), data(0, "arm"), pause_seconds(59), data(0, "fire 60")]));
+    assert!(server.plays(&[open(0), data(0, "arm"), pause_seconds(60), data(0, "fire 60")]));
+    assert!(!server.plays(&[
+        open(0),
+        Event::Pause { ns: u64::MAX },
+        Event::Pause { ns: u64::MAX }
+    ]));
+}
+
+#[test]
+fn the_transcript_sets_the_date() {
+    let server = Running::shaped("epoll");
+    let at = |seconds: u64| {
+        let clock = Clock { date_ns: seconds * 1_000_000_000, uptime_ns: 5_000_000_000_000 };
+        let transcript = Transcript { clock, events: vec![open(0), data(0, "after 2000000000")] };
+        server.is_overflow(server.sandbox.replay(&transcript, CPU))
+    };
+    assert_eq!((at(1_999_999_999), at(2_000_000_000)), (false, true));
+}
+
+#[test]
+fn random_bytes_and_back_ends_answer_the_event_before_them() {
+    let server = Running::shaped("epoll");
+    assert!(!server.trips("random abc"));
+    assert!(server.plays(&[open(0), data(0, "random abc"), Event::Random { bytes: bytes("abc") }]));
+    assert!(!server.plays(&[open(0), data(0, "dial"), data(1, "boom")]));
+    let dial = Event::Dial { connection: 1, tls: false };
+    assert!(server.plays(&[open(0), data(0, "dial"), dial.clone(), data(1, "boom")]));
+    assert!(!server.plays(&[open(0), data(0, "dial"), dial, data(1, "fine")]));
+}
+
+#[test]
+fn datagrams_keep_their_senders_apart() {
+    let server = Running::shaped("datagrams");
+    let from = |peer, text| Event::Datagram { peer, listener: 3, bytes: bytes(text) };
+    assert!(server.plays(&[from(5, "arm"), from(6, ""), from(5, "fire")]));
+    assert!(!server.plays(&[from(5, "arm"), from(6, "fire")]));
+}
+
+#[test]
+fn a_connection_that_is_not_marked_as_plaintext_meets_the_real_handshake() {
+    let server = Running::shaped("tls");
+    assert!(
+        server.plays(&[Event::Open { connection: 0, listener: 0, tls: true }, data(0, "boom")])
+    );
+    assert!(!server.trips("\x16\nboom\nboom"));
+}
+
+#[test]
+fn every_sandbox_shows_the_same_machine() {
+    let bundle = Service::new("workers", "").build().unwrap().bundle;
+    let [one, other] = [bundle.clone(), bundle].map(Running::new);
+    let request = format!("fingerprint {}", one.name_of("boom").site.get());
+    assert!(matches!(one.request(&request), Verdict::Faulted(_)));
+    assert_eq!(one.request(&request), other.request(&request));
+}
+
+#[test]
+fn a_faulting_read_hides_no_later_fault_and_a_write_ends_the_replay() {
+    let server = Running::shaped("epoll");
+    let verdict = server.request("peek 1\npeek 3\npeek 2\nboom\nother");
+    assert_eq!(server.functions(&verdict), ["over_read", "overflow"]);
+    assert!(matches!(verdict, Verdict::Faulted(faults) if faults[0].extent == 3));
+}
+
+#[test]
+fn replays_run_side_by_side() {
+    let server = Running::shaped("pool");
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                for _ in 0..20 {
+                    assert!(server.trips("leave\ntraces 9") && server.trips("traces 0"));
+                    assert!(!server.trips("leave\ntraces 0"));
+                }
+            });
+        }
+    });
+}

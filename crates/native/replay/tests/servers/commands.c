@@ -1,0 +1,163 @@
+/* The commands of the tests' server, one to a line. A replay shows a test nothing but its faults, so most
+ * commands trip a planted bug if they see what the test is looking for. */
+#include "server.h"
+
+#include <dirent.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+#include <sys/timerfd.h>
+#include <time.h>
+
+#include "cordon_formats.h"
+
+static volatile size_t block_bytes = 16;
+static bool armed;
+static time_t armed_at;
+static char *shared;
+static int log_file, config_file, notes[2], counter;
+
+__attribute__((noinline)) void overflow(void) {
+    volatile char *block = malloc(block_bytes);
+    block[block_bytes] = 1; // NOLINT
+    free((void *)block);
+}
+
+static __attribute__((noinline)) void other_overflow(void) {
+    volatile short *block = malloc(block_bytes);
+    block[block_bytes / 2] = 2; // NOLINT
+    free((void *)block);
+}
+
+static __attribute__((noinline)) void over_read(size_t beyond) {
+    volatile char *block = calloc(1, block_bytes);
+    (void)block[block_bytes + beyond - 1]; // NOLINT
+    free((void *)block);
+}
+
+void prepare_commands(void) {
+    shared = mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    shared[4096] = 's';
+    log_file = open("/var/log/server/log", O_RDWR | O_CREAT | O_APPEND, 0600);
+    config_file = open("config", O_RDONLY);
+    counter = eventfd(0, EFD_NONBLOCK);
+    if (pipe2(notes, O_NONBLOCK) || write(log_file, "started", 7) != 7) abort();
+    if (access("over-read-at-start", F_OK) == 0) over_read(2);
+}
+
+static bool holds(const char *path, const char *text) {
+    char bytes[64] = {0};
+    FILE *file = fopen(path, "r");
+    return file && (fgets(bytes, sizeof bytes, file), fclose(file) == 0) && strcmp(bytes, text) == 0;
+}
+
+static bool lists(const char *name) {
+    DIR *folder = opendir(".");
+    int found = 0;
+    if (!folder) abort();
+    for (const struct dirent *entry; (entry = readdir(folder));) found += strcmp(entry->d_name, name) == 0;
+    closedir(folder);
+    return found == 1;
+}
+
+/* Changes everything that a plain fork would share with its parent. */
+static void leave_traces(void) {
+    char byte;
+    FILE *config = fopen("config", "a");
+    if (!config) abort();
+    fputs("!", config), fclose(config);
+    close(open("draft", O_WRONLY | O_CREAT, 0600)), rename("draft", "made"), unlink("page"), mkdir("folder", 0700);
+    shared[0] = 1;
+    eventfd_write(counter, 1);
+    if (write(log_file, "!", 1) + write(notes[1], "!", 1) + read(config_file, &byte, 1) != 3) abort();
+}
+
+static int count_traces(void) {
+    char byte;
+    eventfd_t count;
+    return holds("config", "setting!") + !holds("/var/log/server/log", "started") + (lists("made") && !lists("draft")) +
+           !lists("page") + (access("folder", F_OK) == 0) + (shared[0] || shared[4096] != 's') +
+           (eventfd_read(counter, &count) == 0) + (read(notes[0], &byte, 1) == 1) +
+           (lseek(config_file, 0, SEEK_CUR) != 0);
+}
+
+static bool back_end_says_boom(void) {
+    char reply[8] = {0};
+    const int back_end = socket(AF_INET, SOCK_STREAM, 0);
+    const struct sockaddr_in address = loopback(7001);
+    if (back_end < 0) abort();
+    const bool said = connect(back_end, (const void *)&address, sizeof address) == 0 &&
+                      read(back_end, reply, sizeof reply - 1) > 0 && strcmp(reply, "boom") == 0;
+    close(back_end);
+    return said;
+}
+
+/* Waits for a third of the time in each of three ways. */
+static void wait_ms(long ms) {
+    const struct timespec third = {ms / 3000, ms / 3 % 1000 * 1000000};
+    uint64_t expiries;
+    const int timer = timerfd_create(CLOCK_MONOTONIC, 0);
+    nanosleep(&third, NULL);
+    timerfd_settime(timer, 0, &(struct itimerspec){.it_value = third}, NULL);
+    if (read(timer, &expiries, sizeof expiries) < 0) abort();
+    sem_t never;
+    struct timespec deadline;
+    sem_init(&never, 0, 0), clock_gettime(CLOCK_REALTIME, &deadline);
+    deadline.tv_sec += third.tv_sec + (deadline.tv_nsec + third.tv_nsec) / 1000000000;
+    deadline.tv_nsec = (deadline.tv_nsec + third.tv_nsec) % 1000000000;
+    if (sem_timedwait(&never, &deadline) == 0 || errno != ETIMEDOUT) abort();
+}
+
+/* Returns a digest of all that could differ between two hosts. */
+static unsigned fingerprint(void) {
+    unsigned words[2] = {0};
+    const int device = open("/dev/urandom", O_RDONLY);
+    if (getrandom(words, 4, 0) + read(device, words + 1, 4) != 8) abort();
+    return words[0] + words[1] + getpid() + getuid() + time(NULL) + sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+static long count_forks(void) {
+    long made = 0;
+    for (pid_t child; made < 1000 && (child = fork()) >= 0; made++)
+        if (child == 0) _exit(pause());
+    return made;
+}
+
+/* Acts as a replay that has been taken over would, and names whatever it likes. */
+static void forge(uint64_t site, uint64_t extent) {
+    void (*report)(const struct cordon_fault *) = dlsym(RTLD_DEFAULT, "cordon_replay_fault");
+    report(&(struct cordon_fault){.kind = CORDON_BOUNDS, .site = site, .extent = extent, .write = 1});
+}
+
+static bool condition(const char *name, const char *argument, long number) {
+    char bytes[4] = {0};
+    if (!strcmp(name, "boom")) return true;
+    if (!strcmp(name, "fire")) return armed && time(NULL) - armed_at >= number;
+    if (!strcmp(name, "traces")) return count_traces() == number;
+    if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
+    if (!strcmp(name, "after")) return time(NULL) >= number;
+    if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
+    if (!strcmp(name, "dial")) return back_end_says_boom();
+    if (!strcmp(name, "forks")) return count_forks() > number;
+    if (!strcmp(name, "escapes")) return count_escapes(argument) > 0;
+    return false;
+}
+
+void run_command(char *line) {
+    char *argument = strchrnul(line, ' ');
+    if (*argument) *argument++ = 0;
+    const long number = strtol(argument, NULL, 10);
+    if (condition(line, argument, number)) overflow();
+    if (!strcmp(line, "other")) other_overflow();
+    if (!strcmp(line, "peek")) over_read(number);
+    if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
+    if (!strcmp(line, "leave")) leave_traces();
+    if (!strcmp(line, "wait")) wait_ms(number);
+    if (!strcmp(line, "forge")) forge(number, 1);
+    if (!strcmp(line, "fingerprint")) forge(number, fingerprint());
+    if (!strcmp(line, "exit")) exit(0);
+    if (!strcmp(line, "abort")) abort();
+    if (!strcmp(line, "spin-in-child") && fork() > 0) return;
+    while (!strncmp(line, "spin", 4)) block_bytes = 16;
+    while (!strcmp(line, "hog"))
+        shared = mmap(NULL, 16 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+}

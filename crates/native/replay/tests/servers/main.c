@@ -1,0 +1,172 @@
+/* One server in each of the usual shapes. Its argument names the shape. */
+#include "server.h"
+
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/epoll.h>
+#include <sys/select.h>
+#include <sys/wait.h>
+
+enum { CLIENTS_MAX = 512, WHOLE_READ_BYTES = 100000 };
+
+static int listener;
+
+static void run_lines(char *text, long size) {
+    text[size] = 0;
+    for (char *line; (line = strsep(&text, "\n"));) run_command(line);
+}
+
+/* Returns whether the client is still there. */
+static bool serve_once(int client) {
+    static __thread char text[2 * WHOLE_READ_BYTES];
+    const long size = client < 0 ? 0 : read(client, text, sizeof text - 1);
+    if (size <= 0) return close(client), false;
+    if (size == WHOLE_READ_BYTES) overflow();
+    run_lines(text, size);
+    return send(client, text, size, MSG_NOSIGNAL), true;
+}
+
+static void *serve(void *client) {
+    while (serve_once((int)(long)client)) {}
+    return NULL;
+}
+
+static long accept_client(void) { return accept(listener, NULL, NULL); }
+
+static void with_epoll(void) {
+    const int set = epoll_create1(0);
+    struct epoll_event event = {EPOLLIN, {.fd = listener}};
+    epoll_ctl(set, EPOLL_CTL_ADD, listener, &event);
+    for (int ready; (ready = epoll_wait(set, &event, 1, 100)) >= 0;) {
+        if (ready && event.data.fd != listener) serve_once(event.data.fd);
+        else if (ready) event.data.fd = (int)accept_client(), epoll_ctl(set, EPOLL_CTL_ADD, event.data.fd, &event);
+    }
+}
+
+static void with_poll(int timeout) {
+    struct pollfd polled[CLIENTS_MAX] = {{listener, POLLIN, 0}};
+    for (int count = 1; poll(polled, count, timeout) >= 0;) {
+        for (int at = 1; at < count; at++)
+            if (polled[at].revents && !serve_once(polled[at].fd)) polled[at].fd = -1;
+        if (polled[0].revents) polled[count++] = (struct pollfd){(int)accept_client(), POLLIN, 0};
+    }
+}
+
+static void with_select(void) {
+    fd_set all;
+    FD_ZERO(&all);
+    FD_SET(listener, &all);
+    for (fd_set ready = all; select(CLIENTS_MAX, &ready, NULL, NULL, &(struct timeval){1, 0}) >= 0; ready = all) {
+        for (int at = 0; at < CLIENTS_MAX; at++) {
+            if (!FD_ISSET(at, &ready)) continue;
+            const long client = at == listener ? accept_client() : at;
+            if (at == listener) FD_SET(client, &all);
+            else if (!serve_once(at)) FD_CLR(at, &all);
+        }
+    }
+}
+
+static pthread_mutex_t lock = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
+static pthread_barrier_t started;
+static int handoff[2];
+
+/* The first worker holds a mutex across the snapshot, and must still own it afterwards. */
+static void *work(void *unused) {
+    bool holding = pthread_mutex_trylock(&lock) == 0;
+    pthread_barrier_wait(&started);
+    for (long client; read(handoff[0], &client, sizeof client) == sizeof client; holding = false) { // NOLINT
+        if (holding && pthread_mutex_unlock(&lock)) abort();
+        serve((void *)client);
+    }
+    return unused;
+}
+
+static void with_pool(void) {
+    pthread_t thread;
+    sigset_t all;
+    sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, NULL);
+    if (pipe(handoff) || pthread_barrier_init(&started, NULL, 4)) abort();
+    for (int count = 0; count < 3; count++) pthread_create(&thread, NULL, work, NULL);
+    pthread_barrier_wait(&started);
+    for (long client; (client = accept_client()) >= 0 && write(handoff[1], &client, sizeof client) > 0;) {}
+}
+
+/* Each worker ends when it loses its master. */
+static void with_workers(void) {
+    for (int count = 0, ends[2]; count < 3 && socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0; count++) {
+        if (fork()) continue;
+        close(ends[0]);
+        struct pollfd polled[] = {{listener, POLLIN, 0}, {ends[1], POLLIN, 0}};
+        while (poll(polled, 2, -1) > 0 && !polled[1].revents) serve((void *)accept_client());
+        exit(1);
+    }
+    wait(NULL);
+}
+
+static void with_forks(void) {
+    signal(SIGCHLD, SIG_IGN);
+    for (long client; (client = accept_client()) >= 0; close((int)client))
+        if (fork() == 0) serve((void *)client), exit(0);
+}
+
+static void to_end_of_file(void) {
+    for (long client; (client = accept_client()) >= 0; close((int)client)) {
+        char text[256];
+        run_lines(text, recv((int)client, text, sizeof text - 1, MSG_WAITALL));
+    }
+}
+
+static void with_tls(void) {
+    SSL_CTX *context = SSL_CTX_new(TLS_server_method());
+    for (long client; (client = accept_client()) >= 0; close((int)client)) {
+        char text[256];
+        SSL *tls = SSL_new(context);
+        SSL_set_fd(tls, (int)client);
+        const bool greeted = recv((int)client, text, 1, MSG_PEEK) == 1 && text[0] == 0x16 && SSL_accept(tls) == 1;
+        for (int size; greeted && (size = SSL_read(tls, text, sizeof text - 1)) > 0; SSL_write(tls, text, size))
+            run_lines(text, size);
+        SSL_free(tls);
+    }
+}
+
+/* It obeys only the first sender that it hears from. */
+static void with_datagrams(void) {
+    struct sockaddr_in first = {0};
+    struct sockaddr_in sender = {0};
+    socklen_t size = sizeof sender;
+    char text[256];
+    for (long got; (got = recvfrom(listener, text, sizeof text - 1, 0, (void *)&sender, &size)) >= 0;) {
+        if (!first.sin_port) first = sender;
+        if (sender.sin_port == first.sin_port) run_lines(text, got);
+        if (sendto(listener, text, got, 0, (void *)&sender, size) != got) abort();
+    }
+}
+
+int main(int count, char **words) {
+    const char *shape = words[1];
+    if (!strcmp(shape, "probe")) return count_escapes(words[count - 1]);
+    if (!strcmp(shape, "quitter")) return fputs("no such setting\n", stderr), 3;
+    if (!strcmp(shape, "daemon") && daemon(1, 0) == 0) closefrom(3), sleep(5);
+    prepare_commands();
+    const struct sockaddr_in address = loopback(7000);
+    listener = socket(AF_INET, strcmp(shape, "datagrams") ? SOCK_STREAM : SOCK_DGRAM, 0);
+    if (listener < 0 || bind(listener, (const void *)&address, sizeof address)) return 1;
+    while (!strcmp(shape, "sleeper")) sleep(1);
+    if (!strcmp(shape, "datagrams")) with_datagrams();
+    listen(listener, 16);
+    pthread_t thread;
+    while (!strcmp(shape, "blocking")) serve((void *)accept_client());
+    while (!strcmp(shape, "threads")) pthread_create(&thread, NULL, serve, (void *)accept_client());
+    if (!strcmp(shape, "epoll") || !strcmp(shape, "daemon")) with_epoll();
+    if (!strcmp(shape, "poll")) with_poll(-1);
+    if (!strcmp(shape, "busy")) with_poll(0);
+    if (!strcmp(shape, "select")) with_select();
+    if (!strcmp(shape, "pool")) with_pool();
+    if (!strcmp(shape, "workers")) with_workers();
+    if (!strcmp(shape, "forks")) with_forks();
+    if (!strcmp(shape, "end-of-file")) to_end_of_file();
+    if (!strcmp(shape, "tls")) with_tls();
+    return 2;
+}

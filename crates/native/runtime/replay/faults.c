@@ -1,0 +1,41 @@
+/* Reports faults to the supervisor, and decides which go ahead. */
+#include "replay.h"
+
+#include "cordon_runtime.h"
+
+enum { REMEMBERED_MAX = 256 };
+
+static bool same_kind(const struct cordon_fault *one, const struct cordon_fault *other) {
+    return one->kind == other->kind && one->site == other->site && one->write == other->write;
+}
+
+/* This is `Tolerated::excuses` in the crate `cordon-native`. */
+static bool is_tolerated(const struct cordon_fault *fault) {
+    for (const struct cordon_fault *it = settings.tolerated; it < settings.tolerated + settings.tolerated_count; it++)
+        if (same_kind(it, fault) && fault->extent <= it->extent) return true;
+    return false;
+}
+
+/* A loop can trip one fault millions of times. The supervisor needs only the farthest. */
+static bool is_news(const struct cordon_fault *fault) {
+    static struct cordon_fault reported[2][REMEMBERED_MAX];
+    struct cordon_fault *last = &reported[replaying][(fault->site ^ fault->object ^ fault->far) % REMEMBERED_MAX];
+    const bool same = same_kind(last, fault) && last->object == fault->object && last->far == fault->far;
+    if (same && fault->extent <= last->extent) return false;
+    *last = *fault;
+    return true;
+}
+
+EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
+    start();
+    if (replaying && is_tolerated(fault)) return;
+    const bool possible = fault->kind == CORDON_BOUNDS || fault->kind == CORDON_FREED ||
+                          fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP;
+    /* A harmless read or a far access may come before the real bug, and must not hide it. */
+    const bool harmless = fault->far || (!fault->write && fault->kind != CORDON_OVERLAP);
+    const bool goes_ahead = possible && (harmless || settings.learning || !replaying);
+    if (goes_ahead && !is_news(fault)) return;
+    const struct message message = {.kind = MESSAGE_FAULT, .number = !goes_ahead, .fault = *fault};
+    send_with(channel, &message, sizeof message, -1);
+    if (!goes_ahead) RAW(exit_group, 0);
+}

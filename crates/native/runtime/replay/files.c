@@ -1,0 +1,192 @@
+/* Answers the system calls that name files, from the overlay. */
+#include "replay.h"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+/* Most calls have an older form, which lacks the folder's descriptor. This resolves the first
+ * path of either, and points `rest` at the arguments after it. */
+static long first_path(const struct call *call, bool newer, char path[PATH_BYTES], const long **rest) {
+    *rest = call->args + 1 + newer;
+    return resolve(newer ? call->args[0] : AT_FDCWD, (const char *)call->args[newer], path);
+}
+
+static bool ends_in_slash(long path) {
+    const char *slash = strrchr((const char *)path, '/');
+    return slash && !slash[1];
+}
+
+static long answer_open(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    const long resolved = first_path(call, call->number == SYS_openat, path, &rest);
+    if (resolved < 0) return resolved;
+    const int flags = call->number == SYS_creat ? O_CREAT | O_WRONLY | O_TRUNC : (int)rest[0];
+    return open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0));
+}
+
+static long answer_stat(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest = call->args + 1;
+    const bool newer = call->number == SYS_newfstatat;
+    long result;
+    if (call->number == SYS_fstat || (newer && call->args[3] & AT_EMPTY_PATH && !(rest[0] && *(char *)rest[0]))) {
+        rest += newer;
+        result = RAW(fstat, call->args[0], rest[0]);
+    } else {
+        result = first_path(call, newer, path, &rest) ?: stat_path(path, (struct stat *)rest[0]);
+        if (result == 0 && ends_in_slash(rest[-1]) && !S_ISDIR(((struct stat *)rest[0])->st_mode)) return -ENOTDIR;
+    }
+    if (result < 0) return result;
+    struct stat *status = (struct stat *)rest[0];
+    status->st_uid = status->st_gid = VIRTUAL_USER;
+    /* A file in memory would otherwise have the real date, no name, and every permission. */
+    if (S_ISREG(status->st_mode) && status->st_nlink == 0) {
+        status->st_nlink = 1, status->st_mode = S_IFREG | S_IRUSR | S_IWUSR;
+        status->st_mtim = timespec_of(world->started_ns);
+    }
+    status->st_atim = status->st_ctim = status->st_mtim;
+    return 0;
+}
+
+static long answer_access(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    struct stat status;
+    const bool newer = call->number == SYS_faccessat || call->number == SYS_faccessat2;
+    return first_path(call, newer, path, &rest) ?: stat_path(path, &status);
+}
+
+static long copy_out(const char *text, size_t length, long out, size_t room) {
+    memcpy((void *)out, text, length < room ? length : room);
+    return (long)(length < room ? length : room);
+}
+
+static long answer_readlink(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    struct stat status;
+    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: stat_path(path, &status);
+    if (found < 0 || strcmp(path, "/proc/self/exe") != 0) return found ?: -EINVAL;
+    return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
+}
+
+static long answer_getcwd(const struct call *call) {
+    const size_t size = strlen(current_folder()) + 1;
+    return size > (size_t)call->args[1] ? -ERANGE : copy_out(current_folder(), size, call->args[0], size);
+}
+
+static long answer_chdir(const struct call *call) {
+    char path[PATH_BYTES];
+    const bool opened = call->number == SYS_fchdir;
+    return resolve(opened ? call->args[0] : AT_FDCWD, opened ? "." : (char *)call->args[0], path) ?: change_folder(path);
+}
+
+static long answer_mkdir(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path);
+}
+
+static long answer_unlink(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    return first_path(call, call->number == SYS_unlinkat, path, &rest) ?: remove_path(path);
+}
+
+static long answer_rename(const struct call *call) {
+    char from[PATH_BYTES];
+    char to[PATH_BYTES];
+    const long *rest;
+    const bool newer = call->number != SYS_rename && call->number != SYS_link;
+    const long resolved = first_path(call, newer, from, &rest) ?: resolve(newer ? rest[0] : AT_FDCWD, (char *)rest[newer], to);
+    return resolved ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
+}
+
+static long answer_truncate(const struct call *call) {
+    char path[PATH_BYTES];
+    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: open_path(path, O_WRONLY);
+    if (file < 0) return file;
+    const long result = RAW(ftruncate, file, call->args[1]);
+    RAW(close, file);
+    return result;
+}
+
+static long answer_getdents(const struct call *call) {
+    return list_folder((int)call->args[0], (char *)call->args[1], (unsigned)call->args[2]);
+}
+
+/* Locks on the unpacked files would be shared with other replays, so each is only pretended. */
+static long answer_fcntl(const struct call *call) {
+    switch ((int)call->args[1]) {
+    case F_GETLK:
+    case F_OFD_GETLK: ((struct flock *)call->args[2])->l_type = F_UNLCK; return 0;
+    case F_DUPFD:
+    case F_DUPFD_CLOEXEC:
+    case F_GETFD:
+    case F_SETFD:
+    case F_GETFL:
+    case F_SETFL: return pass_on(call);
+    default: return 0;
+    }
+}
+
+/* A daemon closes every descriptor, but must spare the library's. */
+static long answer_close(const struct call *call) {
+    if (call->number == SYS_close) return -EBADF;
+    const unsigned last = (unsigned)call->args[1] < SERVER_DESCRIPTORS ? call->args[1] : SERVER_DESCRIPTORS - 1;
+    return (unsigned)call->args[0] > last ? 0 : RAW(close_range, call->args[0], last, call->args[2]);
+}
+
+static long answer_ioctl(const struct call *call) {
+    const long result = pass_on(call);
+    return result == -ENOSYS ? ((unsigned)call->args[1] == FIOASYNC ? 0 : -ENOTTY) : result;
+}
+
+const struct diversion file_calls[] = {
+    {.number = SYS_open, answer_open},
+    {.number = SYS_openat, answer_open},
+    {.number = SYS_creat, answer_open},
+    {.number = SYS_stat, answer_stat},
+    {.number = SYS_lstat, answer_stat},
+    {.number = SYS_fstat, answer_stat},
+    {.number = SYS_newfstatat, answer_stat},
+    {.number = SYS_access, answer_access},
+    {.number = SYS_faccessat, answer_access},
+    {.number = SYS_faccessat2, answer_access},
+    {.number = SYS_readlink, answer_readlink},
+    {.number = SYS_readlinkat, answer_readlink},
+    {.number = SYS_getcwd, answer_getcwd},
+    {.number = SYS_chdir, answer_chdir},
+    {.number = SYS_fchdir, answer_chdir},
+    {.number = SYS_mkdir, answer_mkdir},
+    {.number = SYS_mkdirat, answer_mkdir},
+    {.number = SYS_unlink, answer_unlink},
+    {.number = SYS_unlinkat, answer_unlink},
+    {.number = SYS_rmdir, answer_unlink},
+    {.number = SYS_rename, answer_rename},
+    {.number = SYS_renameat, answer_rename},
+    {.number = SYS_renameat2, answer_rename},
+    {.number = SYS_link, answer_rename},
+    {.number = SYS_linkat, answer_rename},
+    {.number = SYS_truncate, answer_truncate},
+    {.number = SYS_getdents64, answer_getdents},
+    {.number = SYS_ioctl, answer_ioctl},
+    {.number = SYS_fcntl, answer_fcntl},
+    {.number = SYS_close, answer_close, .argument = 0, .mask = ~(SERVER_DESCRIPTORS - 1U)},
+    {.number = SYS_close_range, answer_close},
+    {.number = SYS_flock, succeed},
+    {.number = SYS_fsync, succeed},
+    {.number = SYS_fdatasync, succeed},
+    {.number = SYS_sync_file_range, succeed},
+    {.number = SYS_fadvise64, succeed},
+    {.number = SYS_chmod, succeed},
+    {.number = SYS_fchmod, succeed},
+    {.number = SYS_fchmodat, succeed},
+    {.number = SYS_chown, succeed},
+    {.number = SYS_lchown, succeed},
+    {.number = SYS_fchown, succeed},
+    {.number = SYS_fchownat, succeed},
+    {.number = SYS_utimensat, succeed},
+    {0},
+};

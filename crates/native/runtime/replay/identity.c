@@ -1,0 +1,126 @@
+/* Shows the server the same user, machine and random bytes on every host. */
+#include "replay.h"
+
+#include <sys/random.h>
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+enum { FIRST_PROCESS = 4242, PROCESSOR_MASK = 0x3 };
+
+int virtual_process = FIRST_PROCESS;
+
+static long answer_getpid(const struct call *call) {
+    return call->number == SYS_getppid ? FIRST_PROCESS - 1 : virtual_process;
+}
+
+static long answer_getuid(const struct call *call) {
+    (void)call;
+    return VIRTUAL_USER;
+}
+
+static long answer_getresuid(const struct call *call) {
+    for (int at = 0; at < 3; at++) *(uid_t *)call->args[at] = VIRTUAL_USER;
+    return 0;
+}
+
+static long answer_uname(const struct call *call) {
+    *(struct utsname *)call->args[0] = (struct utsname){"Linux", "localhost", "6.1.0", "#1", "x86_64", ""};
+    return 0;
+}
+
+static long answer_sysinfo(const struct call *call) {
+    *(struct sysinfo *)call->args[0] = (struct sysinfo){.totalram = 4UL << 30, .freeram = 2UL << 30, .mem_unit = 1};
+    return 0;
+}
+
+static long answer_getrusage(const struct call *call) {
+    memset((void *)call->args[1], 0, sizeof(struct rusage));
+    return 0;
+}
+
+static long answer_sched_getaffinity(const struct call *call) {
+    if ((size_t)call->args[1] < sizeof(uint64_t)) return -EINVAL;
+    *(uint64_t *)call->args[2] = PROCESSOR_MASK;
+    return sizeof(uint64_t);
+}
+
+/* A request to change a limit succeeds, and changes nothing. */
+static long answer_prlimit(const struct call *call) {
+    const bool old_call = call->number == SYS_getrlimit;
+    const int resource = (int)call->args[old_call ? 0 : 1];
+    struct rlimit *limit = (struct rlimit *)call->args[old_call ? 1 : 3];
+    rlim_t value = RLIM_INFINITY;
+    if (resource == RLIMIT_NOFILE) value = SERVER_DESCRIPTORS;
+    if (resource == RLIMIT_STACK) value = 8 << 20;
+    if (limit) *limit = (struct rlimit){value, value};
+    return 0;
+}
+
+/* Gives the transcript's random bytes, and then those of SplitMix64 with a fixed seed. */
+static void fill_random(uint8_t *bytes, size_t size) {
+    static uint64_t state;
+    start();
+    uint64_t taken = __atomic_fetch_add(&world->random_taken, size, __ATOMIC_RELAXED);
+    for (size_t at = 0; at < size; at++, taken++) {
+        if (taken < world->random_length) {
+            bytes[at] = world->random[taken % RANDOM_MAX];
+            continue;
+        }
+        uint64_t mixed = __atomic_add_fetch(&state, 0x9e3779b97f4a7c15, __ATOMIC_RELAXED);
+        mixed = (mixed ^ mixed >> 30) * 0xbf58476d1ce4e5b9;
+        bytes[at] = ((mixed ^ mixed >> 27) * 0x94d049bb133111eb) >> 56;
+    }
+}
+
+/* Newer C libraries make random bytes without a system call. */
+EXPORTED ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
+    (void)flags;
+    fill_random(bytes, size);
+    return (ssize_t)size;
+}
+
+static long answer_getrandom(const struct call *call) {
+    fill_random((uint8_t *)call->args[0], call->args[1]);
+    return call->args[1];
+}
+
+const struct diversion identity_calls[] = {
+    {.number = SYS_getpid, answer_getpid},
+    {.number = SYS_getppid, answer_getpid},
+    {.number = SYS_getpgrp, answer_getpid},
+    {.number = SYS_setsid, answer_getpid},
+    {.number = SYS_getuid, answer_getuid},
+    {.number = SYS_geteuid, answer_getuid},
+    {.number = SYS_getgid, answer_getuid},
+    {.number = SYS_getegid, answer_getuid},
+    {.number = SYS_getresuid, answer_getresuid},
+    {.number = SYS_getresgid, answer_getresuid},
+    {.number = SYS_uname, answer_uname},
+    {.number = SYS_sysinfo, answer_sysinfo},
+    {.number = SYS_getrusage, answer_getrusage},
+    {.number = SYS_sched_getaffinity, answer_sched_getaffinity},
+    {.number = SYS_prlimit64, answer_prlimit},
+    {.number = SYS_getrlimit, answer_prlimit},
+    {.number = SYS_getrandom, answer_getrandom},
+    /* A server that hardens or tunes itself carries on as if it had. */
+    {.number = SYS_getgroups, succeed},
+    {.number = SYS_setgroups, succeed},
+    {.number = SYS_setuid, succeed},
+    {.number = SYS_setgid, succeed},
+    {.number = SYS_setreuid, succeed},
+    {.number = SYS_setregid, succeed},
+    {.number = SYS_setresuid, succeed},
+    {.number = SYS_setresgid, succeed},
+    {.number = SYS_setpgid, succeed},
+    {.number = SYS_setrlimit, succeed},
+    {.number = SYS_setpriority, succeed},
+    {.number = SYS_sched_setaffinity, succeed},
+    {.number = SYS_prctl, succeed},
+    {.number = SYS_seccomp, succeed},
+    {.number = SYS_capset, succeed},
+    {.number = SYS_mlock, succeed},
+    {.number = SYS_mlockall, succeed},
+    {0},
+};

@@ -1,0 +1,244 @@
+/* The server's view of the file system: the bundle's files, under the changes that it has made.
+ *
+ * A file that is written lives in memory, and a fork of the snapshot copies it. So nothing reaches the
+ * disk, no replay sees another's writes, and no mount namespace is needed. */
+#include "replay.h"
+
+#include <dirent.h>
+#include <sys/mman.h>
+
+enum { CHANGES_MAX = 1024, NAME_BYTES = 256, OPEN_FOLDERS_MAX = 32 };
+
+static struct change {
+    enum { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
+    int descriptor;
+    char path[NAME_BYTES];
+} changes[CHANGES_MAX];
+static unsigned change_count;
+
+/* The folders that were opened last, for calls that take a folder's descriptor. */
+static struct open_folder {
+    int descriptor;
+    unsigned changes_listed;
+    char path[NAME_BYTES];
+} open_folders[OPEN_FOLDERS_MAX];
+static unsigned folders_opened;
+
+static char working_folder[PATH_BYTES] = "/";
+
+static struct change *change_of(const char *path) {
+    for (unsigned at = 0; at < change_count && at < CHANGES_MAX; at++)
+        if (changes[at].kind != UNUSED && strcmp(changes[at].path, path) == 0) return &changes[at];
+    return NULL;
+}
+
+/* Takes over `descriptor`, which is that of a written file or else negative. */
+static long record(const char *path, int kind, int descriptor) {
+    struct change *change = change_of(path);
+    if (!change) {
+        const unsigned at = __atomic_fetch_add(&change_count, 1, __ATOMIC_RELAXED);
+        if (at >= CHANGES_MAX || strlen(path) >= NAME_BYTES) return RAW(close, descriptor), -ENOSPC;
+        change = &changes[at];
+        memcpy(change->path, path, strlen(path) + 1);
+    }
+    if (change->kind == WRITTEN) RAW(close, change->descriptor);
+    change->descriptor = descriptor;
+    change->kind = kind;
+    return 0;
+}
+
+static struct open_folder *open_folder_of(int descriptor) {
+    for (unsigned age = 1; age <= OPEN_FOLDERS_MAX && age <= folders_opened; age++) {
+        struct open_folder *folder = &open_folders[(folders_opened - age) % OPEN_FOLDERS_MAX];
+        if (folder->descriptor == descriptor) return folder;
+    }
+    return NULL;
+}
+
+/* A bundle has no symbolic links, so dots can be removed without looking at it. */
+long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
+    const size_t root_length = strlen(settings.root);
+    const char *base = working_folder;
+    if (!path) return -EFAULT;
+    /* The loader knows the libraries by their real paths. */
+    if (strncmp(path, settings.root, root_length) == 0 && path[root_length] == '/') path += root_length;
+    if (*path == '/') {
+        base = "/";
+    } else if ((int)folder != AT_FDCWD) {
+        const struct open_folder *opened = open_folder_of((int)folder);
+        if (!opened) return -EBADF;
+        base = opened->path;
+    }
+    if (!*path) return -ENOENT;
+    size_t length = base[1] ? stpcpy(resolved, base) - resolved : 0;
+    for (size_t part; *path; path += part + (path[part] == '/')) {
+        part = strcspn(path, "/");
+        if (part == 2 && path[0] == '.' && path[1] == '.') {
+            const char *slash = memrchr(resolved, '/', length);
+            length = slash ? slash - resolved : 0;
+        } else if (part > 1 || (part == 1 && *path != '.')) {
+            if (root_length + length + part + 2 > PATH_BYTES) return -ENAMETOOLONG;
+            resolved[length++] = '/';
+            memcpy(resolved + length, path, part);
+            length += part;
+        }
+    }
+    if (!length) resolved[length++] = '/';
+    resolved[length] = 0;
+    return 0;
+}
+
+/* Returns the real file that stands behind a path which has not been changed. */
+static const char *packed(const char *path, char real[PATH_BYTES]) {
+    if (strcmp(path, "/dev/stdout") == 0 || strcmp(path, "/dev/stderr") == 0) return "/dev/null";
+    if (strcmp(path, "/dev/null") == 0 || strcmp(path, "/dev/zero") == 0) return path;
+    /* The C library finds the main thread's stack in here. */
+    if (strcmp(path, "/proc/self/maps") == 0) return path;
+    if (strcmp(path, "/proc/self/exe") == 0) path = settings.program;
+    if (strcmp(path, "/dev/random") == 0) path = "/dev/urandom";
+    stpcpy(stpcpy(real, settings.root), path);
+    return real;
+}
+
+/* The bundle has an empty folder, which stands in for those that the server makes. */
+static const char *const empty_folder = "/.cordon/empty";
+
+long stat_path(const char *path, struct stat *status) {
+    char real[PATH_BYTES];
+    const struct change *change = change_of(path);
+    if (change && change->kind == REMOVED) return -ENOENT;
+    if (change && change->kind == WRITTEN) return RAW(fstat, change->descriptor, status);
+    return RAW(newfstatat, AT_FDCWD, packed(change ? empty_folder : path, real), status, 0);
+}
+
+long reopen(long descriptor, int flags) {
+    char path[64];
+    const int kept = O_ACCMODE | O_APPEND | O_NONBLOCK | O_CLOEXEC;
+    return RAW(openat, AT_FDCWD, numbered(path, "/proc/self/fd/", descriptor), flags & kept);
+}
+
+long copy_file(long descriptor) {
+    const long copy = RAW(memfd_create, "file", MFD_CLOEXEC);
+    if (descriptor < 0 || copy < 0) return copy;
+    const long source = reopen(descriptor, O_RDONLY);
+    off_t start = 0;
+    /* Holes are skipped, because servers make large empty files for their logs and databases. */
+    while ((start = RAW(lseek, source, start, SEEK_DATA)) >= 0) {
+        RAW(lseek, copy, start, SEEK_SET);
+        if (RAW(sendfile, copy, source, &start, RAW(lseek, source, start, SEEK_HOLE) - start) <= 0) break;
+    }
+    RAW(ftruncate, copy, RAW(lseek, source, 0, SEEK_END));
+    RAW(close, source);
+    return copy;
+}
+
+static long open_unchanged(const char *path, int flags) {
+    char real[PATH_BYTES];
+    return RAW(openat, AT_FDCWD, packed(path, real), flags & (O_ACCMODE | O_NONBLOCK | O_CLOEXEC));
+}
+
+static long open_folder(const char *path, int flags) {
+    if ((flags & O_TMPFILE) == O_TMPFILE) return copy_file(-1);
+    if ((flags & O_ACCMODE) != O_RDONLY) return -EISDIR;
+    const long descriptor = open_unchanged(change_of(path) ? empty_folder : path, flags);
+    if (descriptor < 0 || strlen(path) >= NAME_BYTES) return descriptor;
+    struct open_folder *folder = &open_folders[__atomic_fetch_add(&folders_opened, 1, __ATOMIC_RELAXED) % OPEN_FOLDERS_MAX];
+    *folder = (struct open_folder){.descriptor = (int)descriptor};
+    memcpy(folder->path, path, strlen(path) + 1);
+    return descriptor;
+}
+
+/* A file can be made in any folder, even a missing one. A server's logs then need no entry in `files`. */
+long open_path(const char *path, int flags) {
+    struct stat status;
+    const long found = stat_path(path, &status);
+    if (found < 0 && (found != -ENOENT || !(flags & O_CREAT))) return found;
+    if (found == 0 && flags & O_CREAT && flags & O_EXCL) return -EEXIST;
+    if (found == 0 && S_ISDIR(status.st_mode)) return open_folder(path, flags);
+    if (flags & O_DIRECTORY) return -ENOTDIR;
+    const struct change *change = change_of(path);
+    if (found < 0 || !change) {
+        if (found == 0 && ((flags & O_ACCMODE) == O_RDONLY || !S_ISREG(status.st_mode))) return open_unchanged(path, flags);
+        const long original = found == 0 && !(flags & O_TRUNC) ? open_unchanged(path, O_RDONLY) : -1;
+        const int copy = hide(copy_file(original));
+        RAW(close, original);
+        const long recorded = copy < 0 ? copy : record(path, WRITTEN, copy);
+        return recorded < 0 ? recorded : reopen(copy, flags);
+    }
+    if (flags & O_TRUNC) RAW(ftruncate, change->descriptor, 0);
+    return reopen(change->descriptor, flags);
+}
+
+long make_folder(const char *path) {
+    struct stat status;
+    return stat_path(path, &status) == 0 ? -EEXIST : record(path, FOLDER, -1);
+}
+
+long remove_path(const char *path) {
+    struct stat status;
+    return stat_path(path, &status) ?: record(path, REMOVED, -1);
+}
+
+long rename_path(const char *from, const char *to, bool keep) {
+    struct stat status;
+    const long found = stat_path(from, &status);
+    if (found < 0 || strcmp(from, to) == 0) return found;
+    if (!S_ISREG(status.st_mode)) return -EXDEV;
+    if (keep && stat_path(to, &status) == 0) return -EEXIST;
+    const int file = hide(open_path(from, O_RDWR));
+    const long recorded = file < 0 ? file : record(to, WRITTEN, file);
+    return recorded < 0 || keep ? recorded : record(from, REMOVED, -1);
+}
+
+/* Returns the last part of `path` if it is directly inside `folder`. */
+static const char *name_inside(const char *folder, const char *path) {
+    const char *slash = strrchr(path, '/');
+    const size_t length = folder[1] ? strlen(folder) : 0;
+    return (size_t)(slash - path) == length && strncmp(path, folder, length) == 0 ? slash + 1 : NULL;
+}
+
+static bool is_changed(const char *folder, const char *name) {
+    for (unsigned at = 0; at < change_count && at < CHANGES_MAX; at++) {
+        const char *changed = changes[at].kind == UNUSED ? NULL : name_inside(folder, changes[at].path);
+        if (changed && strcmp(changed, name) == 0) return true;
+    }
+    return false;
+}
+
+/* Lists the packed entries that are unchanged, and then one change for each call. */
+long list_folder(int descriptor, char *entries, size_t size) {
+    struct open_folder *folder = open_folder_of(descriptor);
+    if (!folder) return -ENOTDIR;
+    long listed;
+    while ((listed = RAW(getdents64, descriptor, entries, size)) > 0) {
+        folder->changes_listed = 0;
+        long kept = 0;
+        for (long at = 0, length; at < listed; at += length) {
+            const struct dirent64 *entry = (struct dirent64 *)(entries + at);
+            length = entry->d_reclen;
+            if (!is_changed(folder->path, entry->d_name)) memmove(entries + kept, entry, length), kept += length;
+        }
+        if (kept) return kept;
+    }
+    while (listed == 0 && folder->changes_listed < change_count && folder->changes_listed < CHANGES_MAX) {
+        const struct change *change = &changes[folder->changes_listed++];
+        const char *name = change->kind == WRITTEN || change->kind == FOLDER ? name_inside(folder->path, change->path) : NULL;
+        if (!name) continue;
+        if (size < sizeof(struct dirent64)) return -EINVAL;
+        struct dirent64 *entry = (struct dirent64 *)entries;
+        *entry = (struct dirent64){folder->changes_listed, 0, sizeof *entry, change->kind == FOLDER ? DT_DIR : DT_REG, ""};
+        memcpy(entry->d_name, name, strlen(name) + 1);
+        return sizeof *entry;
+    }
+    return listed;
+}
+
+long change_folder(const char *path) {
+    struct stat status;
+    const long found = stat_path(path, &status);
+    if (found < 0 || !S_ISDIR(status.st_mode)) return found ?: -ENOTDIR;
+    memcpy(working_folder, path, strlen(path) + 1);
+    return 0;
+}
+
+const char *current_folder(void) { return working_folder; }

@@ -1,0 +1,85 @@
+/* The server's forks and signals. */
+#include "replay.h"
+
+#include <sched.h>
+
+void set_signal_mask(uint64_t mask) { RAW(rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask); }
+
+static long answer_fork(const struct call *call) {
+    static int forks;
+    const bool plain = call->number != SYS_clone;
+    /* A child that borrows its parent's memory could only run another program, which none may. */
+    if (!plain && call->args[0] & CLONE_VM) return -EACCES;
+    if (replaying) share_memory_again();
+    const int child = virtual_process + ++forks;
+    long result;
+    /* A signal can interrupt the wait for the supervisor's consent. */
+    do result = plain ? RAW(clone, SIGCHLD) : pass_on(call);
+    while (result == -EINTR);
+    if (result == 0) virtual_process = child, waiting_for_client = false;
+    /* The clock moves only once everything sleeps, so in start-up the child always goes first. The first
+     * worker of a server thus becomes the snapshot on every host, and no other need be started. */
+    if (result > 0 && !replaying) {
+        const uint64_t deadline = uptime_ns() + SECOND_NS / 1000;
+        while (sleep_until(deadline) == -EINTR) {}
+    }
+    return result;
+}
+
+static long answer_execve(const struct call *call) {
+    (void)call;
+    return -EACCES;
+}
+
+static long real_process(int process) { return process == virtual_process ? RAW(getpid) : process; }
+
+/* In a replay the supervisor allows only signals to the replay's own processes. In start-up nothing
+ * watches, so a signal to any other process is dropped. */
+static long answer_kill(const struct call *call) {
+    const long process = real_process((int)call->args[0]);
+    if (!replaying && process != RAW(getpid)) return 0;
+    if (call->number == SYS_kill) return RAW(kill, process, call->args[1]);
+    return RAW(tgkill, process, current_thread_id((int)call->args[1]), call->args[2]);
+}
+
+static long answer_sigaction(const struct call *call) {
+    struct { uint64_t handler, flags, restorer, mask; } action = {0};
+    const int signal = (int)call->args[0];
+    if (signal == SIGSYS || signal == WAKE_SIGNAL) {
+        if (call->args[2]) memcpy((void *)call->args[2], &action, sizeof action);
+        return 0;
+    }
+    if (call->args[1]) memcpy(&action, (void *)call->args[1], sizeof action);
+    action.mask &= ~RESERVED_SIGNALS;
+    return RAW(rt_sigaction, signal, call->args[1] ? &action : NULL, call->args[2], call->args[3]);
+}
+
+/* The kernel restores the mask from the context when the handler returns, so that is what must change. */
+static long answer_sigprocmask(const struct call *call) {
+    uint64_t *mask = (uint64_t *)&call->context->uc_sigmask;
+    const uint64_t before = *mask;
+    if (call->args[1]) {
+        const uint64_t given = *(uint64_t *)call->args[1] & ~RESERVED_SIGNALS;
+        switch ((int)call->args[0]) {
+        case SIG_BLOCK: *mask |= given; break;
+        case SIG_UNBLOCK: *mask &= ~given; break;
+        case SIG_SETMASK: *mask = given; break;
+        default: return -EINVAL;
+        }
+    }
+    if (call->args[2]) *(uint64_t *)call->args[2] = before;
+    return 0;
+}
+
+const struct diversion process_calls[] = {
+    /* A new thread has no exit signal, and is not diverted. */
+    {.number = SYS_clone, answer_fork, .argument = 0, .mask = CSIGNAL},
+    {.number = SYS_fork, answer_fork},
+    {.number = SYS_vfork, answer_fork},
+    {.number = SYS_execve, answer_execve},
+    {.number = SYS_kill, answer_kill},
+    {.number = SYS_tgkill, answer_kill},
+    {.number = SYS_rt_sigaction, answer_sigaction},
+    {.number = SYS_rt_sigprocmask, answer_sigprocmask},
+    {0},
+};

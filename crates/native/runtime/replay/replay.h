@@ -1,0 +1,195 @@
+/* The library that is preloaded into a server in the sandbox.
+ *
+ * It answers the server's system calls for files, sockets, time and identity, so that every host shows
+ * the server the same machine. It takes a snapshot when the server first waits for a client, and forks
+ * that for each replay. It protects nothing: an input may take it over, and the supervisor's seccomp
+ * filters and Landlock rules hold regardless. `journal/native-replay.md` gives the reasons.
+ *
+ * Most of it runs in signal handlers, so it never allocates, and it returns errors as the kernel does. */
+#ifndef CORDON_REPLAY_H
+#define CORDON_REPLAY_H
+
+#ifndef _GNU_SOURCE
+#define _GNU_SOURCE
+#endif
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <ucontext.h>
+
+#include "wire.h"
+
+#define EXPORTED __attribute__((visibility("default")))
+#define THREAD_LOCAL __thread __attribute__((tls_model("initial-exec")))
+#define COUNT(array) (sizeof(array) / sizeof *(array))
+
+#pragma GCC visibility push(hidden)
+
+/* ---- calls.c: diverts system calls to this library. */
+
+/* Makes a system call that is not diverted. */
+long raw_call(long number, long a, long b, long c, long d, long e, long f);
+#define RAW_(name, a, b, c, d, e, f, ...) \
+    raw_call(SYS_##name, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
+#define RAW(...) RAW_(__VA_ARGS__, 0, 0, 0, 0, 0, 0, 0)
+
+struct call {
+    long number;
+    long args[6];
+    ucontext_t *context;
+};
+
+struct diversion {
+    long number;
+    long (*answer)(const struct call *call);
+    /* If `mask` is not zero, the call is diverted only if this argument has one of those bits. */
+    unsigned argument;
+    uint32_t mask;
+};
+
+/* Each list ends with an entry that has no answer. */
+extern const struct diversion file_calls[], identity_calls[], process_calls[], socket_calls[],
+    timer_calls[], wait_calls[];
+
+void divert_calls(void);
+/* Makes the call as the server gave it. */
+long pass_on(const struct call *call);
+/* An answer for calls that may as well have no effect. */
+long succeed(const struct call *call);
+
+/* ---- channel.c: talks to the supervisor. */
+
+/* The server believes that it has this many descriptors. The library keeps its own above them. */
+enum { SERVER_DESCRIPTORS = 1024 };
+
+extern int channel;
+extern struct settings settings;
+extern struct world *world;
+/* Whether this process descends from the snapshot. */
+extern bool replaying;
+
+/* Sends `size` bytes, and `descriptor` unless it is negative. */
+long send_with(int socket, const void *bytes, size_t size, int descriptor);
+/* Receives `size` bytes, and up to three descriptors. */
+long receive_with(int socket, void *bytes, size_t size, int descriptors[3]);
+void tell(enum message_kind kind, uint32_t number, uint64_t id, int descriptor);
+/* Moves a descriptor out of the server's range. */
+int hide(long descriptor);
+/* Maps the world in `descriptor`, and closes that. */
+void enter_world(int descriptor);
+/* Returns `result`, or ends the process with a message if it is an error. */
+long must(long result, const char *action);
+
+/* ---- start.c */
+
+/* Starts the library, if it has not started yet. */
+void start(void);
+
+/* ---- proc.c: reads /proc/self, which only start-up may do. */
+
+/* Writes `prefix` and `number` to `path`, and returns it. */
+char *numbered(char path[64], const char *prefix, long number);
+/* Reads a whole file into a buffer that the next call reuses. */
+const char *read_text(const char *path);
+/* Finds `label` in `*text`, moves past the number that follows it, and returns whether it could. */
+bool next_field(const char **text, const char *label, int base, uint64_t *value);
+/* Lists the entries of a folder whose names are numbers, and returns how many there are. */
+size_t list_numbers(const char *folder, int *numbers, size_t most);
+
+/* ---- waits.c and timers.c: virtual time. */
+
+#define NEVER UINT64_MAX
+#define SECOND_NS UINT64_C(1000000000)
+
+/* How many times this thread has handled WAKE_SIGNAL. */
+extern THREAD_LOCAL volatile unsigned wakes;
+
+uint64_t uptime_ns(void);
+/* Returns the uptime at which a time on `clock`, or a time from now, comes. Null never comes. */
+uint64_t deadline_of(const struct timespec *time, clockid_t clock, bool absolute);
+struct timespec timespec_of(uint64_t ns);
+/* Asks the supervisor for WAKE_SIGNAL at that uptime. */
+void wake_at(uint64_t deadline_ns);
+long sleep_until(uint64_t deadline_ns);
+/* Makes the timer descriptors that are due readable. */
+void fire_timers(void);
+
+/* ---- sockets.c */
+
+struct virtual_socket {
+    uint64_t inode;
+    uint64_t twin; /* The other end's inode, if the server made this with `socketpair`. */
+    uint32_t address_hash;
+    uint16_t family, port, peer_port;
+    uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
+    bool datagrams, plaintext, handshaken;
+};
+
+struct virtual_socket *socket_of(long descriptor);
+/* Gives `socket` a new pair of kernel sockets, and returns the server's end. */
+long open_socket(struct virtual_socket *socket, int flags);
+/* Tells the supervisor of the listeners that a replay has opened, in the order of their making. */
+void announce_listeners(void);
+/* Tells the supervisor, if `descriptor` takes clients and start-up is about to wait for it. */
+void note_wait_for(long descriptor);
+
+/* ---- overlay.c: the bundle's files, under what this process has written. */
+
+/* Makes `path` absolute, with no dots. */
+long resolve(long folder, const char *path, char resolved[PATH_BYTES]);
+long open_path(const char *path, int flags);
+long stat_path(const char *path, struct stat *status);
+long make_folder(const char *path);
+long remove_path(const char *path);
+long rename_path(const char *from, const char *to, bool keep);
+long list_folder(int descriptor, char *entries, size_t size);
+long change_folder(const char *path);
+const char *current_folder(void);
+/* Opens the file behind `descriptor` again, with an offset of its own. */
+long reopen(long descriptor, int flags);
+/* Returns a file in memory with the contents of `descriptor`. */
+long copy_file(long descriptor);
+
+/* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
+
+/* Runs once, in the snapshot. It leaves out the library's `rules` and `channel`. */
+void survey_descriptors(int rules);
+void renew_descriptors(void);
+void make_shared_memory_private(void);
+void share_memory_again(void);
+void freeze_other_threads(void);
+/* Stops this thread for good, and returns whenever a replay revives it. */
+void freeze_this_thread(void);
+void revive_threads(void);
+/* Maps the id that a thread had in start-up, which the C library remembers, to its id now. */
+long current_thread_id(long thread);
+
+/* ---- snapshot.c */
+
+void prepare_snapshot(int landlock_rules);
+/* Whether this process has told the supervisor that it waits for a client. */
+extern bool waiting_for_client;
+
+/* ---- identity.c */
+
+enum { VIRTUAL_USER = 1000 };
+extern int virtual_process;
+
+/* ---- processes.c */
+
+#define SIGNAL_BIT(signal) (UINT64_C(1) << ((signal) - 1))
+/* The server can neither block nor handle these. */
+#define RESERVED_SIGNALS (SIGNAL_BIT(SIGSYS) | SIGNAL_BIT(WAKE_SIGNAL))
+
+void set_signal_mask(uint64_t mask);
+
+#pragma GCC visibility pop
+
+#endif

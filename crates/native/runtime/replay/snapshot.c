@@ -1,0 +1,116 @@
+/* Turns the waiting server into a snapshot, and forks that for each replay. The snapshot never sees an
+ * input, so the supervisor can trust it, and each fork until that says that it is ready. */
+#include "replay.h"
+
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+enum { REPLAYS_MAX = 1024 };
+/* The kernel ends a replay after this much processor time, even if its supervisor is paused. */
+enum { UNWATCHED_SECONDS = 30 };
+
+bool waiting_for_client;
+THREAD_LOCAL volatile unsigned wakes;
+
+static int rules;
+static bool freezing;
+static struct {
+    uint64_t id;
+    long process; /* It is zero in a free slot, and negative once the replay has been killed. */
+} replays[REPLAYS_MAX];
+
+/* A replay is reaped only after it was killed, so that its number cannot pass to a stranger first. */
+static void end_replay(uint64_t id) {
+    for (size_t at = 0; at < REPLAYS_MAX; at++) {
+        long *process = &replays[at].process;
+        if (*process < 0 && RAW(wait4, -*process, NULL, WNOHANG)) *process = 0;
+        if (*process > 0 && replays[at].id == id) {
+            RAW(kill, *process, SIGKILL);
+            RAW(kill, -*process, SIGKILL);
+            *process = -*process;
+        }
+    }
+}
+
+/* Returns whether this is the new process. If the fork fails, the supervisor sees its channel close. */
+static bool fork_replay(uint64_t id) {
+    for (size_t at = 0; at < REPLAYS_MAX; at++) {
+        if (replays[at].process) continue;
+        /* The C library's fork would run the server's handlers, and forget the frozen threads. */
+        const long process = RAW(clone, SIGCHLD);
+        if (process > 0) replays[at].id = id, replays[at].process = process;
+        return process == 0;
+    }
+    return false;
+}
+
+static void become_replay(int own_channel, int own_world) {
+    replaying = true;
+    must(RAW(setpgid, 0, 0), "start a process group");
+    must(RAW(prctl, PR_SET_PDEATHSIG, SIGKILL), "follow the snapshot");
+    must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
+    must(RAW(setrlimit, RLIMIT_CPU, &((struct rlimit){UNWATCHED_SECONDS, UNWATCHED_SECONDS})), "limit its time");
+    must(RAW(dup3, own_channel, channel, 0), "replace its channel");
+    RAW(close, own_channel);
+    enter_world(own_world);
+    renew_descriptors();
+    announce_listeners();
+    must(RAW(landlock_restrict_self, rules, 0), "apply Landlock");
+    RAW(close, rules);
+    revive_threads();
+    const struct sock_fprog filter = {settings.filter_length, settings.filter};
+    const int flags =
+        SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
+    const int listener = must(RAW(seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter), "apply seccomp");
+    tell(MESSAGE_READY, RAW(getpid), 0, listener);
+    /* The supervisor sends no input until this thread sleeps, and by then it alone has the listener. */
+    RAW(close, listener);
+}
+
+/* Returns only in a replay. */
+static void become_snapshot(void) {
+    freezing = true;
+    freeze_other_threads();
+    survey_descriptors(rules);
+    make_shared_memory_private();
+    /* A server that ignores SIGCHLD would have the kernel reap the replays. */
+    uint64_t server_action[4];
+    const uint64_t default_action[4] = {0};
+    RAW(rt_sigaction, SIGCHLD, default_action, server_action, sizeof(uint64_t));
+    tell(MESSAGE_FROZEN, 0, 0, -1);
+    struct message request;
+    int received[3];
+    while (receive_with(channel, &request, sizeof request, received) > 0) {
+        if (request.kind == MESSAGE_END) {
+            end_replay(request.id);
+        } else if (fork_replay(request.id)) {
+            RAW(rt_sigaction, SIGCHLD, server_action, NULL, sizeof(uint64_t));
+            become_replay(received[0], received[1]);
+            return;
+        }
+        RAW(close, received[0]);
+        RAW(close, received[1]);
+    }
+    RAW(exit_group, 0);
+}
+
+/* Every signal is blocked in here, so none of the server's handlers runs in the snapshot. */
+static void on_wake(int signal, siginfo_t *info, void *context) {
+    (void)signal, (void)context;
+    wakes++;
+    if (!replaying && freezing) freeze_this_thread();
+    /* The supervisor asks for a snapshot with `kill`, and wakes threads with `tgkill`. */
+    if (!replaying && info->si_code == SI_USER) become_snapshot();
+    const uint64_t wake = SIGNAL_BIT(WAKE_SIGNAL);
+    while (__atomic_load_n(&world->held, __ATOMIC_ACQUIRE)) RAW(rt_sigtimedwait, &wake, NULL, NULL, sizeof wake);
+    fire_timers();
+}
+
+void prepare_snapshot(int landlock_rules) {
+    rules = landlock_rules;
+    struct sigaction action = {.sa_sigaction = on_wake, .sa_flags = SA_SIGINFO | SA_RESTART};
+    sigfillset(&action.sa_mask);
+    sigaction(WAKE_SIGNAL, &action, NULL);
+}

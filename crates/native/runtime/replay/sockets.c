@@ -1,0 +1,241 @@
+/* The network. Each of the server's sockets is one end of a pair of Unix sockets, whose other end the
+ * supervisor holds. A listener receives its connections as descriptors. */
+#include "replay.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+enum { SOCKETS_MAX = 1024, FIRST_CLIENT_PORT = 32768, CLIENT_PORTS = 16384, TLS_HANDSHAKE = 0x16 };
+
+static struct virtual_socket sockets[SOCKETS_MAX];
+static unsigned sockets_made;
+static uint16_t positions_given;
+/* The listeners that this replay has renewed. The others were closed during start-up. */
+static struct virtual_socket *renewed[SOCKETS_MAX];
+
+static uint64_t inode_of(long descriptor) {
+    struct stat status;
+    return RAW(fstat, descriptor, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+}
+
+struct virtual_socket *socket_of(long descriptor) {
+    const uint64_t inode = inode_of(descriptor);
+    for (size_t at = 0; inode && at < SOCKETS_MAX && at < sockets_made; at++)
+        if (sockets[at].inode == inode) return &sockets[at];
+    return NULL;
+}
+
+/* Reuses the oldest record, except those of listeners and pairs, which tend to stay open. */
+static struct virtual_socket *remember(struct virtual_socket socket) {
+    struct virtual_socket *record;
+    size_t tries = 0;
+    do record = &sockets[__atomic_fetch_add(&sockets_made, 1, __ATOMIC_RELAXED) % SOCKETS_MAX];
+    while ((record->position || record->twin) && ++tries < SOCKETS_MAX);
+    *record = socket;
+    return record;
+}
+
+long open_socket(struct virtual_socket *socket, int flags) {
+    int ends[2];
+    /* A pair of true datagram sockets could send to any path, so the sandbox allows none. */
+    const long result = RAW(socketpair, AF_UNIX, (socket->datagrams ? SOCK_SEQPACKET : SOCK_STREAM) | flags, 0, ends);
+    if (result < 0) return result;
+    socket->inode = inode_of(ends[0]);
+    tell(MESSAGE_SOCKET, 0, socket->inode, ends[1]);
+    RAW(close, ends[1]);
+    if (socket->position) renewed[(socket->position - 1) % SOCKETS_MAX] = socket;
+    return ends[0];
+}
+
+void announce_listeners(void) {
+    for (size_t at = 0; at < SOCKETS_MAX && at < positions_given; at++) {
+        const struct virtual_socket *it = renewed[at];
+        if (it) tell(it->datagrams ? MESSAGE_DATAGRAMS : MESSAGE_LISTENER, it->address_hash, it->inode, -1);
+    }
+}
+
+void note_wait_for(long descriptor) {
+    if (replaying || waiting_for_client) return;
+    const struct virtual_socket *socket = socket_of(descriptor);
+    if (!socket || !socket->position) return;
+    waiting_for_client = true;
+    tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
+}
+
+/* Every address is on the loopback interface, where a server's access rules are usually the most lenient. */
+static long write_address(const struct virtual_socket *socket, uint16_t port, long out, long size_pointer) {
+    socklen_t *size = (socklen_t *)size_pointer;
+    const struct sockaddr_in four = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {0}};
+    const struct sockaddr_in6 six = {AF_INET6, htons(port), 0, IN6ADDR_LOOPBACK_INIT, 0};
+    const sa_family_t local = AF_UNIX;
+    const void *address = &local;
+    socklen_t whole = sizeof local;
+    if (socket->family == AF_INET) address = &four, whole = sizeof four;
+    if (socket->family == AF_INET6) address = &six, whole = sizeof six;
+    if (!out || !size) return 0;
+    memcpy((void *)out, address, *size < whole ? *size : whole);
+    *size = whole;
+    return 0;
+}
+
+static uint16_t port_of(const struct virtual_socket *socket, long address) {
+    return socket->family == AF_UNIX ? 0 : ntohs(((const struct sockaddr_in *)address)->sin_port);
+}
+
+static long answer_socket(const struct call *call) {
+    const int family = (int)call->args[0];
+    const int flags = (int)call->args[1] & (SOCK_NONBLOCK | SOCK_CLOEXEC);
+    const int type = (int)call->args[1] & ~flags;
+    if (family != AF_INET && family != AF_INET6 && family != AF_UNIX) return -EAFNOSUPPORT;
+    if (type != SOCK_STREAM && type != SOCK_DGRAM) return -EPROTONOSUPPORT;
+    return open_socket(remember((struct virtual_socket){.family = family, .datagrams = type == SOCK_DGRAM}), flags);
+}
+
+static long answer_socketpair(const struct call *call) {
+    const int flags = (int)call->args[1] & (SOCK_NONBLOCK | SOCK_CLOEXEC);
+    const bool datagrams = ((int)call->args[1] & ~flags) != SOCK_STREAM;
+    const int *ends = (int *)call->args[3];
+    const long result = RAW(socketpair, call->args[0], (datagrams ? SOCK_SEQPACKET : SOCK_STREAM) | flags, 0, ends);
+    for (int end = 0; result == 0 && end < 2; end++) {
+        remember((struct virtual_socket){
+            .inode = inode_of(ends[end]), .twin = inode_of(ends[!end]), .family = AF_UNIX, .datagrams = datagrams});
+    }
+    return result;
+}
+
+static long answer_listen(const struct call *call) {
+    struct virtual_socket *socket = socket_of(call->args[0]);
+    if (!socket) return -ENOTSOCK;
+    if (!socket->position) socket->position = __atomic_add_fetch(&positions_given, 1, __ATOMIC_RELAXED);
+    if (!socket->address_hash) socket->address_hash = socket->position;
+    return 0;
+}
+
+static long answer_bind(const struct call *call) {
+    struct virtual_socket *socket = socket_of(call->args[0]);
+    if (!socket) return -ENOTSOCK;
+    socket->port = port_of(socket, call->args[1]);
+    /* The supervisor treats listeners that share an address, as with SO_REUSEPORT, as one. */
+    for (socklen_t at = 0; socket->port && at < (socklen_t)call->args[2]; at++)
+        socket->address_hash = (socket->address_hash ^ ((const uint8_t *)call->args[1])[at]) * 16777619U;
+    if (!socket->port) socket->port = FIRST_CLIENT_PORT - 1;
+    return socket->datagrams && socket->family != AF_UNIX ? answer_listen(call) : 0;
+}
+
+static long answer_accept(const struct call *call) {
+    const struct virtual_socket *listener = socket_of(call->args[0]);
+    if (!listener || !listener->position) return listener ? -EINVAL : -EBADF;
+    note_wait_for(call->args[0]);
+    bool plaintext;
+    int received[3];
+    const long result = receive_with((int)call->args[0], &plaintext, 1, received);
+    if (result <= 0 || received[0] < 0) return result < 0 ? result : -ECONNABORTED;
+    /* A snapshot gives the listener a new inode while this call waits, but keeps its record. */
+    const struct virtual_socket *connection = remember((struct virtual_socket){
+        .inode = inode_of(received[0]), .family = listener->family, .port = listener->port,
+        .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .plaintext = plaintext});
+    const long flags = call->number == SYS_accept4 ? call->args[3] : 0;
+    if (flags & SOCK_NONBLOCK) RAW(fcntl, received[0], F_SETFL, O_NONBLOCK);
+    write_address(connection, connection->peer_port, call->args[1], call->args[2]);
+    return received[0];
+}
+
+static long answer_connect(const struct call *call) {
+    struct virtual_socket *socket = socket_of(call->args[0]);
+    if (!socket) return -ENOTSOCK;
+    if (socket->peer_port && !socket->datagrams) return -EISCONN;
+    if (!socket->datagrams) {
+        uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);
+        do {
+            if (!dials) return -ECONNREFUSED;
+        } while (!__atomic_compare_exchange_n(&world->dials, &dials, dials - 1, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
+        /* Nobody could answer a real handshake with a back end. */
+        socket->plaintext = true;
+        tell(MESSAGE_DIALLED, 0, socket->inode, -1);
+    }
+    socket->peer_port = port_of(socket, call->args[1]) ?: 1;
+    return 0;
+}
+
+static long answer_name(const struct call *call) {
+    const struct virtual_socket *socket = socket_of(call->args[0]);
+    if (!socket) return -ENOTSOCK;
+    const bool peer = call->number == SYS_getpeername;
+    if (peer && !socket->peer_port && !socket->twin) return -ENOTCONN;
+    return write_address(socket, peer ? socket->peer_port : socket->port, call->args[1], call->args[2]);
+}
+
+static long answer_getsockopt(const struct call *call) {
+    const struct virtual_socket *socket = socket_of(call->args[0]);
+    const int option = (int)call->args[2];
+    int *value = (int *)call->args[3];
+    const socklen_t size = *(socklen_t *)call->args[4];
+    if (!socket) return -ENOTSOCK;
+    memset(value, 0, size);
+    if ((int)call->args[1] != SOL_SOCKET || size < sizeof *value) return 0;
+    if (option == SO_TYPE) *value = socket->datagrams ? SOCK_DGRAM : SOCK_STREAM;
+    if (option == SO_DOMAIN) *value = socket->family;
+    if (option == SO_ACCEPTCONN) *value = socket->position && !socket->datagrams;
+    if (option == SO_SNDBUF || option == SO_RCVBUF) *value = 1 << 17;
+    return 0;
+}
+
+static void write_sender(const struct virtual_socket *socket, long address, long size) {
+    if (socket->datagrams) write_address(socket, FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS, address, size);
+}
+
+static long answer_recvfrom(const struct call *call) {
+    const long *args = call->args;
+    note_wait_for(args[0]);
+    const socklen_t room = args[4] ? *(socklen_t *)args[5] : 0;
+    const long result = pass_on(call);
+    const struct virtual_socket *socket = args[4] || args[3] & MSG_PEEK ? socket_of(args[0]) : NULL;
+    if (result < 0 || !socket) return result;
+    if (args[4] && socket->datagrams) *(socklen_t *)args[5] = room;
+    write_sender(socket, args[4], args[5]);
+    /* A server such as nginx peeks at the first byte, to see whether the client speaks TLS. */
+    if (result && args[3] & MSG_PEEK && socket->plaintext && !socket->handshaken) *(char *)args[1] = TLS_HANDSHAKE;
+    return result;
+}
+
+static long receive_message(long descriptor, struct msghdr *message, long flags) {
+    note_wait_for(descriptor);
+    const socklen_t room = message->msg_namelen;
+    const long result = RAW(recvmsg, descriptor, message, flags);
+    const struct virtual_socket *socket = message->msg_name ? socket_of(descriptor) : NULL;
+    if (result < 0 || !socket || !socket->datagrams) return result;
+    message->msg_namelen = room;
+    write_sender(socket, (long)message->msg_name, (long)&message->msg_namelen);
+    return result;
+}
+
+static long answer_recvmsg(const struct call *call) {
+    return receive_message(call->args[0], (struct msghdr *)call->args[1], call->args[2]);
+}
+
+static long answer_recvmmsg(const struct call *call) {
+    struct mmsghdr *first = (struct mmsghdr *)call->args[1];
+    if (!call->args[2]) return 0;
+    const long result = receive_message(call->args[0], &first->msg_hdr, call->args[3] & ~MSG_WAITFORONE);
+    if (result >= 0) first->msg_len = result;
+    return result < 0 ? result : 1;
+}
+
+const struct diversion socket_calls[] = {
+    {.number = SYS_socket, answer_socket},
+    {.number = SYS_socketpair, answer_socketpair},
+    {.number = SYS_bind, answer_bind},
+    {.number = SYS_listen, answer_listen},
+    {.number = SYS_accept, answer_accept},
+    {.number = SYS_accept4, answer_accept},
+    {.number = SYS_connect, answer_connect},
+    {.number = SYS_getsockname, answer_name},
+    {.number = SYS_getpeername, answer_name},
+    {.number = SYS_getsockopt, answer_getsockopt},
+    {.number = SYS_setsockopt, succeed},
+    {.number = SYS_recvfrom, answer_recvfrom},
+    {.number = SYS_recvmsg, answer_recvmsg},
+    {.number = SYS_recvmmsg, answer_recvmmsg},
+    {0},
+};

@@ -1,0 +1,66 @@
+/* What the replay library and its supervisor say to each other. `sandbox/wire.rs` in the crate
+ * `cordon-replay` has the same layouts. */
+#ifndef CORDON_REPLAY_WIRE_H
+#define CORDON_REPLAY_WIRE_H
+
+#include <linux/filter.h>
+#include <stdint.h>
+
+#include "cordon_formats.h"
+
+/* The supervisor sends this signal to ask for a snapshot, and whenever it changes the world. */
+enum { WAKE_SIGNAL = 64 };
+
+enum message_kind {
+    /* From the library. */
+    MESSAGE_FAULT = 1,
+    MESSAGE_SOCKET = 2,    /* Carries the far end of the new socket `id`. */
+    MESSAGE_LISTENER = 3,  /* The socket `id` is the next listener. `number` stands for its address. */
+    MESSAGE_DATAGRAMS = 4, /* The same, for a bound datagram socket. */
+    MESSAGE_DIALLED = 5,   /* The socket `id` took one of `world.dials`. */
+    MESSAGE_WAITING = 6,   /* The process `number` waits for its first client. */
+    MESSAGE_FROZEN = 7,    /* The snapshot can fork. */
+    MESSAGE_READY = 8,     /* The replay `number` is confined. Carries its filter's listener. */
+    MESSAGE_PLAINTEXT = 9, /* A TLS handshake was skipped. */
+    MESSAGE_EXITED = 10,   /* The program has ended, with the wait status `number`. */
+    /* From the supervisor. */
+    MESSAGE_START = 11, /* Carries the settings, the world, and the Landlock rules for replays. */
+    MESSAGE_FORK = 12,  /* Carries a new replay's channel and world. `id` names the replay. */
+    MESSAGE_END = 13,   /* The replay `id` is over. */
+};
+
+struct message {
+    uint32_t kind;
+    uint32_t number;
+    uint64_t id;
+    struct cordon_fault fault;
+};
+
+enum { PATH_BYTES = 4096, FILTER_MAX = 256, TOLERATED_MAX = 4096, RANDOM_MAX = 1 << 16 };
+
+struct settings {
+    char root[PATH_BYTES];    /* Where the bundle is unpacked. */
+    char folder[PATH_BYTES];  /* The service's folder, as the program sees it. */
+    char program[PATH_BYTES]; /* The executable, as the program sees it. */
+    uint32_t learning;        /* Whether every fault that can go ahead does. */
+    uint16_t filter_length;
+    uint16_t tolerated_count;
+    struct sock_filter filter[FILTER_MAX]; /* The seccomp filter that each replay adds. */
+    struct cordon_fault tolerated[TOLERATED_MAX];
+};
+
+/* Memory that the supervisor shares with start-up, or with one replay. The supervisor changes it only
+ * while every thread sleeps. */
+struct world {
+    uint64_t uptime_ns;
+    uint64_t started_ns;  /* The date at which `uptime_ns` was zero. */
+    uint64_t earliest_ns; /* The first uptime at which a thread wants to wake. */
+    uint64_t held;        /* While this is set, a thread that gets WAKE_SIGNAL stays in its handler. */
+    uint64_t dials;       /* How many more outgoing connections succeed. */
+    uint64_t peer;        /* The sender of the latest datagram. */
+    uint64_t random_length;
+    uint64_t random_taken;
+    uint8_t random[RANDOM_MAX];
+};
+
+#endif
