@@ -52,7 +52,7 @@ fn replay(dir: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
     let program = Program::load(&crate::build(dir)?.path, code.path())?;
     for file in files {
         let request = fs::read(file).map_err(Error::file(file))?;
-        let (verdict, faults, note) = judge(&program, &request)?;
+        let (verdict, faults, note) = judge(&program, file, &request)?;
         let line = Line { file: file.to_string_lossy(), verdict, faults, note };
         writeln!(std::io::stdout(), "{}", serde_json::to_string(&line)?)?;
     }
@@ -62,10 +62,11 @@ fn replay(dir: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
 /// Returns a request's verdict, its faults, and a note for a request that has no verdict of its own.
 fn judge(
     program: &Program,
+    file: &Path,
     request: &[u8],
 ) -> Result<(&'static str, Vec<Fault>, Option<String>), Error> {
     let unchecked = |note| Ok(("over_budget", Vec::new(), Some(note)));
-    let outcome = match program.detect(request) {
+    let outcome = match program.detect_file(file, request) {
         Err(error @ Error::TooLarge { .. }) => return unchecked(error.to_string()),
         outcome => outcome?,
     };
@@ -75,7 +76,7 @@ fn judge(
         Ok(("fault", program.explain(evidence)?, None))
     } else if outcome.over_budget {
         unchecked(program.why_unfinished(evidence)?)
-    } else if !program.screen(request)?.bugs.is_empty() {
+    } else if program.native().is_none() && !program.screen(request)?.bugs.is_empty() {
         unchecked(
             "it trips a fault only at the present date, which other hosts cannot confirm".into(),
         )

@@ -52,6 +52,14 @@ pub enum Error {
     Tolerance(String),
     #[error("the request has {size} bytes, and the limit is {limit}: see max_request_bytes")]
     TooLarge { size: usize, limit: usize },
+    #[error(transparent)]
+    Server(#[from] cordon_replay::Error),
+    #[error("cannot use {}: {cause}", path.display())]
+    BadBundle { path: PathBuf, cause: cordon_replay::Error },
+    #[error("{} is not a usable transcript: {problem}", path.display())]
+    Transcript { path: PathBuf, problem: cordon_native::TranscriptError },
+    #[error("the replay proves nothing, because {0}")]
+    Abstained(&'static str),
     #[error("the sandbox failed on this machine: {0}")]
     Engine(String),
 }

@@ -16,6 +16,9 @@
 //! checks traffic with [`Program::screen`], or with a [`Session`] if a connection has many
 //! messages.
 //!
+//! A service with a `command` has no twin. `cordon-replay` packs and replays the real program, and
+//! `server.rs` gives its verdicts the same form, so [`Program`] and [`build()`] serve both.
+//!
 //! To read the code, start with `layout.rs`, which explains how a pointer identifies its object,
 //! and `limits.rs`, which lists the limits and budgets. In this crate, "the host" is the Rust code
 //! that runs the WebAssembly, and "natively" means as the service would run on a server.
@@ -23,6 +26,7 @@
 mod bug;
 mod build;
 pub mod cli;
+mod engines;
 mod error;
 mod evidence;
 mod guesses;
@@ -33,16 +37,17 @@ mod module;
 mod outcome;
 mod program;
 mod replay;
+mod server;
 mod session;
 mod sites;
 
 pub use bug::{BugId, Fault};
 pub use build::{Built, Config, build, build_with_progress};
+pub use engines::Program;
 pub use error::Error;
 pub use evidence::{TRIMMED_HEADER_BYTES, trimmed_from, trimmed_header};
 pub use limits::{EVIDENCE_BYTES_MAX, REQUEST_BYTES_MAX};
 pub use module::FORMAT as MODULE_HEADING;
 pub use outcome::Outcome;
-pub use program::Program;
 pub use replay::TrustedCopy;
 pub use session::Session;

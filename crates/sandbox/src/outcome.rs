@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use cordon_native::BugName;
+
 use crate::bug::{BugId, Classifier};
 use crate::evidence;
 use crate::module::Manifest;
@@ -35,6 +37,11 @@ pub struct Outcome {
     pub over_budget: bool,
     /// The time that the request's [evidence](Self::evidence) must carry, if any.
     pub date: Option<u64>,
+    /// The request's evidence, if it was replayed in a real server.
+    pub transcript: Option<Vec<u8>>,
+    /// A real server's accesses that landed in another object. Each is a fault only if a signature names
+    /// its site.
+    pub far: Vec<BugName>,
 }
 
 impl Outcome {
@@ -63,12 +70,45 @@ impl Outcome {
 
     /// Returns what to report for the request, if that is not the request itself.
     pub fn evidence(&self, request: &[u8]) -> Option<Vec<u8>> {
-        self.date.map(|time| evidence::dated(request, time))
+        self.transcript.clone().or_else(|| self.date.map(|time| evidence::dated(request, time)))
     }
 
     /// Returns the size of what to report for a request of this size.
     pub fn evidence_bytes(&self, request_bytes: usize) -> usize {
-        request_bytes + self.date.map_or(0, |_| evidence::HEADER_BYTES)
+        let dated = request_bytes + self.date.map_or(0, |_| evidence::HEADER_BYTES);
+        self.transcript.as_ref().map_or(dated, Vec::len)
+    }
+
+    /// Gives each fault of a real server the signature that decides it as an alias, and takes it out of
+    /// `reportable`. `known` has the service's signatures, each with whether it blocks on this host.
+    ///
+    /// A fault's own name decides first, so that revoking it always lifts the block. Next comes a
+    /// signature that covers the fault and blocks, and then one that covers it and has been lifted.
+    pub fn match_signatures(&mut self, known: impl FnOnce() -> Vec<(BugId, bool)>) {
+        if self.transcript.is_none() || (self.aliases.is_empty() && self.far.is_empty()) {
+            return;
+        }
+        let named = |(id, blocks)| Some((BugName::from_id(id)?, id, blocks));
+        let known: Vec<_> = known().into_iter().filter_map(named).collect();
+        let is_at_named_site = |far: &&BugName| {
+            known.iter().any(|(name, ..)| (name.class, name.site) == (far.class, far.site))
+        };
+        self.aliases.extend(self.far.iter().filter(is_at_named_site).map(|far| [far.id(); 4]));
+        for names in &mut self.aliases {
+            let Some(fault) = BugName::from_id(names[0]) else { continue };
+            let covering = known.iter().filter(|(name, ..)| name.covers(fault));
+            if let Some(&(_, id, _)) = covering.min_by_key(|it| (it.0 != fault, !it.2)) {
+                names[1] = id;
+                self.reportable.retain(|bug| *bug != names[0]);
+            }
+        }
+    }
+
+    /// Returns the bugs that [`Outcome::match_signatures`] left to a signature with another name, each
+    /// with that signature.
+    pub fn covered(&self) -> impl Iterator<Item = (BugId, BugId)> {
+        let aliases = self.aliases.iter().filter(|_| self.transcript.is_some());
+        aliases.map(|names| (names[0], names[1])).filter(|(bug, signature)| bug != signature)
     }
 
     /// Returns the bugs whose signatures block the request. A bug `is_decided` if its signature is
@@ -96,6 +136,6 @@ impl Outcome {
     }
 }
 
-fn distinct<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+pub(crate) fn distinct<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
     items.collect::<BTreeSet<_>>().into_iter().collect()
 }

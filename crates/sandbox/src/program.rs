@@ -420,6 +420,6 @@ pub(crate) fn present() -> u64 {
     UNIX_EPOCH.elapsed().map_or(FIXED_TIME_SECONDS, |since| since.as_secs())
 }
 
-fn fits(size: usize, limit: usize) -> Result<(), Error> {
+pub(crate) fn fits(size: usize, limit: usize) -> Result<(), Error> {
     if size > limit { Err(Error::TooLarge { size, limit }) } else { Ok(()) }
 }

@@ -40,20 +40,21 @@ impl Session {
     /// Adds the client's next bytes, and returns what [`Program::screen`] would for the whole input.
     /// After [`Error::TooLarge`], the bytes have not been added.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<Outcome, Error> {
-        let conditions = self.program.conditions(self.input.len() + bytes.len(), self.time)?;
+        let twin = self.program.twin().ok_or(Error::Abstained("a real server has no sessions"))?;
+        let conditions = twin.conditions(self.input.len() + bytes.len(), self.time)?;
         self.input.extend_from_slice(bytes);
         // An instruction of the interpreter takes about as long as a step of compiled code. With
         // this much fuel, a message therefore never costs more than a few whole replays.
         let fuel = self.steps.saturating_mul(2);
         if self.steps > SHORT_SESSION_STEPS
-            && let Some(image) = self.program.image()
+            && let Some(image) = twin.image()
             && let Some(steps) =
                 self.incremental.follow(image, &self.input, conditions, fuel, self.steps)
         {
             self.steps = steps;
             return Ok(Outcome::default());
         }
-        let (outcome, steps) = self.program.screen_and_count(&self.input, self.time)?;
+        let (outcome, steps) = twin.screen_and_count(&self.input, self.time)?;
         (self.steps, self.whole_replays) = (steps.unwrap_or(self.steps), self.whole_replays + 1);
         Ok(outcome)
     }
@@ -93,7 +94,7 @@ mod tests {
         for service in cordon_fixtures::SERVICES {
             let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../services");
             let module = crate::build(&folder.join(service.name)).unwrap().path;
-            let program = Program::load(&module, cache.path()).unwrap();
+            let program = crate::program::Program::load(&module, cache.path()).unwrap();
             let attacks = service.bugs.iter().take(4).map(|bug| service.attack(bug, 0));
             for input in (0..20).map(|seed| service.legit(seed)).chain(attacks) {
                 let (mut incremental, mut size) = (IncrementalRun::default(), 0);

@@ -65,6 +65,13 @@ impl Config {
         }
     }
 
+    /// Whether the service is a real server. A file that cannot be read is left to [`Config::read`],
+    /// which says why.
+    pub(crate) fn is_of_server(service: &Path) -> bool {
+        let text = std::fs::read_to_string(service.join("service.toml")).unwrap_or_default();
+        text.parse::<toml::Table>().is_ok_and(|keys| keys.contains_key("command"))
+    }
+
     /// Checks that a service's name is safe to use in URLs and file names.
     pub fn check_name(name: &str) -> Result<(), String> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));

@@ -65,16 +65,15 @@ pub fn build(service_dir: &Path) -> Result<Built, Error> {
 
 /// Like [`build`], but passes a line to `progress` at each stage.
 pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Built, Error> {
+    if Config::is_of_server(service_dir) {
+        return pack_server(service_dir, progress);
+    }
     let config = Config::read(service_dir)?;
     let benign = read_benign(service_dir, &config)?;
     if let Some(built) = up_to_date(service_dir, &config, &benign) {
         return Ok(built);
     }
-    let folder = service_dir.join("build");
-    let lock = fs::create_dir_all(&folder)
-        .and_then(|()| File::open(&folder))
-        .map_err(Error::file(&folder))?;
-    lock.lock().map_err(Error::file(&folder))?;
+    let (folder, _lock) = lock_build_folder(service_dir)?;
     if let Some(built) = up_to_date(service_dir, &config, &benign) {
         return Ok(built);
     }
@@ -97,17 +96,42 @@ pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Bui
     let (module, further_warnings) = assemble(&toolchain, &config, program, &benign)?;
     warnings.extend(further_warnings);
 
-    let digest = blake3::hash(&module);
-    let path = folder.join(format!("{digest}.module"));
-    replace(&path, &module)?;
+    let (digest, path) = save_module(&folder, &module)?;
     let stamp = Stamp { inputs, fingerprint, module: digest.to_string(), warnings };
     replace(&service_dir.join(STAMP), &serde_json::to_vec_pretty(&stamp).map_err(Error::engine)?)?;
-    for old in files_in(&folder)? {
+    Ok(Built { name: config.name, digest: digest.into(), path, warnings: stamp.warnings })
+}
+
+/// Packs a real server, which its owner has already compiled.
+fn pack_server(service_dir: &Path, progress: Progress) -> Result<Built, Error> {
+    progress("packing the server, and replaying its benign requests");
+    let built = cordon_replay::build(service_dir)?;
+    let (folder, _lock) = lock_build_folder(service_dir)?;
+    let (digest, path) = save_module(&folder, &built.bundle)?;
+    Ok(Built { name: built.name, digest: digest.into(), path, warnings: built.warnings })
+}
+
+/// Returns the service's `build/`, and a lock that keeps other builds out of it.
+fn lock_build_folder(service_dir: &Path) -> Result<(PathBuf, File), Error> {
+    let folder = service_dir.join("build");
+    let lock = fs::create_dir_all(&folder)
+        .and_then(|()| File::open(&folder))
+        .map_err(Error::file(&folder))?;
+    lock.lock().map_err(Error::file(&folder))?;
+    Ok((folder, lock))
+}
+
+/// Writes a module under its hash, and removes those of earlier builds.
+fn save_module(folder: &Path, module: &[u8]) -> Result<(blake3::Hash, PathBuf), Error> {
+    let digest = blake3::hash(module);
+    let path = folder.join(format!("{digest}.module"));
+    replace(&path, module)?;
+    for old in files_in(folder)? {
         if old != path && is_built_module(&old) {
             fs::remove_file(&old).map_err(Error::file(&old))?;
         }
     }
-    Ok(Built { name: config.name, digest: digest.into(), path, warnings: stamp.warnings })
+    Ok((digest, path))
 }
 
 /// Returns whether `build` wrote this file, which is so only if the file is named after its own

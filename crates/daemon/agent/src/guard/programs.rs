@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
 
 use anyhow::{Context, Result, ensure};
@@ -31,6 +32,8 @@ pub(crate) struct Programs {
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
     /// The hashes of the chunks of each module that a peer has asked about.
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
+    /// Whether the sandboxes of real servers keep running between replays.
+    is_warm: AtomicBool,
 }
 
 impl Programs {
@@ -45,6 +48,7 @@ impl Programs {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            is_warm: AtomicBool::default(),
         };
         for (_, build) in chain.services().live().filter(|(_, build)| !build.ordered.is_empty()) {
             // An error can be ignored: the protocol later asks to load every module, and fetches
@@ -56,6 +60,20 @@ impl Programs {
 
     pub fn get(&self, digest: Digest) -> Option<Arc<Program>> {
         Some(read_lock(&self.loaded).get(&digest)?.0.clone())
+    }
+
+    /// A member replays every exploit, so it keeps its sandboxes warm. Other hosts start theirs on demand.
+    pub fn keep_warm(&self, is_warm: bool) {
+        if self.is_warm.swap(is_warm, SeqCst) != is_warm {
+            self.apply_warmth();
+        }
+    }
+
+    fn apply_warmth(&self) {
+        // The exclusive lock keeps a call that read an older setting from finishing last.
+        let loaded = write_lock(&self.loaded);
+        let sandboxes = loaded.values().filter_map(|(program, _)| program.native());
+        sandboxes.for_each(|sandbox| sandbox.keep_warm(self.is_warm.load(SeqCst)));
     }
 
     /// Loads a module from `fetched`, or else from the disk, and returns whether it was found. It
@@ -162,6 +180,7 @@ impl Programs {
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
         loaded.insert(module.digest, (kept, file));
         drop(loaded);
+        self.apply_warmth();
         Ok(())
     }
 
@@ -238,6 +257,7 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            is_warm: AtomicBool::default(),
         }
     }
 
@@ -291,6 +311,7 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            is_warm: AtomicBool::default(),
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
         assert!(programs.load(&module, Some(bytes.clone()), false).unwrap());
@@ -325,6 +346,7 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
+            is_warm: AtomicBool::default(),
         };
         let [retired, live] = names.map(|name| {
             let built = cordon_sandbox::build(&services.join(name)).unwrap();

@@ -20,7 +20,8 @@ const KEPT_BYTES: usize = TRIMMED_BYTES - TRIMMED_HEADER_BYTES;
 /// Returns a shorter input that trips exactly the same faults, and how long its replay took. Returns
 /// `None` if the input is small already, or no cut was found in time.
 pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)> {
-    if input.len() <= TRIMMED_BYTES {
+    // A transcript cannot be cut at arbitrary bytes. `cordon_replay::minimise` shortens those.
+    if input.len() <= TRIMMED_BYTES || program.native().is_some() {
         return None;
     }
     let (whole, header) = (faults(program, input)?, trimmed_header(input));

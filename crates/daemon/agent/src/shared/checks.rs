@@ -165,7 +165,7 @@ impl Agent {
             _ => (EventKind::BlockedRequest, self.guard.blocked_by(replay, verdict)),
         };
         if let Some(signature) = signature {
-            self.event_log.record(kind, signature, InputSource::Input(replay.request.clone()));
+            self.event_log.record(kind, signature, InputSource::Input(replay.evidence()));
         }
     }
 }

@@ -74,8 +74,15 @@ pub(crate) fn explain_request(
     let program = load_program(session, service.active)?;
     let build = session.chain().services().build(service.active).context("no such build")?.clone();
     let entry = |bug| build.ordered.get(&bug).or(build.revoked.get(&bug)).copied();
-    let outcome = program.screen(request)?;
+    let mut outcome = program.screen(request)?;
+    outcome.match_signatures(|| {
+        let revoked = build.revoked.keys().map(|&bug| (bug, false));
+        build.ordered.keys().map(|&bug| (bug, true)).chain(revoked).collect()
+    });
     let mut faults = program.explain(outcome.evidence(request).as_deref().unwrap_or(request))?;
+    for (bug, signature) in outcome.covered() {
+        faults.iter_mut().filter(|it| it.bug == bug).for_each(|it| it.bug = signature);
+    }
     let mut entries = Vec::new();
     let names: BTreeSet<_> = outcome.names(|bug| entry(*bug).is_some()).collect();
     for index in names.iter().copied().filter_map(entry) {

@@ -1,0 +1,222 @@
+//! A build of a real server, replayed natively, in the terms that the guard and the protocol use.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
+use cordon_replay::{Bundle, Sandbox};
+
+use crate::limits::REQUEST_BYTES_MAX;
+use crate::outcome::distinct;
+use crate::program::fits;
+use crate::replay::{TrustedCopy, with_note};
+use crate::{BugId, Error, Fault, Outcome};
+
+/// The processor time that a witness gives any transcript, and what it adds for each byte up to
+/// `max_request_bytes`.
+const WITNESS_BUDGET: Duration = Duration::from_millis(100);
+const WITNESS_BUDGET_PER_BYTE: Duration = Duration::from_micros(1);
+/// A member allows this many times as long, so that it finishes what f+1 witnesses have finished.
+const MEMBER_BUDGET_FACTOR: f64 = 2.5;
+
+/// Whose budget a replay has. A detector has a witness's, so that it reports only what they can check.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    Witness,
+    Member,
+}
+
+pub(crate) struct Server {
+    digest: blake3::Hash,
+    cached_files: Vec<PathBuf>,
+    sandbox: Sandbox,
+}
+
+impl Server {
+    pub fn load(module: &Path, code_cache: &Path) -> Result<Server, Error> {
+        let copy = TrustedCopy::of(module, code_cache)?;
+        let (digest, cached_files) = (copy.digest(), with_note(copy.path().into()).to_vec());
+        let bundle = Bundle::open(Bytes::from_owner(copy))
+            .inspect_err(|_| cached_files.iter().for_each(|path| _ = fs::remove_file(path)))
+            .map_err(|cause| Error::BadBundle { path: module.into(), cause })?;
+        Ok(Server { digest, cached_files, sandbox: Sandbox::new(Arc::new(bundle), code_cache) })
+    }
+
+    pub fn sandbox(&self) -> &Sandbox {
+        &self.sandbox
+    }
+
+    fn bundle(&self) -> &Bundle {
+        self.sandbox.bundle()
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        self.digest.into()
+    }
+
+    pub fn name(&self) -> &str {
+        self.bundle().name()
+    }
+
+    pub fn max_request_bytes(&self) -> usize {
+        self.bundle().max_request_bytes()
+    }
+
+    pub fn cached_files(&self) -> Vec<PathBuf> {
+        self.cached_files.clone()
+    }
+
+    /// A bundle leaves out its benign samples, which may be recordings of real clients. So a member can
+    /// only check that the server starts.
+    pub fn check_tolerance(&self) -> Result<(), Error> {
+        Ok(self.sandbox.start()?)
+    }
+
+    pub fn run(&self, evidence: &[u8]) -> Result<Outcome, Error> {
+        Ok(outcome(&self.replay_evidence(evidence, Role::Member)?))
+    }
+
+    pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
+        fits(request.len(), self.max_request_bytes())?;
+        self.screen(request)
+    }
+
+    pub fn detect_file(&self, path: &Path, contents: &[u8]) -> Result<Outcome, Error> {
+        if path.extension().is_none_or(|extension| extension != "transcript") {
+            return self.detect_request(contents);
+        }
+        let transcript = Transcript::decode(Bytes::copy_from_slice(contents))
+            .map_err(|problem| Error::Transcript { path: path.into(), problem })?;
+        self.detect(&transcript)
+    }
+
+    pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
+        fits(request.len(), REQUEST_BYTES_MAX)?;
+        self.detect(&self.bundle().transcript_of(Bytes::copy_from_slice(request)))
+    }
+
+    fn detect(&self, transcript: &Transcript) -> Result<Outcome, Error> {
+        let evidence = transcript.encode();
+        let verdict = self.replay(transcript, evidence.len(), Role::Witness)?;
+        Ok(Outcome { transcript: Some(evidence), ..outcome(&verdict) })
+    }
+
+    pub fn proves(&self, evidence: &[u8], bug: BugId) -> Result<bool, Error> {
+        self.finds(evidence, bug, Role::Witness)
+    }
+
+    /// Whether the evidence trips a fault with exactly this name. A name that only covered the fault
+    /// could have any site or object as its other half.
+    pub fn finds(&self, evidence: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
+        match self.replay_evidence(evidence, role)? {
+            Verdict::Abstained(why) => Err(Error::Abstained(describe(why))),
+            verdict => Ok(outcome(&verdict).bugs.contains(&bug)),
+        }
+    }
+
+    pub fn explain(&self, evidence: &[u8]) -> Result<Vec<Fault>, Error> {
+        let verdict = self.replay_evidence(evidence, Role::Member)?;
+        Ok(faults(&verdict, false).map(|fault| self.for_people(fault)).collect())
+    }
+
+    pub fn fault(&self, evidence: &[u8], bug: BugId) -> Option<Fault> {
+        let name = BugName::from_id(bug)?;
+        let verdict = self.replay_evidence(evidence, Role::Member).ok()?;
+        let mut faults = faults(&verdict, false).chain(faults(&verdict, true));
+        Some(Fault { bug, ..self.for_people(faults.find(|fault| name.covers(fault.name))?) })
+    }
+
+    pub fn why_unfinished(&self, evidence: &[u8]) -> Result<String, Error> {
+        Ok(match self.replay_evidence(evidence, Role::Witness)? {
+            Verdict::Abstained(why) => describe(why),
+            _ => describe(Abstention::OverBudget),
+        }
+        .into())
+    }
+
+    /// Evidence that is not a transcript trips nothing on any host, so it counts as clean.
+    fn replay_evidence(&self, evidence: &[u8], role: Role) -> Result<Verdict, Error> {
+        match Transcript::decode(Bytes::copy_from_slice(evidence)) {
+            Ok(transcript) => self.replay(&transcript, evidence.len(), role),
+            Err(_) => Ok(Verdict::Clean),
+        }
+    }
+
+    fn replay(&self, transcript: &Transcript, bytes: usize, role: Role) -> Result<Verdict, Error> {
+        let bytes = bytes.min(self.max_request_bytes()) as u32;
+        let budget = WITNESS_BUDGET + WITNESS_BUDGET_PER_BYTE * bytes;
+        let budget = match role {
+            Role::Witness => budget,
+            Role::Member => budget.mul_f64(MEMBER_BUDGET_FACTOR),
+        };
+        match self.sandbox.replay(transcript, budget) {
+            Verdict::Abstained(why @ Abstention::Unavailable) => Err(Error::engine(describe(why))),
+            verdict => Ok(verdict),
+        }
+    }
+
+    fn for_people(&self, fault: &cordon_native::Fault) -> Fault {
+        let (name, sites) = (fault.name, self.bundle().sites());
+        let (site, object) = (sites.get(name.site), sites.get(name.object));
+        let variable = object.filter(|object| object.variable.is_some());
+        let kind = match (name.class, variable) {
+            (Class::Bounds, Some(it)) if it.function.is_empty() => "global-buffer-overflow",
+            (Class::Bounds, Some(_)) => "stack-buffer-overflow",
+            (Class::Bounds, None) => "heap-buffer-overflow",
+            (Class::Freed, _) => "heap-use-after-free",
+            (Class::BadFree, _) => "bad-free",
+            (Class::Overlap, _) => "memcpy-param-overlap",
+            (Class::Stale, _) => "stack-use-after-scope",
+            (Class::Wild, _) => "SEGV",
+            (Class::Division, _) => "FPE",
+            (Class::StackOverflow, _) => "stack-overflow",
+        };
+        let block = || object.map(|origin| format!("a block from {origin}"));
+        Fault {
+            bug: name.id(),
+            kind,
+            write: fault.write,
+            extent: fault.extent,
+            function: site.map(|site| site.function.to_string()).unwrap_or_default(),
+            file: site.map(|site| site.file.to_string()).unwrap_or_default(),
+            line: site.map_or(0, |site| site.line),
+            object: variable.map(ToString::to_string).or_else(block),
+            tolerated: false,
+        }
+    }
+}
+
+/// Returns the accesses that landed in another object if `far` is set, and otherwise the other faults.
+fn faults(verdict: &Verdict, far: bool) -> impl Iterator<Item = &cordon_native::Fault> + Clone {
+    let faults = match verdict {
+        Verdict::Faulted(faults) => &faults[..],
+        Verdict::Clean | Verdict::Abstained(_) => &[],
+    };
+    faults.iter().filter(move |fault| fault.far == far)
+}
+
+fn outcome(verdict: &Verdict) -> Outcome {
+    let is_read = |fault: &cordon_native::Fault| {
+        !fault.write && matches!(fault.name.class, Class::Bounds | Class::Freed | Class::Stale)
+    };
+    let (far, faults) = (faults(verdict, true), faults(verdict, false));
+    Outcome {
+        far: far.map(|fault| fault.name).collect(),
+        bugs: distinct(faults.clone().map(|fault| fault.name.id())),
+        aliases: distinct(faults.clone().map(|fault| [fault.name.id(); 4])),
+        reportable: faults.filter(|fault| !is_read(fault)).map(|fault| fault.name.id()).collect(),
+        over_budget: matches!(verdict, Verdict::Abstained(_)),
+        ..Outcome::default()
+    }
+}
+
+fn describe(why: Abstention) -> &'static str {
+    match why {
+        Abstention::OverBudget => "the server used up the replay's processor time or memory",
+        Abstention::Inconclusive => "the server ended or hung without a fault",
+        Abstention::Unavailable => "the server could not be started and confined",
+    }
+}
