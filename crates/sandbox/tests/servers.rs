@@ -35,8 +35,9 @@ fn evidence_is_a_transcript_that_proves_exactly_its_own_name() {
     assert!(program.proves(&evidence, bug).unwrap() && program.confirms(&evidence, bug).unwrap());
     assert!(!program.proves(&evidence, overflow(&program, b'b').1).unwrap());
     assert!(!program.proves(b"a\x14", bug).unwrap());
-    // A client cannot pass off its bytes as a transcript.
-    assert_eq!(program.screen(&evidence).unwrap().bugs, Vec::<BugId>::new());
+    // A client cannot pass off its bytes as a transcript. The server sees the `co` of its first line.
+    assert_eq!(program.screen(&evidence).unwrap().bugs, program.screen(b"co").unwrap().bugs);
+    assert!(!program.screen(b"co").unwrap().bugs.contains(&bug));
 
     let fault = program.fault(&evidence, bug).unwrap();
     assert_eq!((fault.kind, &*fault.function, fault.extent), ("heap-buffer-overflow", "store", 1));
