@@ -15,7 +15,8 @@ A new agent on an old store took all 1,912 bytes for damage, appended to them an
 | Refuse any store with no intact frame | No. A host with a ruined disk, or a wrong `disk.key`, must still start |
 | **Recognise b254e36's first frame by its own check** | Chosen. It is exact, and costs nothing when the first frame is intact |
 
-A later version may have other checks, so a file with no intact frame whose first frame claims another number is refused too. One damaged byte in a lone frame looks the same, so that frame is first tried with the byte mended.
+A frame of another version is recognised by its keyed checks, and another layout of frames by the folders' numbers. We first also refused any file that had no intact frame and began with another version byte.
+That was wrong: in 2 of the simulator's 1,300 seeds a power cut garbled a file's only frame in just that way, and the host could not start. The fuzzer found it too. Only authenticated bytes may now keep a host from starting.
 
 We had assumed that a record of an unknown kind was always refused. That was false for blocks: the scan decodes only their start, and the later read took an unknown kind of entry for damage.
 

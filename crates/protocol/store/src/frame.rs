@@ -65,16 +65,6 @@ impl FrameKey {
         is_intact() == Some(true)
     }
 
-    /// The version that a file claims, if it begins with `bytes` and has no intact frame. There is none if
-    /// damage explains the claim: 0 is what a torn write leaves, and a lone frame of ours may have lost only that byte.
-    pub fn claimed_version(&self, bytes: &[u8]) -> Option<u8> {
-        let (&version, rest) = bytes.strip_prefix(&MARK)?.split_first()?;
-        let mended = [&MARK[..], &[VERSION], rest].concat();
-        let is_lone = |length: usize| !bytes[length..].starts_with(&bytes[..=MARK.len()]);
-        let is_ours = matches!(self.read(&mended), DiskFrame::Intact(_, length) if is_lone(length));
-        Some(version).filter(|_| version != 0 && !is_ours)
-    }
-
     /// Reads the frame at the start of `bytes`.
     pub fn read<'a>(&self, bytes: &'a [u8]) -> DiskFrame<'a> {
         let Some(&[m0, m1, m2, version, l0, l1, l2, l3, ref checks @ ..]) =

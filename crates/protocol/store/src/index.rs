@@ -115,16 +115,11 @@ fn check_version(version: u8) -> io::Result<()> {
     FORMAT.check(version.into()).map_err(|error| io::Error::new(UNKNOWN, error))
 }
 
-/// Fails if a file that begins with `start`, and not with an intact frame, has another format and is
-/// not merely damaged.
-fn check_start(key: &FrameKey, start: &[u8], has_intact_frames: bool) -> io::Result<()> {
-    if key.is_unreleased(start) {
-        let advice = "its format is that of the builds before 0.1.0, such as commit b254e36, which no \
-            release reads; it is left as it was, so use the build that wrote it, or found a new fleet";
-        return Err(io::Error::new(UNKNOWN, advice));
-    }
-    // Another version may have other checks, so its frames cannot be told from damage one by one.
-    key.claimed_version(start).filter(|_| !has_intact_frames).map_or(Ok(()), check_version)
+/// Fails if the file that begins with `start` was written before the first release.
+fn check_start(key: &FrameKey, start: &[u8]) -> io::Result<()> {
+    let advice = "its format is that of the builds before 0.1.0, such as commit b254e36, which no \
+        release reads; it is left as it was, so use the build that wrote it, or found a new fleet";
+    if key.is_unreleased(start) { Err(io::Error::new(UNKNOWN, advice)) } else { Ok(()) }
 }
 
 /// Reads as [`Disk::read_at`] does, but gives zeros for each page that cannot be read. A disk reports
@@ -173,5 +168,5 @@ pub(crate) fn scan(
     }
     window.resize(first_intact.unwrap_or(size).min(FRAME_BYTES_MAX as u64) as usize, 0);
     read_at(0, &mut window)?;
-    check_start(key, &window, first_intact.is_some())
+    check_start(key, &window)
 }

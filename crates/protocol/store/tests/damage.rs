@@ -226,12 +226,9 @@ fn another_format_is_refused_by_name_and_never_taken_for_damage() {
     assert_eq!(refusal([ours.clone(), frame(1, &record)].concat()), None);
     let mut relabelled = frame(1, &record);
     relabelled[3] = 2;
-    assert_eq!(refusal(relabelled.clone()), None, "one damaged byte");
-    for later in [
-        [ours.clone(), frame(2, &record)].concat(),
-        b"\xC0\xD0\x4E\x02 and another layout".to_vec(),
-        relabelled.repeat(2),
-    ] {
+    assert_eq!(refusal(relabelled), None, "a damaged version byte");
+    assert_eq!(refusal(b"\xC0\xD0\x4E\x89 is what a power cut left".to_vec()), None);
+    for later in [[ours.clone(), frame(2, &record)].concat(), frame(2, b"another encoding")] {
         assert!(refusal(later).unwrap().contains("`cordon store 2`"));
     }
     // The first entry's kind comes just before its build and its bug.
