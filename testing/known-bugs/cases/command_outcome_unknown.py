@@ -32,7 +32,8 @@ def case():
         host.kill()
         host.start()
     fleet.settle()
-    fleet.command("rotate")
-    say(summary(outcome := fleet.attempt("outcome", named[1])))
-    took_effect = fleet.query("status")["services"][0]["observe_only"]
-    expect(outcome.returncode == (0 if took_effect else 1), "then `cordon outcome` says what happened")
+    # The same command gets the same id, unless it has taken effect already.
+    fleet.command("observe", "toy", "on")
+    expect(fleet.attempt("outcome", named[1]).returncode == 0, "`cordon outcome` finds a command that took effect")
+    rival = named[1].split("-")[0] + "-" + "0" * 16
+    expect(fleet.attempt("outcome", rival).returncode == 1, "and says so if another has taken its place")
