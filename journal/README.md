@@ -28,7 +28,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 
 - [Rotation](rotation.md): each committee is drawn with a hash chain that no host can influence.
 - [Steering a committee](capture.md): a fixed list of substitutes stops an attacker from knocking out nominees until its own hosts sit.
-- [Room for failures](room-for-failures.md): a fleet needs 5f+2 hosts, reports stand across a handover, and no handover seats the last witnesses.
+- [Room for failures](room-for-failures.md): what a small fleet survives. Reports stand across a handover, and no handover seats the last witnesses.
 - [Joining](joining.md): a new host joins with a token, and can find a fleet whose founders are all gone.
 
 ## Gossip and the network

@@ -2,7 +2,7 @@
 
 Ids: operator-56. Fixed.
 
-A fleet is founded with at least 5f+2 hosts, because only that many survive any f failures. A candidate's reports stand across one handover, so a new committee needs no witness for what it inherits.
+A fleet of 4f+2 hosts survives the failure of any f members, and one of 5f+2 that of any f hosts. A candidate's reports stand across one handover, so a new committee needs no witness for what it inherits.
 A nominee does not accept a seat that would leave fewer than f+1 running witnesses.
 
 ## The problem
@@ -44,7 +44,14 @@ when the fleet's size already shows that too few witnesses would be left.
 
 ## The size of a fleet
 
-Neither rule helps if the f failures are all witnesses, which takes 5f+2 hosts. The check is in the operator's commands and not in the ledger, so stored fleets stay valid and the lab can still run small ones.
-The lab's `operator.toml` sets `may_shrink`, so that its fleets can lose hosts without `--force`. A fleet without room is still called healthy, because it can confirm.
+Neither rule helps if the f failures are all witnesses. With 4f+2 hosts, only one witness is then left, and f+1 must report. There were three options.
+
+| Option | Outcome |
+|---|---|
+| Refuse to found a fleet of under 5f+2, and to shrink one below that | Built, and taken out again. It broke the released quick start, which has six hosts and four seats, and every script that follows it. It also needed a switch for the lab |
+| Let members report when witnesses are lacking | Not built. Reports must come from ordinary hosts, and a rule that slowness can trigger would weaken that in fleets that do not need it |
+| **Accept 4f+2, and say what such a fleet survives** | Chosen. It gives no wrong answer: with too few witnesses, detectors get 429, their exploits are kept, and `cordon status` names the cause |
+
+A fleet without room is still called healthy, because it can confirm.
 
 **Test.** `testing/sim/tests/scripts/small_fleets.rs`, and `testing/known-bugs/cases/no_room_for_failures.py`. The planted bugs `reports-lapse-at-handover` and `last-witnesses-seated` each undo one rule.

@@ -15,8 +15,7 @@ pub fn configure(layout: &Layout, hosts: &cordon_agent::Config, secret: &Secret)
     if !key.exists() {
         secret.save(&key)?;
     }
-    let config =
-        Config { fleet, roster, key, cache, modules, may_shrink: true, ..Config::default() };
+    let config = Config { fleet, roster, key, cache, modules, ..Config::default() };
     write_toml(&layout.operator(), &config)
 }
 

@@ -28,11 +28,6 @@ pub struct Config {
     /// How long the committee has to save a command, if the default of 30 s is too short.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub command_lifetime: Option<Duration>,
-    /// Lets `cordon host leave` take the fleet below the size that survives any f failures, with only a warning.
-    /// It is off because one failure too many then stops confirmation. Turn it on for a fleet that protects
-    /// nothing, as the lab does. See `journal/room-for-failures.md`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_shrink: bool,
 }
 
 impl Config {

@@ -14,7 +14,7 @@ use cordon_ledger::{Chain, Command, HostId, LogIndex};
 
 use crate::client::session::Session;
 use crate::commands::submit::{PendingCommand, approve, submit_checked};
-use crate::founding::room::check_removal;
+use crate::founding::room::lack_of_room_without;
 use crate::limits;
 
 /// When a member that is removed loses its vote, and stops seeing new exploits.
@@ -117,8 +117,8 @@ pub(crate) fn approve_safely(
 }
 
 fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<()> {
-    if let Some(host) = command.leaver() {
-        check_removal(session.chain(), host, force || session.config().may_shrink)?;
+    if let Some(lack) = command.leaver().and_then(|it| lack_of_room_without(session.chain(), it)) {
+        eprintln!("warning: {lack}");
     }
     let silenced = silenced_member(session.chain(), command);
     if !force && (command.leaver().is_some() || silenced.is_some()) {

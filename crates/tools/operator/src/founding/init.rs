@@ -22,7 +22,6 @@ use cordon_link::{Frame, Link, Packet};
 
 use crate::client::peer::Socket;
 use crate::founding::keys::make_operator_key;
-use crate::founding::room::check_founders;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
 use crate::founding::settings::Settings;
 use crate::join::token::{JoinToken, Trust, founding_id};
@@ -137,7 +136,6 @@ pub(crate) fn run(options: Options) -> Result<String> {
     let operator = Secret::load(&key)?;
     let mut genesis = settings.genesis(vec![(name, operator.operator())], 1, names);
     let hosts = datacenters.iter().map(|&(_, hosts)| hosts).sum();
-    check_founders(genesis.committee, hosts)?;
     genesis.check(hosts)?;
     genesis.services = build_services(services, &dir)?;
     let socket = Socket::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;

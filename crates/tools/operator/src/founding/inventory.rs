@@ -12,7 +12,6 @@ use cordon_ledger::{Genesis, HostRecord};
 use serde::Deserialize;
 
 use crate::founding::keys::read_operator_card;
-use crate::founding::room::check_founders;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
 use crate::founding::settings::Settings;
 
@@ -99,7 +98,6 @@ pub(crate) fn found_from_inventory(inventory: &Path, key: &Path, out: &Path) -> 
     let mut hosts = inventory.hosts.iter().map(host).collect::<Result<Vec<_>>>()?;
     hosts.sort_by_key(|(_, record)| record.datacenter());
     check_distinct(hosts.iter().map(|(_, record)| record))?;
-    check_founders(genesis.committee, hosts.len())?;
     prepare_folder(out)?;
     genesis.services = build_services(inventory.services.iter().map(|it| base.join(it)), out)?;
     let roster = write_roster(genesis, hosts, key, out)?;

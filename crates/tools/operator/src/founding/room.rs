@@ -1,28 +1,27 @@
 //! How many hosts a fleet needs in order to go on confirming exploits, whichever f of them fail.
 //!
-//! The committee has 3f+1 seats, and a candidate needs reports from f+1 other hosts. All f failures may fall on
-//! those others, so it takes 5f+2. The ledger asks only for 4f+2, since smaller fleets have logs that stay valid.
+//! The committee has 3f+1 seats, and a candidate needs reports from f+1 other hosts. With 4f+2 hosts, any f
+//! members can therefore fail. It takes 5f+2 for the failures to fall on those others instead.
 
-use anyhow::{Result, ensure};
 use cordon_ledger::{Chain, HostId};
 
-pub(crate) fn hosts_needed(seats: usize) -> usize {
+fn hosts_needed(seats: usize) -> usize {
     seats + 2 * (seats / 3) + 1
 }
 
-/// Refuses to found a fleet that f failures could stop.
-pub(crate) fn check_founders(seats: u8, hosts: usize) -> Result<()> {
-    let (f, needed) = (seats / 3, hosts_needed(seats.into()));
-    let smaller = (4..usize::from(seats)).step_by(3).rfind(|&it| hosts_needed(it) <= hosts);
-    let or_smaller = smaller.map(|it| format!(", or choose a committee of {it}"));
-    ensure!(
-        hosts >= needed,
-        "a committee of {seats} needs {needed} hosts, so that any {f} can fail and leave enough to report an \
-         exploit, and this fleet has {hosts}; add {} more{}",
-        needed - hosts,
-        or_smaller.unwrap_or_default()
-    );
-    Ok(())
+/// Says what a fleet of this size does not survive, unless it survives any f failures.
+pub(crate) fn lack_of_room(seats: usize, hosts: usize) -> Option<String> {
+    let (f, needed) = (seats / 3, hosts_needed(seats));
+    let spare = hosts.saturating_sub(needed - f);
+    let smaller = (4..seats).step_by(3).rfind(|&it| hosts_needed(it) <= hosts);
+    let or_smaller = smaller.map(|it| format!(", as a committee of {it} would with these"));
+    (hosts < needed).then(|| {
+        format!(
+            "with {hosts} hosts, {f} on the committee can fail, but only {spare} outside it; \
+             {needed} hosts survive any {f} failing{}",
+            or_smaller.unwrap_or_default()
+        )
+    })
 }
 
 /// How many hosts must join before the fleet survives any f failures. Hosts that are leaving do not count.
@@ -30,22 +29,10 @@ pub(crate) fn hosts_lacking(chain: &Chain) -> usize {
     hosts_needed(chain.committee().size()).saturating_sub(staying(chain))
 }
 
-/// Refuses the removal that would take the fleet below [`hosts_needed`], unless the operator `is_aware` of that.
-pub(crate) fn check_removal(chain: &Chain, host: HostId, is_aware: bool) -> Result<()> {
-    let (seats, fleet) = (chain.committee().size(), chain.fleet());
-    let (f, needed) = (seats / 3, hosts_needed(seats));
-    if staying(chain) > needed || fleet.is_leaving(host) || fleet.get(host).is_none() {
-        return Ok(());
-    }
-    let left = staying(chain) - 1;
-    let lack =
-        format!("{left} hosts would be left, and it takes {needed} to survive any {f} failing");
-    ensure!(
-        is_aware || staying(chain) < needed,
-        "the command was not given: {lack}; have another host join first, or add --force"
-    );
-    eprintln!("warning: {lack}");
-    Ok(())
+/// As [`lack_of_room`], for the fleet that the removal of `host` would leave.
+pub(crate) fn lack_of_room_without(chain: &Chain, host: HostId) -> Option<String> {
+    let stays = chain.fleet().get(host).is_some() && !chain.fleet().is_leaving(host);
+    lack_of_room(chain.committee().size(), staying(chain) - usize::from(stays))
 }
 
 fn staying(chain: &Chain) -> usize {
@@ -57,11 +44,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fleet_that_is_too_small_is_told_how_many_hosts_or_which_committee_would_do() {
-        let refusal = |seats, hosts| check_founders(seats, hosts).unwrap_err().to_string();
-        assert!(check_founders(31, 52).is_ok() && check_founders(4, 7).is_ok());
-        assert!(refusal(31, 51).ends_with("add 1 more, or choose a committee of 28"));
-        assert!(refusal(31, 12).ends_with("add 40 more, or choose a committee of 7"));
-        assert!(refusal(4, 6).ends_with("add 1 more"));
+    fn a_small_fleet_is_told_what_it_survives_and_what_would_do() {
+        assert_eq!((lack_of_room(31, 52), lack_of_room(4, 7)), (None, None));
+        assert_eq!(
+            lack_of_room(31, 48).unwrap(),
+            "with 48 hosts, 10 on the committee can fail, but only 6 outside it; \
+             52 hosts survive any 10 failing, as a committee of 28 would with these"
+        );
+        assert!(
+            lack_of_room(4, 6)
+                .unwrap()
+                .ends_with("only 0 outside it; 7 hosts survive any 1 failing")
+        );
     }
 }

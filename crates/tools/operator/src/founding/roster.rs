@@ -16,6 +16,7 @@ use cordon_ledger::{
 
 use crate::client::config::Config;
 use crate::file;
+use crate::founding::room::lack_of_room;
 
 /// Makes the folder for a new fleet's files.
 pub(crate) fn prepare_folder(out: &Path) -> Result<()> {
@@ -108,6 +109,9 @@ pub(crate) fn describe_roster(roster: &Roster) -> Result<String> {
             text,
             "warning: one datacenter holds over {f} seats, so losing it pauses confirmation"
         )?;
+    }
+    if let Some(lack) = lack_of_room(seats, hosts.len()) {
+        writeln!(text, "warning: {lack}")?;
     }
     if let Err(unsigned) = roster.check_seals() {
         writeln!(text, "{unsigned}, with `cordon roster sign`")?;

@@ -9,7 +9,7 @@ use serde::Deserialize;
 /// The settings as the user gave them. [`Settings::genesis`] fills in the defaults.
 #[derive(clap::Args, Deserialize)]
 pub struct Settings {
-    /// The committee's size. 3f+1 seats tolerate f faulty members, and the fleet needs 5f+2
+    /// The committee's size. 3f+1 seats tolerate f faulty members, and the fleet needs 4f+2
     /// hosts in all [default: 31]
     #[arg(long, value_name = "SEATS")]
     committee: Option<u8>,
