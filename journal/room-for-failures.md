@@ -1,6 +1,6 @@
 # Room for failures
 
-Ids: operator-56. Fixed.
+Ids: operator-60. Fixed.
 
 A fleet of 4f+2 hosts survives the failure of any f members, and one of 5f+2 that of any f hosts. A candidate's reports stand across one handover, so a new committee needs no witness for what it inherits.
 A nominee does not accept a seat that would leave fewer than f+1 running witnesses.
