@@ -48,6 +48,14 @@ impl Program {
         }))
     }
 
+    /// Names a running server's fault by this build's table of sites. Only a real server has one.
+    pub fn describe(&self, fault: &cordon_native::Fault) -> Option<Fault> {
+        match &self.0 {
+            Engine::Twin(_) => None,
+            Engine::Server(server) => Some(server.for_people(fault)),
+        }
+    }
+
     /// The sandbox of a real server. Its evidence is a transcript, and its bugs are `BugName`s.
     pub fn native(&self) -> Option<&Sandbox> {
         match &self.0 {

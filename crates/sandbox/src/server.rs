@@ -158,7 +158,7 @@ impl Server {
         }
     }
 
-    fn for_people(&self, fault: &cordon_native::Fault) -> Fault {
+    pub fn for_people(&self, fault: &cordon_native::Fault) -> Fault {
         let (name, sites) = (fault.name, self.bundle().sites());
         let (site, object) = (sites.get(name.site), sites.get(name.object));
         let variable = object.filter(|object| object.variable.is_some());

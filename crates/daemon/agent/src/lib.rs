@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `start`, `join` | Put an agent together, for `cordon agent` and for `cordon join`. |
 //! | `engine`, `api` | Run the protocol's loop, and serve HTTP. |
+//! | `servers` | Arms this host's protected servers, and takes their reports. |
 //! | `shared` | Holds the state that those two share, and the operations that clients ask for. |
 //! | `net`, `guard` | Exchange messages with peers, and run inputs in the sandbox. |
 //! | `files`, `seals`, `monitoring` | Keep keys and the store, check seals, and record events. |
@@ -66,6 +67,7 @@ mod locks;
 mod monitoring;
 mod net;
 mod seals;
+mod servers;
 mod shared;
 mod start;
 

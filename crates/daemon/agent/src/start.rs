@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use cordon_host::{Host, Input, Protocol, Setup};
 use cordon_ledger::{Chain, Epoch, Height, HostId, Time};
 use cordon_link::{FastClocks, Link};
+use cordon_native::link::socket_path;
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
 use tokio::runtime::{Handle, Runtime};
@@ -43,6 +44,7 @@ use crate::net::discovery::Discovery;
 use crate::net::links::Links;
 use crate::net::sockets::Sockets;
 use crate::seals::member_keys::MemberKeyVerifier;
+use crate::servers::{self, Servers};
 use crate::shared::event_lines;
 use crate::shared::{Agent, EngineEvent};
 
@@ -53,6 +55,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     let outcome = assemble(config, hooks, None)?.run(|_| false);
     std::fs::remove_file(&config.api).ok();
     std::fs::remove_file(policy::path(&config.api)).ok();
+    std::fs::remove_file(socket_path(&config.api)).ok();
     tracing::info!("stopped");
     outcome
 }
@@ -123,6 +126,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     guard.follow_log(host.context());
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
+    let name = host.chain().fleet().name(me).map_or(me.default_name(), Into::into);
     let programs = Programs::open(config, host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {
         Some(wrap) => wrap(host, &setup),
@@ -150,6 +154,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         config: config.clone(),
         guard,
         programs,
+        servers: Servers::new(config, secret, name),
         held_requests: Semaphore::new(HELD_REQUESTS_MAX),
         small_checks: Lane::new(config.api_threads.unwrap_or_else(threads::default_count)),
         large_checks: Lane::new(LARGE_BODIES_MAX),
@@ -230,6 +235,7 @@ pub fn start_logging() {
 struct Listeners {
     api: UnixListener,
     policy: UnixListener,
+    sidecars: UnixListener,
 }
 
 /// Binds the API's sockets. This is done before the store is read, so that clients which connect in
@@ -238,7 +244,8 @@ fn listen(config: &Config) -> Result<Listeners> {
     // If this fails, binding fails too, and that error says what to do.
     config.api.parent().map(std::fs::create_dir_all);
     let policy = bind(&policy::path(&config.api))?;
-    Ok(Listeners { api: bind(&config.api)?, policy })
+    let sidecars = bind(&socket_path(&config.api))?;
+    Ok(Listeners { api: bind(&config.api)?, policy, sidecars })
 }
 
 fn bind(path: &Path) -> Result<UnixListener> {
@@ -262,8 +269,9 @@ fn start_api(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let register = |it| runtime.block_on(async { tokio::net::UnixListener::from_std(it) });
     let policy = policy::serve(agent.clone(), register(listeners.policy)?);
     let api = api::serve(agent.clone(), register(listeners.api)?);
-    // Neither is spawned, so neither queues behind the tasks of the connections.
-    threads::run_on_a_thread(runtime, async { _ = tokio::join!(policy, api) })?;
+    let servers = servers::serve(agent.clone(), register(listeners.sidecars)?);
+    // None is spawned, so none queues behind the tasks of the connections.
+    threads::run_on_a_thread(runtime, async { _ = tokio::join!(policy, api, servers) })?;
     Ok(workers)
 }
 

@@ -14,10 +14,12 @@ use crate::files::overrides::{Guarded, Overrides};
 use crate::limits::LOG_PAGE_ENTRIES;
 use crate::locks::lock_mutex;
 use crate::monitoring::stage_times::Stages;
+use crate::servers::{self, ServerView};
 use crate::shared::Agent;
 
 #[derive(Serialize)]
 pub(crate) struct StatusView {
+    version: &'static str,
     host: HostId,
     /// Absent until the host's own log has the entry that enrols it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -47,6 +49,7 @@ pub(crate) struct StatusView {
     /// Whether this host has every block from the first.
     whole_log: bool,
     services: Vec<String>,
+    servers: Vec<ServerView>,
     #[serde(skip_serializing_if = "Overrides::is_empty")]
     overrides: Overrides,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -98,6 +101,7 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
         }
     });
     StatusView {
+        version: env!("CARGO_PKG_VERSION"),
         host: host.id(),
         name: chain.fleet().name(host.id()).map(Into::into),
         address: chain.fleet().get(host.id()).map(|record| record.address()),
@@ -116,6 +120,7 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
         archivists: chain.archivists().to_vec(),
         whole_log: host.has_whole_log(),
         services: chain.services().iter().map(|(name, _)| name.to_owned()).collect(),
+        servers: servers::views(agent),
         overrides: agent.guard.overrides(),
         ready_at_us: Some(agent.ready_at_us.load(SeqCst)).filter(|&at| at != 0),
         member,

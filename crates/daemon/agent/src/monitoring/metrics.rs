@@ -65,6 +65,8 @@ pub(crate) struct Metrics {
     check_seconds: Latencies,
     holds: Labelled<&'static str>,
     detections: ByService,
+    server_faults: ByService,
+    pub servers_refused: Counter,
 }
 
 impl Metrics {
@@ -85,6 +87,10 @@ impl Metrics {
 
     pub fn on_detection(&self, service: &str, status: &str) {
         count(&self.detections, service, ("status", status), 1);
+    }
+
+    pub fn on_server_fault(&self, service: &str, outcome: &str, times: u64) {
+        count(&self.server_faults, service, ("outcome", outcome), times);
     }
 
     /// Renders all the metrics as text. `member` is whether the host is on the committee, and
@@ -113,6 +119,7 @@ impl Metrics {
                 "Failed writes and syncs of the store and the key folder",
                 &self.disk_errors,
             ),
+            ("servers_refused", "Connections of servers beyond the limit", &self.servers_refused),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -127,6 +134,11 @@ impl Metrics {
             traffic.dropped.clone(),
         );
         registry.register("checks", "Requests checked by the guard", self.checks.clone());
+        registry.register(
+            "server_faults",
+            "Faults in this host's servers, by outcome",
+            self.server_faults.clone(),
+        );
         registry.register(
             "holds",
             "Requests held for a decision on an undecided fault, by outcome",

@@ -37,6 +37,7 @@ use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
+use crate::servers::Servers;
 
 /// What other threads hand to the engine. Only detections need a limit, which
 /// [`Agent::post_detection`] applies. Each other event ends a job that the engine began, or is the operator's doing.
@@ -74,6 +75,7 @@ pub(crate) struct Agent {
     pub sessions: Sessions,
     pub detections: DetectionQueue,
     pub programs: Programs,
+    pub servers: Servers,
     pub stage_times: Mutex<StageTimes>,
     pub metrics: Metrics,
     pub event_log: EventLog,

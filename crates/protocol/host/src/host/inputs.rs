@@ -212,7 +212,7 @@ impl Host {
             // These are meant for an operator, or for the shell.
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
             Message::HasOriginal { .. } | Message::Original(_) | Message::Captures { .. } => {}
-            Message::Challenge(_) | Message::Echo(_) => {}
+            Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}
         }
     }
 

@@ -112,6 +112,19 @@ pub enum Message {
     },
     #[from]
     Restoration(restoration::Message),
+    /// Says that some host detects for each of these services. The shell sends and reads this.
+    Beacons(Vec<Beacon>),
+}
+
+/// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beacon {
+    pub service: String,
+    pub ticket: u64,
+    /// It grows with each beacon that the ticket's holder sends.
+    pub stamp: u64,
+    /// How much longer the beacon counts. It is zero if the host has stopped detecting.
+    pub life: Time,
 }
 
 /// A member's count of how far the committee is through its term.
@@ -164,7 +177,9 @@ impl Activity {
 pub struct Tally {
     pub detections: u64,
     pub blocks: u64,
-    /// When either count last rose, in microseconds since 1970.
+    /// Faults of the host's servers that its replay did not have.
+    pub unreproduced: u64,
+    /// When any count last rose, in microseconds since 1970.
     pub last_us: u64,
 }
 

@@ -22,7 +22,7 @@ pub use candidates::Candidates;
 pub use checkpoint::{KeptCheckpoint, Prune};
 pub use io::{Action, Input, Job, Query, Reply, RequestId};
 pub use last_vote::LastVote;
-pub use message::{Activity, Message, Presence, Stage, Tally, TermAge, Timeline};
+pub use message::{Activity, Beacon, Message, Presence, Stage, Tally, TermAge, Timeline};
 pub use page::{CheckedPage, Page};
 pub use record::{Detection, LoggedBlock, Record};
 pub use status::{Lease, NotReady, Status, Waiting};

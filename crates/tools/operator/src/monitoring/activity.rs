@@ -57,10 +57,12 @@ impl ActivityTracker {
             let before = known.entry(signature).or_default();
             let detections = now.detections.saturating_sub(before.detections);
             let blocks = now.blocks.saturating_sub(before.blocks);
-            (before.detections, before.blocks) =
-                (before.detections + detections, before.blocks + blocks);
-            (detections > 0 || blocks > 0)
-                .then_some((signature, Tally { detections, blocks, ..now }))
+            let unreproduced = now.unreproduced.saturating_sub(before.unreproduced);
+            before.detections += detections;
+            before.blocks += blocks;
+            before.unreproduced += unreproduced;
+            (detections > 0 || blocks > 0 || unreproduced > 0)
+                .then_some((signature, Tally { detections, blocks, unreproduced, ..now }))
         };
         tallies.iter().filter_map(difference).collect()
     }

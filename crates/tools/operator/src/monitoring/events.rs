@@ -26,6 +26,8 @@ enum Kind {
     Confirmation,
     Block,
     Revocation,
+    /// A server had a fault that its host could not reproduce.
+    Unreproduced,
 }
 
 /// All that happened of one kind, to one signature, since the fleet was last asked.
@@ -94,10 +96,14 @@ impl EventPoller {
         let logged = self.read_log();
         let mut reported: BTreeMap<_, Hosts> = BTreeMap::new();
         let hosts = self.session.hosts();
-        for (signature, host, Tally { detections, blocks, .. }) in
+        for (signature, host, Tally { detections, blocks, unreproduced, .. }) in
             self.activity.poll(&mut self.session, &hosts)
         {
-            for (kind, count) in [(Kind::Detection, detections), (Kind::Block, blocks)] {
+            for (kind, count) in [
+                (Kind::Detection, detections),
+                (Kind::Block, blocks),
+                (Kind::Unreproduced, unreproduced),
+            ] {
                 if count > 0 {
                     let (hosts, total) = reported.entry((kind, signature)).or_default();
                     hosts.push(host);
@@ -131,6 +137,8 @@ impl EventPoller {
                     }
                     self.detectors.insert(signature, hosts.clone());
                 }
+                Kind::Unreproduced if unconfirmed_left == 0 => continue,
+                Kind::Unreproduced => unconfirmed_left -= 1,
                 Kind::Confirmation => hosts = self.detectors.remove(&signature).unwrap_or_default(),
                 Kind::Block | Kind::Revocation => {}
             }
@@ -217,6 +225,7 @@ impl fmt::Display for Event {
             Kind::Confirmation => "signature confirmed".into(),
             Kind::Block => format!("{count} blocked"),
             Kind::Revocation => "signature revoked".into(),
+            Kind::Unreproduced => "a server's fault could not be reproduced".into(),
         };
         write!(
             f,

@@ -1,0 +1,199 @@
+//! Decides which hosts run a detector for each service: one in 32 of those that run it, and at least one.
+//!
+//! Every host has a secret ticket for each service, which changes each hour. A host whose ticket is in
+//! the lowest 32nd detects. So does a host that knows of no other detector. The detector with the lowest
+//! ticket keeps the rest from doing that, with a beacon that names no host, and that each host passes to
+//! a few others. A host therefore sends and receives as much in a fleet of any size.
+//!
+//! A liar's beacon can silence the volunteers, but not the one in 32. `journal/choosing-detectors.md` has
+//! the other options. This file does no I/O and has no clock.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cordon_host::Beacon;
+use cordon_ledger::{RateLimiter, Time};
+
+/// One host in this many detects, whatever it hears.
+const SHARE: u64 = 32;
+const TERM: Duration = Duration::from_secs(3600);
+const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// A host misses one round in 50 with four receivers, so three lost rounds almost always mean a dead detector.
+const LIFE: Duration = Duration::from_secs(35);
+pub(crate) const RECEIVERS: usize = 4;
+/// When a beacon ends, each host waits for its ticket's share of this before it volunteers. The first
+/// volunteer's beacon then reaches most of the others in time.
+const VOLUNTEER_WITHIN: Duration = Duration::from_secs(3);
+/// A host sends at most two messages a second, after a burst of 20, whatever liars tell it.
+const MESSAGE_COST: Duration = Duration::from_millis(500);
+const MESSAGE_BURST: Duration = Duration::from_secs(10);
+/// This many beacons fit one datagram.
+const BEACONS_PER_MESSAGE: usize = 10;
+const WITHDRAWALS_KEPT: usize = 64;
+
+/// The lowest ticket that has been heard for a service.
+#[derive(Clone, Copy)]
+struct Heard {
+    ticket: u64,
+    stamp: u64,
+    until: Time,
+}
+
+impl Heard {
+    fn beacon(self, now: Time, service: &str) -> Beacon {
+        let Self { ticket, stamp, until } = self;
+        Beacon { service: service.to_owned(), ticket, stamp, life: until.saturating_sub(now) }
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum News {
+    Withdrawal,
+    Renewal,
+}
+
+/// This host's own candidacy for a service.
+#[derive(Default)]
+struct Candidacy {
+    /// It is `None` until the first tick.
+    ticket: Option<u64>,
+    is_chosen: bool,
+    renew_at: Time,
+}
+
+pub(crate) struct Election {
+    /// The tickets come from this, so that a restarted agent knows its own beacon.
+    secret: [u8; 32],
+    wanted: BTreeSet<String>,
+    candidacies: BTreeMap<String, Candidacy>,
+    heard: BTreeMap<String, Heard>,
+    /// The latest withdrawals. A host that missed one would otherwise spread the old beacon again.
+    withdrawals: VecDeque<Beacon>,
+    /// What has yet to be passed on, for each service.
+    news: BTreeMap<(String, News), Heard>,
+    sending: RateLimiter,
+    correcting: RateLimiter,
+}
+
+impl Election {
+    pub fn new(secret: [u8; 32]) -> Self {
+        let (wanted, candidacies, heard, withdrawals, news) = Default::default();
+        let sending = RateLimiter::new(MESSAGE_BURST);
+        Self { secret, wanted, candidacies, heard, withdrawals, news, sending, correcting: sending }
+    }
+
+    /// Sets the services for which this host has a server that could detect. Returns whether that
+    /// is a change, which needs a [`Self::tick`].
+    pub fn stand(&mut self, services: BTreeSet<String>) -> bool {
+        std::mem::replace(&mut self.wanted, services) != self.wanted
+    }
+
+    /// A host that has only just stood counts as chosen unless it has heard a beacon. The first server
+    /// of a service therefore detects from its first request.
+    pub fn is_chosen(&self, service: &str) -> bool {
+        self.candidacies.get(service).map_or(!self.heard.contains_key(service), |it| it.is_chosen)
+    }
+
+    /// Takes a peer's beacons, for enrolled services. Returns those that the peer should have had instead.
+    pub fn on_beacons(&mut self, now: Time, beacons: impl Iterator<Item = Beacon>) -> Vec<Beacon> {
+        let beacons = beacons.take(BEACONS_PER_MESSAGE);
+        let better: Vec<_> = beacons.filter_map(|beacon| self.on_beacon(now, beacon)).collect();
+        if better.is_empty() || self.correcting.admit(now, MESSAGE_COST) {
+            better
+        } else {
+            Vec::new()
+        }
+    }
+
+    fn on_beacon(&mut self, now: Time, beacon: Beacon) -> Option<Beacon> {
+        let Beacon { ref service, ticket, stamp, life } = beacon;
+        let ends_it =
+            |end: &&Beacon| (&end.service, end.ticket) == (service, ticket) && end.stamp >= stamp;
+        if let Some(withdrawal) = self.withdrawals.iter().find(ends_it) {
+            return (!life.is_zero()).then(|| withdrawal.clone());
+        }
+        match self.heard.get(service) {
+            _ if life.is_zero() => self.withdraw(now, beacon),
+            Some(known) if known.ticket == ticket && known.stamp >= stamp => {}
+            Some(known) if known.ticket < ticket && known.until > now => {
+                return Some(known.beacon(now, service));
+            }
+            _ => self.hear(service, Heard { ticket, stamp, until: now + life.min(LIFE) }),
+        }
+        None
+    }
+
+    /// Call this at least once a second. `date` is the time since 1970. Returns whether any
+    /// [`Self::is_chosen`] may have changed, and the beacons for [`RECEIVERS`] random hosts.
+    pub fn tick(&mut self, now: Time, date: Time) -> (bool, Vec<Beacon>) {
+        let services: Vec<_> = self.wanted.iter().chain(self.candidacies.keys()).cloned().collect();
+        let mut has_changed = false;
+        for service in services {
+            let was_chosen = self.is_chosen(&service);
+            self.review(now, date, &service);
+            has_changed |= was_chosen != self.is_chosen(&service);
+        }
+        self.heard.retain(|_, heard| now <= heard.until + VOLUNTEER_WITHIN);
+        if self.news.is_empty() || !self.sending.admit(now, MESSAGE_COST) {
+            return (has_changed, Vec::new());
+        }
+        let news = std::iter::from_fn(|| self.news.pop_first()).take(BEACONS_PER_MESSAGE);
+        (has_changed, news.map(|((service, _), heard)| heard.beacon(now, &service)).collect())
+    }
+
+    fn review(&mut self, now: Time, date: Time, service: &str) {
+        let ticket = self.wanted.contains(service).then(|| self.ticket(date, service));
+        let mut own = self.candidacies.remove(service).unwrap_or_default();
+        let known = self.heard.get(service).copied();
+        // A stamp must grow even if the wall clock goes back.
+        let stamp = known.map_or(0, |it| it.stamp.saturating_add(1)).max(date.as_millis() as u64);
+        if let Some(old) = own.ticket.filter(|&old| own.is_chosen && Some(old) != ticket) {
+            self.withdraw(now, Heard { ticket: old, stamp, until: now }.beacon(now, service));
+        }
+        let Some(ticket) = ticket else { return };
+
+        let rival = self.heard.get(service).filter(|known| known.ticket != ticket);
+        let is_lowest = rival.is_none_or(|rival| rival.until <= now || ticket < rival.ticket);
+        let turn = VOLUNTEER_WITHIN.mul_f64(ticket as f64 / u64::MAX as f64);
+        let volunteers = rival.is_none_or(|rival| rival.until + turn <= now);
+        // At the end of its term a detector carries on until it hears of another.
+        own.is_chosen = ticket <= u64::MAX / SHARE || volunteers || (own.is_chosen && is_lowest);
+        let waits_for_successor = rival.is_some_and(|rival| rival.until <= now) && !volunteers;
+        let is_due = rival.is_some() || own.renew_at <= now;
+        if own.is_chosen && is_lowest && is_due && !waits_for_successor {
+            own.renew_at = now + RENEW_EVERY;
+            self.hear(service, Heard { ticket, stamp, until: now + LIFE });
+        }
+        self.candidacies.insert(service.to_owned(), Candidacy { ticket: Some(ticket), ..own });
+    }
+
+    /// Each host's terms begin at a secret moment of its own, so that detectors change a few at a time.
+    fn ticket(&self, date: Time, service: &str) -> u64 {
+        let draw = |term: u64| {
+            let input = [&term.to_le_bytes(), service.as_bytes()].concat();
+            u64::from_le_bytes(blake3::keyed_hash(&self.secret, &input).as_bytes().as_chunks().0[0])
+        };
+        draw((date.as_secs() + draw(u64::MAX) % TERM.as_secs()) / TERM.as_secs())
+    }
+
+    fn hear(&mut self, service: &str, heard: Heard) {
+        self.heard.insert(service.to_owned(), heard);
+        self.news.insert((service.to_owned(), News::Renewal), heard);
+    }
+
+    fn withdraw(&mut self, now: Time, withdrawal: Beacon) {
+        let ended = Heard { ticket: withdrawal.ticket, stamp: withdrawal.stamp, until: now };
+        if let Some(known) = self.heard.get_mut(&withdrawal.service)
+            && known.ticket == ended.ticket
+            && known.stamp <= ended.stamp
+        {
+            *known = Heard { until: known.until.min(now), ..ended };
+        }
+        self.news.insert((withdrawal.service.clone(), News::Withdrawal), ended);
+        self.withdrawals.truncate(WITHDRAWALS_KEPT - 1);
+        self.withdrawals.push_front(withdrawal);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,140 @@
+//! Fleets of elections in virtual time. A message takes one step of 50 ms.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(50);
+
+struct Fleet {
+    /// A dead host is `None`.
+    hosts: Vec<Option<Election>>,
+    in_flight: Vec<(usize, usize, Vec<Beacon>)>,
+    now: Time,
+    rng: StdRng,
+    messages: usize,
+}
+
+impl Fleet {
+    /// The first `running` hosts run the service.
+    fn new(hosts: usize, running: usize, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let hosts = (0..hosts).map(|_| Some(Election::new(rng.random()))).collect();
+        let mut fleet = Self { hosts, in_flight: Vec::new(), now: Time::ZERO, rng, messages: 0 };
+        (0..running).for_each(|host| fleet.set_running(host, true));
+        fleet
+    }
+
+    fn set_running(&mut self, host: usize, is_running: bool) {
+        let services = is_running.then(|| "depot".to_owned()).into_iter().collect();
+        self.hosts[host].as_mut().unwrap().stand(services);
+    }
+
+    fn run(&mut self, seconds: u64) {
+        self.run_until(self.now + Duration::from_secs(seconds));
+    }
+
+    fn run_until(&mut self, end: Time) {
+        let count = self.hosts.len();
+        while self.now < end {
+            self.now += STEP;
+            for (from, to, beacons) in std::mem::take(&mut self.in_flight) {
+                self.messages += 1;
+                let Some(host) = &mut self.hosts[to] else { continue };
+                let better = host.on_beacons(self.now, beacons.into_iter());
+                self.in_flight.extend((!better.is_empty()).then_some((to, from, better)));
+            }
+            for (from, host) in self.hosts.iter_mut().enumerate() {
+                let news = host.as_mut().map(|host| host.tick(self.now, self.now).1);
+                let Some(news) = news.filter(|news| !news.is_empty()) else { continue };
+                for to in
+                    rand::seq::index::sample(&mut self.rng, count - 1, RECEIVERS.min(count - 1))
+                {
+                    self.in_flight.push((from, (from + 1 + to) % count, news.clone()));
+                }
+            }
+        }
+    }
+
+    fn detectors(&self) -> Vec<usize> {
+        let detects = |it: &Election| it.wanted.contains("depot") && it.is_chosen("depot");
+        (0..self.hosts.len()).filter(|&at| self.hosts[at].as_ref().is_some_and(detects)).collect()
+    }
+
+    /// The detectors that are not among the one in [`SHARE`].
+    fn volunteers(&self) -> usize {
+        let ticket = |at: usize| self.hosts[at].as_ref().unwrap().ticket(self.now, "depot");
+        self.detectors().into_iter().filter(|&at| ticket(at) > u64::MAX / SHARE).count()
+    }
+}
+
+#[test]
+fn the_only_host_that_runs_a_service_detects_from_the_start_and_after_a_restart() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::new(50, 1, seed);
+        for second in 0..60 {
+            if second == 25 {
+                fleet.hosts[0] = fleet.hosts[0].take().map(|old| Election::new(old.secret));
+                fleet.set_running(0, true);
+            }
+            assert_eq!(fleet.detectors(), [0], "seed {seed}, second {second}");
+            fleet.run(1);
+        }
+    }
+}
+
+#[test]
+fn a_small_fleet_settles_on_one_volunteer_at_most_and_replaces_it() {
+    for seed in 0..30 {
+        let mut fleet = Fleet::new(8, 8, seed);
+        fleet.run(2);
+        assert!(!fleet.detectors().is_empty() && fleet.volunteers() <= 1, "seed {seed}");
+        fleet.detectors().into_iter().for_each(|host| fleet.set_running(host, false));
+        fleet.run(4);
+        assert!(!fleet.detectors().is_empty() && fleet.volunteers() <= 1, "seed {seed}");
+        fleet.detectors().into_iter().for_each(|host| fleet.hosts[host] = None);
+        fleet.run(39);
+        assert!(!fleet.detectors().is_empty() && fleet.volunteers() <= 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_detector_changes_over_the_hours_and_there_is_always_one() {
+    let (mut fleet, mut seen) = (Fleet::new(4, 4, 1), BTreeSet::new());
+    fleet.run(2);
+    for second in 0..6 * TERM.as_secs() {
+        fleet.run(1);
+        assert!(!fleet.detectors().is_empty(), "second {second}");
+        seen.extend(fleet.detectors());
+    }
+    assert!(seen.len() > 1);
+}
+
+#[test]
+fn a_large_fleet_has_a_small_share_of_detectors_and_no_more_load_for_each_host() {
+    for hosts in [20, 1000] {
+        let mut fleet = Fleet::new(hosts, hosts, 1);
+        fleet.run(20);
+        assert!((1..=2 + hosts / 20).contains(&fleet.detectors().len()));
+        fleet.messages = 0;
+        fleet.run(60);
+        let each_second = fleet.messages as f64 / hosts as f64 / 60.0;
+        println!("{hosts} hosts: {} detectors, {each_second} messages", fleet.detectors().len());
+        assert!(each_second < 0.6, "{hosts} hosts: {each_second}");
+    }
+}
+
+#[test]
+fn a_liar_neither_silences_the_share_nor_makes_a_host_send_much() {
+    let mut fleet = Fleet::new(300, 300, 1);
+    fleet.run(10);
+    fleet.messages = 0;
+    for stamp in 0..60 * 20 {
+        let lie = Beacon { service: "depot".into(), ticket: 0, stamp, life: Duration::MAX };
+        fleet.in_flight.push((0, stamp as usize % 300, vec![lie]));
+        fleet.run_until(fleet.now + STEP);
+    }
+    assert!(fleet.detectors().len() >= 3);
+    assert!(fleet.messages < 300 * 60 * 3 * RECEIVERS);
+}

@@ -1,0 +1,40 @@
+//! The timings and limits of the link to the servers.
+
+use std::time::Duration;
+
+/// The most servers that may be linked, in all and of one user. A further one tries again.
+pub const SERVERS_MAX: usize = 512;
+pub const SERVERS_PER_USER_MAX: usize = 128;
+
+/// The pause after each message of a sidecar, and after each new connection.
+pub const SERVER_FRAME_PAUSE: Duration = Duration::from_millis(1);
+
+/// A sidecar that takes longer to finish a message loses its connection.
+pub const SERVER_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A longer message is read only in its group's turn, which bounds the memory that they take.
+pub const SMALL_SERVER_FRAME_BYTES_MAX: usize = 32 << 10;
+
+/// How many groups' reports are replayed at once.
+pub const SERVER_REPORTS_AT_ONCE: usize = 2;
+
+/// The processor time for one replay of a server's recent input.
+pub const SERVER_REPLAY_BUDGET: Duration = Duration::from_secs(2);
+
+/// The longest search for the part of a transcript that the fault needs.
+pub const MINIMISE_FOR: Duration = Duration::from_secs(10);
+
+/// How often a busy host tries a report, and the pause between two tries.
+pub const SERVER_REPORT_ATTEMPTS: usize = 20;
+pub const SERVER_REPORT_RETRY: Duration = Duration::from_millis(500);
+
+/// A group of servers gets ten log lines a second, after a burst of 100. The metrics count the rest.
+pub const SERVER_LINE_COST: Duration = Duration::from_millis(100);
+pub const SERVER_LINES_BURST: Duration = Duration::from_secs(10);
+
+/// How many faults of one server are remembered, so that each has one line.
+pub const SERVER_NAMES_LOGGED_MAX: usize = 1024;
+
+/// The pause after the tables' files are brought up to date, and after a failure to do so.
+pub const TABLE_SAVE_PAUSE: Duration = Duration::from_millis(100);
+pub const TABLE_SAVE_RETRY: Duration = Duration::from_secs(1);

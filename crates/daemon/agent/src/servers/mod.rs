@@ -1,0 +1,173 @@
+//! The agent's side of its link to the protected servers on this host.
+//!
+//! Each server has a sidecar, which `link` talks to. `tables` tells the servers what to enforce,
+//! `reports` turns their faults into detections, and `counts` shows the operator what they have
+//! stopped. `election` decides which hosts run a detector.
+
+mod counts;
+pub mod election;
+mod limits;
+mod link;
+mod reports;
+mod tables;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use cordon_ledger::{BuildId, RateLimiter};
+use cordon_native::Table;
+use cordon_native::link::{Armed, Detect};
+use serde::Serialize;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+
+use crate::files::config::Config;
+use crate::files::setup::Secret;
+use crate::guard::lanes::Lane;
+use crate::locks::lock_mutex;
+use crate::servers::election::Election;
+use crate::servers::limits::{SERVER_LINES_BURST, SERVER_REPORTS_AT_ONCE};
+use crate::shared::Agent;
+
+/// One running server, with all of its workers.
+struct Server {
+    group: Arc<Group>,
+    program: [u8; 32],
+    detect: Detect,
+    /// Of the group's servers, the one with the lowest lot is its detector. It is random.
+    lot: u64,
+    /// What the sidecar last said. It is `None` until the sidecar has its first table.
+    armed: Option<Armed>,
+    /// The newest table, and whether the server is chosen. A slow sidecar skips older ones.
+    outbox: watch::Sender<Option<(Arc<Table>, bool)>>,
+}
+
+/// The servers of one service that run as one user.
+///
+/// A program that can reach the socket can claim to be any number of servers, but not to be another
+/// user. So each group has its own limits and its own detector.
+struct Group {
+    service: String,
+    user: u32,
+    /// The group has one report at a time in the agent's memory.
+    reports: Lane,
+    log_lines: Mutex<RateLimiter>,
+}
+
+/// How far the host's log can be trusted.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    /// The host has been ready since it started, so its log has all that any earlier table had.
+    pub has_caught_up: bool,
+    /// See [`Agent::may_block`].
+    pub may_block: bool,
+}
+
+pub(crate) struct Servers {
+    /// The name for log lines. It is kept here so that no server waits for the protocol's lock.
+    host_name: String,
+    linked: Mutex<BTreeMap<u64, Server>>,
+    groups: Mutex<Vec<Weak<Group>>>,
+    /// The tables in the agent's folder, which an earlier agent may have written.
+    saved: Mutex<BTreeMap<String, Arc<Table>>>,
+    pub election: Mutex<Election>,
+    /// Signalled when the tables may have changed for a reason that the guard does not know.
+    changed: watch::Sender<Standing>,
+    replays: Lane,
+}
+
+/// An element of `servers` in the status.
+#[derive(Serialize)]
+pub(crate) struct ServerView {
+    service: String,
+    pid: u32,
+    /// It is null if the program is not that of a live build.
+    build: Option<BuildId>,
+    detector: bool,
+    signatures: u32,
+}
+
+impl Servers {
+    pub fn new(config: &Config, secret: &Secret, host_name: String) -> Self {
+        Self {
+            host_name,
+            linked: Mutex::default(),
+            groups: Mutex::default(),
+            saved: Mutex::new(tables::load(config)),
+            election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
+            changed: watch::Sender::default(),
+            replays: Lane::new(SERVER_REPORTS_AT_ONCE),
+        }
+    }
+
+    /// Call this when a module is loaded, or an election has a new result.
+    pub fn review(&self) {
+        self.changed.send_modify(|_| {});
+    }
+
+    pub fn set_standing(&self, new: Standing) {
+        self.changed.send_if_modified(|standing| std::mem::replace(standing, new) != new);
+    }
+
+    fn standing(&self) -> Standing {
+        *self.changed.borrow()
+    }
+
+    fn group(&self, service: String, user: u32) -> Arc<Group> {
+        let mut groups = lock_mutex(&self.groups);
+        groups.retain(|group| group.strong_count() > 0);
+        let mut living = groups.iter().filter_map(Weak::upgrade);
+        living.find(|group| group.service == service && group.user == user).unwrap_or_else(|| {
+            let log_lines = Mutex::new(RateLimiter::new(SERVER_LINES_BURST));
+            let group = Arc::new(Group { service, user, reports: Lane::new(1), log_lines });
+            groups.push(Arc::downgrade(&group));
+            group
+        })
+    }
+}
+
+/// Serves the sidecars, and keeps the tables' files current, until the process ends.
+///
+/// The sidecars get a thread of their own when the first connects, so that no load on the API delays arming.
+pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
+    let start_thread = async {
+        let first = link::accept(&listener).await.into_std()?;
+        let (agent, listener) = (agent.clone(), listener.into_std()?);
+        let work = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(async {
+                let (listener, first) =
+                    (UnixListener::from_std(listener)?, UnixStream::from_std(first)?);
+                let linking = link::serve(agent.clone(), listener, first);
+                tokio::join!(tables::keep_publishing(agent), linking);
+                Ok(())
+            })
+        };
+        std::thread::Builder::new().name("servers".into()).spawn(|| log_failure(work())).map(drop)
+    };
+    tokio::join!(async { log_failure(start_thread.await) }, tables::keep_saving(agent.clone()));
+}
+
+fn log_failure(outcome: std::io::Result<()>) {
+    if let Err(error) = outcome {
+        tracing::error!(%error, "cannot serve this host's servers; restart the agent");
+    }
+}
+
+/// The servers that are linked to this agent, in the order in which they connected.
+pub(crate) fn views(agent: &Agent) -> Vec<ServerView> {
+    let services = agent.guard.services();
+    let view = |server: &Server| {
+        let (service, Armed { pid, signatures, detector }) = (&server.group.service, server.armed?);
+        let runs = |program: Arc<cordon_sandbox::Program>| {
+            program.native().is_some_and(|it| it.bundle().program() == server.program)
+        };
+        let build = services.live().find(|(_, build)| {
+            build.module.name == *service
+                && agent.programs.get(build.module.digest).is_some_and(runs)
+        });
+        let (service, build) = (service.clone(), build.map(|(id, _)| id));
+        Some(ServerView { service, pid, build, detector, signatures })
+    };
+    lock_mutex(&agent.servers.linked).values().filter_map(view).collect()
+}

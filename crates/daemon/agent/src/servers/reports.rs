@@ -1,0 +1,155 @@
+//! Turns a server's report into a detection: replays the transcript, minimises it, and submits that.
+//!
+//! The server's word proves nothing. The signature is named by this host's own replay, and the whole
+//! transcript, which has other clients' requests in it, is dropped here.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cordon_host::{Detection, Reply};
+use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
+use cordon_replay::{Sandbox, minimise};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::guard::detection::DetectionOutcome;
+use crate::limits::{DETECTION_TIMEOUT, REPORTABLE_BYTES_MAX};
+use crate::servers::limits::{
+    MINIMISE_FOR, SERVER_REPLAY_BUDGET, SERVER_REPORT_ATTEMPTS, SERVER_REPORT_RETRY,
+};
+use crate::servers::{Group, counts, tables};
+use crate::shared::Agent;
+
+/// Why a report did not become a detection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Refusal {
+    /// The committee or an operator has decided on the fault since the server reported it.
+    Decided,
+    /// The host cannot replay or submit at the moment.
+    Busy,
+    Unreproduced(&'static str),
+}
+
+const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do not all have it");
+
+/// Deals with one report, and then sends `answer` whether a signature may follow.
+pub(super) async fn take(
+    agent: &Arc<Agent>,
+    group: &Group,
+    fault: Fault,
+    transcript: Bytes,
+    answer: mpsc::Sender<bool>,
+) {
+    let began = Instant::now();
+    let mut outcome = submit(agent, &group.service, fault, &transcript).await;
+    for _ in 1..SERVER_REPORT_ATTEMPTS {
+        if outcome != Err(Refusal::Busy) {
+            break;
+        }
+        sleep(SERVER_REPORT_RETRY).await;
+        outcome = submit(agent, &group.service, fault, &transcript).await;
+    }
+    answer.try_send(matches!(outcome, Ok(()) | Err(Refusal::Decided))).ok();
+    let why = match outcome {
+        Ok(()) | Err(Refusal::Decided) => return,
+        Err(Refusal::Busy) => "this host could not replay or submit it in time",
+        Err(Refusal::Unreproduced(why)) => why,
+    };
+    counts::show_unreproduced(agent, group, fault, why);
+    // The group's next report waits for this, so futile reports take at most half of one core.
+    sleep(began.elapsed().min(MINIMISE_FOR)).await;
+}
+
+async fn submit(
+    agent: &Arc<Agent>,
+    service: &str,
+    fault: Fault,
+    input: &Bytes,
+) -> Result<(), Refusal> {
+    if agent.guard.active_build(service).is_none() && agent.servers.standing().has_caught_up {
+        return Err(Refusal::Unreproduced("the service is not enrolled"));
+    }
+    let (shared, name, input) = (agent.clone(), service.to_owned(), input.clone());
+    let turn = agent.servers.replays.turn().await;
+    let prepared = turn.run(move || prepare(&shared, &name, fault, input)).await;
+    let (detection, took) = prepared.unwrap_or(Err(Refusal::Busy))?;
+    let reply = timeout(DETECTION_TIMEOUT, agent.post_detection(detection, None, took)).await;
+    let reply = reply.ok().and_then(Result::ok).unwrap_or(Reply::Busy);
+    agent.metrics.on_detection(service, DetectionOutcome::HostReply(reply).name());
+    if reply == Reply::Busy { Err(Refusal::Busy) } else { Ok(()) }
+}
+
+/// Returns the detection, and how long its input takes to replay.
+fn prepare(
+    agent: &Agent,
+    service: &str,
+    reported: Fault,
+    input: Bytes,
+) -> Result<(Detection, Duration), Refusal> {
+    let table = tables::current(agent, service);
+    let mut decided = table.enforced().chain(table.lifted());
+    if !is_reportable(&reported) || decided.any(|name| name.covers(reported.name)) {
+        return Err(Refusal::Decided);
+    }
+    let active = agent.guard.active_build(service).ok_or(Refusal::Busy)?;
+    let program = agent.programs.get(active.module).ok_or(Refusal::Busy)?;
+    let sandbox = program.native().ok_or(Refusal::Unreproduced("the build is not a server's"))?;
+    let transcript = Transcript::decode(input)
+        .map_err(|_| Refusal::Unreproduced("the server could not record its input"))?;
+
+    let shorten =
+        |name| Some((name, minimise(sandbox, &transcript, name, Instant::now() + MINIMISE_FOR)?));
+    let (name, shortest) = match shorten(reported.name) {
+        Some(found) => found,
+        None => shorten(other_name(sandbox, &transcript, reported)?).ok_or(FLAKY)?,
+    };
+    // A read of a few bytes outside gets no signature on a server's word that it was longer. The
+    // minimiser may have made it that short, though.
+    let has_fault = |transcript| match sandbox.replay(transcript, SERVER_REPLAY_BUDGET) {
+        Verdict::Faulted(faults) => faults.iter().any(|it| it.name == name && is_reportable(it)),
+        _ => false,
+    };
+    if name.class == Class::Bounds && !has_fault(&shortest) && !has_fault(&transcript) {
+        return Err(FLAKY);
+    }
+    let (input, began) = (Bytes::from(shortest.encode()), Instant::now());
+    if input.len() > REPORTABLE_BYTES_MAX {
+        return Err(Refusal::Unreproduced("the input that it needs is too large to submit"));
+    }
+    let too_slow = |_| Refusal::Unreproduced("its replay does not fit a witness's budget");
+    if !program.proves(&input, name.id()).map_err(too_slow)? {
+        return Err(FLAKY);
+    }
+    let took = began.elapsed();
+    Ok((Detection { build: active.build, bugs: vec![name.id()], input, has_reads: false }, took))
+}
+
+fn is_reportable(fault: &Fault) -> bool {
+    !fault.far && !fault.is_short_read()
+}
+
+/// The replay's name for the reported fault, if the server's name was not reproduced.
+///
+/// The two may differ in the site or the object. A server that is not a detector has only some of its
+/// checks armed, and does not know where its older objects came from.
+fn other_name(
+    sandbox: &Sandbox,
+    transcript: &Transcript,
+    reported: Fault,
+) -> Result<BugName, Refusal> {
+    let why = match sandbox.replay(transcript, SERVER_REPLAY_BUDGET) {
+        Verdict::Faulted(faults) => {
+            let mut names = faults.into_iter().filter(is_reportable).map(|fault| fault.name);
+            match names.find(|name| name.covers(reported.name)) {
+                Some(name) => return Ok(name),
+                None => "a fresh copy has another fault on the recorded input",
+            }
+        }
+        Verdict::Clean => "a fresh copy takes the recorded input without a fault",
+        Verdict::Abstained(Abstention::OverBudget) => "the replay ran out of time or memory",
+        Verdict::Abstained(Abstention::Inconclusive) => "the replay ended or hung without a fault",
+        Verdict::Abstained(Abstention::Unavailable) => "this host cannot start the sandbox",
+    };
+    Err(Refusal::Unreproduced(why))
+}

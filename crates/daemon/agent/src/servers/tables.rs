@@ -1,0 +1,151 @@
+//! Keeps each service's arming table current, in its running servers and in a file.
+//!
+//! The file arms a server that starts while the agent is down. It also tells a restarted agent what it
+//! had published, whatever has become of its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::{fs, io};
+
+use cordon_native::Table;
+use cordon_native::link::{Detect, tables_path};
+
+use crate::files::config::Config;
+use crate::files::replace::replace_file;
+use crate::guard::lanes::Lane;
+use crate::locks::lock_mutex;
+use crate::servers::limits::{TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
+use crate::servers::{Server, Standing};
+use crate::shared::Agent;
+
+/// The service's table, by what this host knows now.
+pub(super) fn current(agent: &Agent, service: &str) -> Table {
+    // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
+    let Standing { has_caught_up, may_block } = agent.servers.standing();
+    let mut table = agent.guard.arming_table(service);
+    let lacks_module =
+        agent.guard.active_build(service).is_some() && agent.program(service).is_none();
+    table.provisional = !has_caught_up || !may_block || lacks_module;
+    if !may_block {
+        table.certified.clear();
+    }
+    for (_, build) in agent.guard.services().live().filter(|(_, it)| it.module.name == service) {
+        let program = agent.programs.get(build.module.digest);
+        if let Some(sandbox) = program.as_ref().and_then(|program| program.native()) {
+            table.tolerated.get_or_insert_default().extend(sandbox.bundle().tolerated());
+        }
+    }
+    let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
+    table.after(&saved.unwrap_or_default())
+}
+
+/// Calls `update` now, and after every change that may concern a table.
+async fn follow<F: Future<Output = ()>>(agent: &Agent, mut update: impl FnMut() -> F) {
+    let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
+    loop {
+        guard.mark_unchanged();
+        others.mark_unchanged();
+        update().await;
+        tokio::select! {
+            _ = guard.changed() => {}
+            _ = others.changed() => {}
+        }
+    }
+}
+
+/// Sends each server its table whenever that changes, until the process ends.
+pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
+    follow(&agent, || async { publish(&agent) }).await
+}
+
+fn publish(agent: &Agent) {
+    let linked = || lock_mutex(&agent.servers.linked);
+    let services: BTreeSet<_> = linked().values().map(|it| it.group.service.clone()).collect();
+    let table_of = |service: String| (Arc::new(current(agent, &service)), service);
+    let tables: BTreeMap<_, _> = services.into_iter().map(table_of).map(|(t, s)| (s, t)).collect();
+
+    let linked = linked();
+    let is_eligible = |server: &&Server| {
+        let table = tables.get(&server.group.service);
+        server.detect == Detect::IfChosen && table.is_some_and(|table| table.tolerated.is_some())
+    };
+    let eligible = || linked.values().filter(is_eligible);
+    let mut election = lock_mutex(&agent.servers.election);
+    if election.stand(eligible().map(|server| server.group.service.clone()).collect()) {
+        agent.waker.wake().ok();
+    }
+    for server in linked.values() {
+        let Some(table) = tables.get(&server.group.service) else { continue };
+        let rivals = eligible().filter(|other| Arc::ptr_eq(&other.group, &server.group));
+        let chosen = election.is_chosen(&server.group.service)
+            && rivals.map(|other| other.lot).min() == Some(server.lot);
+        let news = Some((table.clone(), chosen));
+        server.outbox.send_if_modified(|sent| std::mem::replace(sent, news.clone()) != news);
+    }
+}
+
+/// Reads the files that an earlier agent wrote. A damaged one counts as absent.
+pub(super) fn load(config: &Config) -> BTreeMap<String, Arc<Table>> {
+    let read = |file: fs::DirEntry| {
+        let table = Table::decode(&fs::read(file.path()).ok()?)?;
+        let service = file.file_name().into_string().ok()?;
+        // A name that begins with a dot is that of a file which a killed agent was writing.
+        (!service.starts_with('.')).then(|| (service, Arc::new(table)))
+    };
+    fs::read_dir(tables_path(&config.api))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(read)
+        .collect()
+}
+
+/// Rewrites each file whose table has changed, until the process ends. A disk that hangs delays only this.
+pub(crate) async fn keep_saving(agent: Arc<Agent>) {
+    let lane = Lane::new(1);
+    let save_all = || async {
+        let mut has_warned = false;
+        loop {
+            let shared = agent.clone();
+            let Some(Err(error)) = lane.turn().await.run(move || save(&shared)).await else {
+                break;
+            };
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(%error, "cannot save the tables for servers that start without an agent");
+            }
+            tokio::time::sleep(TABLE_SAVE_RETRY).await;
+        }
+        tokio::time::sleep(TABLE_SAVE_PAUSE).await;
+    };
+    follow(&agent, || async {
+        if !services_to_save(&agent).is_empty() {
+            save_all().await;
+        }
+    })
+    .await
+}
+
+/// The services that have a native build here, or had one.
+fn services_to_save(agent: &Agent) -> BTreeSet<String> {
+    let mut names: BTreeSet<_> = lock_mutex(&agent.servers.saved).keys().cloned().collect();
+    let is_native = |name: &&str| agent.program(name).is_some_and(|it| it.native().is_some());
+    names.extend(
+        agent.guard.services().iter().map(|(name, _)| name).filter(is_native).map(Into::into),
+    );
+    names
+}
+
+fn save(agent: &Agent) -> io::Result<()> {
+    let folder = tables_path(&agent.config.api);
+    for service in services_to_save(agent) {
+        let table = Arc::new(current(agent, &service));
+        if lock_mutex(&agent.servers.saved).get(&service) != Some(&table) {
+            // Whatever the umask, those who may use the socket must not be able to replace a table.
+            fs::create_dir_all(&folder)?;
+            fs::set_permissions(&folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;
+            replace_file(&folder.join(&service), &table.encode(), 0o644, false)?;
+            lock_mutex(&agent.servers.saved).insert(service, table);
+        }
+    }
+    Ok(())
+}
