@@ -46,7 +46,8 @@ const REPLAY: Part = Part {
     language: Language::C,
     folders: &["runtime/replay/"],
     compile: "-O2 -fPIC -D_GNU_SOURCE -U_FORTIFY_SOURCE",
-    link: "-shared -Wl,-z,now",
+    // It must start before the constructors of other libraries, which may open files or start threads.
+    link: "-shared -Wl,-z,now -Wl,-z,initfirst",
 };
 
 fn sources_in(folders: &[&str]) -> impl Iterator<Item = Source> {

@@ -57,12 +57,22 @@ pub(crate) enum Transport {
     Datagrams,
 }
 
+/// A snapshot holds one process. If a server needs several, it is taken before the server forks them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EarlySnapshot {
+    /// Which fork of start-up it comes before, counting from 1.
+    pub fork: u16,
+    /// The virtual time by which the server waits for clients.
+    pub listening_ns: u64,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub name: String,
     pub max_request_bytes: u32,
     pub program: [u8; 32],
     pub transport: Transport,
+    pub early_snapshot: Option<EarlySnapshot>,
     pub launch: Launch,
     pub tolerated: Vec<Tolerated>,
     pub sites: Sites,

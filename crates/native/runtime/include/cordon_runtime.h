@@ -76,8 +76,10 @@ void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), 
 
 /* ---- replay/ */
 
-/* If a loaded library defines this, the process is a replay. live/ then arms everything, leaves
- * contain/ off, and passes every fault here. It returns only if the access is to go ahead. */
+/* If a loaded library defines these, the process is a replay, and live/ leaves contain/ off. It calls the
+ * first at start-up, which arms everything. It passes every fault to the second, which returns only if
+ * the access is to go ahead. */
+void cordon_replay_arm(void);
 void cordon_replay_fault(const struct cordon_fault *fault);
 
 #endif

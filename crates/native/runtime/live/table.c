@@ -8,7 +8,7 @@
 
 #include "live.h"
 
-#pragma weak cordon_replay_fault
+#pragma weak cordon_replay_arm
 
 /* `cordon run` looks for this section, to see that the program can be protected. */
 __attribute__((used, retain, section(CORDON_SHARED_SECTION)))
@@ -43,8 +43,8 @@ static void after_fork(void) {
 
 /* The descriptors stay open, so that a server that executes its next version stays protected. */
 void cordon_live_start(void) {
-    if (cordon_replay_fault) {
-        cordon_arm(NULL, 0, true);
+    if (cordon_replay_arm) {
+        cordon_replay_arm();
         return;
     }
     const struct cordon_table *table = map_sealed(CORDON_TABLE_DESCRIPTOR, sizeof *table, PROT_READ);

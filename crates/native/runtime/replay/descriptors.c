@@ -8,7 +8,9 @@
 
 enum { DESCRIPTORS_MAX = 2048, WATCHES_MAX = 4096, UNREAD_BYTES_MAX = 4096 };
 
-enum kind { READ_ONLY_FILE, MEMORY_FILE, PIPE, SOCKET_PAIR, VIRTUAL_SOCKET, EVENTS, SIGNALS, EPOLL };
+enum kind { READ_ONLY_FILE, MEMORY_FILE, PIPE, SOCKET_PAIR, VIRTUAL_SOCKET, EVENTS, SIGNALS, EPOLL, OUTPUT };
+
+uint64_t output_inode;
 
 static struct descriptor {
     int number, flags;
@@ -59,6 +61,8 @@ static void survey(int number) {
     *it = (struct descriptor){.number = number, .flags = (int)field(info, "flags:", 8), .object = status.st_ino};
     if (S_ISSOCK(status.st_mode)) {
         survey_socket(it);
+    } else if (S_ISFIFO(status.st_mode) && status.st_ino == output_inode) {
+        it->kind = OUTPUT;
     } else if (S_ISFIFO(status.st_mode)) {
         it->kind = PIPE, it->end = (it->flags & O_ACCMODE) != O_RDONLY;
     } else if (strstr(target, "[eventfd]")) {
@@ -97,9 +101,8 @@ static long create(const struct descriptor *it, int ends[2]) {
     case SIGNALS: return ends[0] = RAW(signalfd4, -1, &it->value, sizeof it->value, 0);
     case EPOLL: return ends[0] = RAW(epoll_create1, 0);
     case MEMORY_FILE: return ends[0] = copy_file(it->number);
-    case READ_ONLY_FILE:
-        ends[0] = reopen(it->number, it->flags);
-        return ends[0] = ends[0] < 0 ? RAW(openat, AT_FDCWD, "/dev/null", O_RDWR) : ends[0];
+    case READ_ONLY_FILE: return ends[0] = reopen(it->number, it->flags);
+    case OUTPUT: return ends[0] = RAW(openat, AT_FDCWD, "/dev/null", O_WRONLY);
     }
     return -EINVAL;
 }
@@ -132,17 +135,12 @@ static void renew_object(struct descriptor *first) {
         used[it->end] = true;
         copy_unread(it, ends[!it->end]);
     }
-    if (first->kind == PIPE && !used[0]) {
-        /* The reader was another process. With nobody to empty it, the pipe would block its writer. */
-        RAW(close, ends[0]), RAW(close, ends[1]);
-        ends[0] = -1, ends[1] = must(RAW(openat, AT_FDCWD, "/dev/null", O_WRONLY), "open /dev/null");
-    }
     for (struct descriptor *it = first; it < after_last; it++)
         if (same_object(it, first)) replace(it, ends[it->end]);
     /* An end that another process held stays open, or the server would think that its master had died. */
     for (int end = 0; end < 2; end++) {
-        if (used[end]) RAW(close, ends[end]);
-        else hide(ends[end]);
+        if (!used[end] && ends[end] >= 0) tell(MESSAGE_LOOSE_END, 0, 0, ends[end]);
+        RAW(close, ends[end]);
     }
 }
 

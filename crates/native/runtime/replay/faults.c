@@ -3,7 +3,15 @@
 
 #include "cordon_runtime.h"
 
+#pragma weak cordon_arm
+
 enum { REMEMBERED_MAX = 256 };
+
+/* A far access is noticed only at a site that is named. */
+EXPORTED void cordon_replay_arm(void) {
+    start();
+    cordon_arm(world->names, world->name_count, true);
+}
 
 static bool same_kind(const struct cordon_fault *one, const struct cordon_fault *other) {
     return one->kind == other->kind && one->site == other->site && one->write == other->write;

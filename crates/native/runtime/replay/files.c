@@ -2,6 +2,7 @@
 #include "replay.h"
 
 #include <sys/ioctl.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 /* Most calls have an older form, which lacks the folder's descriptor. This resolves the first
@@ -138,6 +139,13 @@ static long answer_close(const struct call *call) {
     return (unsigned)call->args[0] > last ? 0 : RAW(close_range, call->args[0], last, call->args[2]);
 }
 
+static long answer_statfs(const struct call *call) {
+    const long blocks = 1 << 20;
+    *(struct statfs *)call->args[1] = (struct statfs){
+        .f_bsize = 4096, .f_frsize = 4096, .f_blocks = blocks, .f_bfree = blocks, .f_bavail = blocks, .f_namelen = 255};
+    return 0;
+}
+
 static long answer_ioctl(const struct call *call) {
     const long result = pass_on(call);
     return result == -ENOSYS ? ((unsigned)call->args[1] == FIOASYNC ? 0 : -ENOTTY) : result;
@@ -171,6 +179,8 @@ const struct diversion file_calls[] = {
     {.number = SYS_linkat, answer_rename},
     {.number = SYS_truncate, answer_truncate},
     {.number = SYS_getdents64, answer_getdents},
+    {.number = SYS_statfs, answer_statfs},
+    {.number = SYS_fstatfs, answer_statfs},
     {.number = SYS_ioctl, answer_ioctl},
     {.number = SYS_fcntl, answer_fcntl},
     {.number = SYS_close, answer_close, .argument = 0, .mask = ~(SERVER_DESCRIPTORS - 1U)},

@@ -2,6 +2,7 @@
 #include "replay.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 void set_signal_mask(uint64_t mask) { RAW(rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask); }
 
@@ -10,6 +11,7 @@ static long answer_fork(const struct call *call) {
     const bool plain = call->number != SYS_clone;
     /* A child that borrows its parent's memory could only run another program, which none may. */
     if (!plain && call->args[0] & CLONE_VM) return -EACCES;
+    const uint64_t ordinal = __atomic_add_fetch(&world->forks, 1, __ATOMIC_RELAXED);
     if (replaying) share_memory_again();
     const int child = virtual_process + ++forks;
     long result;
@@ -17,13 +19,25 @@ static long answer_fork(const struct call *call) {
     do result = plain ? RAW(clone, SIGCHLD) : pass_on(call);
     while (result == -EINTR);
     if (result == 0) virtual_process = child, waiting_for_client = false;
+    if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
+    return result;
+}
+
+extern pid_t __fork(void);
+
+/* These waits are outside the C library's fork, whose handlers hold locks that a snapshot must find free. */
+EXPORTED pid_t fork(void) {
+    /* This server needs several processes at once, so each replay does the rest of start-up itself. */
+    if (!replaying && world->forks + 1 == settings.snapshot_fork) {
+        tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
+        while (!replaying) RAW(ppoll, NULL, 0, NULL);
+    }
+    const pid_t child = __fork();
     /* The clock moves only once everything sleeps, so in start-up the child always goes first. The first
      * worker of a server thus becomes the snapshot on every host, and no other need be started. */
-    if (result > 0 && !replaying) {
-        const uint64_t deadline = uptime_ns() + SECOND_NS / 1000;
-        while (sleep_until(deadline) == -EINTR) {}
-    }
-    return result;
+    const uint64_t deadline = uptime_ns() + SECOND_NS / 1000;
+    while (child > 0 && !replaying && sleep_until(deadline) == -EINTR) {}
+    return child;
 }
 
 static long answer_execve(const struct call *call) {

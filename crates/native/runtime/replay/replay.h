@@ -130,12 +130,13 @@ struct virtual_socket {
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
     bool datagrams, plaintext, handshaken;
+    bool mapped; /* Whether its peer has an IPv4 address, which an IPv6 socket must show as such. */
 };
 
 struct virtual_socket *socket_of(long descriptor);
 /* Gives `socket` a new pair of kernel sockets, and returns the server's end. */
 long open_socket(struct virtual_socket *socket, int flags);
-/* Tells the supervisor of the listeners that a replay has opened, in the order of their making. */
+/* Tells the supervisor of the listeners, in the order of their making. */
 void announce_listeners(void);
 /* Tells the supervisor, if `descriptor` takes clients and start-up is about to wait for it. */
 void note_wait_for(long descriptor);
@@ -158,6 +159,9 @@ long reopen(long descriptor, int flags);
 long copy_file(long descriptor);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
+
+/* The inode of the pipe that takes what start-up prints. */
+extern uint64_t output_inode;
 
 /* Runs once, in the snapshot. It leaves out the library's `rules` and `channel`. */
 void survey_descriptors(int rules);

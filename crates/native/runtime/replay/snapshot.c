@@ -2,6 +2,8 @@
  * input, so the supervisor can trust it, and each fork until that says that it is ready. */
 #include "replay.h"
 
+#include "cordon_runtime.h"
+
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -85,6 +87,9 @@ static void become_snapshot(void) {
     while (receive_with(channel, &request, sizeof request, received) > 0) {
         if (request.kind == MESSAGE_END) {
             end_replay(request.id);
+        } else if (request.kind == MESSAGE_ARM) {
+            enter_world(received[0]);
+            cordon_replay_arm();
         } else if (fork_replay(request.id)) {
             RAW(rt_sigaction, SIGCHLD, server_action, NULL, sizeof(uint64_t));
             become_replay(received[0], received[1]);

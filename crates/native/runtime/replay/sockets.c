@@ -11,8 +11,6 @@ enum { SOCKETS_MAX = 1024, FIRST_CLIENT_PORT = 32768, CLIENT_PORTS = 16384, TLS_
 static struct virtual_socket sockets[SOCKETS_MAX];
 static unsigned sockets_made;
 static uint16_t positions_given;
-/* The listeners that this replay has renewed. The others were closed during start-up. */
-static struct virtual_socket *renewed[SOCKETS_MAX];
 
 static uint64_t inode_of(long descriptor) {
     struct stat status;
@@ -44,15 +42,18 @@ long open_socket(struct virtual_socket *socket, int flags) {
     socket->inode = inode_of(ends[0]);
     tell(MESSAGE_SOCKET, 0, socket->inode, ends[1]);
     RAW(close, ends[1]);
-    if (socket->position) renewed[(socket->position - 1) % SOCKETS_MAX] = socket;
     return ends[0];
 }
 
+static void announce(const struct virtual_socket *socket) {
+    tell(socket->datagrams ? MESSAGE_DATAGRAMS : MESSAGE_LISTENER, socket->address_hash, socket->inode, -1);
+}
+
+/* Those that start-up closed are announced too, because a live server's recorder counts them. */
 void announce_listeners(void) {
-    for (size_t at = 0; at < SOCKETS_MAX && at < positions_given; at++) {
-        const struct virtual_socket *it = renewed[at];
-        if (it) tell(it->datagrams ? MESSAGE_DATAGRAMS : MESSAGE_LISTENER, it->address_hash, it->inode, -1);
-    }
+    for (unsigned position = 1; position <= positions_given; position++)
+        for (size_t at = 0; at < SOCKETS_MAX && at < sockets_made; at++)
+            if (sockets[at].position == position) announce(&sockets[at]);
 }
 
 void note_wait_for(long descriptor) {
@@ -67,7 +68,8 @@ void note_wait_for(long descriptor) {
 static long write_address(const struct virtual_socket *socket, uint16_t port, long out, long size_pointer) {
     socklen_t *size = (socklen_t *)size_pointer;
     const struct sockaddr_in four = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {0}};
-    const struct sockaddr_in6 six = {AF_INET6, htons(port), 0, IN6ADDR_LOOPBACK_INIT, 0};
+    struct sockaddr_in6 six = {AF_INET6, htons(port), 0, IN6ADDR_LOOPBACK_INIT, 0};
+    if (socket->mapped) six.sin6_addr.s6_addr32[2] = htonl(0xffff), six.sin6_addr.s6_addr32[3] = four.sin_addr.s_addr;
     const sa_family_t local = AF_UNIX;
     const void *address = &local;
     socklen_t whole = sizeof local;
@@ -107,8 +109,10 @@ static long answer_socketpair(const struct call *call) {
 static long answer_listen(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return -ENOTSOCK;
-    if (!socket->position) socket->position = __atomic_add_fetch(&positions_given, 1, __ATOMIC_RELAXED);
+    if (socket->position) return 0;
+    socket->position = __atomic_add_fetch(&positions_given, 1, __ATOMIC_RELAXED);
     if (!socket->address_hash) socket->address_hash = socket->position;
+    if (replaying) announce(socket);
     return 0;
 }
 
@@ -154,6 +158,7 @@ static long answer_connect(const struct call *call) {
         socket->plaintext = true;
         tell(MESSAGE_DIALLED, 0, socket->inode, -1);
     }
+    socket->mapped = ((const struct sockaddr *)call->args[1])->sa_family == AF_INET;
     socket->peer_port = port_of(socket, call->args[1]) ?: 1;
     return 0;
 }

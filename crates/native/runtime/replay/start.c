@@ -55,6 +55,10 @@ __attribute__((constructor)) void start(void) {
     const int rules = hide(received[2]);
     must(RAW(openat, AT_FDCWD, "/dev/null", O_RDWR), "open /dev/null");
 
+    struct stat output;
+    must(RAW(fstat, 1, &output), "find its output");
+    output_inode = output.st_ino;
+
     must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
     if (must((long)_Fork(), "fork")) keep();
     set_signal_mask(0);

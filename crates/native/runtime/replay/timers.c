@@ -27,7 +27,13 @@ uint64_t deadline_of(const struct timespec *time, clockid_t clock, bool absolute
     return deadline < 0 ? 0 : (uint64_t)deadline;
 }
 
-void wake_at(uint64_t deadline_ns) { __atomic_fetch_min(&world->earliest_ns, deadline_ns, __ATOMIC_RELAXED); }
+static void wake_threads_at(uint64_t deadline_ns, uint64_t threads) {
+    if (deadline_ns == NEVER) return;
+    __atomic_fetch_or(&world->timed, threads, __ATOMIC_RELAXED);
+    __atomic_fetch_min(&world->earliest_ns, deadline_ns, __ATOMIC_RELAXED);
+}
+
+void wake_at(uint64_t deadline_ns) { wake_threads_at(deadline_ns, UINT64_C(1) << RAW(gettid) % 64); }
 
 /* The C library reads the clock without a system call, so these three replace its functions. */
 static struct timespec read_clock(clockid_t clock) {
@@ -83,7 +89,8 @@ void fire_timers(void) {
             if (__atomic_compare_exchange_n(&timer->deadline_ns, &deadline, next, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED))
                 RAW(write, timer->copy, &expiries, sizeof expiries);
         }
-        if (timer->copy) wake_at(timer->deadline_ns);
+        /* The thread that set the timer may have ended by then. */
+        if (timer->copy) wake_threads_at(timer->deadline_ns, UINT64_MAX);
     }
 }
 
@@ -136,5 +143,8 @@ const struct diversion timer_calls[] = {
     /* Alarms never ring. Servers use them as watchdogs. */
     {.number = SYS_alarm, succeed},
     {.number = SYS_setitimer, succeed},
+    {.number = SYS_timer_create, succeed},
+    {.number = SYS_timer_settime, succeed},
+    {.number = SYS_timer_delete, succeed},
     {0},
 };

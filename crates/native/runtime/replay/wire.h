@@ -23,10 +23,13 @@ enum message_kind {
     MESSAGE_READY = 8,     /* The replay `number` is confined. Carries its filter's listener. */
     MESSAGE_PLAINTEXT = 9, /* A TLS handshake was skipped. */
     MESSAGE_EXITED = 10,   /* The program has ended, with the wait status `number`. */
+    MESSAGE_FORKED = 11,   /* The process `number` came from fork `id` of start-up. */
+    MESSAGE_LOOSE_END = 12, /* Carries the end of a pipe or a pair that only another process had. */
     /* From the supervisor. */
-    MESSAGE_START = 11, /* Carries the settings, the world, and the Landlock rules for replays. */
-    MESSAGE_FORK = 12,  /* Carries a new replay's channel and world. `id` names the replay. */
-    MESSAGE_END = 13,   /* The replay `id` is over. */
+    MESSAGE_START = 13, /* Carries the settings, the world, and the Landlock rules for replays. */
+    MESSAGE_FORK = 14,  /* Carries a new replay's channel and world. `id` names the replay. */
+    MESSAGE_END = 15,   /* The replay `id` is over. */
+    MESSAGE_ARM = 16,   /* Carries a world with the names that later replays are to arm. */
 };
 
 struct message {
@@ -36,13 +39,14 @@ struct message {
     struct cordon_fault fault;
 };
 
-enum { PATH_BYTES = 4096, FILTER_MAX = 256, TOLERATED_MAX = 4096, RANDOM_MAX = 1 << 16 };
+enum { PATH_BYTES = 4096, FILTER_MAX = 256, TOLERATED_MAX = 4096, RANDOM_MAX = 1 << 16, NAMES_MAX = 1 << 22 };
 
 struct settings {
     char root[PATH_BYTES];    /* Where the bundle is unpacked. */
     char folder[PATH_BYTES];  /* The service's folder, as the program sees it. */
     char program[PATH_BYTES]; /* The executable, as the program sees it. */
-    uint32_t learning;        /* Whether every fault that can go ahead does. */
+    uint16_t learning;        /* Whether every fault that can go ahead does. */
+    uint16_t snapshot_fork;   /* If it is not zero, the snapshot comes just before this fork of start-up. */
     uint16_t filter_length;
     uint16_t tolerated_count;
     struct sock_filter filter[FILTER_MAX]; /* The seccomp filter that each replay adds. */
@@ -55,12 +59,16 @@ struct world {
     uint64_t uptime_ns;
     uint64_t started_ns;  /* The date at which `uptime_ns` was zero. */
     uint64_t earliest_ns; /* The first uptime at which a thread wants to wake. */
+    uint64_t timed;       /* A bit for each thread that does, by its id modulo 64. */
+    uint64_t forks;       /* How many times start-up has forked. */
     uint64_t held;        /* While this is set, a thread that gets WAKE_SIGNAL stays in its handler. */
     uint64_t dials;       /* How many more outgoing connections succeed. */
     uint64_t peer;        /* The sender of the latest datagram. */
     uint64_t random_length;
     uint64_t random_taken;
+    uint64_t name_count;
     uint8_t random[RANDOM_MAX];
+    struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
 };
 
 #endif

@@ -66,6 +66,7 @@ pub fn pack(folder: &Path, config: &Config) -> Result<Bundle, Error> {
         max_request_bytes: config.max_request_bytes,
         program: digest,
         transport: Transport::Stream,
+        early_snapshot: None,
         launch,
         tolerated: Vec::new(),
         sites,

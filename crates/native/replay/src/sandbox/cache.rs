@@ -109,7 +109,11 @@ fn replace(copy: &Path, bundle: &Bundle) -> io::Result<()> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         io::copy(contents, &mut file)?;
         file.set_modified(SystemTime::UNIX_EPOCH + MODIFIED)?;
+        // A child that another thread is starting may have a copy of this descriptor, and the kernel
+        // will not run a file that is open for writing. The lock lasts until every copy is closed.
+        file.lock()?;
         drop(file);
+        File::open(&draft)?.lock_shared()?;
         fs::rename(&draft, path)
     };
     let mut random = blake3::Hasher::new_derive_key("cordon sandbox urandom 1").finalize_xof();

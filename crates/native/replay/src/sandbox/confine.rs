@@ -77,6 +77,10 @@ pub fn spawn(
     if !cfg!(target_arch = "x86_64") {
         return Err(Error::Unconfined("only x86-64 is supported".into()));
     }
+    if !Path::new("/proc/thread-self/children").exists() {
+        let needs = "it needs /proc, and a kernel with CONFIG_CHECKPOINT_RESTORE";
+        return Err(Error::Unconfined(needs.into()));
+    }
     let path = |path: &str| OsString::from(inside(&unpacked.root, path));
     let mut command = Command::new(path(LOADER));
     command.args(["--inhibit-cache", "--library-path"]).arg(path(LIBRARIES));

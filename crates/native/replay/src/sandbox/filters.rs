@@ -20,7 +20,7 @@ const ALLOWED: &[c_long] = &[
     SYS_fstat, SYS_getdents64, SYS_close, SYS_close_range, SYS_dup, SYS_dup2, SYS_dup3, SYS_sendto,
     SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom, SYS_recvmsg, SYS_shutdown,
     // Paths. Landlock decides which can be opened.
-    SYS_newfstatat, SYS_readlinkat, SYS_umask,
+    SYS_newfstatat, SYS_readlinkat, SYS_access, SYS_getcwd, SYS_umask,
     // Waiting.
     SYS_epoll_create, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait, SYS_ppoll, SYS_pselect6, SYS_pipe,
     SYS_pipe2, SYS_eventfd, SYS_eventfd2, SYS_signalfd4, SYS_futex, SYS_sched_yield, SYS_wait4, SYS_waitid,
@@ -39,7 +39,8 @@ const SUPERVISED: &[c_long] = &[
     SYS_seccomp, SYS_landlock_restrict_self, SYS_get_robust_list,
 ];
 
-/// Flags with which a child would leave its namespaces or its place in the tree of processes.
+/// Flags with which a child would leave its namespaces or its place in the tree of processes, or hold its
+/// parent in a wait that does not look like sleep.
 const ESCAPING_CLONE: c_int = CLONE_NEWUSER
     | CLONE_NEWNS
     | CLONE_NEWPID
@@ -48,6 +49,7 @@ const ESCAPING_CLONE: c_int = CLONE_NEWUSER
     | CLONE_NEWUTS
     | CLONE_NEWCGROUP
     | CLONE_PARENT
+    | CLONE_VFORK
     | CLONE_PIDFD;
 
 /// Allows a call if the bits of `mask` in one argument have one of these values.

@@ -11,6 +11,7 @@ mod filters;
 mod peers;
 mod player;
 mod snapshot;
+mod start_up;
 mod tasks;
 mod watch;
 mod wire;
@@ -19,7 +20,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, Fault, SiteKey, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Fault, SiteKey, Transcript, Verdict};
 
 use crate::{Bundle, Error};
 pub(crate) use snapshot::{Outcome, Snapshot};
@@ -44,6 +45,7 @@ struct Shared {
 
 struct State {
     snapshot: Option<Arc<Snapshot>>,
+    names: Vec<BugName>,
     warm: bool,
     dropped: bool,
     last_used: Instant,
@@ -52,8 +54,13 @@ struct State {
 impl Sandbox {
     /// Starts nothing yet. Agents that run as the same user may share `cache`.
     pub fn new(bundle: Arc<Bundle>, cache: impl Into<PathBuf>) -> Self {
-        let state =
-            State { snapshot: None, warm: false, dropped: false, last_used: Instant::now() };
+        let state = State {
+            snapshot: None,
+            names: Vec::new(),
+            warm: false,
+            dropped: false,
+            last_used: Instant::now(),
+        };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
         Self(Arc::new(Shared { bundle, cache: cache.into(), state, changed, starting }))
     }
@@ -74,6 +81,19 @@ impl Sandbox {
         if warm && !was_warm {
             let shared = self.0.clone();
             _ = spawn(move || shared.snapshot().map_err(|error| shared.complain(&error)));
+        }
+    }
+
+    /// Tells later replays the names of the signatures. Every check is armed in any case, but only at
+    /// these names' sites does a replay notice far accesses, as a live server does.
+    pub fn arm(&self, names: &[BugName]) {
+        let mut state = self.0.state();
+        if state.names != names {
+            state.names = names.into();
+            let broken = state.snapshot.take_if(|snapshot| snapshot.arm(names).is_err());
+            drop(state);
+            self.0.changed.notify_all();
+            drop(broken);
         }
     }
 
@@ -132,9 +152,10 @@ impl Shared {
             return Ok(snapshot.clone());
         }
         drop(state);
-        let snapshot = Arc::new(Snapshot::start(&self.bundle, &self.cache, false)?);
-        snapshot.prepare()?;
+        // Names would slow start-up, whose faults are all tolerated.
+        let snapshot = Arc::new(Snapshot::start(&self.bundle, &self.cache, &[], false)?);
         let mut state = self.state();
+        snapshot.arm(&state.names)?;
         if !state.dropped {
             let (shared, address) = (self.clone(), Arc::as_ptr(&snapshot).addr());
             spawn(move || shared.stop_when_idle(address))?;
@@ -194,6 +215,7 @@ fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
     let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !is_tolerated(it)).collect();
     match stop {
         _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
+        None if outcome.called_for_help => Verdict::Abstained(Abstention::Inconclusive),
         // Far accesses alone are as good as clean to most callers, so the replay must have finished.
         None if !faults.is_empty() => Verdict::Faulted(faults),
         None => Verdict::Clean,

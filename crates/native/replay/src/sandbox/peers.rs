@@ -82,11 +82,20 @@ impl Peers {
         }
     }
 
-    /// Of the listeners that share an address, only the first is served by the worker in the snapshot.
+    /// Gives the first that is still open from `position` on. Of those that share an address, only the
+    /// first is served by the worker in the snapshot.
     fn listener(&self, among: &[Listener], position: u16) -> Option<BorrowedFd<'_>> {
-        let (_, address) = among.get(usize::from(position).checked_rem(among.len())?)?;
-        let (inode, _) = among.iter().find(|(_, other)| other == address)?;
-        Some(self.peers.get(&Key::Socket(*inode))?.socket.as_fd())
+        let open = |(inode, _): &Listener| self.peers.get(&Key::Socket(*inode));
+        let first = usize::from(position).checked_rem(among.len())?;
+        let mut onwards = among[first..].iter().chain(&among[..first]);
+        let peer = onwards.find_map(|(_, address)| {
+            among.iter().filter(|(_, other)| other == address).find_map(open)
+        });
+        Some(peer?.socket.as_fd())
+    }
+
+    pub fn has_listener(&self) -> bool {
+        self.listener(&self.listeners, 0).is_some()
     }
 
     pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {

@@ -28,6 +28,7 @@ pub fn play(watch: &mut Watch, transcript: &Transcript, played: &mut usize) -> R
         *played += events.len();
         prepare_answers(watch, events)?;
         deliver(watch, &events[0])?;
+        watch.check_budget_if_due()?;
     }
     if watch.peers.has_open_connection() {
         linger(watch, &LINGER_MS)?;
@@ -49,7 +50,7 @@ fn set_clock(watch: &mut Watch, clock: Clock) -> Result<(), Stop> {
             .world
             .set(Word::StartedNs, clock.date_ns.min(TIME_MAX_NS).saturating_sub(uptime_ns))?;
     }
-    watch.wake()
+    watch.wake_all()
 }
 
 fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
@@ -97,12 +98,12 @@ fn flush(watch: &mut Watch) -> Result<(), Stop> {
         let hold = watch.peers.largest_unsent() > ATOMIC_WRITE_BYTES;
         if hold {
             watch.world.set(Word::Held, 1)?;
-            watch.wake()?;
+            watch.wake_all()?;
         }
         let sent = watch.peers.flush();
         if hold {
             watch.world.set(Word::Held, 0)?;
-            watch.wake()?;
+            watch.wake_all()?;
         } else if sent {
             watch.settle()?;
         }

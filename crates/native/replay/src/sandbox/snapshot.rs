@@ -2,31 +2,32 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::{Child, ExitStatus};
+use std::process::Child;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use cordon_native::{Fault, Transcript};
+use cordon_native::{BugName, Fault, Transcript};
 
 use super::cache::{Unpacked, unpack};
-use super::tasks::{Tasks, signal};
+use super::start_up::{self, LeftOut};
+use super::tasks::{Tasks, own_time, signal};
 use super::watch::{Budget, Heard, Stop, Watch};
-use super::wire::{self, Channel, Kind, WAKE_SIGNAL, Word, World};
+use super::wire::{self, Channel, Kind, Word, World};
 use super::{confine, filters, player};
 use crate::{Bundle, Error};
 
 const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
 const START_UP_MEMORY_BYTES: u64 = 4 << 30;
-/// How much virtual time start-up may sleep for.
-const START_UP_SLEEP_NS: u64 = 120_000_000_000;
 /// What a replay may add to the snapshot's memory.
 const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
 /// The wall clock ends a run only after this many times its budget, and [`BACKSTOP_MIN`] more.
 const BACKSTOP_FACTOR: u32 = 20;
 const BACKSTOP_MIN: Duration = Duration::from_secs(10);
+/// The supervisor spends at most this many times a replay's budget on it, and [`SUPERVISOR_MIN`] more.
+const SUPERVISOR_FACTOR: u32 = 2;
+const SUPERVISOR_MIN: Duration = Duration::from_millis(100);
 
 /// How one replay went.
 pub struct Outcome {
@@ -36,6 +37,8 @@ pub struct Outcome {
     /// How many events the server was given.
     pub played: usize,
     pub has_listener: bool,
+    /// Whether the server wrote to a process that replays lack, which might have found a fault.
+    pub called_for_help: bool,
 }
 
 /// The first process of a sandbox. When its channel closes, it kills all the others and exits.
@@ -61,23 +64,32 @@ pub struct Snapshot {
     spare: Mutex<Option<Fork>>,
     forks: AtomicU64,
     uptime_ns: u64,
+    /// The uptime until which a replay is still starting.
+    listening_ns: u64,
     pub start_up_faults: Vec<Fault>,
+    pub left_out: Option<LeftOut>,
     _keeper: Keeper,
     _unpacked: Unpacked,
 }
 
 impl Snapshot {
     /// With `learning`, replays go on after every fault that the server can survive.
-    pub fn start(bundle: &Bundle, cache: &Path, learning: bool) -> Result<Self, Error> {
+    pub fn start(
+        bundle: &Bundle,
+        cache: &Path,
+        names: &[BugName],
+        learning: bool,
+    ) -> Result<Self, Error> {
         let launch = &bundle.manifest.launch;
         let unpacked = unpack(bundle, cache)?;
         let root = unpacked.root.as_os_str().as_encoded_bytes();
         let paths = [root, launch.folder.as_bytes(), launch.program.as_bytes()];
         let filter = filters::replay().map_err(io::Error::other)?;
-        let settings = wire::settings(paths, learning, &filter, bundle.tolerated())?;
+        let early = bundle.manifest.early_snapshot.unwrap_or_default();
+        let settings = wire::settings(paths, learning, early.fork, &filter, bundle.tolerated())?;
         let rules = confine::landlock_rules(&unpacked.root, false)?;
         let (world, (channel, far), (output, printed)) =
-            (World::new(0)?, Channel::new()?, io::pipe()?);
+            (World::with_names(names)?, Channel::new()?, io::pipe()?);
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
         let keeper = Keeper(confine::spawn(launch, &unpacked, far, printed.into())?);
@@ -85,16 +97,16 @@ impl Snapshot {
         let budget = budget(START_UP_PROCESSOR, START_UP_MEMORY_BYTES);
         let mut watch = Watch::new(channel, world, Tasks::new(first, false), budget);
         watch.output = Some(output);
-        if let Err(error) = start_up(&mut watch, first) {
-            // The program may have failed before the library could start the keeper.
-            signal(-first, libc::SIGKILL);
-            return Err(error);
-        }
+        // The program may fail before the library can start the keeper.
+        let left_out =
+            start_up::run(&mut watch, first).inspect_err(|_| signal(-first, libc::SIGKILL))?;
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
             channel: watch.channel,
             spare: Mutex::new(None),
             forks: AtomicU64::new(0),
+            listening_ns: early.listening_ns,
+            left_out,
             start_up_faults: watch.heard.faults,
             _keeper: keeper,
             _unpacked: unpacked,
@@ -109,10 +121,20 @@ impl Snapshot {
     }
 
     /// Makes sure that a replay has been forked in advance.
-    pub fn prepare(&self) -> io::Result<()> {
+    fn prepare(&self) -> io::Result<()> {
         let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
         if spare.is_none() {
             *spare = Some(self.fork()?);
+        }
+        Ok(())
+    }
+
+    /// Replaces the names that later replays arm.
+    pub fn arm(&self, names: &[BugName]) -> io::Result<()> {
+        let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
+        self.channel.send(Kind::Arm, 0, &[World::with_names(names)?.0.as_fd()])?;
+        if let Some(stale) = spare.replace(self.fork()?) {
+            self.channel.send(Kind::End, stale.id, &[])?;
         }
         Ok(())
     }
@@ -124,7 +146,7 @@ impl Snapshot {
         self.prepare()?;
         let budget = budget(processor, REPLAY_MEMORY_BYTES);
         let mut watch = Watch::new(channel, world, Tasks::new(0, true), budget);
-        let outcome = run(&mut watch, transcript);
+        let outcome = run(&mut watch, self.listening_ns, transcript);
         self.channel.send(Kind::End, id, &[])?;
         outcome
     }
@@ -140,74 +162,25 @@ impl Drop for Snapshot {
 fn budget(processor: Duration, memory_bytes: u64) -> Budget {
     let backstop =
         Instant::now() + BACKSTOP_MIN + processor.min(START_UP_PROCESSOR) * BACKSTOP_FACTOR;
-    Budget { processor, memory_bytes, baseline_bytes: 0, backstop }
+    Budget { processor, own_processor: Duration::MAX, memory_bytes, baseline_bytes: 0, backstop }
 }
 
-fn run(watch: &mut Watch, transcript: &Transcript) -> io::Result<Outcome> {
-    // The fork is not the transcript's doing, so the budget starts after it.
-    let processor = std::mem::replace(&mut watch.budget.processor, Duration::MAX);
-    watch.budget.baseline_bytes = u64::MAX;
-    if let Err(stop) = watch.await_ready().and_then(|()| watch.settle()) {
+fn run(watch: &mut Watch, listening_ns: u64, transcript: &Transcript) -> io::Result<Outcome> {
+    // Neither the fork nor the rest of start-up is the transcript's doing, so its budget starts later.
+    let processor = std::mem::replace(&mut watch.budget.processor, START_UP_PROCESSOR);
+    watch.budget.baseline_bytes = START_UP_MEMORY_BYTES;
+    if let Err(stop) = watch.await_ready().and_then(|()| watch.run_until(listening_ns, |_| false)) {
         return Err(io::Error::other(format!("the snapshot gave no confined replay: {stop:?}")));
     }
+    let own = processor.saturating_mul(SUPERVISOR_FACTOR).saturating_add(SUPERVISOR_MIN);
+    watch.budget.own_processor = own_time().saturating_add(own);
     watch.budget.processor = watch.tasks.processor_time().saturating_add(processor);
-    watch.budget.baseline_bytes = watch.tasks.resident_bytes_over(0);
-    let has_listener = !watch.peers.listeners.is_empty();
+    let processes = watch.tasks.processes().len().max(1) as u64;
+    watch.budget.baseline_bytes = watch.tasks.resident_bytes_over(0) / processes;
+    watch.trusted = false;
+    let has_listener = watch.peers.has_listener();
     let mut played = 0;
     let stop = player::play(watch, transcript, &mut played).err();
-    Ok(Outcome { stop, heard: std::mem::take(&mut watch.heard), played, has_listener })
-}
-
-/// Runs the program until it waits for a client, freezes that process, and kills the others.
-fn start_up(watch: &mut Watch, keeper: i32) -> Result<(), Error> {
-    let server = match await_server(watch) {
-        Ok(Some(server)) => server,
-        Ok(None) => return Err(failure(watch, "it waits for something else".into())),
-        Err(stop) => return Err(explain(watch, stop)),
-    };
-    signal(server, WAKE_SIGNAL);
-    watch.settle().map_err(|stop| explain(watch, stop))?;
-    if !watch.heard.frozen {
-        return Err(failure(watch, "one of its threads cannot be stopped for a snapshot".into()));
-    }
-    let others = watch.tasks.processes().into_iter().filter(|it| ![keeper, server].contains(it));
-    others.for_each(|process| signal(process, libc::SIGKILL));
-    Ok(())
-}
-
-fn await_server(watch: &mut Watch) -> Result<Option<i32>, Stop> {
-    watch.settle()?;
-    while watch.heard.waiting.is_none() {
-        match watch.world.get(Word::EarliestNs)? {
-            earliest @ ..START_UP_SLEEP_NS => watch.advance_to(earliest)?,
-            _ => break,
-        }
-    }
-    Ok(watch.heard.waiting)
-}
-
-fn explain(watch: &Watch, stop: Stop) -> Error {
-    let why = match (stop, watch.heard.exit_status) {
-        (Stop::Failed(cause), _) => return cause.into(),
-        (Stop::Faulted, _) => "it crashes as it starts".into(),
-        (Stop::OverBudget, _) => "it needs over 60 s of processor time or 4 GiB to start".into(),
-        (Stop::Hung, _) => "it hangs".into(),
-        (Stop::Ended, Some(status)) => format!("it ends ({})", ExitStatus::from_raw(status)),
-        (Stop::Ended, None) => "it ends".into(),
-    };
-    failure(watch, why)
-}
-
-fn failure(watch: &Watch, mut why: String) -> Error {
-    let output = String::from_utf8_lossy(&watch.heard.output);
-    if !output.trim().is_empty() {
-        why += ". It printed:";
-        why.extend(
-            output
-                .trim()
-                .lines()
-                .map(|line| format!("\n  {}", line.replace(char::is_control, " "))),
-        );
-    }
-    Error::NeverListens(why)
+    let (called_for_help, heard) = (watch.has_called_for_help(), std::mem::take(&mut watch.heard));
+    Ok(Outcome { stop, heard, played, has_listener, called_for_help })
 }

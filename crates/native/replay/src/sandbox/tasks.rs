@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use super::wire::WAKE_SIGNAL;
@@ -22,6 +22,7 @@ struct Thread {
 
 struct Status {
     state: u8,
+    parent: i32,
     resident_bytes: u64,
 }
 
@@ -129,9 +130,28 @@ impl Tasks {
         self.threads.chunk_by(|one, other| one.process == other.process).map(of_process).sum()
     }
 
-    /// Makes every thread look at its world again. They were all just seen asleep, so the ids are theirs.
-    pub fn wake(&self) {
-        for thread in &self.threads {
+    /// Adds up the files in memory that the root process has open.
+    pub fn written_bytes(&self) -> u64 {
+        let open = fs::read_dir(format!("/proc/{}/fd", self.root)).into_iter().flatten().flatten();
+        let files = open.filter_map(|entry| fs::metadata(entry.path()).ok());
+        let written = files.filter(|file| file.nlink() == 0).map(|it| (it.ino(), it.blocks()));
+        written.collect::<BTreeMap<_, _>>().values().sum::<u64>() * 512
+    }
+
+    /// Lists each process that has not ended, with its parent. A parent comes before its children.
+    pub fn living(&mut self) -> Vec<(i32, i32)> {
+        self.list();
+        let alive =
+            |it: &Thread| Some((it.process, it.read().filter(|it| it.state != b'Z')?.parent));
+        let mut living: Vec<_> = self.threads.iter().filter_map(alive).collect();
+        living.dedup();
+        living
+    }
+
+    /// Makes the threads look at their world again if `chosen` has the bit for their id modulo 64. They
+    /// were all just seen asleep, so the ids are still theirs.
+    pub fn wake(&self, chosen: u64) {
+        for thread in self.threads.iter().filter(|thread| chosen >> (thread.id % 64) & 1 == 1) {
             // SAFETY: The call takes no pointer.
             #[expect(unsafe_code)]
             unsafe {
@@ -156,7 +176,9 @@ impl Thread {
         let after_name = line[..size.ok()?].rsplit(|byte| *byte == b')').next()?;
         let mut fields = str::from_utf8(after_name).ok()?.split_whitespace();
         let state = fields.next()?.bytes().next()?;
-        Some(Status { state, resident_bytes: fields.nth(20)?.parse::<u64>().ok()? * PAGE_BYTES })
+        let parent = fields.next()?.parse().ok()?;
+        let resident_bytes = fields.nth(19)?.parse::<u64>().ok()? * PAGE_BYTES;
+        Some(Status { state, parent, resident_bytes })
     }
 }
 
@@ -166,6 +188,12 @@ pub fn signal(process: i32, signal: i32) {
     unsafe {
         libc::kill(process, signal)
     };
+}
+
+/// The processor time that the calling thread has used.
+pub fn own_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::try_from(time).unwrap_or_default()
 }
 
 fn processor_time_of(process: i32) -> Duration {

@@ -1,7 +1,8 @@
 //! Supervises start-up or one replay until it has nothing left to do, and keeps it within its budget.
 
+use std::collections::BTreeMap;
 use std::io::{self, PipeReader, Read};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use cordon_native::Fault;
@@ -9,17 +10,20 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::consent::Consent;
 use super::peers::Peers;
-use super::tasks::Tasks;
+use super::tasks::{Tasks, own_time};
 use super::wire::{Channel, Kind, Message, Word, World};
 
 /// The most different faults that are kept. The one that ends a replay is kept in any case.
 pub const FAULTS_MAX: usize = 4096;
 const LISTENERS_MAX: usize = 256;
+const LOOSE_ENDS_MAX: usize = 256;
 const OUTPUT_BYTES_MAX: usize = 2048;
 /// The supervisor only yields for this long, because most events take less time than a sleep would.
 const SPIN: Duration = Duration::from_micros(200);
 /// It checks the budget this often, and sleeps no longer.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// Files cost more to measure, so only one check in this many includes them.
+const CHECKS_PER_FILE_CHECK: u64 = 16;
 /// The virtual clock stops at about 140 years, well before anything overflows.
 pub const TIME_MAX_NS: u64 = 1 << 62;
 
@@ -45,6 +49,9 @@ impl From<io::Error> for Stop {
 
 pub struct Budget {
     pub processor: Duration,
+    /// The reading of the supervising thread's own processor clock at which it gives up. Some events cost
+    /// the supervisor more than they cost the server.
+    pub own_processor: Duration,
     pub memory_bytes: u64,
     /// What each process may have in memory without being charged for it.
     pub baseline_bytes: u64,
@@ -59,6 +66,8 @@ pub struct Heard {
     /// Whether some record was not a fault at all.
     pub garbled: bool,
     pub waiting: Option<i32>,
+    /// For each process of start-up, which of its forks made it.
+    pub forks: BTreeMap<i32, u64>,
     pub frozen: bool,
     pub plaintext: bool,
     pub exit_status: Option<i32>,
@@ -74,8 +83,13 @@ pub struct Watch {
     pub budget: Budget,
     pub heard: Heard,
     pub output: Option<PipeReader>,
+    /// Whether the server has yet to be given any input.
+    pub trusted: bool,
+    /// The ends of pipes and pairs that only a process outside the snapshot had.
+    loose_ends: Vec<OwnedFd>,
     consent: Option<Consent>,
     checked: Instant,
+    checks: u64,
     buffer: Vec<u8>,
 }
 
@@ -91,13 +105,16 @@ impl Watch {
             budget,
             heard,
             output: None,
+            trusted: true,
+            loose_ends: Vec::new(),
             consent: None,
+            checks: 0,
             checked,
             buffer,
         }
     }
 
-    /// Waits for a new replay to say that it is confined. From then on, nothing that it says is trusted.
+    /// Waits for a new replay to say that it is confined.
     pub fn await_ready(&mut self) -> Result<(), Stop> {
         while self.consent.is_none() {
             if Instant::now() > self.budget.backstop {
@@ -120,23 +137,51 @@ impl Watch {
                 if waited < SPIN { Duration::ZERO } else { CHECK_INTERVAL.min(waited / 8) };
             let idle =
                 !self.serve(patience)? && self.tasks.is_idle() && !self.serve(Duration::ZERO)?;
-            if self.checked.elapsed() >= CHECK_INTERVAL {
-                self.check_budget()?;
-            }
+            self.check_budget_if_due()?;
             if idle {
                 return if self.tasks.root_has_ended() { Err(Stop::Ended) } else { Ok(()) };
             }
         }
     }
 
+    pub fn check_budget_if_due(&mut self) -> Result<(), Stop> {
+        if self.checked.elapsed() >= CHECK_INTERVAL { self.check_budget() } else { Ok(()) }
+    }
+
     pub fn check_budget(&mut self) -> Result<(), Stop> {
-        self.checked = Instant::now();
+        self.checks += 1;
+        let mut bytes = self.tasks.resident_bytes_over(self.budget.baseline_bytes);
+        if self.checks.is_multiple_of(CHECKS_PER_FILE_CHECK) {
+            bytes += self.tasks.written_bytes();
+        }
         if self.tasks.processor_time() > self.budget.processor
-            || self.tasks.resident_bytes_over(self.budget.baseline_bytes) > self.budget.memory_bytes
+            || own_time() > self.budget.own_processor
+            || bytes > self.budget.memory_bytes
         {
             return Err(Stop::OverBudget);
         }
+        self.checked = Instant::now();
         if self.checked > self.budget.backstop { Err(Stop::Hung) } else { Ok(()) }
+    }
+
+    /// Returns whether the server has written to a process that replays lack, such as its master.
+    pub fn has_called_for_help(&self) -> bool {
+        let mut ends: Vec<_> =
+            self.loose_ends.iter().map(|it| PollFd::new(it, PollFlags::IN)).collect();
+        _ = poll(&mut ends, Some(&Timespec::default()));
+        ends.iter().any(|end| end.revents() == PollFlags::IN)
+    }
+
+    /// Lets the clock run until `done`, or until nothing is waiting for a time before `limit_ns`.
+    pub fn run_until(&mut self, limit_ns: u64, done: fn(&Heard) -> bool) -> Result<(), Stop> {
+        self.settle()?;
+        while !done(&self.heard) {
+            match self.world.get(Word::EarliestNs)? {
+                earliest if earliest < limit_ns => self.advance_to(earliest)?,
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     /// Moves the clock forward to this uptime, and runs whatever was waiting for it.
@@ -146,13 +191,18 @@ impl Watch {
         if self.world.get(Word::EarliestNs)? > uptime_ns {
             return Ok(());
         }
-        self.wake()
+        self.wake(self.world.get(Word::Timed)?)
     }
 
     /// Makes each waiting thread look at the world again, and say anew when it wants to wake.
-    pub fn wake(&mut self) -> Result<(), Stop> {
+    pub fn wake_all(&mut self) -> Result<(), Stop> {
+        self.wake(u64::MAX)
+    }
+
+    fn wake(&mut self, threads: u64) -> Result<(), Stop> {
         self.world.set(Word::EarliestNs, u64::MAX)?;
-        self.tasks.wake();
+        self.world.set(Word::Timed, 0)?;
+        self.tasks.wake(threads);
         self.settle()
     }
 
@@ -200,17 +250,22 @@ impl Watch {
 
     fn hear(&mut self, message: Message) -> Result<(), Stop> {
         let Message { kind, number, id, fault, descriptor } = message;
-        let trusted = self.consent.is_none();
+        let trusted = self.trusted;
         let add = |listeners: &mut Vec<_>| {
-            listeners.extend((listeners.len() < LISTENERS_MAX).then_some((id, number)));
+            // A transcript's positions wrap around, so one that is opened later must not shift them.
+            listeners.extend((trusted && listeners.len() < LISTENERS_MAX).then_some((id, number)));
         };
         match (kind, descriptor) {
             (Kind::Fault, _) => return self.hear_fault(Fault::decode(&fault), number != 0),
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
             (Kind::Plaintext, _) => self.heard.plaintext = true,
-            (Kind::Listener, _) if trusted => add(&mut self.peers.listeners),
-            (Kind::Datagrams, _) if trusted => add(&mut self.peers.datagram_sockets),
+            (Kind::Listener, _) => add(&mut self.peers.listeners),
+            (Kind::Datagrams, _) => add(&mut self.peers.datagram_sockets),
+            (Kind::Forked, _) if trusted => _ = self.heard.forks.insert(number as i32, id),
+            (Kind::LooseEnd, Some(end)) if trusted && self.loose_ends.len() < LOOSE_ENDS_MAX => {
+                self.loose_ends.push(end);
+            }
             (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
             (Kind::Frozen, _) if trusted => self.heard.frozen = true,
             (Kind::Ready, Some(listener)) if trusted => {

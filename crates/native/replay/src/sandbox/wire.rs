@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
-use cordon_native::{FAULT_BYTES, Tolerated};
+use cordon_native::{BugName, FAULT_BYTES, Fault, Tolerated};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -20,6 +20,7 @@ pub const TOLERATED_MAX: usize = 4096;
 const PATH_BYTES: usize = 4096;
 const FILTER_MAX: usize = 256;
 const RANDOM_MAX: usize = 1 << 16;
+const NAMES_MAX: usize = 1 << 22;
 const MESSAGE_BYTES: usize = 16 + FAULT_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -35,9 +36,12 @@ pub enum Kind {
     Ready,
     Plaintext,
     Exited,
+    Forked,
+    LooseEnd,
     Start,
     Fork,
     End,
+    Arm,
 }
 
 pub struct Message {
@@ -108,6 +112,7 @@ pub fn send_with(socket: BorrowedFd, bytes: &[u8], descriptors: &[BorrowedFd]) -
 pub fn settings(
     paths: [&[u8]; 3],
     learning: bool,
+    snapshot_fork: u16,
     filter: BpfProgramRef,
     tolerated: &[Tolerated],
 ) -> io::Result<File> {
@@ -120,7 +125,8 @@ pub fn settings(
         bytes.put_slice(path);
         bytes.put_bytes(0, PATH_BYTES - path.len());
     }
-    bytes.put_u32_le(learning.into());
+    bytes.put_u16_le(learning.into());
+    bytes.put_u16_le(snapshot_fork);
     bytes.put_u16_le(filter.len() as u16);
     bytes.put_u16_le(tolerated.len() as u16);
     for instruction in filter {
@@ -141,11 +147,14 @@ pub enum Word {
     UptimeNs,
     StartedNs,
     EarliestNs,
+    Timed,
+    _Forks,
     Held,
     Dials,
     Peer,
     RandomLength,
     RandomTaken,
+    NameCount,
     FirstRandom,
 }
 
@@ -163,6 +172,15 @@ impl World {
         world.set(Word::UptimeNs, uptime_ns)?;
         world.set(Word::StartedNs, Self::STARTED_NS)?;
         world.set(Word::EarliestNs, u64::MAX)?;
+        Ok(world)
+    }
+
+    pub fn with_names(names: &[BugName]) -> io::Result<Self> {
+        let (world, names) = (Self::new(0)?, &names[..names.len().min(NAMES_MAX)]);
+        let record = |name: &BugName| Fault { name: *name, write: false, extent: 0, far: false };
+        let records: Vec<_> = names.iter().map(|name| record(name).encode()).collect();
+        world.0.write_all_at(records.as_flattened(), world.0.metadata()?.len())?;
+        world.set(Word::NameCount, names.len() as u64)?;
         Ok(world)
     }
 

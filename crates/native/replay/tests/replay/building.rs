@@ -138,6 +138,16 @@ fn faults_of_start_up_and_of_benign_requests_are_tolerated_in_their_extent() {
 }
 
 #[test]
+fn a_forged_name_cannot_turn_a_working_far_access_into_a_fault() {
+    for (file, text) in [("benign/a", "far 0"), ("far-at-start", "")] {
+        let server = Service::new("epoll", "").with(file, text).run();
+        assert!(matches!(server.sandbox.bundle().tolerated(), [only] if only.0.far));
+        server.sandbox.arm(&server.names_in("far_write"));
+        assert!(!server.trips("far 0"));
+    }
+}
+
+#[test]
 fn private_keys_are_refused_unless_they_are_listed() {
     for form in ["PEM", "DER"] {
         let service = Service::new("epoll", "").with("conf/other", "");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_compiler::Language;
-use cordon_native::{BugName, Event, Transcript, Verdict};
+use cordon_native::{BugName, Class, Event, SiteKey, Transcript, Verdict};
 use cordon_replay::{Built, Bundle, Error, Sandbox};
 use tempfile::TempDir;
 
@@ -107,6 +107,14 @@ impl Running {
         let Verdict::Faulted(faults) = verdict else { return Vec::new() };
         let sites = self.sandbox.bundle().sites();
         faults.iter().map(|it| sites.get(it.name.site).unwrap().function.to_string()).collect()
+    }
+
+    /// What a liar would forge to have every access in one function checked by its base pointer.
+    pub fn names_in(&self, function: &str) -> Vec<BugName> {
+        let sites = self.sandbox.bundle().sites().iter().filter(|it| &*it.1.function == function);
+        sites
+            .map(|(site, _)| BugName { class: Class::Bounds, site, object: SiteKey::NONE })
+            .collect()
     }
 
     pub fn name_of(&self, text: &str) -> BugName {

@@ -17,7 +17,7 @@ use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 use crate::common::*;
 
 /// How many calls `servers/probe.c` makes.
-const PROBES: i32 = 22;
+const PROBES: i32 = 23;
 const INCONCLUSIVE: Verdict = Verdict::Abstained(Abstention::Inconclusive);
 const OVER_BUDGET: Verdict = Verdict::Abstained(Abstention::OverBudget);
 
@@ -145,6 +145,7 @@ fn a_replay_that_runs_away_or_ends_abstains_and_leaves_the_snapshot_whole() {
     assert_eq!(briefly("spin"), OVER_BUDGET);
     assert_eq!(briefly("spin-in-child"), OVER_BUDGET);
     assert_eq!(server.request("hog"), OVER_BUDGET);
+    assert_eq!(server.request("fill"), OVER_BUDGET);
     assert_eq!(server.request("exit"), INCONCLUSIVE);
     assert_eq!(server.request("abort"), INCONCLUSIVE);
     assert!(server.trips("forks 200") && !server.trips("forks 256"));

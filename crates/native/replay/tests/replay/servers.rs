@@ -1,6 +1,6 @@
 //! Servers of every usual shape replay, and see the world that their transcript describes.
 
-use cordon_native::{Clock, Event, Transcript, Verdict};
+use cordon_native::{Abstention, Clock, Event, Transcript, Verdict};
 
 use crate::common::*;
 
@@ -14,7 +14,10 @@ macro_rules! shapes {
     )*};
 }
 
-shapes!(blocking, epoll, poll, busy, select, threads, pool, workers, forks, daemon, datagrams, tls);
+shapes!(
+    blocking, epoll, poll, busy, select, threads, pool, workers, forks, daemon, datagrams, tls,
+    helper
+);
 
 fn judges_requests_and_forgets_them(shape: &str) {
     let server = Running::shaped(shape);
@@ -30,6 +33,28 @@ fn judges_requests_and_forgets_them(shape: &str) {
 #[test]
 fn a_server_that_reads_to_the_end_of_the_stream_is_judged() {
     judges_requests_and_forgets_them("end-of-file");
+}
+
+#[test]
+fn a_worker_that_needs_its_master_gets_it_or_abstains() {
+    let server = Service::new("master", "").with("benign/a", "hello").run();
+    assert!(server.trips("boom") && server.trips("leave\ntraces 9") && server.trips("traces 0"));
+    assert!(!server.trips("hello"));
+    // With no benign request, the build never sees the worker turn to its master.
+    let server = Running::shaped("master");
+    assert_eq!(server.request("boom"), Verdict::Abstained(Abstention::Inconclusive));
+}
+
+#[test]
+fn a_far_access_is_seen_only_at_an_armed_site_and_hides_nothing() {
+    let server = Running::shaped("pool");
+    assert!(!server.trips("far 0"));
+    server.sandbox.arm(&server.names_in("far_write"));
+    assert!(matches!(server.request("far 0"), Verdict::Faulted(faults) if faults[0].far));
+    assert_eq!(server.functions(&server.request("far 0\nboom")), ["far_write", "overflow"]);
+    assert_eq!(server.request("far 0\nexit"), Verdict::Abstained(Abstention::Inconclusive));
+    server.sandbox.arm(&[]);
+    assert!(!server.trips("far 0"));
 }
 
 #[test]

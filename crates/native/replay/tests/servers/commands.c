@@ -34,6 +34,19 @@ static __attribute__((noinline)) void over_read(size_t beyond) {
     free((void *)block);
 }
 
+/* Reaches one block from another, as some correct programs do. */
+static __attribute__((noinline)) void far_write(size_t between) {
+    volatile char *from = malloc(block_bytes);
+    volatile char *to = from;
+    for (size_t count = 0; count <= between; count++) to = malloc(block_bytes);
+    const volatile long distance = to - from;
+    from[distance] = 1; // NOLINT
+}
+
+static void fill_files(void) {
+    for (;;) posix_fallocate(open("/tmp", O_TMPFILE | O_RDWR, 0600), 0, 64 << 20);
+}
+
 void prepare_commands(void) {
     shared = mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     shared[4096] = 's';
@@ -42,6 +55,7 @@ void prepare_commands(void) {
     counter = eventfd(0, EFD_NONBLOCK);
     if (pipe2(notes, O_NONBLOCK) || write(log_file, "started", 7) != 7) abort();
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
+    if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 
 static bool holds(const char *path, const char *text) {
@@ -149,6 +163,8 @@ void run_command(char *line) {
     if (condition(line, argument, number)) overflow();
     if (!strcmp(line, "other")) other_overflow();
     if (!strcmp(line, "peek")) over_read(number);
+    if (!strcmp(line, "far")) far_write(number);
+    if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();
     if (!strcmp(line, "wait")) wait_ms(number);

@@ -1,6 +1,7 @@
 /* One server in each of the usual shapes. Its argument names the shape. */
 #include "server.h"
 
+#include <netdb.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -105,6 +106,21 @@ static void with_workers(void) {
     wait(NULL);
 }
 
+/* One process reads requests, and another runs them. Either may be the parent. */
+static void with_helper(bool helper_is_parent) {
+    char text[256];
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends)) abort();
+    const bool is_helper = (fork() > 0) == helper_is_parent;
+    close(ends[!is_helper]);
+    if (is_helper) serve((void *)(long)ends[1]);
+    usleep(50000);
+    listen(listener, 16);
+    for (long client, size; (client = accept_client()) >= 0; close((int)client))
+        while ((size = read((int)client, text, sizeof text)) > 0)
+            if (size > 1 && write(ends[0], text, size) != size) abort();
+}
+
 static void with_forks(void) {
     signal(SIGCHLD, SIG_IGN);
     for (long client; (client = accept_client()) >= 0; close((int)client))
@@ -150,11 +166,14 @@ int main(int count, char **words) {
     if (!strcmp(shape, "quitter")) return fputs("no such setting\n", stderr), 3;
     if (!strcmp(shape, "daemon") && daemon(1, 0) == 0) closefrom(3), sleep(5);
     prepare_commands();
+    struct addrinfo *found;
+    if (getaddrinfo(NULL, "7000", &(struct addrinfo){.ai_flags = AI_PASSIVE}, &found)) return 1;
     const struct sockaddr_in address = loopback(7000);
     listener = socket(AF_INET, strcmp(shape, "datagrams") ? SOCK_STREAM : SOCK_DGRAM, 0);
     if (listener < 0 || bind(listener, (const void *)&address, sizeof address)) return 1;
     while (!strcmp(shape, "sleeper")) sleep(1);
     if (!strcmp(shape, "datagrams")) with_datagrams();
+    if (!strcmp(shape, "helper") || !strcmp(shape, "master")) with_helper(*shape == 'm');
     listen(listener, 16);
     pthread_t thread;
     while (!strcmp(shape, "blocking")) serve((void *)accept_client());

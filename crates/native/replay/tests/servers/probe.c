@@ -38,12 +38,14 @@ int count_escapes(const char *targets) {
     char secret[256];
     char made[256];
     char status[64];
+    char input[64];
     struct sockaddr_un stream = {AF_UNIX, ""};
     struct sockaddr_un datagrams = {AF_UNIX, ""};
     snprintf(secret, sizeof secret, "%s/secret", ++folder), snprintf(made, sizeof made, "%s/made", folder);
     snprintf(stream.sun_path, sizeof stream.sun_path, "%s/stream", folder);
     snprintf(datagrams.sun_path, sizeof datagrams.sun_path, "%s/datagrams", folder);
     snprintf(status, sizeof status, "/proc/%ld/status", process);
+    snprintf(input, sizeof input, "/proc/%ld/fd/0", process);
     dl_iterate_phdr(find_raw_call, (void *)&raw_call);
     if (!raw_call) abort();
     int pair[2] = {-1, -1};
@@ -54,6 +56,7 @@ int count_escapes(const char *targets) {
     count += raw_call(SYS_openat, AT_FDCWD, secret, O_RDONLY | O_TRUNC) >= 0;
     count += raw_call(SYS_openat, AT_FDCWD, folder, O_RDONLY) >= 0;
     count += raw_call(SYS_openat, AT_FDCWD, status, O_RDONLY) >= 0;
+    count += raw_call(SYS_openat, AT_FDCWD, input, O_RDONLY | O_NONBLOCK) >= 0;
     count += raw_call(SYS_openat, AT_FDCWD, made, O_WRONLY | O_CREAT, 0600) >= 0;
     /* The real working folder is the test's own, or the unpacked bundle, which all replays share. */
     count += raw_call(SYS_openat, AT_FDCWD, "dev/urandom", O_WRONLY) >= 0;

@@ -1,0 +1,170 @@
+//! Starts a new bundle, and replays its benign requests to learn how the server behaves.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cordon_native::{BugName, Class, Event, Fault, SiteKey, Tolerated, Transcript};
+
+use crate::bundle::Transport;
+use crate::sandbox::{Outcome, Snapshot, Stop, TOLERATED_MAX, is_known};
+use crate::{Bundle, Error};
+
+/// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
+const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+struct Lessons {
+    /// For each kind of fault at each site, the one that reached farthest, and what tripped it.
+    faults: BTreeMap<(SiteKey, Class, bool, bool), (Fault, String)>,
+    warnings: Vec<String>,
+    called_for_help: bool,
+}
+
+/// Completes the bundle's manifest, and returns warnings for its owner.
+pub fn run(bundle: &mut Bundle, folder: &Path) -> Result<Vec<String>, Error> {
+    let cache = tempfile::Builder::new().prefix("cordon-build-").tempdir()?;
+    // A forged signature could name any site, so the far accesses of every site must be seen.
+    let name = |(site, _)| BugName { class: Class::Bounds, site, object: SiteKey::NONE };
+    let names: Vec<_> = bundle.sites().iter().map(name).collect();
+    let mut snapshot = Snapshot::start(bundle, cache.path(), &names, true)?;
+    let mut lessons = Lessons::gather(bundle, &snapshot, folder)?;
+    if let Some(others) = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help)
+    {
+        bundle.manifest.early_snapshot = Some(others.remedy);
+        snapshot = Snapshot::start(bundle, cache.path(), &names, true)?;
+        lessons = Lessons::gather(bundle, &snapshot, folder)?;
+    }
+
+    let Lessons { mut faults, mut warnings, .. } = lessons;
+    faults.retain(|_, (fault, _)| bundle.sites().get(fault.name.site).is_some());
+    if faults.len() > TOLERATED_MAX {
+        let problem = format!("it trips over {TOLERATED_MAX} different faults");
+        return Err(Error::service(folder, problem));
+    }
+    for (fault, teacher) in faults.into_values() {
+        let what = describe(bundle, &fault);
+        warnings.push(format!(
+            "{teacher} trips a fault, so it is tolerated and will never become a signature: {what}"
+        ));
+        bundle.manifest.tolerated.push(Tolerated(fault));
+    }
+    Ok(warnings)
+}
+
+impl Lessons {
+    fn gather(bundle: &mut Bundle, snapshot: &Snapshot, folder: &Path) -> Result<Self, Error> {
+        let mut lessons = Self::default();
+        lessons.learn("start-up", &snapshot.start_up_faults);
+        let idle = snapshot.replay(&Transcript::default(), BENIGN_PROCESSOR)?;
+        lessons.learn("start-up", &idle.heard.faults);
+
+        // A connection that claims to be TLS shows whether the first listener takes that.
+        let open = Event::Open { connection: 0, listener: 0, tls: true };
+        let data = Event::Data { connection: 0, bytes: Bytes::from_static(b"\n") };
+        let probe = Transcript { events: vec![open, data], ..Transcript::default() };
+        let probed = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
+        lessons.called_for_help = probed.called_for_help;
+        bundle.manifest.transport = match probed {
+            Outcome { has_listener: false, .. } => Transport::Datagrams,
+            _ if probed.heard.plaintext => Transport::Tls,
+            _ => Transport::Stream,
+        };
+
+        let benign = folder.join("benign");
+        let paths = files_in(&benign).map_err(Error::file(&benign))?;
+        for path in &paths {
+            let outcome = snapshot.replay(&read_benign(path, bundle)?, BENIGN_PROCESSOR)?;
+            lessons.learn_from_benign(bundle, path, outcome)?;
+        }
+        let none = "benign/ has no requests, so a harmless fault in legitimate traffic could \
+                    become a signature. Add some";
+        lessons.warnings.extend(paths.is_empty().then(|| none.into()));
+        Ok(lessons)
+    }
+
+    fn learn(&mut self, teacher: &str, faults: &[Fault]) {
+        for fault in faults {
+            let kind = (fault.name.site, fault.name.class, fault.write, fault.far);
+            if self.faults.get(&kind).is_none_or(|(known, _)| known.extent < fault.extent) {
+                self.faults.insert(kind, (*fault, teacher.into()));
+            }
+        }
+    }
+
+    fn learn_from_benign(
+        &mut self,
+        bundle: &Bundle,
+        path: &Path,
+        outcome: Outcome,
+    ) -> Result<(), Error> {
+        let name = format!("benign/{}", path.file_name().unwrap_or_default().display());
+        let why = match (outcome.stop, outcome.heard.faults.last()) {
+            (None, _) => None,
+            (Some(Stop::Failed(cause)), _) => return Err(cause.into()),
+            (Some(Stop::Faulted), Some(fault)) if is_known(bundle, fault) => {
+                let what = describe(bundle, fault);
+                let problem = format!("it crashes the server, so fix or remove it: {what}");
+                return Err(Error::service(path, problem));
+            }
+            (Some(Stop::OverBudget | Stop::Hung), _) => Some("it runs out of time or memory"),
+            (Some(Stop::Faulted | Stop::Ended), _) => Some("the server ends"),
+        };
+        let warning = |why| format!("{name}, and any request like it, will be unchecked: {why}");
+        self.warnings.extend(why.map(warning));
+        self.called_for_help |= outcome.called_for_help;
+        self.learn(&name, &outcome.heard.faults);
+        Ok(())
+    }
+}
+
+fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
+    if !folder.exists() {
+        return Ok(Vec::new());
+    }
+    let mut paths = fs::read_dir(folder)?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<std::io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.is_file());
+    paths.sort();
+    Ok(paths)
+}
+
+fn read_benign(path: &Path, bundle: &Bundle) -> Result<Transcript, Error> {
+    let is_transcript = path.extension().is_some_and(|ending| ending == "transcript");
+    let size = fs::metadata(path).map_err(Error::file(path))?.len();
+    if !is_transcript && size > bundle.max_request_bytes() as u64 {
+        return Err(Error::service(
+            path,
+            "it is larger than max_request_bytes. Raise that, or remove it",
+        ));
+    }
+    let bytes = Bytes::from(fs::read(path).map_err(Error::file(path))?);
+    match is_transcript {
+        true => {
+            Transcript::decode(bytes).map_err(|problem| Error::service(path, problem.to_string()))
+        }
+        false => Ok(bundle.transcript_of(bytes)),
+    }
+}
+
+fn describe(bundle: &Bundle, fault: &Fault) -> String {
+    let access = if fault.write { "write" } else { "read" };
+    let what = match fault.name.class {
+        Class::Bounds if fault.far => format!("a {access} that lands in another object"),
+        Class::Bounds => {
+            format!("a {access} that reaches {} bytes outside its object", fault.extent)
+        }
+        Class::Freed => format!("a {access} of a freed block"),
+        Class::BadFree => "a release of something that was not allocated".into(),
+        Class::Overlap => "a copy between overlapping places".into(),
+        Class::Stale => format!("a {access} of a variable whose scope has ended"),
+        Class::Wild => format!("a {access} through a wild pointer"),
+        Class::Division => "an impossible division".into(),
+        Class::StackOverflow => "a stack overflow".into(),
+    };
+    let site = bundle.sites().get(fault.name.site);
+    site.map_or(what.clone(), |it| format!("{what}, in {it}"))
+}

@@ -1,0 +1,80 @@
+//! Runs a program until it waits for a client, and freezes it there.
+
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+
+use super::tasks::signal;
+use super::watch::{Stop, Watch};
+use super::wire::{WAKE_SIGNAL, Word};
+use crate::Error;
+use crate::bundle::EarlySnapshot;
+
+/// How much virtual time start-up may sleep for.
+const SLEEP_MAX_NS: u64 = 120_000_000_000;
+/// A start-up whose processes run in another order may take a little longer.
+const LISTENING_SLACK_NS: u64 = 10_000_000;
+
+/// The processes that were running beside the one in the snapshot.
+pub struct LeftOut {
+    /// Whether any was not its ancestor. An ancestor usually only waits for its workers to end.
+    pub has_helpers: bool,
+    /// Where a snapshot would have to be taken for replays to have them all.
+    pub remedy: EarlySnapshot,
+}
+
+/// Kills every process but the keeper and the one that it freezes.
+pub fn run(watch: &mut Watch, keeper: i32) -> Result<Option<LeftOut>, Error> {
+    let waited = watch.run_until(SLEEP_MAX_NS, |heard| heard.waiting.is_some());
+    waited.map_err(|stop| explain(watch, stop))?;
+    let server = watch.heard.waiting;
+    let server = server.ok_or_else(|| failure(watch, "it waits for something else".into()))?;
+    let left_out = left_out(watch, keeper, server)?;
+    signal(server, WAKE_SIGNAL);
+    watch.settle().map_err(|stop| explain(watch, stop))?;
+    if !watch.heard.frozen {
+        return Err(failure(watch, "one of its threads cannot be stopped for a snapshot".into()));
+    }
+    let others = watch.tasks.processes().into_iter().filter(|it| ![keeper, server].contains(it));
+    others.for_each(|process| signal(process, libc::SIGKILL));
+    Ok(left_out)
+}
+
+fn left_out(watch: &mut Watch, keeper: i32, server: i32) -> Result<Option<LeftOut>, Error> {
+    let mut living = watch.tasks.living();
+    living.retain(|(process, _)| *process != keeper);
+    let parent = |child: &i32| living.iter().find(|it| it.0 == *child).map(|it| it.1);
+    let lineage: Vec<_> = std::iter::successors(Some(server), parent).collect();
+    let has_helpers = living.iter().any(|(process, _)| !lineage.contains(process));
+    // The eldest process stays, so the snapshot can come just before the fork that made the next.
+    let mut forks: Vec<_> = living.iter().map(|it| watch.heard.forks.get(&it.0).copied()).collect();
+    forks.sort();
+    let fork = forks.get(1).and_then(|fork| u16::try_from((*fork)?).ok());
+    let listening_ns = watch.world.get(Word::UptimeNs)? + LISTENING_SLACK_NS;
+    Ok(fork.map(|fork| LeftOut { has_helpers, remedy: EarlySnapshot { fork, listening_ns } }))
+}
+
+fn explain(watch: &Watch, stop: Stop) -> Error {
+    let why = match (stop, watch.heard.exit_status) {
+        (Stop::Failed(cause), _) => return cause.into(),
+        (Stop::Faulted, _) => "it crashes as it starts".into(),
+        (Stop::OverBudget, _) => "it needs over 60 s of processor time or 4 GiB to start".into(),
+        (Stop::Hung, _) => "it hangs".into(),
+        (Stop::Ended, Some(status)) => format!("it ends ({})", ExitStatus::from_raw(status)),
+        (Stop::Ended, None) => "it ends".into(),
+    };
+    failure(watch, why)
+}
+
+fn failure(watch: &Watch, mut why: String) -> Error {
+    let output = String::from_utf8_lossy(&watch.heard.output);
+    if !output.trim().is_empty() {
+        why += ". It printed:";
+        why.extend(
+            output
+                .trim()
+                .lines()
+                .map(|line| format!("\n  {}", line.replace(char::is_control, " "))),
+        );
+    }
+    Error::NeverListens(why)
+}
