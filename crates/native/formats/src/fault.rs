@@ -56,9 +56,10 @@ pub struct Tolerated(pub Fault);
 
 impl Tolerated {
     /// The object is ignored, because a routine that reads a little past one buffer does so with
-    /// every buffer that it is given.
+    /// every buffer that it is given. A far access excuses only others that are far, because its extent
+    /// is the distance between two objects and says nothing of how far one may be overrun.
     pub fn excuses(&self, fault: &Fault) -> bool {
         let kind = |fault: &Fault| (fault.name.class, fault.name.site, fault.write);
-        kind(&self.0) == kind(fault) && fault.extent <= self.0.extent
+        kind(&self.0) == kind(fault) && fault.extent <= self.0.extent && (fault.far || !self.0.far)
     }
 }

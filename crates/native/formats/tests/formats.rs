@@ -64,6 +64,10 @@ fn a_tolerated_fault_excuses_only_its_own_site_kind_and_extent() {
     assert!(!excused(Fault { extent: 4, ..known }));
     assert!(!excused(Fault { write: true, ..known }));
     assert!(!excused(Fault { name: name(Class::Bounds, 5, 2), ..known }));
+    let idiom = Tolerated(Fault { far: true, extent: u64::MAX, ..known });
+    assert!(
+        idiom.excuses(&Fault { far: true, extent: 1 << 40, ..known }) && !idiom.excuses(&known)
+    );
 }
 
 #[test]

@@ -14,7 +14,8 @@ static bool covers(const struct cordon_fault *name, const struct cordon_fault *f
 
 static bool excuses(const struct cordon_fault *tolerated, const struct cordon_fault *fault) {
     return tolerated->kind == fault->kind && tolerated->site == fault->site &&
-           tolerated->write == fault->write && fault->extent <= tolerated->extent;
+           tolerated->write == fault->write && fault->extent <= tolerated->extent &&
+           (fault->far || !tolerated->far);
 }
 
 static bool any(bool matches(const struct cordon_fault *, const struct cordon_fault *),

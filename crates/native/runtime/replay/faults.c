@@ -20,7 +20,7 @@ static bool same_kind(const struct cordon_fault *one, const struct cordon_fault 
 /* This is `Tolerated::excuses` in the crate `cordon-native`. */
 static bool is_tolerated(const struct cordon_fault *fault) {
     for (const struct cordon_fault *it = settings.tolerated; it < settings.tolerated + settings.tolerated_count; it++)
-        if (same_kind(it, fault) && fault->extent <= it->extent) return true;
+        if (same_kind(it, fault) && fault->extent <= it->extent && (fault->far || !it->far)) return true;
     return false;
 }
 

@@ -87,6 +87,9 @@ impl Lessons {
 
     fn learn(&mut self, teacher: &str, faults: &[Fault]) {
         for fault in faults {
+            // How far apart two objects lie differs from run to run.
+            let fault =
+                &Fault { extent: if fault.far { u64::MAX } else { fault.extent }, ..*fault };
             let kind = (fault.name.site, fault.name.class, fault.write, fault.far);
             if self.faults.get(&kind).is_none_or(|(known, _)| known.extent < fault.extent) {
                 self.faults.insert(kind, (*fault, teacher.into()));

@@ -143,7 +143,7 @@ fn a_forged_name_cannot_turn_a_working_far_access_into_a_fault() {
         let server = Service::new("epoll", "").with(file, text).run();
         assert!(matches!(server.sandbox.bundle().tolerated(), [only] if only.0.far));
         server.sandbox.arm(&server.names_in("far_write"));
-        assert!(!server.trips("far 0"));
+        assert!(!server.trips("far 0\nfar 100"));
     }
 }
 

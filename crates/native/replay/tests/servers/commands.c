@@ -38,7 +38,7 @@ static __attribute__((noinline)) void over_read(size_t beyond) {
 static __attribute__((noinline)) void far_write(size_t between) {
     volatile char *from = malloc(block_bytes);
     volatile char *to = from;
-    for (size_t count = 0; count <= between; count++) to = malloc(block_bytes);
+    for (size_t count = 0; count <= between; count++) to = malloc(block_bytes); // NOLINT
     const volatile long distance = to - from;
     from[distance] = 1; // NOLINT
 }
