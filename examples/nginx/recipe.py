@@ -1,4 +1,5 @@
 """nginx with its usual HTTP modules and PCRE2, as a shared host runs it."""
+import itertools
 import re
 
 PACKAGES = ["nginx", "pcre2"]
@@ -66,3 +67,17 @@ make -j$JOBS -f objs/Makefile binary
 """
 PROGRAM = "objs/nginx"
 ARGUMENTS = ["-p", ".", "-c", "nginx.conf", "-e", "/dev/null"]
+# What an attacker can send first. After a pipelined request, the fault comes with no read of its own.
+EVASIONS = [b"GET /about.html HTTP/1.1\r\nHost: site0.example\r\n\r\n"]
+
+
+def bystander(example, name):
+    """Yields requests, the bytes that end each reply, and a pattern for it."""
+    for count in itertools.count():
+        site = count % example.options.sites
+        head = f" HTTP/1.1\r\nHost: site{site}.example\r\nCookie: session={name}\r\n\r\n"
+        ending = f"session {name}\n".encode()
+        text = f"Hello n{count} from site {site}, ".encode()
+        yield f"GET /hello?name=n{count}{head}".encode(), ending, rb"HTTP/1.1 200 .*\r\n\r\n" + text + ending
+        page = PAGES["static/site.css"]
+        yield f"GET /static/site.css{head}".encode(), page, rb"HTTP/1.1 200 .*X-Site: %d\r\n.*" % site

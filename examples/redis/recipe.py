@@ -1,4 +1,5 @@
 """Redis with its Lua interpreter, on the C library's malloc, saving nothing."""
+import itertools
 
 PACKAGES = ["redis"]
 BUILD = """
@@ -60,3 +61,14 @@ make -j$JOBS -C src redis-server CC="$CC" MALLOC=libc OPTIMIZATION= USE_SYSTEMD=
 """
 PROGRAM = "src/redis-server"
 ARGUMENTS = ["redis.conf"]
+# What an attacker can send first, to leave nothing to rewind to: a wait, which moves the fault to a later turn of the
+# event loop, and a script that writes to the log.
+EVASIONS = [b"BLPOP none 0.001\r\n", b"EVAL \"redis.log(redis.LOG_WARNING, 'x')\" 0\r\n"]
+
+
+def bystander(example, name):
+    """Yields requests, the bytes that end each reply, and a pattern for it. A counter shows any write that is undone."""
+    for count in itertools.count(1):
+        yield f"INCR count:{name}\r\n".encode(), b"\r\n", b":%d\r\n" % count
+        yield f"SET value:{name} {count:-<{count % 90 + 9}}.\r\n".encode(), b"\r\n", rb"\+OK\r\n"
+        yield f"GET value:{name}\r\n".encode(), b".\r\n", rb"\$%d\r\n%d-+\.\r\n" % (count % 90 + 10, count)

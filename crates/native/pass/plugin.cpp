@@ -17,6 +17,7 @@
 #include "library.h"
 #include "origins.h"
 #include "resume.h"
+#include "undo.h"
 
 using namespace llvm;
 
@@ -75,6 +76,7 @@ public:
         const Waits waits(module);
         for (Function *function : functions) checked[function] = cloneForChecks(*function);
         for (Function *function : functions) instrument(*function, waits);
+        undo::instrument(module, cloned);
         unit.emit(names.origins);
         names.sites.emitTable(module);
     }
@@ -103,12 +105,16 @@ private:
     void instrument(Function &original, const Waits &waits) {
         unit.startFunction();
         Function &copy = *checked[&original];
+        cloned.push_back({&original, {&copy}, {}});
         const Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
 
         if (auto points = findResumePoints(original, waits); !points.empty()) {
             Resumed resumed = makeResumable(original, points, padFrame(original, names.sites, /*isResumable=*/true));
-            if (resumed.function) addChecks(*resumed.function, original, resumed.frame, resumed.start);
+            if (resumed.function) {
+                addChecks(*resumed.function, original, resumed.frame, resumed.start);
+                cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
+            }
         }
         removePoolHooks(original);
         divertEntry(original, copy);
@@ -126,6 +132,7 @@ private:
     Unit unit;
     Variables globals;
     MapVector<Function *, Function *> checked;
+    std::vector<undo::Cloned> cloned;
 };
 
 struct AfterOptimiser : PassInfoMixin<AfterOptimiser> {

@@ -16,6 +16,7 @@
 
 #include "library.h"
 #include "origins.h"
+#include "undo.h"
 
 using namespace llvm;
 
@@ -90,9 +91,12 @@ public:
         : original(function), frame(frame), runtime(*function.getParent()), builder(function.getContext()) {}
 
     Resumed run(ArrayRef<CallBase *> calls) {
+        DenseMap<BasicBlock *, CallBase *> callBefore;
         for (CallBase *call : calls) {
             Instruction *next = afterCall(*call);
-            points[next->getParent()->splitBasicBlock(next)];
+            BasicBlock *rest = next->getParent()->splitBasicBlock(next);
+            points[rest];
+            callBefore[rest] = call;
         }
         for (Argument &parameter : original.args()) noteWhereLive(parameter, nullptr);
         for (Instruction &instruction : instructions(original)) {
@@ -102,6 +106,7 @@ public:
         if (points.empty()) return {};
         Resumed resumed = copy();
         divert(*resumed.function);
+        for (auto &point : points) resumed.points.push_back(callBefore[point.first]);
         return resumed;
     }
 
@@ -260,7 +265,11 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
         bool isNeeded = any_of(successors(&block), [&](BasicBlock *next) { return needChecks.contains(next); });
         bool isPossible = none_of(successors(&block), [&](BasicBlock *next) { return needOwnFrame.contains(next); });
         for (Instruction &instruction : reverse(block)) {
-            if (waitsAt(instruction) && std::exchange(isNeeded, false) && isPossible) points.push_back(cast<CallBase>(&instruction));
+            // A checkpoint is of use only if all that follows it keeps the undo log.
+            auto *call = dyn_cast<CallBase>(&instruction);
+            bool isCheckpoint = call && !call->isMustTailCall() && undo::readsInput(*call);
+            bool isPoint = (waitsAt(instruction) && std::exchange(isNeeded, false)) || isCheckpoint;
+            if (isPoint && isPossible) points.push_back(call);
             isNeeded |= touchesMemory(instruction);
             isPossible &= !needsOwnFrame(instruction);
         }

@@ -27,6 +27,8 @@ struct Resumed {
     // The original's variables, and the place from which the copy knows their addresses.
     Variables frame;
     llvm::Instruction *start = nullptr;
+    // The calls that got their test.
+    llvm::SmallVector<llvm::CallBase *> points;
 };
 
 // Makes `function` test whether it is armed after each of `points`, and if so call the returned copy of the rest of

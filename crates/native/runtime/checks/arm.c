@@ -2,6 +2,7 @@
 #include <string.h>
 
 #include "checks.h"
+#include "cordon_undo.h"
 
 volatile uint8_t cordon_mode;
 __thread char cordon_resume_values[CORDON_RESUME_BYTES];
@@ -67,6 +68,7 @@ static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
 }
 
 static void enter_mode(unsigned mode) {
+    if (!mode) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
     for (const struct cordon_unit *unit = units; unit; unit = unit->next) arm_unit(unit, mode);
     cordon_mode = mode;
@@ -75,6 +77,7 @@ static void enter_mode(unsigned mode) {
     older_blocks_need_marks = false;
     cordon_threads_visit(cordon_watch_variables);
     for (const struct cordon_unit *unit = units; unit; unit = unit->next) *unit->armed = mode != 0;
+    if (mode) cordon_undo_arming(true);
 }
 
 void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {

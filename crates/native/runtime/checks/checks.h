@@ -11,9 +11,6 @@
 #include "heap.h"
 #include "platform.h"
 
-/* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
-extern __thread uint32_t cordon_origin;
-
 /* The calls that compiled code makes, and that other files here make too. `base` is the pointer from which
  * `address` was calculated. */
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base);

@@ -3,6 +3,7 @@
 #include <string.h>
 
 #include "checks.h"
+#include "cordon_undo.h"
 
 enum { BUCKET_COUNT = 1 << 14, ALIGNMENT_MAX = 64 };
 
@@ -33,6 +34,22 @@ static struct stand_in **remove_overlaps(uintptr_t page, const char *start, cons
     return link;
 }
 
+static void replace_range(const char *start, size_t bytes, struct stand_in *added);
+
+static void recycle_record(void *record) { recycle_slot(slot_at(record)); }
+
+/* A rewind undoes a removal with this, and an addition with the next. The allocator sees to the blocks. */
+static void put_back(void *record) {
+    struct stand_in *stand_in = record;
+    replace_range(stand_in->start, stand_in->end - stand_in->start, stand_in);
+}
+
+static void take_out(void *record) {
+    struct stand_in *stand_in = record;
+    stand_in->block = NULL;
+    replace_range(stand_in->start, stand_in->end - stand_in->start, NULL);
+}
+
 static void replace_range(const char *start, size_t bytes, struct stand_in *added) {
     struct stand_in *removed = NULL, **place = NULL;
     lock(&cordon_pools_lock);
@@ -49,9 +66,10 @@ static void replace_range(const char *start, size_t bytes, struct stand_in *adde
         struct stand_in *dead = removed;
         removed = dead->next;
         /* The program may have passed the stand-in to `free` itself. */
-        struct slot slot = slot_at(dead->block);
-        if (slot_state(slot) == BLOCK_LIVE || slot_state(slot) == BLOCK_MARKED) cordon_release(slot);
-        recycle_slot(slot_at(dead));
+        enum block_state state = dead->block ? slot_state(slot_at(dead->block)) : BLOCK_FREE;
+        if (state == BLOCK_LIVE || state == BLOCK_MARKED) cordon_release(slot_at(dead->block));
+        cordon_undo_at_rewind(put_back, dead);
+        if (!cordon_undo_at_commit(recycle_record, dead, 0)) recycle_record(dead);
     }
 }
 
@@ -77,10 +95,11 @@ void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
     char *copy = cordon_allocate(bytes, alignment, origin);
     if (!copy) {
         recycle_slot(record);
-        return block;
+        return cordon_undo_refuses(origin_key(origin)) ? NULL : block;
     }
     struct stand_in *stand_in = (struct stand_in *)slot_start(record);
     *stand_in = (struct stand_in){.start = block, .end = block + bytes, .block = memcpy(copy, block, bytes)};
     replace_range(block, bytes, stand_in);
+    cordon_undo_at_rewind(take_out, stand_in);
     return copy;
 }

@@ -3,6 +3,7 @@
 #include <errno.h>
 
 #include "checks.h"
+#include "cordon_undo.h"
 
 enum {
     PAD_BYTES_MIN = 16,
@@ -48,9 +49,12 @@ static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
     return size_class + (watched ? WATCHED_REGIONS : PLAIN_REGIONS);
 }
 
+static void take_back(void *block) { cordon_release(slot_at(block)); }
+
 void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool watched = cordon_mode && is_watched(origin);
-    unsigned region = bytes <= BLOCK_BYTES_MAX ? region_for(bytes, alignment, watched) : REGION_COUNT;
+    bool refused = watched && cordon_undo_refuses(origin_key(origin));
+    unsigned region = bytes <= BLOCK_BYTES_MAX && !refused ? region_for(bytes, alignment, watched) : REGION_COUNT;
     struct slot slot = region < REGION_COUNT ? take_slot(region) : (struct slot){NULL, 0};
     if (!slot.index) {
         errno = ENOMEM;
@@ -61,7 +65,22 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
         cordon_shadow_clear(slot_start(slot), bytes);
         mark_surroundings(slot);
     }
+    if (cordon_undo_open()) cordon_undo_allocated(slot_start(slot), bytes, take_back);
     return slot_start(slot);
+}
+
+static size_t marked_bytes(struct slot slot) { return smaller(slot.region->slot_bytes, MARKED_BYTES_MAX); }
+
+static void restore_marks(void *block) {
+    struct slot slot = slot_at(block);
+    cordon_shadow_clear(block, in_watched_region(slot) ? block_bytes(slot) : marked_bytes(slot) - CORDON_GRANULE);
+    if (slot_state(slot) == BLOCK_MARKED) mark_surroundings(slot);
+}
+
+/* A rewind puts back the tag, and then makes the shadow agree with it. */
+static void log_tag(struct slot slot, bool changes_marks) {
+    if (changes_marks) cordon_undo_at_rewind(restore_marks, slot_start(slot));
+    cordon_undo_save(slot_tag(slot), slot.region->tag_words * sizeof(uint32_t));
 }
 
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
@@ -72,6 +91,7 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (slot_state(slot) != (watched ? BLOCK_MARKED : BLOCK_LIVE)) return false;
     if (slot.region - cordon_regions != region_for(bytes, 16, watched)) return false;
     size_t kept = round_down(smaller(bytes, block_bytes(slot)), CORDON_GRANULE);
+    if (cordon_undo_open()) log_tag(slot, watched);
     set_tag(slot, bytes, origin, slot_state(slot));
     if (watched) {
         cordon_shadow_clear(slot_start(slot) + kept, bytes - kept);
@@ -79,8 +99,6 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     }
     return true;
 }
-
-static size_t marked_bytes(struct slot slot) { return smaller(slot.region->slot_bytes, MARKED_BYTES_MAX); }
 
 /* A watched region's free slots stay marked, since each allocation there sets its own marks. */
 static void reuse(struct slot slot) {
@@ -106,18 +124,13 @@ static void hold(struct quarantine *quarantine, struct slot slot, size_t bytes_m
     unlock(&cordon_quarantine_lock);
 }
 
-void cordon_release(struct slot slot) {
-    const char *start = slot_start(slot);
+static bool is_named_for_freed(struct slot slot) {
+    return cordon_mode && *origin_roles(slot_origin(slot)) & (NAMED_FOR_FREED | HELD_FOR_SITE);
+}
+
+static void hold_or_recycle(struct slot slot) {
     unsigned mode = cordon_mode;
-    bool named = mode && *origin_roles(slot_origin(slot)) & (NAMED_FOR_FREED | HELD_FOR_SITE);
-    if (slot_state(slot) == BLOCK_MARKED) {
-        cordon_pools_release(start, block_bytes(slot));
-        /* The last granule is left alone, because it may guard the next block against an underrun. */
-        size_t from = round_down(block_bytes(slot), CORDON_GRANULE), rest = slot.region->slot_bytes - from;
-        if (!in_watched_region(slot)) cordon_shadow_clear(start + from, smaller(rest - CORDON_GRANULE, 2 * PAGE_BYTES));
-    }
-    if (named || mode & WATCHES_EVERYTHING) cordon_shadow_mark(start, marked_bytes(slot));
-    if (named) {
+    if (is_named_for_freed(slot)) {
         hold(&for_named, slot, NAMED_BYTES_MAX);
     } else if (mode & WATCHES_EVERYTHING) {
         hold(&for_others, slot, DETECTOR_BYTES_MAX);
@@ -125,6 +138,27 @@ void cordon_release(struct slot slot) {
         hold(&for_others, slot, BRIEF_BYTES_MAX);
     } else {
         recycle_slot(slot);
+    }
+}
+
+static void finish_release(void *block) { hold_or_recycle(slot_at(block)); }
+
+void cordon_release(struct slot slot) {
+    char *start = slot_start(slot);
+    bool marks = is_named_for_freed(slot) || cordon_mode & WATCHES_EVERYTHING;
+    if (cordon_undo_open()) log_tag(slot, marks || slot_state(slot) == BLOCK_MARKED);
+    if (slot_state(slot) == BLOCK_MARKED) {
+        cordon_pools_release(start, block_bytes(slot));
+        /* The last granule is left alone, because it may guard the next block against an underrun. */
+        size_t from = round_down(block_bytes(slot), CORDON_GRANULE), rest = slot.region->slot_bytes - from;
+        if (!in_watched_region(slot)) cordon_shadow_clear(start + from, smaller(rest - CORDON_GRANULE, 2 * PAGE_BYTES));
+    }
+    if (marks) cordon_shadow_mark(start, marked_bytes(slot));
+    /* A rewind may bring the block back, so until the commit nothing else can have it. */
+    if (cordon_undo_open() && cordon_undo_at_commit(finish_release, start, slot.region->slot_bytes)) {
+        set_state(slot, BLOCK_HELD);
+    } else {
+        hold_or_recycle(slot);
     }
 }
 

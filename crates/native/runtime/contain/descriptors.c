@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include "cordon_runtime.h"
+#include "recorder.h"
 
 enum { PAGE_ENTRIES = 1024, PAGES = 4096 };
 
@@ -86,7 +87,8 @@ struct descriptor *cordon_descriptor_classified(int number) {
     return entry;
 }
 
-void cordon_drop(int number) {
+void cordon_drop(int number, uint64_t input_ns) {
+    cordon_record_withdraw(number, input_ns);
     struct descriptor *entry = cordon_descriptor(number);
     if (!is_connection(entry)) return;
     entry->dropped = true;

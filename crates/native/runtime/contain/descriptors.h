@@ -40,6 +40,7 @@ struct descriptor {
 struct serving {
     int descriptor;
     uint32_t connection; /* Zero if the thread has read nothing. */
+    uint64_t recorded_ns;
     socklen_t sender_bytes;
     struct sockaddr_storage sender; /* Only for a datagram. */
 };
@@ -59,7 +60,8 @@ struct descriptor *cordon_descriptor_reset(int number, enum role role);
 /* Like `cordon_descriptor`, but asks the kernel about a descriptor whose role is unknown. */
 struct descriptor *cordon_descriptor_classified(int number);
 uint32_t cordon_new_connection_number(void);
-/* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. */
-void cordon_drop(int number);
+/* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. The input that was
+ * recorded at `input_ns` or later is forgotten, or for a datagram socket only that one datagram. */
+void cordon_drop(int number, uint64_t input_ns);
 
 #endif

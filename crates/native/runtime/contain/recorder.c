@@ -173,6 +173,7 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
     if (!lock()) return;
     if (lists[KEPT].bytes || reserve()) {
         header.time_ns = now_ns(CLOCK_MONOTONIC);
+        cordon_serving.recorded_ns = header.time_ns;
         size_t done = 0;
         do {
             header.length = length - done < PAYLOAD_BYTES_MAX ? length - done : PAYLOAD_BYTES_MAX;
@@ -184,6 +185,21 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
     }
     unlock();
     errno = saved_errno;
+}
+
+void cordon_record_withdraw(int descriptor, uint64_t input_ns) {
+    if (!lock()) return;
+    /* A list is skipped if the next one began before the input. */
+    for (struct records *list = &lists[NEWER]; ; list--) {
+        for (size_t offset = 0; offset < list->used; offset += record_bytes(record_at(list, offset)->length)) {
+            struct record *record = record_at(list, offset);
+            bool matches = record->kind == CORDON_DATA ? record->time_ns >= input_ns
+                                                       : record->kind == CORDON_DATAGRAM && record->time_ns == input_ns;
+            if (matches && record->descriptor == descriptor) record->kind = RECORD_WITHDRAWN;
+        }
+        if (list == lists || (list->used && record_at(list, 0)->time_ns < input_ns)) break;
+    }
+    unlock();
 }
 
 size_t cordon_record_copy(void *buffer, size_t capacity) {

@@ -18,6 +18,8 @@ enum {
     RECORDS_MAX = (2 * RECORDER_HALF_BYTES + RECORDER_KEPT_BYTES) / RECORD_BYTES_MIN,
     /* A kind of record that is no event. The connection's bytes so far were a TLS handshake. */
     RECORD_SUPERSEDED = 255,
+    /* Input that tripped a fault which was contained. In a replay it would hide any later fault. */
+    RECORD_WITHDRAWN = 254,
 };
 
 /* `length` bytes of payload follow. */
@@ -27,7 +29,7 @@ struct record {
     uint32_t length;
     int descriptor;
     uint16_t listener;
-    uint8_t kind; /* An `enum cordon_event_kind`, or RECORD_SUPERSEDED. */
+    uint8_t kind; /* An `enum cordon_event_kind`, or one of the two above. */
     bool tls : 1;
     bool dialled : 1;
 };
@@ -48,6 +50,8 @@ static inline struct record *record_at(const struct records *records, size_t off
 
 /* Records an event on a descriptor, whose payload is the first `length` bytes of `parts`. */
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
+/* See `cordon_drop`. */
+void cordon_record_withdraw(int descriptor, uint64_t input_ns);
 /* Writes the records, which are in order of time, as a transcript. It returns 0 if they do not fit. */
 size_t cordon_write_transcript(const struct records *lists, size_t count, struct cordon_clock clock_offset,
                                void *buffer, size_t capacity);

@@ -48,6 +48,7 @@ static void put_event(struct writer *writer, struct cordon_event event, const vo
 }
 
 static void put_record(struct writer *writer, const struct record *record) {
+    if (record->kind == RECORD_WITHDRAWN) return;
     struct cordon_event event = {.kind = record->kind, .length = record->length};
     struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
     if (name && name->superseded) return;

@@ -34,6 +34,12 @@ void cordon_poll(void);
  * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */
 void cordon_stack_forget(void);
 
+/* Drops only the records of variables that lie below `stack_pointer`. */
+void cordon_stack_restore(const char *stack_pointer);
+
+/* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
+extern __thread uint32_t cordon_origin;
+
 /* ---- live/ */
 
 enum cordon_decision { CORDON_PROCEED, CORDON_STOP };

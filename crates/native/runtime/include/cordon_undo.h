@@ -29,6 +29,8 @@ void cordon_undo_arming(bool complete);
 void cordon_undo_save(const void *address, size_t size);
 /* Calls `action(argument)` if the thread is rewound to before this call. */
 void cordon_undo_at_rewind(void (*action)(void *), void *argument);
+/* Notes a new block, which `release` takes back at a rewind. */
+void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *));
 /* Calls `action(argument)` once this call can no longer be undone, and never if it is undone. `bytes` is
  * the memory that stays in use until then. If it returns false, the caller must act at once. */
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes);

@@ -1,0 +1,5 @@
+//! Tests of `runtime/contain`, on small servers with planted bugs.
+
+mod recording;
+mod rewinding;
+mod rig;

@@ -1,0 +1,117 @@
+//! The recorder's transcript is valid, bounded, and has what a replay needs.
+
+use std::process::Command;
+
+use cordon_compiler::Language;
+use cordon_native::{Event, Transcript};
+
+use crate::rig::{How, LEDGER, Server, build};
+
+/// All that each connection sent, in the order in which they were opened.
+fn inputs(transcript: &Transcript) -> Vec<String> {
+    let mut inputs = Vec::new();
+    for event in &transcript.events {
+        match event {
+            Event::Open { connection, .. } => {
+                assert_eq!(*connection as usize, inputs.len());
+                inputs.push(String::new());
+            }
+            Event::Data { connection, bytes } => {
+                inputs[*connection as usize] += str::from_utf8(bytes).unwrap();
+            }
+            _ => {}
+        }
+    }
+    inputs
+}
+
+#[test]
+fn a_connection_that_is_older_than_the_recording_is_opened_too() {
+    for mode in ["loop", "threads", "streams"] {
+        let server = Server::start(&LEDGER, &[mode, "dormant"]);
+        let (mut first, mut second) = (server.connect(), server.connect());
+        first.ask("ok");
+        second.ask("arm ok");
+        first.ask("add random ok");
+        let transcript = second.transcript();
+        assert_eq!(inputs(&transcript), ["add random ok\n", "record\n"], "{mode}");
+        let is_random =
+            |event: &Event| matches!(event, Event::Random { bytes } if bytes.len() == 4);
+        assert!(transcript.events.iter().any(is_random));
+        assert!(
+            transcript.clock.date_ns > 1_600_000_000_000_000_000 && transcript.clock.uptime_ns > 0
+        );
+    }
+}
+
+#[test]
+fn other_traffic_does_not_push_out_a_quiet_connection() {
+    let server = Server::ledger("threads");
+    let mut quiet = server.connect();
+    quiet.ask("add ok");
+    let filler = format!("{} ok", "x".repeat(4000));
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            let (mut busy, filler) = (server.connect(), &filler);
+            scope.spawn(move || (0..1500).for_each(|_| assert_eq!(busy.ask(filler), "ok")));
+        }
+    });
+    let transcript = quiet.transcript();
+    assert_eq!(inputs(&transcript)[0], "add ok\nrecord\n");
+    assert!((1 << 20..6 << 20).contains(&transcript.encode().len()));
+}
+
+#[test]
+fn a_forked_worker_records_its_own_client() {
+    let server = Server::ledger("forks");
+    server.connect().ask("add ok");
+    let mut second = server.connect();
+    second.ask("ok");
+    assert_eq!(inputs(&second.transcript()), ["", "ok\nrecord\n"]);
+}
+
+#[test]
+fn input_that_was_rewound_is_left_out() {
+    let mut server = Server::ledger("loop");
+    let mut attacker = server.connect();
+    attacker.ask("add ok");
+    attacker.send("overrun");
+    assert_eq!(server.contained(), How::Rewound);
+    assert_eq!(inputs(&server.connect().transcript()), ["add ok\n", "record\n"]);
+}
+
+#[test]
+fn datagrams_pauses_back_ends_and_plaintext_are_recorded() {
+    let program =
+        build("echoes", Language::C, &["echoes.c", "-O2", "-D_FORTIFY_SOURCE=2", "-lssl"]);
+    let output = Command::new(program).output().unwrap();
+    assert!(output.status.success());
+    let mut events = Transcript::decode(output.stdout.into()).unwrap().events;
+    assert!(events.iter().any(|event| matches!(event, Event::Pause { ns } if *ns >= 2_000_000)));
+    events.retain(|event| !matches!(event, Event::Pause { .. }));
+    let data = |connection, bytes: &'static str| Event::Data { connection, bytes: bytes.into() };
+    let datagram =
+        |peer, bytes: &'static str| Event::Datagram { peer, listener: 1, bytes: bytes.into() };
+    let expected = [
+        datagram(0, "one"),
+        datagram(1, "two"),
+        datagram(0, "three"),
+        Event::Dial { connection: 2, tls: false },
+        Event::Open { connection: 3, listener: 1, tls: false },
+        data(3, "request"),
+        data(2, "answer"),
+        Event::Close { connection: 2 },
+        Event::Open { connection: 4, listener: 0, tls: true },
+        data(4, "secret"),
+    ];
+    assert_eq!(events, expected);
+}
+
+#[test]
+fn a_program_may_define_a_wrapped_name_or_link_openssl_statically() {
+    let libraries = ["-l:libssl.a", "-l:libcrypto.a"];
+    let arguments = [&["echoes.c", "-O2", "-DOWN_NAMES"][..], &libraries].concat();
+    let output = Command::new(build("static-echoes", Language::C, &arguments)).output().unwrap();
+    assert!(output.status.success());
+    Transcript::decode(output.stdout.into()).unwrap();
+}

@@ -1,0 +1,206 @@
+//! A stopped fault costs only its own request, and never undoes what someone may have seen.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use crate::rig::{CATALOGUE, How, LEDGER, Server, TLS_LEDGER, UNOPTIMISED_LEDGER};
+
+const ENDED: Option<i32> = Some(86);
+
+fn state(added: u32) -> String {
+    format!("total={added} entries={added} journal={added} counter={added} signals=0 shared=0")
+}
+
+fn dropped(how: How) -> (String, How) {
+    (String::new(), how)
+}
+
+#[test]
+fn a_faulting_request_is_undone_and_other_clients_carry_on() {
+    for program in [&*LEDGER, &*UNOPTIMISED_LEDGER] {
+        for mode in ["loop", "threads", "streams"] {
+            let mut server = Server::start(program, &[mode]);
+            let mut bystander = server.connect();
+            bystander.ask("add add ok");
+            for fault in ["overrun", "overrun-new", "stale"] {
+                let request = format!("pop add add pop pop log jump add {fault} ok");
+                assert_eq!(server.attack(&request), dropped(How::Rewound), "{mode} {fault}");
+                assert_eq!(bystander.state(), state(2), "{mode} {fault}");
+            }
+            assert_eq!(bystander.ask("pop pop ok"), "ok");
+        }
+    }
+}
+
+#[test]
+fn a_forked_worker_is_rewound_too() {
+    let mut server = Server::ledger("forks");
+    let mut bystander = server.connect();
+    assert_eq!(server.attack("add overrun ok"), dropped(How::Rewound));
+    assert_eq!(bystander.state(), state(0));
+}
+
+#[test]
+fn only_the_faulting_datagram_is_dropped() {
+    for mode in ["udp", "udp-batches"] {
+        let mut server = Server::ledger(mode);
+        let socket = server.datagrams();
+        for request in ["add", "add add overrun ok", "add", "get"] {
+            socket.send(request.as_bytes()).unwrap();
+        }
+        let mut reply = [0; 200];
+        socket.recv(&mut reply).unwrap();
+        assert!(reply.starts_with(state(2).as_bytes()), "{mode}");
+        assert_eq!(server.contained(), How::Rewound);
+    }
+}
+
+#[test]
+fn a_connection_under_tls_is_dropped() {
+    let mut server = Server::start(&TLS_LEDGER, &["loop"]);
+    let port = server.port;
+    let exchange = |request: &str| {
+        let mut client = Command::new("openssl")
+            .args(["s_client", "-quiet", "-tls1_2", "-cipher", "aNULL:@SECLEVEL=0", "-connect"])
+            .arg(format!("127.0.0.1:{port}"))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        writeln!(client.stdin.as_ref().unwrap(), "{request}").unwrap();
+        let mut reply = String::new();
+        BufReader::new(client.stdout.take().unwrap()).read_line(&mut reply).unwrap();
+        client.kill().unwrap();
+        client.wait().unwrap();
+        reply
+    };
+    assert_eq!(exchange("add overrun ok"), "");
+    assert_eq!(server.contained(), How::Rewound);
+    assert!(exchange("add get").starts_with(&state(1)));
+}
+
+#[test]
+fn a_rewind_closes_what_was_opened_and_restores_what_was_watched() {
+    let mut server = Server::ledger("loop");
+    let mut bystander = server.connect();
+    let before = bystander.ask("remember-me get");
+    assert_eq!(server.attack("open open unwatch-other overrun"), dropped(How::Rewound));
+    assert_eq!(server.attack("open overrun"), dropped(How::Rewound));
+    assert_eq!(bystander.ask("get"), before);
+}
+
+#[test]
+fn work_that_was_acknowledged_stays_done() {
+    let mut server = Server::ledger("loop");
+    assert_eq!(server.attack("add ok\nadd ok\nadd overrun"), ("ok\nok\n".into(), How::Rewound));
+    assert_eq!(server.connect().state(), state(2));
+}
+
+#[test]
+fn the_worker_ends_when_nothing_else_is_safe() {
+    for before in ["save", "fill", "signal", "disarm arm", "later"] {
+        let mut server = Server::ledger("loop");
+        let request = format!("add {before} overrun ok");
+        assert_eq!(server.attack(&request), dropped(How::WorkerEnded), "{before}");
+        assert_eq!(server.exit_code(), ENDED);
+    }
+}
+
+#[test]
+fn with_no_read_to_go_back_to_the_faulting_allocation_fails() {
+    let mut server = Server::ledger("loop");
+    for before in ["save", "later"] {
+        let request = format!("{before} add overrun-new ok");
+        assert_eq!(server.attack(&request), dropped(How::Rewound), "{before}");
+    }
+    assert_eq!(server.connect().state(), state(2));
+}
+
+#[test]
+fn with_no_read_to_go_back_to_a_quarantined_block_is_used() {
+    let mut server = Server::ledger("loop");
+    assert_eq!(server.attack("add save stale ok"), dropped(How::Quarantined));
+    assert_eq!(server.connect().state(), state(1));
+}
+
+#[test]
+fn the_hook_recovers_in_a_later_turn() {
+    let mut server = Server::ledger("loop");
+    assert_eq!(server.attack("later add hook add overrun"), ("undone\n".into(), How::Recovered));
+    assert_eq!(server.connect().state(), state(1));
+    assert_eq!(server.attack("hook add save overrun"), ("abandoned\n".into(), How::Recovered));
+    assert_eq!(server.attack("hook save hook add overrun"), ("undone\n".into(), How::Recovered));
+    assert_eq!(server.connect().state(), state(2));
+    assert_eq!(server.attack("hook lock save overrun"), dropped(How::WorkerEnded));
+}
+
+#[test]
+fn a_rewind_releases_locks_and_crosses_those_that_nobody_else_took() {
+    let mut server = Server::ledger("threads");
+    let mut bystander = server.connect();
+    bystander.ask("start-visitor ok");
+    for steps in [
+        "lock add",
+        "read-lock",
+        "write-lock add",
+        "lock add unlock",
+        "lock add unlock lock add unlock write-lock add rw-unlock",
+        "add glance visit-lock",
+    ] {
+        assert_eq!(server.attack(&format!("{steps} overrun")), dropped(How::Rewound), "{steps}");
+        bystander.ask("lock unlock write-lock rw-unlock ok");
+        assert_eq!(bystander.state(), state(0), "{steps}");
+    }
+    assert_eq!(server.attack("lock add unlock visit-lock overrun"), dropped(How::WorkerEnded));
+}
+
+#[test]
+fn a_rewind_keeps_what_another_thread_wrote_on_this_stack() {
+    let mut server = Server::ledger("udp");
+    let socket = server.datagrams();
+    for request in ["start-visitor", "add visit-stack overrun", "get"] {
+        socket.send(request.as_bytes()).unwrap();
+    }
+    let mut reply = [0; 200];
+    socket.recv(&mut reply).unwrap();
+    assert!(reply.starts_with(state(0).replace("shared=0", "shared=1").as_bytes()));
+    assert_eq!(server.contained(), How::Rewound);
+}
+
+#[test]
+fn older_frames_are_still_checked_after_a_rewind() {
+    let mut server = Server::ledger("loop");
+    for _ in 0..2 {
+        assert_eq!(server.attack("overrun-main ok"), dropped(How::Rewound));
+    }
+}
+
+#[test]
+fn arming_and_disarming_in_mid_request_change_nothing() {
+    let mut server = Server::start(&LEDGER, &["threads", "dormant"]);
+    let mut early = server.connect();
+    early.ask("ok");
+    let mut client = server.connect();
+    client.ask("add lock arm add unlock ok");
+    client.ask("add pop lock add disarm unlock pop add arm ok");
+    assert_eq!(client.state(), "total=5 entries=3 journal=5 counter=5 signals=0 shared=0");
+    // This thread has been waiting in its read since the program was dormant.
+    early.send("pop overrun ok");
+    assert_eq!((early.rest(), server.contained()), dropped(How::Rewound));
+    assert_eq!(client.state(), "total=5 entries=3 journal=5 counter=5 signals=0 shared=0");
+}
+
+#[test]
+fn the_standard_containers_are_put_back_exactly() {
+    let (mut server, control) = (Server::start(&CATALOGUE, &[]), Server::start(&CATALOGUE, &[]));
+    let (mut client, mut unattacked) = (server.connect(), control.connect());
+    for round in 1..40 {
+        for attack in [format!("add {} !", round * 5), format!("remove {} !", round * 7)] {
+            assert_eq!(server.attack(&attack), dropped(How::Rewound), "{attack}");
+        }
+        for request in [format!("add {}", round * 3), format!("remove {}", round * 2)] {
+            assert_eq!(client.ask(&request), unattacked.ask(&request));
+        }
+    }
+}

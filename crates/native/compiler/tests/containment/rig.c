@@ -1,0 +1,21 @@
+/* Stands in for live/, so that a test needs no agent. Every fault is stopped, and the way in which it was
+ * contained is printed. */
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "cordon_runtime.h"
+
+enum cordon_decision rig_judge(const struct cordon_fault *fault) {
+    (void)fault;
+    return CORDON_STOP;
+}
+
+/* This file is compiled like the server, so a call of the C library here would close the undo log. */
+void rig_contained(const struct cordon_fault *fault, enum cordon_containment how) {
+    (void)fault;
+    long result = SYS_write;
+    __asm__ volatile("syscall" : "+a"(result) : "D"(STDOUT_FILENO), "S"(&"0\n1\n2\n3\n4\n"[2 * how]), "d"(2) : "rcx", "r11");
+}
+
+/* A test that fails must not wait for ever. */
+__attribute__((constructor)) static void limit_life(void) { alarm(120); }

@@ -1,0 +1,154 @@
+//! Builds the test servers once, starts them, and talks to them.
+
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use cordon_compiler::Language;
+use cordon_native::Transcript;
+
+/// Only a test that has failed waits this long.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub static LEDGER: LazyLock<PathBuf> =
+    LazyLock::new(|| build("ledger", Language::C, &["ledger.c", "-O2"]));
+pub static UNOPTIMISED_LEDGER: LazyLock<PathBuf> =
+    LazyLock::new(|| build("unoptimised-ledger", Language::C, &["ledger.c", "-O0"]));
+pub static TLS_LEDGER: LazyLock<PathBuf> =
+    LazyLock::new(|| build("tls-ledger", Language::C, &["ledger.c", "-O2", "-DTLS", "-lssl"]));
+pub static CATALOGUE: LazyLock<PathBuf> =
+    LazyLock::new(|| build("catalogue", Language::Cxx, &["catalogue.cpp", "-O2", "-x", "c"]));
+
+/// The values of `enum cordon_containment`.
+#[derive(Debug, PartialEq)]
+pub enum How {
+    Rewound,
+    Recovered,
+    Quarantined,
+    WorkerEnded,
+}
+
+pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
+    let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("containment-{name}"));
+    let folder = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
+    let common = [
+        "rig.c",
+        "-D_GNU_SOURCE=1",
+        "-I../../../runtime/include",
+        "-Wl,--defsym=cordon_judge=rig_judge,--defsym=cordon_live_contained=rig_contained",
+        "-o",
+        program.to_str().unwrap(),
+    ];
+    let command = cordon_compiler::command(language, folder, &[arguments, &common].concat());
+    let status = command.unwrap().status();
+    assert!(status.unwrap().success());
+    program
+}
+
+pub struct Server {
+    child: Child,
+    output: BufReader<ChildStdout>,
+    pub port: u16,
+}
+
+impl Server {
+    pub fn start(program: &Path, arguments: &[&str]) -> Self {
+        let mut command = Command::new(program);
+        command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut child = command.spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        let mut server = Self { child, output, port: 0 };
+        server.port = server.line().parse().unwrap();
+        server
+    }
+
+    pub fn ledger(mode: &str) -> Self {
+        Self::start(&LEDGER, &[mode])
+    }
+
+    fn line(&mut self) -> String {
+        (&mut self.output).lines().next().expect("the server has ended").unwrap()
+    }
+
+    pub fn connect(&self) -> Client {
+        let stream = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.set_nodelay(true).unwrap();
+        Client(BufReader::new(stream))
+    }
+
+    pub fn datagrams(&self) -> UdpSocket {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(("127.0.0.1", self.port)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket
+    }
+
+    /// How the next fault was contained.
+    pub fn contained(&mut self) -> How {
+        match self.line().as_str() {
+            "1" => How::Rewound,
+            "2" => How::Recovered,
+            "3" => How::Quarantined,
+            "4" => How::WorkerEnded,
+            other => panic!("the server printed {other}"),
+        }
+    }
+
+    /// Sends a request on a new connection. It returns all that came back, and how the fault was contained.
+    pub fn attack(&mut self, request: &str) -> (String, How) {
+        let mut attacker = self.connect();
+        attacker.send(request);
+        (attacker.rest(), self.contained())
+    }
+
+    pub fn exit_code(&mut self) -> Option<i32> {
+        self.child.wait().unwrap().code()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+pub struct Client(pub BufReader<TcpStream>);
+
+impl Client {
+    pub fn send(&mut self, request: &str) {
+        self.0.get_mut().write_all(format!("{request}\n").as_bytes()).unwrap();
+    }
+
+    pub fn ask(&mut self, request: &str) -> String {
+        self.send(request);
+        (&mut self.0).lines().next().expect("the connection was dropped").unwrap()
+    }
+
+    /// The ledger's state, without its lowest free descriptor.
+    pub fn state(&mut self) -> String {
+        self.ask("get").split(" free=").next().unwrap().to_owned()
+    }
+
+    /// Waits until the server drops the connection.
+    pub fn rest(&mut self) -> String {
+        let mut rest = Vec::new();
+        if let Err(error) = self.0.read_to_end(&mut rest) {
+            assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+        }
+        String::from_utf8(rest).unwrap()
+    }
+
+    pub fn transcript(&mut self) -> Transcript {
+        self.send("record");
+        let mut length = [0; 8];
+        self.0.read_exact(&mut length).unwrap();
+        let mut bytes = vec![0; u64::from_le_bytes(length) as usize];
+        self.0.read_exact(&mut bytes).unwrap();
+        Transcript::decode(bytes.into()).unwrap()
+    }
+}

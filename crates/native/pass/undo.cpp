@@ -1,0 +1,398 @@
+// A rewind is safe if everything that ran since the checkpoint was logged. So a clone logs each store, closes the
+// log before it calls code that may not, and tells the runtime before it returns to a frame that is not yet saved.
+//
+// Two sections say at run time which code logs. `cordon_entries` has the functions that jump to a clone, and
+// `cordon_clones` has the clones.
+#include "undo.h"
+
+#include "llvm/Analysis/CFG.h"
+#include "llvm/Analysis/CaptureTracking.h"
+#include "llvm/Analysis/ValueTracking.h"
+#include "llvm/IR/IRBuilder.h"
+#include "llvm/IR/InlineAsm.h"
+#include "llvm/IR/InstIterator.h"
+#include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/MDBuilder.h"
+#include "llvm/Transforms/Utils/BasicBlockUtils.h"
+#include "llvm/Transforms/Utils/ModuleUtils.h"
+
+#include "runtime.h"
+#include "undo_effects.h"
+
+using namespace llvm;
+
+namespace cordon::undo {
+namespace {
+
+constexpr StringLiteral EntriesSection = "cordon_entries";
+constexpr StringLiteral ClonesSection = "cordon_clones";
+
+// These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
+enum LogField { Cursor, End, InvertedTop };
+constexpr uint64_t InlineBytesMax = 64;
+constexpr unsigned SizeShift = 48;
+constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
+
+CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *> arguments, size_t fixed = SIZE_MAX) {
+    SmallVector<Type *> types;
+    for (Value *argument : arguments.take_front(fixed)) types.push_back(argument->getType());
+    auto *type = FunctionType::get(builder.getVoidTy(), types, fixed != SIZE_MAX);
+    const Runtime runtime(*builder.GetInsertBlock()->getModule());
+    return builder.CreateCall(type, runtime.function(("cordon_undo_" + name).str(), type), arguments);
+}
+
+// The linker defines these at the ends of each section, in every program and library that has the section.
+Constant *sectionBound(Module &module, StringRef side, StringRef section) {
+    auto *bound = cast<GlobalVariable>(module.getOrInsertGlobal((side + section).str(), Type::getInt8Ty(module.getContext())));
+    bound->setVisibility(GlobalValue::HiddenVisibility);
+    return bound;
+}
+
+bool hasParameters(const FunctionType &type, StringRef letters) {
+    return type.getNumParams() == letters.size() && all_of(zip(type.params(), letters), [](auto pair) {
+               auto [parameter, letter] = pair;
+               return letter == 'p' ? parameter->isPointerTy() : parameter->isIntegerTy(letter == 'i' ? 32 : 64);
+             });
+}
+
+std::optional<Effects> effectsOfCall(const CallBase &call) {
+    const Function *callee = call.getCalledFunction();
+    if (!callee || !callee->isDeclarationForLinker()) return std::nullopt;
+    std::optional<Effects> effects = effectsOf(callee->getName());
+    if (!effects) return std::nullopt;
+    if (!effects->parameters.empty() && !hasParameters(*call.getFunctionType(), effects->parameters)) return std::nullopt;
+    if (effects->pointer >= int(call.arg_size()) || (effects->keepsState && !isa<CallInst>(call))) return std::nullopt;
+    return effects;
+}
+
+class Logger {
+public:
+    Logger(Function &function, const SmallPtrSetImpl<const Function *> &logging)
+            : function(function), module(*function.getParent()), runtime(module), logging(logging), builder(function.getContext()) {
+        for (Instruction &instruction : instructions(function)) original.push_back(&instruction);
+    }
+
+    void logEverything() {
+        noteVariables();
+        for (Instruction *instruction : original) {
+            if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
+            before(instruction);
+            logEffects(*instruction);
+        }
+        watchReturns();
+    }
+
+    // A dormant function may be armed during its read, and then goes on in a clone. That read needs its checkpoint.
+    void logOnlyInput(ArrayRef<CallBase *> resumePoints) {
+        if (none_of(resumePoints, [](CallBase *call) { return readsInput(*call); })) return;
+        for (CallBase *call : resumePoints) {
+            std::optional<Effects> effects = effectsOfCall(*call);
+            if (effects && effects->effect == Effect::ReadsInput) callStandIn(*call, *effects);
+        }
+        noteVariables();
+        watchReturns();
+    }
+
+private:
+    Function &function;
+    Module &module;
+    Runtime runtime;
+    const SmallPtrSetImpl<const Function *> &logging;
+    IRBuilder<> builder;
+    std::vector<Instruction *> original;
+    SmallPtrSet<const Value *, 8> notedVariables;
+    SmallVector<Value *> seals;
+
+    bool isOriginal() const { return function.getSection() != ClonesSection; }
+
+    void before(Instruction *instruction) {
+        builder.SetInsertPoint(instruction);
+        if (!builder.getCurrentDebugLocation() && function.getSubprogram())
+            builder.SetCurrentDebugLocation(DILocation::get(function.getContext(), 0, 0, function.getSubprogram()));
+    }
+
+    // Moves the builder into a new block that runs only if `condition` holds.
+    void onlyIf(Value *condition, bool rare) {
+        DebugLoc location = builder.getCurrentDebugLocation();
+        MDBuilder weights(function.getContext());
+        builder.SetInsertPoint(SplitBlockAndInsertIfThen(condition, builder.GetInsertPoint(), false,
+                                                         rare ? weights.createUnlikelyBranchWeights() : nullptr));
+        builder.SetCurrentDebugLocation(location);
+    }
+
+    Value *field(LogField index) {
+        GlobalVariable *log = runtime.threadLocal("cordon_undo_log", ArrayType::get(builder.getPtrTy(), 3));
+        return builder.CreateConstGEP1_32(builder.getPtrTy(), builder.CreateThreadLocalAddress(log), index);
+    }
+
+    Value *load(LogField index) { return builder.CreateLoad(builder.getPtrTy(), field(index)); }
+    Value *asNumber(Value *pointer) { return builder.CreatePtrToInt(pointer, builder.getInt64Ty()); }
+    Value *asSize(Value *number) { return builder.CreateZExtOrTrunc(number, builder.getInt64Ty()); }
+    Value *sizeOf(const AllocaInst &variable) {
+        return builder.getInt64(variable.getAllocationSize(module.getDataLayout()).value_or(TypeSize::getZero()));
+    }
+    void commit() { callRuntime(builder, "commit", {}); }
+
+    // The runtime saves a frame whole before it runs again, so stores to its own variables need no entries.
+    bool needsEntry(const Value *pointer) const {
+        const Value *object = getUnderlyingObject(pointer, 0);
+        if (isa<AllocaInst>(object)) return notedVariables.contains(object);
+        return !isa<ConstantPointerNull>(pointer) && pointer->getType()->getPointerAddressSpace() == 0;
+    }
+
+    void save(Value *pointer, Value *size) {
+        if (!pointer->getType()->isPointerTy() || !size->getType()->isIntegerTy()) return commit();
+        if (needsEntry(pointer)) callRuntime(builder, "save", {pointer, asSize(size)});
+    }
+
+    void saveInline(Value *pointer, uint64_t size) {
+        if (size > InlineBytesMax) return save(pointer, builder.getInt64(size));
+        if (!size || !needsEntry(pointer)) return;
+        Value *cursor = load(Cursor);
+        onlyIf(builder.CreateICmpULT(cursor, load(End)), false);
+        uint64_t padded = alignTo(size, 8);
+        builder.CreateMemCpyInline(cursor, Align(8), pointer, Align(1), builder.getInt64(size));
+        builder.CreateStore(builder.CreateOr(asNumber(pointer), size << SizeShift),
+                            builder.CreateConstGEP1_64(builder.getInt8Ty(), cursor, padded));
+        builder.CreateStore(builder.CreateConstGEP1_64(builder.getInt8Ty(), cursor, padded + 8), field(Cursor));
+    }
+
+    void logEffects(Instruction &instruction) {
+        const DataLayout &layout = module.getDataLayout();
+        if (auto *store = dyn_cast<StoreInst>(&instruction)) {
+            if (isStrongerThanMonotonic(store->getOrdering())) return commit();
+            saveInline(store->getPointerOperand(), layout.getTypeStoreSize(store->getValueOperand()->getType()));
+        } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
+            logAtomicUpdate(*update);
+        } else if (auto *fill = dyn_cast<MemIntrinsic>(&instruction)) {
+            if (auto *size = dyn_cast<ConstantInt>(fill->getLength())) return saveInline(fill->getRawDest(), size->getZExtValue());
+            save(fill->getRawDest(), fill->getLength());
+        } else if (auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction)) {
+            if (!isHarmless(*intrinsic)) commit();
+        } else if (auto *call = dyn_cast<CallBase>(&instruction)) {
+            logCall(*call);
+        } else if (!isa<LoadInst, VAArgInst>(instruction)) {
+            commit();
+        }
+    }
+
+    static bool isHarmless(const IntrinsicInst &intrinsic) {
+        return intrinsic.isAssumeLikeIntrinsic() || intrinsic.onlyAccessesInaccessibleMemory() ||
+               is_contained({Intrinsic::vastart, Intrinsic::vaend, Intrinsic::vacopy, Intrinsic::stacksave,
+                             Intrinsic::stackrestore, Intrinsic::prefetch, Intrinsic::trap, Intrinsic::ubsantrap},
+                            intrinsic.getIntrinsicID());
+    }
+
+    // A counter that nobody acts on is undone by subtraction. Any other atomic operation may tell another thread
+    // something.
+    void logAtomicUpdate(AtomicRMWInst &update) {
+        bool adds = update.getOperation() == AtomicRMWInst::Add;
+        unsigned size = update.getType()->getPrimitiveSizeInBits() / 8;
+        if (!update.use_empty() || isStrongerThanMonotonic(update.getOrdering()) ||
+                !(adds || update.getOperation() == AtomicRMWInst::Sub) || (size != 4 && size != 8))
+            return commit();
+        Value *amount = asSize(update.getValOperand());
+        callRuntime(builder, "add", {update.getPointerOperand(), adds ? amount : builder.CreateNeg(amount), builder.getInt64(size)});
+    }
+
+    void logCall(CallBase &call) {
+        if (auto *assembly = dyn_cast<InlineAsm>(call.getCalledOperand())) {
+            StringRef constraints = assembly->getConstraintString();
+            bool writes = constraints.contains("~{memory}") || constraints.contains("=*");
+            if (writes && !StringRef(assembly->getAsmString()).trim().empty()) commit();
+            return;
+        }
+        if (std::optional<Effects> effects = effectsOfCall(call)) return logLibraryCall(call, *effects);
+        const Function *callee = call.getCalledFunction();
+        if (callee && (logging.contains(callee) || callee->getName().starts_with("cordon_"))) return;
+        checkCallee(call.getCalledOperand());
+    }
+
+    void checkCallee(Value *callee) {
+        Value *start = asNumber(sectionBound(module, "__start_", EntriesSection));
+        Value *end = asNumber(sectionBound(module, "__stop_", EntriesSection));
+        Value *address = asNumber(callee);
+        onlyIf(builder.CreateOr(builder.CreateICmpULT(address, start), builder.CreateICmpUGE(address, end)), true);
+        callRuntime(builder, "call", {callee});
+    }
+
+    void callStandIn(CallBase &call, const Effects &effects) {
+        before(&call);
+        Function *known = runtime.function(("cordon_logged_" + effects.name).str(), call.getFunctionType());
+        known->removeFnAttr(Attribute::NoUnwind); // A thread may be cancelled in any of them.
+        Value *standIn = known;
+        if (known->hasExternalWeakLinkage() && isOriginal()) {
+            standIn = builder.CreateSelect(builder.CreateIsNull(known), call.getCalledOperand(), known);
+        }
+        call.setCalledOperand(standIn);
+        call.removeFnAttr(Attribute::Memory);
+        if (auto *plain = dyn_cast<CallInst>(&call)) plain->setTailCallKind(CallInst::TCK_NoTail);
+    }
+
+    void logLibraryCall(CallBase &call, const Effects &effects) {
+        SmallVector<Value *> arguments(call.args());
+        switch (effects.effect) {
+        case Effect::None:
+            break;
+        case Effect::StandIn:
+        case Effect::ReadsInput:
+            return callStandIn(call, effects);
+        case Effect::Allocates:
+            onlyIf(builder.CreateIsNull(load(End)), true);
+            callRuntime(builder, "allocating", {});
+            before(&call);
+            if (effects.pointer == NoArgument) break;
+            [[fallthrough]];
+        case Effect::WritesFixed:
+            save(arguments[effects.pointer], builder.getInt64(effects.amount));
+            break;
+        case Effect::Helper:
+            callRuntime(builder, effects.name, arguments);
+            break;
+        case Effect::Prints:
+            callRuntime(builder, "print", {effects.pointer == NoArgument ? Constant::getNullValue(builder.getPtrTy()) : arguments[effects.pointer]});
+            break;
+        default:
+            if (effects.amount >= int(arguments.size()) || arguments.size() < 2) return commit();
+            logOutput(arguments, effects);
+        }
+        if (!effects.keepsState) return;
+        before(&call);
+        callRuntime(builder, "pause", {});
+        before(call.getNextNode());
+        callRuntime(builder, "unpause", {});
+    }
+
+    void logOutput(ArrayRef<Value *> arguments, const Effects &effects) {
+        auto sizeIn = [&](int index) { return index == NoArgument ? builder.getInt64(UINT64_MAX) : asSize(arguments[index]); };
+        if (effects.effect == Effect::WritesCounted) return save(arguments[effects.pointer], arguments[effects.amount]);
+        if (effects.effect == Effect::Scans) return saveWholeVariables(arguments.drop_front(2));
+        if (effects.effect == Effect::Sorts) {
+            if (arguments.size() != 4) return commit();
+            save(arguments[0], builder.CreateMul(arguments[1], arguments[2]));
+            return checkCallee(arguments[3]);
+        }
+        if (!needsEntry(arguments[0])) return;
+        if (effects.effect == Effect::Copies) {
+            callRuntime(builder, "save_copy", arguments.take_front(2));
+        } else if (effects.effect == Effect::Appends) {
+            callRuntime(builder, "save_append", {arguments[0], arguments[1], sizeIn(effects.amount)});
+        } else {
+            SmallVector<Value *> passed{arguments[0], sizeIn(effects.pointer)};
+            append_range(passed, arguments.drop_front(effects.amount));
+            if (effects.effect == Effect::FormatsList) return void(callRuntime(builder, "save_vformat", passed));
+            callRuntime(builder, "save_format", passed, 3);
+        }
+    }
+
+    void saveWholeVariables(ArrayRef<Value *> pointers) {
+        for (Value *pointer : pointers) {
+            auto *variable = dyn_cast<AllocaInst>(getUnderlyingObject(pointer, 0));
+            if (!variable || !variable->isStaticAlloca()) return commit();
+            save(variable, sizeOf(*variable));
+        }
+    }
+
+    bool hasLoop() const {
+        SmallVector<std::pair<const BasicBlock *, const BasicBlock *>> backEdges;
+        FindFunctionBackedges(function, backEdges);
+        return !backEdges.empty();
+    }
+
+    // A long-running function may share its variables with other threads, so a rewind must not restore them with the
+    // rest of its frame. It finds them by notes in the frame itself.
+    void noteVariables() {
+        if (!hasLoop()) return;
+        Instruction *start = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
+        for (Instruction *instruction : original) {
+            auto *variable = dyn_cast<AllocaInst>(instruction);
+            if (!variable || !variable->isStaticAlloca() || !PointerMayBeCaptured(variable, true, true)) continue;
+            notedVariables.insert(variable);
+            before(&function.getEntryBlock().front());
+            Value *note = builder.CreateAlloca(ArrayType::get(builder.getInt64Ty(), 3));
+            before(variable->comesBefore(start) ? start : variable->getNextNode());
+            Value *caller = builder.CreateIntrinsic(Intrinsic::returnaddress, {}, {builder.getInt32(0)});
+            Value *words[] = {builder.CreateXor(builder.CreateXor(asNumber(note), asNumber(caller)), VariableNoteSeal), variable,
+                            sizeOf(*variable)};
+            for (auto [index, word] : enumerate(words))
+                builder.CreateStore(word, builder.CreateConstGEP1_32(builder.getInt64Ty(), note, index), true);
+            seals.push_back(note);
+        }
+    }
+
+    void watchReturns() {
+        function.addFnAttr("frame-pointer", "non-leaf");
+        auto isCall = [](Instruction *instruction) { return isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction); };
+        auto isOwnCall = [&](Instruction *instruction) {
+            const Function *callee = isCall(instruction) ? cast<CallBase>(instruction)->getCalledFunction() : nullptr;
+            return isCall(instruction) && !(callee && callee->getName().starts_with("cordon_check"));
+        };
+        // A checkpoint is only ever taken inside a call.
+        bool mayHoldCheckpoint = any_of(original, isOwnCall);
+        for (Instruction *instruction : original) {
+            if (!isa<ReturnInst>(instruction)) continue;
+            CallInst *jump = instruction->getParent()->getTerminatingMustTailCall();
+            before(jump ? jump : instruction);
+            for (Value *seal : seals) builder.CreateStore(builder.getInt64(0), seal, true);
+            if (!mayHoldCheckpoint) continue;
+            if (isOriginal()) before(runtime.ifPresent(&*builder.GetInsertPoint()));
+            Value *slot = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
+            onlyIf(builder.CreateICmpUGE(asNumber(slot), builder.CreateNot(asNumber(load(InvertedTop)))), true);
+            callRuntime(builder, "leave", {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
+        }
+    }
+};
+
+// Every unit has the same pair of functions, of which the linker keeps one.
+void registerSections(Module &module) {
+    LLVMContext &context = module.getContext();
+    Constant *bounds = ConstantStruct::getAnon(
+            {sectionBound(module, "__start_", EntriesSection), sectionBound(module, "__stop_", EntriesSection),
+           sectionBound(module, "__start_", ClonesSection), sectionBound(module, "__stop_", ClonesSection)});
+    for (StringRef action : {"add_module", "remove_module"}) {
+        auto *caller = Function::Create(FunctionType::get(Type::getVoidTy(context), false), GlobalValue::LinkOnceODRLinkage,
+                                        "cordon." + action, module);
+        caller->setVisibility(GlobalValue::HiddenVisibility);
+        caller->setComdat(module.getOrInsertComdat(caller->getName()));
+        auto *sections = new GlobalVariable(module, bounds->getType(), true, GlobalValue::PrivateLinkage, bounds);
+        sections->setComdat(caller->getComdat());
+        IRBuilder<> builder(BasicBlock::Create(context, "", caller));
+        builder.SetInsertPoint(builder.CreateRetVoid());
+        builder.SetInsertPoint(Runtime(module).ifPresent(&*builder.GetInsertPoint()));
+        callRuntime(builder, action, {sections});
+        // A unit's own constructor, at priority 1, arms it. Only then do its entries jump to clones.
+        (action == "add_module" ? appendToGlobalCtors : appendToGlobalDtors)(module, caller, 2, caller);
+    }
+}
+
+} // namespace
+
+bool readsInput(const CallBase &call) {
+    std::optional<Effects> effects = effectsOfCall(call);
+    return effects && effects->effect == Effect::ReadsInput;
+}
+
+void instrument(Module &module, ArrayRef<Cloned> functions) {
+    SmallPtrSet<const Function *, 32> logging;
+    // A function that touches no memory has no clone, and needs none.
+    for (Function &function : module) {
+        auto mayWrite = [](const Instruction &instruction) { return instruction.mayWriteToMemory(); };
+        if (function.isDeclarationForLinker() || function.hasSection() || any_of(instructions(function), mayWrite)) continue;
+        function.setSection(EntriesSection);
+    }
+    for (const Cloned &function : functions) {
+        if (!function.original->hasSection()) function.original->setSection(EntriesSection);
+        if (function.original->hasExactDefinition() && function.original->isDSOLocal()) logging.insert(function.original);
+        for (Function *clone : function.clones) {
+            clone->setSection(ClonesSection);
+            logging.insert(clone);
+        }
+    }
+    for (const Cloned &function : functions) {
+        for (Function *clone : function.clones) Logger(*clone, logging).logEverything();
+        if (!function.resumePoints.empty()) Logger(*function.original, logging).logOnlyInput(function.resumePoints);
+    }
+    if (!functions.empty()) registerSections(module);
+}
+
+} // namespace cordon::undo

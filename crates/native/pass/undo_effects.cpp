@@ -1,0 +1,126 @@
+#include "undo_effects.h"
+
+#include "llvm/ADT/StringExtras.h"
+#include "llvm/ADT/StringMap.h"
+
+namespace cordon::undo {
+namespace {
+
+struct Row {
+    Effects effects;
+    const char *functions;
+};
+
+// A call that is listed with no effect may still change what no request depends on, such as the next random
+// number, a socket's options, or the scratch space of a regular expression.
+const Row Rows[] = {
+    {{Effect::None},
+     "__errno_location __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc __h_errno_location __tls_get_addr "
+     "_setjmp __sigsetjmp getpid getppid gettid getuid geteuid pthread_self pthread_getspecific sysconf getpagesize "
+     "random rand drand48 lrand48 clock access setsockopt posix_fadvise sched_yield "
+     "atoi atol atoll atof strlen strnlen strcmp strncmp strcasecmp strncasecmp strcoll strchr strrchr strchrnul strstr "
+     "strcasestr strspn strcspn strpbrk memchr memrchr memmem memcmp bcmp tolower toupper localeconv getenv "
+     "__fdelt_chk inet_addr htons htonl ntohs ntohl difftime free malloc_usable_size "
+     "pow powl exp exp2 log log2 log10 sqrt fmod ldexp sin cos tan asin acos atan atan2 sinh cosh tanh floor ceil round "
+     "floorl ceill lround llround llroundl lrint llrint llrintl "
+     "_ZdlPv _ZdlPvm _ZdaPv _ZdaPvm _ZdlPvSt11align_val_t _ZdlPvmSt11align_val_t __dynamic_cast _ZSt11_Hash_bytesPKvmm "
+     "_ZNSt6chrono3_V212steady_clock3nowEv _ZNSt6chrono3_V212system_clock3nowEv "
+     "_ZNSaIcEC1Ev _ZNSaIcEC2Ev _ZNSaIcEC1ERKS_ _ZNSaIcEC2ERKS_ _ZNSaIcED1Ev _ZNSaIcED2Ev "
+     "pcre2_get_ovector_count_8 pcre2_get_ovector_pointer_8 SSL_get_fd SSL_pending SSL_in_init SSL_get_shutdown "
+     "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
+    {{Effect::None, NoArgument, NoArgument, true},
+     "strerror strerrordesc_np syslog vsyslog __syslog_chk perror inet_ntoa localtime gmtime pcre2_match_8 "
+     "SSL_get_error ERR_peek_error ERR_clear_error"},
+    {{Effect::Allocates},
+     "malloc calloc realloc reallocarray strdup strndup memalign aligned_alloc _Znwm _Znam _ZnwmSt11align_val_t "
+     "_ZnwmRKSt9nothrow_t _ZnamRKSt9nothrow_t cordon_pool_block"},
+    {{Effect::Allocates, 0, 8}, "posix_memalign"},
+    {{Effect::ReadsInput},
+     "read:ipl __read_chk:ipll readv:ipi recv:ipli __recv_chk:iplli recvfrom:iplipp __recvfrom_chk:ipllipp recvmsg:ipi "
+     "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
+     "poll:pli ppoll:plpp select:ipppp"},
+    {{Effect::StandIn},
+     "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendfile:iipl SSL_write:ppi open:pi openat:ipi close:i "
+     "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
+     "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "split"}, "strtok_r"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "separate"}, "strsep"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "split_plain"}, "strtok"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "tree_insert"},
+     "_ZSt29_Rb_tree_insert_and_rebalancebPSt18_Rb_tree_node_baseS0_RS_"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "tree_erase"},
+     "_ZSt28_Rb_tree_rebalance_for_erasePSt18_Rb_tree_node_baseRS_"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "list_hook"}, "_ZNSt8__detail15_List_node_base7_M_hookEPS0_"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "list_unhook"}, "_ZNSt8__detail15_List_node_base9_M_unhookEv"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "list_transfer"},
+     "_ZNSt8__detail15_List_node_base11_M_transferEPS0_S1_"},
+    {{Effect::WritesFixed, 0, 16},
+     "gettimeofday _ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm "
+     "_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm"},
+    {{Effect::WritesFixed, 0, 8}, "time"},
+    {{Effect::WritesFixed, 0, 4}, "rand_r"},
+    {{Effect::WritesFixed, 1, 4}, "frexp"},
+    {{Effect::WritesFixed, 1, 8}, "strtol strtoll strtoul strtoull strtod strtof strtold strtoimax strtoumax modf"},
+    {{Effect::WritesFixed, 1, 16}, "clock_gettime"},
+    {{Effect::WritesFixed, 1, 56, true}, "localtime_r gmtime_r"},
+    {{Effect::WritesFixed, 1, 144}, "stat lstat fstat getrusage"},
+    {{Effect::WritesCounted, 0, 2}, "memcpy memmove mempcpy memset strncpy stpncpy"},
+    {{Effect::WritesCounted, 0, 1}, "bzero explicit_bzero"},
+    {{Effect::WritesCounted, 0, 1, true}, "strftime"},
+    {{Effect::WritesCounted, 2, 3}, "inet_ntop"},
+    {{Effect::Copies}, "strcpy stpcpy"},
+    {{Effect::Appends}, "strcat"},
+    {{Effect::Appends, 0, 2}, "strncat"},
+    {{Effect::Formats, NoArgument, 1}, "sprintf"},
+    {{Effect::Formats, 1, 2}, "snprintf"},
+    {{Effect::Formats, NoArgument, 3}, "__sprintf_chk"},
+    {{Effect::Formats, 1, 4}, "__snprintf_chk"},
+    {{Effect::FormatsList, NoArgument, 1}, "vsprintf"},
+    {{Effect::FormatsList, 1, 2}, "vsnprintf"},
+    {{Effect::FormatsList, NoArgument, 3}, "__vsprintf_chk"},
+    {{Effect::FormatsList, 1, 4}, "__vsnprintf_chk"},
+    {{Effect::Prints, NoArgument, NoArgument, true}, "printf vprintf puts putchar"},
+    {{Effect::Prints, 0, NoArgument, true}, "fprintf vfprintf fflush"},
+    {{Effect::Prints, 1, NoArgument, true}, "fputs fputc putc"},
+    {{Effect::Prints, 3, NoArgument, true}, "fwrite"},
+    {{Effect::Sorts}, "qsort"},
+    {{Effect::Scans}, "sscanf"},
+};
+
+const llvm::StringMap<Effects> &table() {
+    static const llvm::StringMap<Effects> Table = [] {
+        llvm::StringMap<Effects> table;
+        for (const Row &row : Rows) {
+            for (llvm::StringRef word : llvm::split(row.functions, ' ')) {
+                auto [function, parameters] = word.split(':');
+                Effects &effects = table[function] = row.effects;
+                effects.parameters = parameters;
+                if (effects.name.empty()) effects.name = function;
+            }
+        }
+        return table;
+    }();
+    return Table;
+}
+
+} // namespace
+
+std::optional<Effects> effectsOf(llvm::StringRef function) {
+    // The C library's headers rename some calls, and keep their leading arguments.
+    if (llvm::is_contained({"open64", "openat64", "pread64", "sendfile64", "stat64", "lstat64", "fstat64",
+                          "posix_fadvise64"}, function))
+        function = function.drop_back(2);
+    if (function == "__getdelim") function = "getdelim";
+    function.consume_front("__isoc99_");
+    function.consume_front("__isoc23_");
+    if (auto found = table().find(function); found != table().end()) return found->second;
+
+    if (!function.consume_front("__") || !function.consume_back("_chk")) return std::nullopt;
+    auto found = table().find(function);
+    // A stand-in would lose the fortified call's own check.
+    if (found == table().end() || !found->second.parameters.empty()) return std::nullopt;
+    return found->second;
+}
+
+} // namespace cordon::undo

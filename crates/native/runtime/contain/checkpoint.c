@@ -1,0 +1,184 @@
+/* Takes checkpoints, and goes back to them.
+ *
+ * The stack is saved a frame at a time, just before each runs again, as ordinary entries in the log. That is
+ * also where the thread finds that an event handler has ended, or that it is returning to code with no log. */
+#include <errno.h>
+#include <pthread.h>
+
+#include "cordon_runtime.h"
+#include "descriptors.h"
+#include "undo.h"
+
+enum { MODULES_MAX = 256 };
+
+/* The two sections of a program or library that the pass fills. */
+struct module {
+    /* Functions that, while the program is armed, jump straight to a clone. */
+    const char *entries_start;
+    const char *entries_end;
+    /* The clones, which log their stores and keep frame pointers. */
+    const char *clones_start;
+    const char *clones_end;
+};
+
+static struct module modules[MODULES_MAX];
+static unsigned module_count;
+/* Odd while every function enters a clone. It changes whenever that does. */
+static uint64_t arming;
+
+void cordon_undo_arming(bool complete) {
+    if (complete != (__atomic_load_n(&arming, __ATOMIC_RELAXED) & 1)) __atomic_add_fetch(&arming, 1, __ATOMIC_SEQ_CST);
+}
+
+void cordon_undo_invalidate(void) { __atomic_add_fetch(&arming, 2, __ATOMIC_SEQ_CST); }
+
+void cordon_unblock_fault_signals(void) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGSEGV);
+    sigaddset(&signals, SIGBUS);
+    sigaddset(&signals, SIGFPE);
+    pthread_sigmask(SIG_UNBLOCK, &signals, NULL);
+}
+
+/* Each module's constructor and destructor call these, under the loader's lock. */
+void cordon_undo_add_module(const struct module *module) {
+    unsigned index = 0;
+    while (index < module_count && modules[index].clones_end) index++;
+    if (index == MODULES_MAX) return;
+    modules[index] = *module;
+    if (index == module_count) __atomic_store_n(&module_count, index + 1, __ATOMIC_RELEASE);
+}
+
+void cordon_undo_remove_module(const struct module *module) {
+    for (unsigned index = 0; index < module_count; index++)
+        if (modules[index].clones_start == module->clones_start) modules[index] = (struct module){0};
+}
+
+static bool is_clone(const char *code) {
+    for (unsigned index = 0, count = __atomic_load_n(&module_count, __ATOMIC_ACQUIRE); index < count; index++)
+        if (code >= modules[index].clones_start && code < modules[index].clones_end) return true;
+    return false;
+}
+
+void cordon_undo_call(const void *callee) {
+    const char *code = callee;
+    for (unsigned index = 0, count = __atomic_load_n(&module_count, __ATOMIC_ACQUIRE); index < count; index++)
+        if (code >= modules[index].entries_start && code < modules[index].entries_end) return;
+    cordon_undo_commit();
+}
+
+bool cordon_undo_wanted(void) {
+    return cordon_contain_enabled && __atomic_load_n(&arming, __ATOMIC_RELAXED) & 1 && !cordon_undo.pauses;
+}
+
+static void watch_return(const struct frame *frame) {
+    cordon_undo_log.inverted_top = frame ? ~(uintptr_t)&frame->return_address : 0;
+}
+
+static void save_frame(const void *low, const struct frame *frame) {
+    cordon_undo.fresh_stack_end = low;
+    cordon_undo.outermost_frame = frame;
+    cordon_undo.frame_start = cordon_undo_log.cursor;
+    cordon_undo_save(low, (const char *)(frame + 1) - (const char *)low);
+    cordon_undo.frame_end = cordon_undo_log.cursor;
+    watch_return(frame);
+}
+
+/* Its own frame lies below all of its caller's. */
+__attribute__((noinline)) static void save_frames_up_to(const struct frame *frame) { save_frame(THIS_FRAME + 1, frame); }
+
+__attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind kind, struct frame *frame) {
+    struct undo *undo = &cordon_undo;
+    uint64_t current_arming = __atomic_load_n(&arming, __ATOMIC_ACQUIRE);
+    int saved_errno = errno;
+    if (!cordon_undo_wanted() || !(current_arming & 1) || !cordon_undo_begin()) return FIRST_TIME;
+    undo->kind = kind;
+    undo->checkpoint_frame = frame;
+    undo->arming = current_arming;
+    undo->repeatable = true;
+    undo->attempt_at_checkpoint = undo->attempt;
+    undo->locks_held_at_checkpoint = undo->locks_held;
+    if (cordon_save_registers(&undo->registers)) {
+        pthread_sigmask(SIG_SETMASK, &cordon_undo.signal_mask, NULL);
+        cordon_unblock_fault_signals();
+        watch_return(frame);
+        errno = saved_errno;
+        return cordon_undo.resumption;
+    }
+    save_frames_up_to(frame);
+    return FIRST_TIME;
+}
+
+static bool is_loop(const struct frame *frame) {
+    for (unsigned index = 0; index < cordon_undo.loop_frame_count; index++)
+        if (cordon_undo.loop_frames[index] == frame) return cordon_undo.loop_returns[index] == frame->return_address;
+    return false;
+}
+
+void cordon_undo_leave(struct frame *frame) {
+    struct undo *undo = &cordon_undo;
+    if (undo->pauses) return; /* A signal handler may run on a stack of its own. */
+    bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
+    bool logged = expected && is_clone(frame->return_address);
+    if (!logged || is_loop(frame->caller)) {
+        undo->owned = false;
+        if (!logged || undo->kind != AT_CLIENT || !undo->valid) cordon_undo_commit();
+    }
+    if (undo->valid)
+        save_frame(frame + 1, frame->caller);
+    else
+        watch_return(undo->owned ? frame->caller : NULL);
+}
+
+void cordon_undo_waiting(struct frame *frame) {
+    struct undo *undo = &cordon_undo;
+    undo->owned = false;
+    undo->refusals = 0;
+    watch_return(NULL);
+    for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
+        undo->loop_frames[undo->loop_frame_count] = frame;
+        undo->loop_returns[undo->loop_frame_count++] = frame->return_address;
+        if (!is_clone(frame->return_address)) break;
+    }
+}
+
+void cordon_undo_allocating(void) {
+    uint64_t refused = cordon_undo.refused_origin;
+    uint32_t origin = cordon_origin;
+    if (cordon_checkpoint(AT_ALLOCATION, THIS_FRAME->caller) == FIRST_TIME) cordon_undo.refused_origin = refused;
+    cordon_origin = origin;
+}
+
+bool cordon_undo_refuses(uint64_t origin) {
+    if (cordon_undo.pauses) return false;
+    *origin_word(origin) |= origin_bit(origin);
+    return origin && origin == cordon_undo.refused_origin;
+}
+
+bool cordon_prepare_rewind(void) {
+    struct undo *undo = &cordon_undo;
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &undo->signal_mask);
+    if (cordon_undo_open() && cordon_undo_log.cursor < cordon_undo_log.end &&
+        undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && cordon_retake_locks())
+        return true;
+    cordon_undo_abandon();
+    pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL);
+    return false;
+}
+
+static _Noreturn void undo_and_resume(void) {
+    cordon_undo_apply();
+    cordon_stack_restore(cordon_undo.fresh_stack_end);
+    cordon_restore_registers(&cordon_undo.registers);
+}
+
+void cordon_rewind(enum resumption resumption) {
+    struct undo *undo = &cordon_undo;
+    undo->resumption = resumption;
+    undo->attempt = undo->attempt_at_checkpoint;
+    undo->locks_held = undo->locks_held_at_checkpoint;
+    cordon_run_on_stack(undo->memory + LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES, undo_and_resume);
+}

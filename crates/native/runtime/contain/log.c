@@ -1,0 +1,257 @@
+/* The undo log. Each entry is the old bytes, padded to 8, and then a word with their address and size. */
+#include <errno.h>
+#include <pthread.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/single_threaded.h>
+
+#include "cordon_runtime.h"
+#include "undo.h"
+
+enum {
+    ACTIONS_MAX = 1 << 16,
+    /* The most freed memory that may wait for a commit. */
+    DEFERRED_BYTES_MAX = 16 << 20,
+    /* A commit gives back the pages of a log that has grown longer than this. */
+    RESIDENT_BYTES_MAX = 256 << 10,
+    ENTRY_BYTES_MAX = 1 << 15,
+    SIZE_SHIFT = 48,
+    MEMORY_BYTES = LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES + ACTIONS_MAX * sizeof(struct action),
+};
+
+__thread struct cordon_undo_log cordon_undo_log;
+__thread struct undo cordon_undo;
+
+static pthread_key_t memory_key;
+
+static size_t padded(size_t size) { return (size + 7) & ~(size_t)7; }
+
+void cordon_undo_abandon(void) {
+    cordon_undo.valid = false;
+    cordon_undo_log.end = NULL;
+}
+
+static void give_back_pages(void) {
+    struct undo *undo = &cordon_undo;
+    if (cordon_undo_log.cursor > undo->memory + RESIDENT_BYTES_MAX)
+        madvise(undo->memory + RESIDENT_BYTES_MAX, LOG_BYTES - RESIDENT_BYTES_MAX, MADV_DONTNEED);
+    if (undo->action_count * sizeof(struct action) > RESIDENT_BYTES_MAX)
+        madvise(undo->actions, ACTIONS_MAX * sizeof(struct action), MADV_DONTNEED);
+    cordon_undo_log.cursor = undo->memory;
+}
+
+void cordon_undo_commit(void) {
+    struct undo *undo = &cordon_undo;
+    cordon_undo_abandon();
+    undo->refused_origin = 0;
+    if (undo->pauses || (!undo->action_count && cordon_undo_log.cursor <= undo->memory + RESIDENT_BYTES_MAX)) return;
+    int saved_errno = errno;
+    undo->pauses++;
+    for (struct action *action = undo->actions; action < undo->actions + undo->action_count; action++)
+        if (action->at_commit) action->run(action->argument);
+    give_back_pages();
+    undo->action_count = 0;
+    undo->deferred_bytes = 0;
+    undo->pauses--;
+    errno = saved_errno;
+}
+
+static void end_thread(void *memory) {
+    cordon_undo.pauses = 0;
+    cordon_undo_commit();
+    munmap(memory, MEMORY_BYTES);
+    /* Other destructors of the thread may still run, and must take no checkpoint. */
+    cordon_undo = (struct undo){.pauses = 1};
+    cordon_undo_log = (struct cordon_undo_log){0};
+}
+
+__attribute__((constructor(101))) static void start_log(void) { pthread_key_create(&memory_key, end_thread); }
+
+static bool reserve(void) {
+    int saved_errno = errno;
+    char *memory = mmap(NULL, MEMORY_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (memory != MAP_FAILED) {
+        /* With huge pages, every thread would hold megabytes. */
+        madvise(memory, MEMORY_BYTES, MADV_NOHUGEPAGE);
+        cordon_undo.memory = memory;
+        cordon_undo.actions = (struct action *)(memory + LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES);
+        pthread_setspecific(memory_key, memory);
+    }
+    errno = saved_errno;
+    return memory != MAP_FAILED;
+}
+
+bool cordon_undo_begin(void) {
+    struct undo *undo = &cordon_undo;
+    cordon_undo_commit();
+    if (!undo->memory && !reserve()) return false;
+    undo->lock_count = 0;
+    undo->strtok_position = NULL;
+    undo->fresh_block_count = 0;
+    memset(undo->origins, 0, sizeof undo->origins);
+    cordon_undo_log.cursor = undo->memory;
+    cordon_undo_log.end = undo->memory + LOG_BYTES;
+    /* A signal handler that runs before this line leaves `end` null, and a rewind needs both. */
+    __atomic_signal_fence(__ATOMIC_SEQ_CST);
+    undo->valid = true;
+    if (!cordon_undo_open()) cordon_undo_abandon();
+    return true;
+}
+
+void cordon_undo_save(const void *address, size_t size) {
+    struct cordon_undo_log *log = &cordon_undo_log;
+    char *end = log->end;
+    if (!end || !address) return;
+    if (size > LOG_BYTES || log->cursor + size + size / 1024 + 16 >= end) return cordon_undo_abandon();
+    for (const char *from = address; size;) {
+        size_t part = size < ENTRY_BYTES_MAX ? size : ENTRY_BYTES_MAX;
+        memcpy(log->cursor, from, part);
+        log->cursor += padded(part) + sizeof(uint64_t);
+        ((uint64_t *)log->cursor)[-1] = (uintptr_t)from | (uint64_t)part << SIZE_SHIFT;
+        from += part;
+        size -= part;
+    }
+}
+
+struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_commit) {
+    struct undo *undo = &cordon_undo;
+    if (!cordon_undo_open()) return NULL;
+    if (undo->action_count == ACTIONS_MAX || cordon_undo_log.cursor >= cordon_undo_log.end) {
+        cordon_undo_abandon();
+        return NULL;
+    }
+    undo->actions[undo->action_count] = (struct action){run, argument, cordon_undo_log.cursor, at_commit};
+    return &undo->actions[undo->action_count++];
+}
+
+void cordon_undo_at_rewind(void (*action)(void *), void *argument) { cordon_undo_note(action, argument, false); }
+
+void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *)) {
+    struct undo *undo = &cordon_undo;
+    if (!cordon_undo_note(release, block, false)) return;
+    undo->fresh_blocks[undo->fresh_block_count++ % FRESH_BLOCKS_MAX] = (struct extent){block, (char *)block + bytes};
+}
+
+bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes) {
+    if (cordon_undo_open() && (cordon_undo.deferred_bytes += bytes) > DEFERRED_BYTES_MAX) cordon_undo_abandon();
+    return cordon_undo_note(action, argument, true) != NULL;
+}
+
+void cordon_undo_pause(void) {
+    cordon_undo.pauses++;
+    cordon_undo_log.end = NULL;
+}
+
+void cordon_undo_unpause(void) {
+    struct undo *undo = &cordon_undo;
+    if (!undo->pauses || --undo->pauses || !undo->valid) return;
+    cordon_undo_log.end = undo->memory + LOG_BYTES;
+    __atomic_signal_fence(__ATOMIC_SEQ_CST);
+    if (!undo->valid) cordon_undo_abandon();
+}
+
+bool cordon_undo_is_roomy(void) {
+    const struct undo *undo = &cordon_undo;
+    return cordon_undo_log.cursor < undo->memory + LOG_BYTES / 2 && undo->action_count < ACTIONS_MAX / 2 &&
+           undo->deferred_bytes < DEFERRED_BYTES_MAX / 2;
+}
+
+struct entry {
+    char *address;
+    size_t size;
+    char *old;
+};
+
+static struct entry entry_before(const char *cursor) {
+    uint64_t word = ((const uint64_t *)cursor)[-1];
+    size_t size = word >> SIZE_SHIFT;
+    char *address = (char *)(word & (((uint64_t)1 << SIZE_SHIFT) - 1));
+    return (struct entry){address, size, (char *)cursor - sizeof word - padded(size)};
+}
+
+static void find_stack(void) {
+    pthread_attr_t attributes;
+    void *start = (void *)UINTPTR_MAX;
+    int saved_errno = errno;
+    cordon_undo_pause();
+    if (!pthread_getattr_np(pthread_self(), &attributes)) {
+        pthread_attr_getstack(&attributes, &start, &(size_t){0});
+        pthread_attr_destroy(&attributes);
+    }
+    cordon_undo_unpause();
+    cordon_undo.stack_start = start;
+    errno = saved_errno;
+}
+
+static bool is_fresh(const char *address) {
+    const struct undo *undo = &cordon_undo;
+    for (unsigned index = 0; index < undo->fresh_block_count && index < FRESH_BLOCKS_MAX; index++)
+        if (address >= undo->fresh_blocks[index].start && address < undo->fresh_blocks[index].end) return true;
+    if (!undo->stack_start) find_stack();
+    return address >= undo->stack_start && address < undo->fresh_stack_end;
+}
+
+bool cordon_undo_is_private_since(const char *cursor) {
+    for (const char *at = cordon_undo_log.cursor; at > cursor; at = entry_before(at).old)
+        if (!is_fresh(entry_before(at).address)) return false;
+    return true;
+}
+
+/* A function with a loop describes, inside its own frame, each variable whose address it gives away. */
+struct variable_note {
+    uintptr_t seal; /* The note's own address, XOR the frame's return address, XOR VARIABLE_NOTE_SEAL. */
+    char *start;
+    size_t size;
+};
+static const uintptr_t VARIABLE_NOTE_SEAL = 0x5ea1c04d0f4a3e51;
+
+/* Finds the first noted variable of the outermost saved frame that ends after `address`. */
+static struct extent next_variable(const char *address, char *limit) {
+    const struct frame *frame = cordon_undo.outermost_frame;
+    struct extent next = {limit, limit};
+    for (const char *at = cordon_undo.fresh_stack_end; at + sizeof(struct variable_note) <= (const char *)frame; at += 8) {
+        const struct variable_note *note = (const struct variable_note *)at;
+        if (note->seal != ((uintptr_t)note ^ (uintptr_t)frame->return_address ^ VARIABLE_NOTE_SEAL)) continue;
+        if (note->start + note->size > address && note->start < next.start)
+            next = (struct extent){note->start, note->start + note->size};
+    }
+    return next;
+}
+
+/* The outermost saved frame is still live, and other threads may share its variables, as they often do those
+ * of `main`. This thread's stores to them are in the log one by one, so only the rest is put back. */
+static void restore_around_variables(struct entry entry) {
+    for (char *at = entry.address, *end = at + entry.size; at < end;) {
+        struct extent variable = next_variable(at, end);
+        if (variable.start > at) memcpy(at, entry.old + (at - entry.address), variable.start - at);
+        at = variable.end;
+    }
+}
+
+static void undo_stores(const char *down_to) {
+    struct cordon_undo_log *log = &cordon_undo_log;
+    while (log->cursor > down_to) {
+        struct entry entry = entry_before(log->cursor);
+        log->cursor = entry.old;
+        if (log->cursor >= cordon_undo.frame_start && log->cursor < cordon_undo.frame_end && !__libc_single_threaded)
+            restore_around_variables(entry);
+        else if (memcmp(entry.address, entry.old, entry.size) != 0) /* The store may have faulted on read-only memory. */
+            memcpy(entry.address, entry.old, entry.size);
+    }
+}
+
+void cordon_undo_apply(void) {
+    struct undo *undo = &cordon_undo;
+    char *longest = cordon_undo_log.cursor;
+    cordon_undo_abandon();
+    for (size_t left = undo->action_count; left; left--) {
+        const struct action *action = &undo->actions[left - 1];
+        undo_stores(action->cursor);
+        if (!action->at_commit && action->run) action->run(action->argument);
+    }
+    undo_stores(undo->memory);
+    cordon_undo_log.cursor = longest;
+    give_back_pages();
+    undo->action_count = 0;
+    undo->deferred_bytes = 0;
+}

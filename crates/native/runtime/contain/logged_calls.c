@@ -1,0 +1,200 @@
+/* Stand-ins for other calls whose effects can be undone, and helpers that log what a library is about to write. */
+#include <errno.h>
+#include <fcntl.h>
+#include <setjmp.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "descriptors.h"
+#include "logged_io.h"
+
+/* A descriptor that was opened longer ago than this many actions is treated like any other. */
+enum { OPENING_SEARCH_MAX = 256 };
+
+static void close_descriptor(void *number) { close((int)(intptr_t)number); }
+
+static int opened(int descriptor) {
+    if (descriptor >= 0) cordon_undo_at_rewind(close_descriptor, (void *)(intptr_t)descriptor);
+    return descriptor;
+}
+
+static struct action *opening_of(int descriptor) {
+    size_t count = cordon_undo_open() ? cordon_undo.action_count : 0;
+    for (size_t back = 1; back <= count && back <= OPENING_SEARCH_MAX; back++) {
+        struct action *action = &cordon_undo.actions[count - back];
+        if (action->run == close_descriptor && (intptr_t)action->argument == descriptor) return action;
+    }
+    return NULL;
+}
+
+bool cordon_opened_since_checkpoint(int descriptor) { return opening_of(descriptor) != NULL; }
+
+static bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
+
+static int open_logged(int folder, const char *path, int flags, va_list rest) {
+    if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
+    mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;
+    return opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
+}
+
+int cordon_logged_open(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int descriptor = open_logged(AT_FDCWD, path, flags, rest);
+    va_end(rest);
+    return descriptor;
+}
+
+int cordon_logged_openat(int folder, const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int descriptor = open_logged(folder, path, flags, rest);
+    va_end(rest);
+    return descriptor;
+}
+
+int cordon_logged_close(int descriptor) {
+    struct action *opening = opening_of(descriptor);
+    if (opening)
+        opening->run = NULL;
+    else
+        cordon_undo_commit();
+    if (cordon_undo.owner == descriptor) cordon_undo.owned = false;
+    return close(descriptor);
+}
+
+ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t offset) {
+    char *staged = cordon_staging(capacity);
+    if (!staged) cordon_undo_commit();
+    ssize_t length = pread(descriptor, staged ? staged : buffer, capacity, offset);
+    if (staged) cordon_unstage(buffer, staged, length);
+    return length;
+}
+
+/* The log has put back the descriptor's entry by the time that this runs, so the entry says what to register. */
+static void restore_watch(void *packed) {
+    int watcher = (int)((uintptr_t)packed >> 32);
+    int descriptor = (int)(uint32_t)(uintptr_t)packed;
+    struct descriptor wanted = *cordon_descriptor(descriptor);
+    epoll_ctl(watcher, EPOLL_CTL_DEL, descriptor, NULL);
+    if (wanted.watched) epoll_ctl(watcher, EPOLL_CTL_ADD, descriptor, &wanted.watch);
+}
+
+/* A registration is seen only at the next wait, unless it hands the descriptor to another thread. */
+int cordon_logged_epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    bool adds = operation == EPOLL_CTL_ADD;
+    bool known = is_connection(entry) && (adds ? !entry->watched : entry->watched && entry->watcher == watcher);
+    bool one_shot = known && (entry->watch.events | (operation != EPOLL_CTL_DEL && event ? event->events : 0)) & EPOLLONESHOT;
+    if (known && !one_shot && watcher == cordon_undo.watcher && cordon_undo.loop_frame_count) {
+        cordon_undo_at_rewind(restore_watch, (void *)((uintptr_t)watcher << 32 | (uint32_t)descriptor));
+        cordon_undo_save(&entry->watched, (char *)(entry + 1) - (char *)&entry->watched);
+    } else {
+        cordon_undo_commit();
+    }
+    return epoll_ctl(watcher, operation, descriptor, event);
+}
+
+/* ---- The pass calls these just before the operation that they describe. */
+
+void cordon_undo_save_copy(char *to, const char *from) {
+    if (cordon_undo_open()) cordon_undo_save(to, strlen(from) + 1);
+}
+
+void cordon_undo_save_append(char *to, const char *from, size_t length_max) {
+    if (cordon_undo_open()) cordon_undo_save(to + strlen(to), strnlen(from, length_max) + 1);
+}
+
+void cordon_undo_save_vformat(char *to, size_t capacity, const char *format, va_list arguments) {
+    if (!cordon_undo_open() || !capacity) return;
+    va_list copy;
+    va_copy(copy, arguments);
+    int saved_errno = errno;
+    cordon_undo_pause();
+    size_t length = (size_t)vsnprintf(NULL, 0, format, copy);
+    cordon_undo_unpause();
+    errno = saved_errno;
+    va_end(copy);
+    cordon_undo_save(to, length < capacity ? length + 1 : capacity);
+}
+
+void cordon_undo_save_format(char *to, size_t capacity, const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    cordon_undo_save_vformat(to, capacity, format, arguments);
+    va_end(arguments);
+}
+
+/* Logs the delimiter that ends the next token, and returns where the one after may start. */
+static char *save_token_end(char *text, const char *delimiters) {
+    text += strspn(text, delimiters);
+    text += strcspn(text, delimiters);
+    if (*text) cordon_undo_save(text++, 1);
+    return text;
+}
+
+void cordon_undo_split(char *text, const char *delimiters, char **rest) {
+    if (!cordon_undo_open()) return;
+    cordon_undo_save(rest, sizeof *rest);
+    if (text || *rest) save_token_end(text ? text : *rest, delimiters);
+}
+
+/* `strtok` hides its position, so that is known only for a text that was begun since the checkpoint. */
+void cordon_undo_split_plain(char *text, const char *delimiters) {
+    if (!text) text = cordon_undo.strtok_position;
+    if (!text) cordon_undo_commit();
+    if (text && cordon_undo_open()) cordon_undo.strtok_position = save_token_end(text, delimiters);
+}
+
+void cordon_undo_separate(char **rest, const char *delimiters) {
+    if (!cordon_undo_open() || !*rest) return;
+    cordon_undo_save(rest, sizeof *rest);
+    cordon_undo_save(*rest + strcspn(*rest, delimiters), 1);
+}
+
+/* A function that prints is harmless only on the server's own log. */
+void cordon_undo_print(FILE *stream) {
+    if (!stream) stream = stdout;
+    if ((stream != stdout && stream != stderr) || is_connection(cordon_descriptor(stream->_fileno))) cordon_undo_commit();
+}
+
+/* A jump may skip the return that would have saved its target's frame. */
+void cordon_undo_jump(const struct __jmp_buf_tag *target) {
+    enum { STACK_POINTER = 6, ROTATION = 17 };
+    uintptr_t key;
+    /* glibc hides a saved pointer by XOR with a key in the thread's control block, and a rotation. */
+    __asm__("mov %%fs:0x30, %0" : "=r"(key));
+    uintptr_t stack = __builtin_rotateright64(target->__jmpbuf[STACK_POINTER], ROTATION) ^ key;
+    bool leaves_signal_handler = cordon_undo.pauses != 0;
+    cordon_undo.pauses = 0;
+    if (leaves_signal_handler || stack > ~cordon_undo_log.inverted_top || stack < (uintptr_t)THIS_FRAME) cordon_undo_commit();
+}
+
+/* ---- A counter that other threads share is undone by subtraction, which keeps their additions. */
+
+struct addition {
+    void *counter;
+    uint64_t amount;
+    size_t size;
+};
+
+static void subtract(void *noted) {
+    const struct addition *addition = noted;
+    if (addition->size == sizeof(uint64_t))
+        __atomic_sub_fetch((uint64_t *)addition->counter, addition->amount, __ATOMIC_RELAXED);
+    else
+        __atomic_sub_fetch((uint32_t *)addition->counter, (uint32_t)addition->amount, __ATOMIC_RELAXED);
+}
+
+void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
+    struct action *action = cordon_undo_note(subtract, NULL, false);
+    if (!action) return;
+    /* The details need room, so they become a log entry that restores a scratch variable. The entry is undone
+     * just before the action runs. */
+    static __thread struct addition scratch;
+    scratch = (struct addition){counter, amount, size};
+    action->argument = &scratch;
+    cordon_undo_save(&scratch, sizeof scratch);
+}

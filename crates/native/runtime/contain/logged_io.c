@@ -1,0 +1,282 @@
+/* What code that logs its stores calls in place of the functions that read, write and wait.
+ *
+ * A read from a client is a checkpoint, and so is a reply to that client, because the program must already cope
+ * with either failing. Other input and output commits the log. */
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdio_ext.h>
+#include <string.h>
+#include <sys/select.h>
+#include <sys/sendfile.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "descriptors.h"
+#include "logged_io.h"
+#include "undo.h"
+
+_Noreturn void __chk_fail(void);
+
+static bool is_live_client(int descriptor) {
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    return entry && entry->role == ROLE_CLIENT && !entry->dropped;
+}
+
+static bool has_role(int descriptor, enum role role) {
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    return entry && entry->role == role;
+}
+
+static bool is_owner(int descriptor) { return cordon_undo.owned && cordon_undo.owner == descriptor; }
+
+/* Returns true after a rewind, once the client or its datagram has been dropped. */
+static bool take_checkpoint(int descriptor, struct frame *caller) {
+    if (cordon_checkpoint(AT_CLIENT, caller) != RESUME_FAILING) return false;
+    cordon_undo.owned = true;
+    cordon_undo.owner = descriptor;
+    cordon_drop(descriptor, cordon_undo.owner_input_ns);
+    return true;
+}
+
+bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
+    struct undo *undo = &cordon_undo;
+    cordon_poll();
+    if (!received || !cordon_undo_wanted()) return false;
+    if (!is_live_client(descriptor) && !has_role(descriptor, ROLE_DATAGRAM) && !has_role(descriptor, ROLE_BACK_END))
+        return false;
+    undo->owned = true;
+    undo->owner = descriptor;
+    undo->owner_input_ns = cordon_serving.recorded_ns;
+    undo->refusals = 0;
+    return !cordon_descriptor(descriptor)->dropped && take_checkpoint(descriptor, caller);
+}
+
+bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
+    return sent && is_owner(descriptor) && is_live_client(descriptor) && take_checkpoint(descriptor, caller);
+}
+
+char *cordon_staging(size_t capacity) {
+    if (!cordon_undo_open() || capacity > LOG_BYTES / 8 || !cordon_undo_is_roomy()) return NULL;
+    /* It lies in the log's free part, beyond the entries that `cordon_unstage` will add. */
+    return cordon_undo_log.cursor + capacity + capacity / 1024 + 64;
+}
+
+char *cordon_staging_for_read(int descriptor, size_t capacity) {
+    /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
+    bool same_client = cordon_undo.kind == AT_CLIENT && is_owner(descriptor) && is_live_client(descriptor);
+    if (!same_client && !cordon_opened_since_checkpoint(descriptor)) return NULL;
+    cordon_undo.repeatable &= !same_client;
+    return cordon_staging(capacity);
+}
+
+void cordon_unstage(void *buffer, const char *staged, ssize_t length) {
+    if (length <= 0) return;
+    cordon_undo_save(buffer, length);
+    memcpy(buffer, staged, length);
+}
+
+bool cordon_before_write(int descriptor) {
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    /* A line in the server's own log acknowledges nothing to a client. */
+    if ((descriptor != STDOUT_FILENO && descriptor != STDERR_FILENO) || is_connection(entry)) cordon_undo_commit();
+    if (!entry || !entry->dropped) return true;
+    /* The real call would raise SIGPIPE, which a reset does not do at once. */
+    errno = EPIPE;
+    return false;
+}
+
+/* After a datagram has been dropped, another read could block an event loop. Any sender can make a read
+ * return an empty datagram, so the program copes with that. */
+static bool may_read_again(int descriptor, int flags) {
+    return !has_role(descriptor, ROLE_DATAGRAM) || !cordon_undo.loop_frame_count || flags & MSG_DONTWAIT ||
+           fcntl(descriptor, F_GETFL) & O_NONBLOCK;
+}
+
+/* After a rewind the call is made again. On a dropped connection it fails with ECONNRESET. */
+#define RECEIVE(descriptor, flags, call)                                                                        \
+    for (;;) {                                                                                                  \
+        cordon_undo_commit();                                                                                   \
+        ssize_t length = (call);                                                                                \
+        if (!cordon_input_rewound(descriptor, length > 0 && !((flags) & MSG_PEEK), CALLER)) return length;      \
+        if (!may_read_again(descriptor, flags)) return 0;                                                       \
+    }
+
+#define RECEIVE_STAGED(descriptor, buffer, capacity, call)                                                      \
+    char *staged = cordon_staging_for_read(descriptor, capacity);                                               \
+    if (staged) {                                                                                               \
+        ssize_t length = (call);                                                                                \
+        cordon_unstage(buffer, staged, length);                                                                 \
+        return length;                                                                                          \
+    }
+
+ssize_t cordon_logged_read(int descriptor, void *buffer, size_t capacity) {
+    RECEIVE_STAGED(descriptor, buffer, capacity, read(descriptor, staged, capacity))
+    RECEIVE(descriptor, 0, read(descriptor, buffer, capacity))
+}
+
+ssize_t cordon_logged_readv(int descriptor, const struct iovec *parts, int count) {
+    if (count == 1) {
+        RECEIVE_STAGED(descriptor, parts->iov_base, parts->iov_len, read(descriptor, staged, parts->iov_len))
+    }
+    RECEIVE(descriptor, 0, readv(descriptor, parts, count))
+}
+
+ssize_t cordon_logged_recv(int descriptor, void *buffer, size_t capacity, int flags) {
+    if (!(flags & MSG_TRUNC)) {
+        RECEIVE_STAGED(descriptor, buffer, capacity, recv(descriptor, staged, capacity, flags))
+    }
+    RECEIVE(descriptor, flags, recv(descriptor, buffer, capacity, flags))
+}
+
+/* The kernel overwrites the lengths that it is given, so each further call needs them afresh. */
+static ssize_t receive_from(int descriptor, void *buffer, size_t capacity, int flags, struct sockaddr *sender,
+                            socklen_t *sender_bytes, socklen_t room) {
+    if (sender && sender_bytes) *sender_bytes = room;
+    return recvfrom(descriptor, buffer, capacity, flags, sender, sender_bytes);
+}
+
+ssize_t cordon_logged_recvfrom(int descriptor, void *buffer, size_t capacity, int flags, struct sockaddr *sender,
+                               socklen_t *sender_bytes) {
+    socklen_t room = sender && sender_bytes ? *sender_bytes : 0;
+    RECEIVE(descriptor, flags, receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room))
+}
+
+/* Code that was built with _FORTIFY_SOURCE calls these, and passes the size of the buffer too. */
+ssize_t cordon_logged___read_chk(int descriptor, void *buffer, size_t capacity, size_t size) {
+    if (capacity > size) __chk_fail();
+    RECEIVE_STAGED(descriptor, buffer, capacity, read(descriptor, staged, capacity))
+    RECEIVE(descriptor, 0, read(descriptor, buffer, capacity))
+}
+
+ssize_t cordon_logged___recv_chk(int descriptor, void *buffer, size_t capacity, size_t size, int flags) {
+    if (capacity > size) __chk_fail();
+    if (!(flags & MSG_TRUNC)) {
+        RECEIVE_STAGED(descriptor, buffer, capacity, recv(descriptor, staged, capacity, flags))
+    }
+    RECEIVE(descriptor, flags, recv(descriptor, buffer, capacity, flags))
+}
+
+ssize_t cordon_logged___recvfrom_chk(int descriptor, void *buffer, size_t capacity, size_t size, int flags,
+                                     struct sockaddr *sender, socklen_t *sender_bytes) {
+    if (capacity > size) __chk_fail();
+    socklen_t room = sender && sender_bytes ? *sender_bytes : 0;
+    RECEIVE(descriptor, flags, receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room))
+}
+
+ssize_t cordon_logged_recvmsg(int descriptor, struct msghdr *message, int flags) {
+    struct msghdr given = *message;
+    RECEIVE(descriptor, flags, (*message = given, recvmsg(descriptor, message, flags)))
+}
+
+/* A fault cannot be traced to one datagram of a batch, so the program gets them one at a time. It may take a
+ * short batch to mean that no more are queued, which is harmless unless it waits for edges. */
+int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags,
+                           struct timespec *timeout) {
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    cordon_undo_commit();
+    cordon_undo.owned = false;
+    if (!count || !cordon_undo_wanted() || (entry && entry->watched && entry->watch.events & EPOLLET))
+        return recvmmsg(descriptor, messages, count, flags, timeout);
+    for (struct mmsghdr given = *messages;; *messages = given) {
+        int received = recvmmsg(descriptor, messages, 1, flags, timeout);
+        if (!cordon_input_rewound(descriptor, received > 0, CALLER)) return received;
+        messages->msg_len = 0;
+        if (!may_read_again(descriptor, flags)) return 1;
+    }
+}
+
+#define SEND(descriptor, call)                                                                                  \
+    if (!cordon_before_write(descriptor)) return -1;                                                            \
+    ssize_t sent = (call);                                                                                      \
+    if (!cordon_reply_rewound(descriptor, sent >= 0, CALLER)) return sent;                                      \
+    errno = EPIPE;                                                                                              \
+    return -1;
+
+ssize_t cordon_logged_write(int descriptor, const void *bytes, size_t length) {
+    SEND(descriptor, write(descriptor, bytes, length))
+}
+
+ssize_t cordon_logged_writev(int descriptor, const struct iovec *parts, int count) {
+    SEND(descriptor, writev(descriptor, parts, count))
+}
+
+ssize_t cordon_logged_send(int descriptor, const void *bytes, size_t length, int flags) {
+    SEND(descriptor, send(descriptor, bytes, length, flags))
+}
+
+ssize_t cordon_logged_sendto(int descriptor, const void *bytes, size_t length, int flags, const struct sockaddr *to,
+                             socklen_t to_bytes) {
+    SEND(descriptor, sendto(descriptor, bytes, length, flags, to, to_bytes))
+}
+
+ssize_t cordon_logged_sendmsg(int descriptor, const struct msghdr *message, int flags) {
+    SEND(descriptor, sendmsg(descriptor, message, flags))
+}
+
+ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t length) {
+    SEND(descriptor, sendfile(descriptor, file, offset, length))
+}
+
+/* ---- Streams. After a rewind, a stream loses what it had buffered, and its read fails like any other. */
+
+#define RECEIVE_FROM_STREAM(stream, type, call, succeeded)                                                      \
+    for (;; __fpurge(stream)) {                                                                                 \
+        cordon_undo_commit();                                                                                   \
+        type result = (call);                                                                                   \
+        int descriptor = (stream)->_fileno;                                                                     \
+        if (!cordon_input_rewound(descriptor, (succeeded) && is_live_client(descriptor), CALLER)) return result; \
+    }
+
+char *cordon_logged_fgets(char *line, int capacity, FILE *stream) {
+    RECEIVE_FROM_STREAM(stream, char *, fgets(line, capacity, stream), result != NULL)
+}
+
+size_t cordon_logged_fread(void *buffer, size_t size, size_t count, FILE *stream) {
+    RECEIVE_FROM_STREAM(stream, size_t, fread(buffer, size, count, stream), result > 0)
+}
+
+ssize_t cordon_logged_getdelim(char **line, size_t *capacity, int delimiter, FILE *stream) {
+    RECEIVE_FROM_STREAM(stream, ssize_t, getdelim(line, capacity, delimiter, stream), result > 0)
+}
+
+ssize_t cordon_logged_getline(char **line, size_t *capacity, FILE *stream) {
+    RECEIVE_FROM_STREAM(stream, ssize_t, getline(line, capacity, stream), result > 0)
+}
+
+/* ---- Waits. A wait for one descriptor is usually part of a handler, and not an event loop. */
+
+static void before_wait(bool is_loop, struct frame *caller) {
+    cordon_undo_commit();
+    if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
+}
+
+int cordon_logged_epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout_ms) {
+    cordon_undo.watcher = watcher;
+    before_wait(true, CALLER);
+    return epoll_wait(watcher, events, capacity, timeout_ms);
+}
+
+int cordon_logged_epoll_pwait(int watcher, struct epoll_event *events, int capacity, int timeout_ms,
+                              const sigset_t *signals) {
+    cordon_undo.watcher = watcher;
+    before_wait(true, CALLER);
+    return epoll_pwait(watcher, events, capacity, timeout_ms, signals);
+}
+
+int cordon_logged_poll(struct pollfd *descriptors, nfds_t count, int timeout_ms) {
+    before_wait(count > 1, CALLER);
+    return poll(descriptors, count, timeout_ms);
+}
+
+int cordon_logged_ppoll(struct pollfd *descriptors, nfds_t count, const struct timespec *timeout,
+                        const sigset_t *signals) {
+    before_wait(count > 1, CALLER);
+    return ppoll(descriptors, count, timeout, signals);
+}
+
+int cordon_logged_select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout) {
+    before_wait(true, CALLER);
+    return select(count, readable, writable, failed, timeout);
+}

@@ -1,0 +1,47 @@
+/* Stand-ins for OpenSSL's reads and writes. Its own state is not logged, because a rewind drops the connection. */
+#include <errno.h>
+
+#include "logged_io.h"
+
+/* These are weak because most programs have no OpenSSL. One that calls a stand-in has. */
+__attribute__((weak)) int SSL_get_fd(const void *session);
+__attribute__((weak)) int SSL_write(void *session, const void *bytes, int length);
+int SSL_read(void *session, void *buffer, int capacity);
+
+/* A program that links OpenSSL statically, and never asks for a session's descriptor, may lack the function. */
+static int descriptor_of(const void *session) { return SSL_get_fd ? SSL_get_fd(session) : -1; }
+
+static int read_paused(void *session, void *buffer, int capacity) {
+    cordon_undo_pause();
+    int length = SSL_read(session, buffer, capacity);
+    cordon_undo_unpause();
+    return length;
+}
+
+int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
+    cordon_undo_pause();
+    int descriptor = descriptor_of(session);
+    cordon_undo_unpause();
+    char *staged = cordon_staging_for_read(descriptor, capacity);
+    if (staged) {
+        int length = read_paused(session, staged, capacity);
+        cordon_unstage(buffer, staged, length);
+        return length;
+    }
+    cordon_undo_commit();
+    int length = read_paused(session, buffer, capacity);
+    if (!cordon_input_rewound(descriptor, length > 0, CALLER)) return length;
+    /* Reading on to the reset leaves OpenSSL in a state that makes `SSL_get_error` report it. */
+    do length = read_paused(session, buffer, capacity);
+    while (length > 0);
+    return length;
+}
+
+int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
+    cordon_undo_commit();
+    int descriptor = descriptor_of(session);
+    int sent = SSL_write(session, bytes, length);
+    if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
+    errno = EPIPE;
+    return -1;
+}

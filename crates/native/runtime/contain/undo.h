@@ -1,0 +1,179 @@
+/* A thread's checkpoint and its undo log.
+ *
+ * A thread has at most one checkpoint, and never keeps it past anything that the outside could have seen.
+ * Nothing that the program asks for is delayed, except the reuse of freed memory. So a request that trips no
+ * fault runs as it would have, and the log can be given up at any moment. */
+#ifndef CORDON_CONTAIN_UNDO_H
+#define CORDON_CONTAIN_UNDO_H
+
+#include <signal.h>
+
+#include "cordon_runtime.h"
+#include "cordon_undo.h"
+#include "registers.h"
+
+enum {
+    LOG_BYTES = 16 << 20,
+    /* Inline code may write this far past `cordon_undo_log.end`. */
+    LOG_SLACK_BYTES = 4096,
+    REWIND_STACK_BYTES = 128 << 10,
+    ORIGIN_WORDS = 8,
+    LOCKS_MAX = 16,
+    LOOP_FRAMES_MAX = 12,
+    FRESH_BLOCKS_MAX = 8,
+};
+
+enum checkpoint_kind {
+    AT_CLIENT,     /* A read from a client, or a reply to it. After a rewind, that call fails. */
+    AT_ATTEMPT,    /* The start of the program's hook. */
+    AT_ALLOCATION, /* The first allocation since the log closed. It is only ever repeated. */
+};
+
+/* What `cordon_checkpoint` returns. */
+enum resumption { FIRST_TIME, RESUME_FAILING, RESUME_REPEATING };
+
+/* What the frame pointer of a logging function points to. */
+struct frame {
+    struct frame *caller;
+    void *return_address;
+};
+#define THIS_FRAME ((struct frame *)__builtin_frame_address(0))
+
+/* Something to do at a rewind or at the commit. */
+struct action {
+    void (*run)(void *); /* Null once cancelled. */
+    void *argument;
+    char *cursor; /* The log's position when it was noted. */
+    bool at_commit;
+};
+
+enum lock_kind { MUTEX, READ_LOCK, WRITE_LOCK };
+
+/* A lock that the thread has taken or released since the checkpoint. */
+struct lock {
+    void *address;
+    enum lock_kind kind;
+    bool held;
+    /* The thread has released it with stores under it. `releases` is its count of releases just after. */
+    bool published;
+    uint32_t releases;
+    /* Releases it at a rewind. Null if it was held at the checkpoint. */
+    struct action *release;
+    char *cursor; /* The log's position when it was last taken. */
+};
+
+struct extent {
+    char *start;
+    char *end;
+};
+
+struct attempt;
+
+struct undo {
+    /* The log, then the stack that a rewind runs on, then the actions. */
+    char *memory;
+    struct action *actions;
+    size_t action_count;
+    size_t deferred_bytes;
+
+    /* A checkpoint exists. The log is open if, besides, the thread is not paused. */
+    bool valid;
+    unsigned pauses;
+    enum checkpoint_kind kind;
+    /* No input has been consumed since the checkpoint, so what followed it can run again. */
+    bool repeatable;
+    uint64_t arming;
+    struct frame *checkpoint_frame;
+    struct registers registers;
+    enum resumption resumption;
+    /* The outermost saved frame, and the part of the log that holds it. */
+    const struct frame *outermost_frame;
+    char *frame_start;
+    char *frame_end;
+    /* The stack below this address has been filled since the checkpoint. */
+    const char *fresh_stack_end;
+    const char *stack_start;
+    /* The latest blocks to be allocated since the checkpoint. */
+    struct extent fresh_blocks[FRESH_BLOCKS_MAX];
+    unsigned fresh_block_count;
+    struct attempt *attempt_at_checkpoint;
+    int locks_held_at_checkpoint;
+    /* A Bloom filter of the sites that have allocated since the checkpoint. */
+    uint64_t origins[ORIGIN_WORDS];
+    char *strtok_position;
+    struct lock locks[LOCKS_MAX];
+    unsigned lock_count;
+
+    /* The client that the running event handler has read from, if `owned`. */
+    bool owned;
+    int owner;
+    uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
+    /* The frames that last waited for events. What they call is an event handler. */
+    struct frame *loop_frames[LOOP_FRAMES_MAX];
+    void *loop_returns[LOOP_FRAMES_MAX];
+    unsigned loop_frame_count;
+    int watcher; /* The epoll descriptor that it last waited on. */
+
+    struct attempt *attempt;
+    int locks_held;
+    uint64_t refused_origin;
+    /* Refusals since the last input. A limit on them stops a program that retries for ever. */
+    unsigned refusals;
+    sigset_t signal_mask;
+};
+extern __thread struct undo cordon_undo;
+
+/* ---- log.c */
+
+/* Gives up the checkpoint. Unlike `cordon_undo_commit`, it is safe in a signal handler and in the allocator. */
+void cordon_undo_abandon(void);
+/* Gives up the checkpoint, and does what was waiting for that. */
+void cordon_undo_commit(void);
+/* Commits, and starts an empty log. It returns false if there is no memory for one. */
+bool cordon_undo_begin(void);
+/* Returns null, and gives up the checkpoint, if the log is closed or full. */
+struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_commit);
+/* Whether at least half of the log is free. */
+bool cordon_undo_is_roomy(void);
+/* Whether every store since the log was at `cursor` went to memory that is newer than the checkpoint. No other
+ * thread can know of such memory, unless a store to older memory has told it. */
+bool cordon_undo_is_private_since(const char *cursor);
+/* Undoes the whole log. It must run on another stack than the thread's own. */
+void cordon_undo_apply(void);
+/* Around a library's call whose own state need not be undone. */
+void cordon_undo_pause(void);
+void cordon_undo_unpause(void);
+
+/* ---- checkpoint.c */
+
+/* Makes every thread's present checkpoint useless. */
+void cordon_undo_invalidate(void);
+/* For leaving the handler of a fault's signal by a jump. */
+void cordon_unblock_fault_signals(void);
+/* Whether a checkpoint could be taken. */
+bool cordon_undo_wanted(void);
+/* Takes a checkpoint in the function of `frame`, which logs its stores from now on. Only the runtime's own
+ * frames may lie below that one. It returns again after a rewind. */
+enum resumption cordon_checkpoint(enum checkpoint_kind kind, struct frame *frame);
+/* Compiled code calls this before it returns to a frame that has not run since the checkpoint. */
+void cordon_undo_leave(struct frame *frame);
+/* Compiled code calls this before it calls outside its own module. */
+void cordon_undo_call(const void *callee);
+/* Compiled code calls this before it allocates, if the log is closed. */
+void cordon_undo_allocating(void);
+/* Notes that `frame` is about to wait for events. */
+void cordon_undo_waiting(struct frame *frame);
+/* Whether the checkpoint can be rewound to. If so, the thread is now committed to `cordon_rewind`. */
+bool cordon_prepare_rewind(void);
+_Noreturn void cordon_rewind(enum resumption resumption);
+
+/* ---- locks.c */
+
+/* Takes back the locks that the thread has released since the checkpoint. It fails if another thread has had
+ * one of them, and so may have seen what a rewind would undo. */
+bool cordon_retake_locks(void);
+
+static inline uint64_t *origin_word(uint64_t origin) { return &cordon_undo.origins[origin / 64 % ORIGIN_WORDS]; }
+static inline uint64_t origin_bit(uint64_t origin) { return (uint64_t)1 << origin % 64; }
+
+#endif
