@@ -77,7 +77,7 @@ impl Program {
         self.manifest.blocks_unchecked
     }
 
-    /// Whether an input is all that a client has sent so far: see [`Program::session`].
+    /// Whether an input is all that a client has sent so far: see [`crate::Program::session`].
     pub fn has_sessions(&self) -> bool {
         self.manifest.session
     }

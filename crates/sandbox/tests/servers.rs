@@ -11,7 +11,7 @@ fn server() -> (Program, TempDir) {
     let folder = dir.path().join("service");
     fs::create_dir_all(folder.join("benign")).unwrap();
     fs::write(folder.join("benign/store"), b"a\x01").unwrap();
-    fs::write(folder.join("server.c"), include_str!("cases/server.c")).unwrap();
+    fs::write(folder.join("server.c"), include_str!("cases/tiny_server.c")).unwrap();
     let config = "name = 'tiny'\ncommand = ['./server']\nmax_request_bytes = 100\n";
     fs::write(folder.join("service.toml"), config).unwrap();
     let arguments = ["-O0", "server.c", "-o", "server"];

@@ -1,8 +1,8 @@
 //! Replays a transcript against the real server, in a sandbox.
 //!
-//! [`build`] packs a server that was compiled with `cordon cc` into a [`Bundle`]. A [`Sandbox`] starts the
+//! [`build()`] packs a server that was compiled with `cordon cc` into a [`Bundle`]. A [`Sandbox`] starts the
 //! bundle, keeps a snapshot of it as it waits for its first client, and forks that for each replay.
-//! [`minimise`] cuts a detector's recording down to what its fault needs.
+//! [`minimise()`] cuts a detector's recording down to what its fault needs.
 //!
 //! The other half of the sandbox is the library in `runtime/replay`, which runs inside the server.
 //! `journal/native-replay.md` gives the reasons for the design.
