@@ -43,7 +43,9 @@ char kindOf(const Instruction &instruction) {
     if (isa<AtomicRMWInst, AtomicCmpXchgInst>(instruction)) return 'w';
     if (instruction.isIntDivRem()) return 'd';
     if (isa<IntrinsicInst>(instruction)) return isa<MemIntrinsic>(instruction) ? 'c' : 0;
-    return isa<CallBase>(instruction) ? 'c' : 0;
+    // Fortifying makes `printf` and its kin macros, which gives them the same position as the calls in their arguments.
+    auto *call = dyn_cast<CallBase>(&instruction);
+    return !call ? 0 : call->getFunctionType()->isVarArg() ? 'p' : 'c';
 }
 
 // The C library's fortified wrappers and the compiler's vector intrinsics stand for the call that uses them.

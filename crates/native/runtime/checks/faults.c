@@ -123,10 +123,10 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     struct object meant = {start, variable_bytes, variable->key, BLOCK_LIVE}, touched;
     site = named_site(site);
     if (!bytes || (site->flags & CORDON_SITE_FIRST_BYTE && contains(&meant, address, 1))) return;
-    /* A correct program may add the distance between two variables to one of them. The other's address was then
-     * taken, so it is on record. */
-    bool far = cordon_find_object(address, &touched) && touched.state == BLOCK_LIVE && contains(&touched, address, 1) &&
-               touched.start != start;
+    /* A correct program may add the distance between two variables to one of them. It has then taken the addresses
+     * of both, so both are on record. */
+    bool far = cordon_find_object(start, &touched) && cordon_find_object(address, &touched) &&
+               touched.state == BLOCK_LIVE && contains(&touched, address, 1) && touched.start != start;
     if (!far || roles_of(site->key) & SITE_OF_BOUNDS) {
         cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far);
     }

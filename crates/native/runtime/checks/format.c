@@ -1,4 +1,4 @@
-/* The checks that come before a call of the `printf` family: the strings that it reads, and the text that it writes. */
+/* The checks that come before a call that takes a format: the strings that it reads, and the text that it writes. */
 #include <errno.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -78,4 +78,48 @@ void cordon_check_printf(const struct cordon_site *site, const char *to, size_t 
     va_start(arguments, format);
     cordon_check_vprintf(site, to, capacity, base, format, arguments);
     va_end(arguments);
+}
+
+/* Returns the end of the conversion whose width starts at `format`, or NULL if it is one that we do not follow. */
+static const char *end_of_conversion(const char *format, char *conversion) {
+    format += strspn(format, "0123456789");
+    format += strspn(format, "hlLqjzt");
+    *conversion = *format;
+    if (!*format || !strchr("diouxXaAeEfFgGpnsc[", *format)) return NULL;
+    if (*format != '[') return format + 1;
+    format += 1 + (format[1] == '^');
+    const char *close = *format ? strchr(format + 1, ']') : NULL;
+    return close ? close + 1 : NULL;
+}
+
+/* To learn how long each string will be, this scans the text with a format that stores nothing. */
+void cordon_check_sscanf(const struct cordon_site *site, const char *text, const char *base, const char *format, ...) {
+    enum { FORMAT_BYTES_MAX = 256 };
+    cordon_check_string(site, text, SIZE_MAX, base);
+    if (strlen(format) > FORMAT_BYTES_MAX) return;
+    char trial[2 * FORMAT_BYTES_MAX + 16], *end = trial, conversion;
+    int saved_errno = errno;
+    va_list arguments;
+    va_start(arguments, format);
+    while (*format) {
+        if (*format != '%' || format[1] == '%') {
+            size_t literal = *format == '%' ? 2 : 1;
+            end = mempcpy(end, format, literal);
+            format += literal;
+            continue;
+        }
+        bool stores = format[1] != '*';
+        const char *start = format + 2 - stores;
+        if (!(format = end_of_conversion(start, &conversion))) break;
+        const char *to = stores ? va_arg(arguments, const char *) : NULL;
+        if (to && strchr("sc[", conversion)) {
+            int first = 0, last = 0;
+            strcpy(mempcpy(stpcpy(end, conversion == 's' ? " %n%*" : "%n%*"), start, format - start), "%n");
+            (void)sscanf(text, trial, &first, &last);
+            if (last > first) cordon_check_write(site, to, last - first + (conversion != 'c'), to);
+        }
+        if (conversion != 'n') end = mempcpy(stpcpy(end, "%*"), start, format - start);
+    }
+    va_end(arguments);
+    errno = saved_errno;
 }

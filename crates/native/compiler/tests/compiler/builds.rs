@@ -1,0 +1,105 @@
+//! `cordon cc` does what build systems expect of a compiler.
+
+use std::fs;
+
+use cordon_compiler::Error;
+use cordon_native::{Class, Sites};
+
+use crate::rig::{Armed, Folder};
+
+const LIBRARY: &str = "
+    #include <stdlib.h>
+    char *make(void) { return malloc(8); }
+    int fill(long count) {
+        volatile char *block = make();
+        while (count--) block[count] = 1;
+        return block[0];
+    }";
+
+fn with_library() -> Folder {
+    let folder = Folder::new();
+    folder.write("fill.c", LIBRARY);
+    folder.write("fill.map", "{ global: fill; local: *; };");
+    folder.compile(
+        "-O2 -fPIC -shared -Wl,-z,defs -Wl,--version-script=fill.map fill.c -o libfill.so",
+    );
+    folder
+}
+
+#[test]
+fn a_library_that_is_loaded_later_is_armed_too() {
+    let folder = with_library();
+    let sites = Sites::read(&fs::read(folder.path("libfill.so")).unwrap()).unwrap();
+    folder.write(
+        "loader.c",
+        r#"#include <dlfcn.h>
+        #include "probe.h"
+        CASE(loads) {
+            dlclose(dlopen("./libfill.so", RTLD_NOW));
+            probe_arm();
+            ((int (*)(long))dlsym(dlopen("./libfill.so", RTLD_LAZY), "fill"))(9);
+        }"#,
+    );
+    let program = folder.build("-O2 -no-pie -fno-pie loader.c");
+    let name = program.name_of("loads");
+    assert_eq!((name.class, &*sites.get(name.object).unwrap().function), (Class::Bounds, "make"));
+    assert_eq!(program.run("loads", Armed::For(name)).unwrap().name, name);
+}
+
+#[test]
+fn a_library_runs_in_a_program_with_no_runtime() {
+    let folder = with_library();
+    folder.write("user.c", "int fill(long); int main(void) { return fill(8) != 1; }");
+    folder.run("clang-19 user.c -L. -lfill -Wl,-rpath,$ORIGIN -o user");
+    folder.run(folder.path("user").to_str().unwrap());
+}
+
+#[test]
+fn each_mode_of_the_compiler_is_quiet() {
+    let folder = Folder::new();
+    folder.write("main.c", "#include <stdio.h>\nint main(void) { return puts(\"hello\") < 0; }");
+    folder.write("start.S", ".text\n.section .note.GNU-stack,\"\",@progbits\n");
+    folder.write("arguments", "-c main.c -o from-file.o");
+    let lines = [
+        "--version",
+        "-E main.c",
+        "-MM main.c",
+        "-S main.c",
+        "-fsyntax-only main.c",
+        "-c start.S",
+        "@arguments",
+        "-c -MD main.c",
+        "-r main.o start.o -o both.o",
+        "-x c main.c -o direct",
+        "-o dashes -- main.c",
+        "both.o -fuse-ld=lld-19 -o linked",
+    ];
+    for line in lines {
+        let output = folder.compile(&format!("-Wall -Werror {line}"));
+        assert_eq!(String::from_utf8_lossy(&output.stderr), "", "{line}");
+    }
+    for program in ["direct", "dashes", "linked"] {
+        assert_eq!(folder.run(folder.path(program).to_str().unwrap()).stdout, b"hello\n");
+    }
+}
+
+#[test]
+fn the_same_source_gives_the_same_program_in_any_folder() {
+    let [first, second] = [(); 2].map(|()| {
+        let program = Folder::new().build("-O2 bugs.c allocators.c");
+        fs::read(program.0.path("program")).unwrap()
+    });
+    assert!(first == second);
+}
+
+#[test]
+fn what_cannot_work_is_refused() {
+    let folder = Folder::new();
+    assert!(matches!(folder.compiler("-static probe.c"), Err(Error::Static)));
+    assert!(matches!(
+        folder.compiler("-c -fsanitize=undefined,address bugs.c"),
+        Err(Error::Sanitizer(_))
+    ));
+    folder.write("service.toml", "allocators = [{ function = 3 }]");
+    assert!(matches!(folder.compiler("-c bugs.c"), Err(Error::Service { .. })));
+}

@@ -1,0 +1,141 @@
+//! Every planted bug is found, by either half of its name, and nothing else is.
+
+use cordon_native::{BugName, Class, SiteKey};
+
+use crate::rig::{Armed, Folder, Program, absent_key, source};
+
+/// The three words of the last such comment before the case.
+fn expected(source: &str, case: &str) -> Vec<String> {
+    let before = &source[..source.find(&format!("CASE({case})")).unwrap()];
+    let comment = before.rsplit_once("/* ").unwrap().1.split_once(" */").unwrap().0;
+    comment.split(' ').map(|word| if word == "." { case } else { word }.to_owned()).collect()
+}
+
+fn finds_every_bug(file: &str, line: &str) {
+    let program = Program::build(line);
+    let (sites, source) = (program.sites(), source(file));
+    for case in program.cases() {
+        let name = program.name_of(&case);
+        let describe = |key| match sites.get(key) {
+            None if key == SiteKey::NONE => "-".to_owned(),
+            site => site
+                .map(|site| site.variable.as_ref().unwrap_or(&site.function))
+                .unwrap()
+                .replace(' ', ""),
+        };
+        let found = [format!("{:?}", name.class), describe(name.site), describe(name.object)];
+        assert_eq!(found[..], expected(&source, &case), "{case}");
+
+        let by_site = BugName { object: absent_key(), ..name };
+        let by_object =
+            (name.object != SiteKey::NONE).then_some(BugName { site: absent_key(), ..name });
+        for signature in [name, by_site].into_iter().chain(by_object) {
+            let fault = program.run(&case, Armed::For(signature));
+            assert_eq!(
+                fault.map(|fault| fault.name),
+                Some(name),
+                "{case}, armed for {signature:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn finds_bugs_in_unoptimised_c() {
+    finds_every_bug("bugs.c", "-O0 bugs.c allocators.c");
+}
+
+#[test]
+fn finds_bugs_in_optimised_c() {
+    finds_every_bug("bugs.c", "-O2 bugs.c allocators.c");
+}
+
+#[test]
+fn finds_bugs_in_unoptimised_cpp() {
+    finds_every_bug("bugs.cpp", "-O0 bugs.cpp");
+}
+
+#[test]
+fn finds_bugs_in_optimised_cpp() {
+    finds_every_bug("bugs.cpp", "-O2 bugs.cpp");
+}
+
+#[test]
+fn working_programs_never_fault() {
+    for level in ["-O0", "-O2"] {
+        for files in ["idioms.c allocators.c", "idioms.cpp"] {
+            let program = Program::build(&format!("{level} {files}"));
+            for case in program.cases() {
+                for armed in [Armed::Not, Armed::Fully] {
+                    assert_eq!(
+                        program.run(&case, armed),
+                        None,
+                        "{case} at {level}, armed {armed:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_signature_covers_its_variants() {
+    let program = Program::build("-O2 variants.c allocators.c");
+    for first in ["overrun", "dangling"] {
+        let signature = program.name_of(first);
+        for case in program.cases().iter().filter(|case| case.starts_with(first)) {
+            let fault = program.run(case, Armed::For(signature));
+            assert!(fault.is_some_and(|fault| signature.covers(fault.name)), "{case}: {fault:?}");
+        }
+    }
+}
+
+#[test]
+fn a_far_jump_counts_only_at_a_named_site() {
+    let program = Program::build("-O2 variants.c allocators.c");
+    assert_eq!(program.run("far_jump", Armed::Fully), None);
+    let signature = program.name_of("overrun");
+    let fault = program.run("far_jump", Armed::For(signature)).unwrap();
+    assert!(fault.far && fault.write && fault.name.site == signature.site);
+}
+
+#[test]
+fn a_fault_says_how_far_outside_it_reaches() {
+    let program = Program::build("-O2 bugs.c allocators.c");
+    let cases = [
+        ("heap_one_past", 1, true),
+        ("heap_one_before", 1, true),
+        ("heap_read_past", 1, false),
+        ("undersized_struct", 8, true),
+        ("stack_in_place", 291, true),
+    ];
+    for (case, extent, write) in cases {
+        let fault = program.run(case, Armed::Fully).unwrap();
+        assert_eq!((fault.extent, fault.write, fault.far), (extent, write, false), "{case}");
+    }
+}
+
+#[test]
+fn a_program_stays_dormant_without_a_name_of_its_own() {
+    let program = Program::build("-O2 bugs.c allocators.c");
+    let foreign = BugName { class: Class::Bounds, site: absent_key(), object: absent_key() };
+    for armed in [Armed::Not, Armed::For(foreign)] {
+        assert_eq!(program.run("global_in_place", armed), None);
+    }
+}
+
+#[test]
+fn random_programs_compute_the_same_and_never_fault() {
+    for seed in 1..=6 {
+        let folder = Folder::new();
+        folder.run(&format!("csmith --seed {seed} --max-funcs 4 --output random.c"));
+        let flags = format!("-O{} -w -I/usr/include/csmith random.c", seed % 4);
+        folder.run(&format!("clang-19 {flags} -o plain"));
+        // With this defined, the runtime arms every check.
+        folder.write("strict.c", "void cordon_replay_fault(void *fault) { __builtin_trap(); }");
+        folder.compile(&format!("{flags} strict.c -o checked"));
+        let [plain, checked] =
+            ["plain", "checked"].map(|name| folder.run(folder.path(name).to_str().unwrap()).stdout);
+        assert_eq!(plain, checked, "seed {seed}");
+    }
+}

@@ -1,0 +1,6 @@
+//! Builds the programs in `tests/programs` with `cordon cc`, arms them, and looks at their faults.
+
+mod builds;
+mod faults;
+mod names;
+mod rig;

@@ -1,0 +1,246 @@
+/* One planted bug to a case. The comment before each gives its class, its site's function, and its object, which is
+ * a variable or the function that allocated it. A dot stands for the case itself, and a dash for no object. */
+// NOLINTBEGIN
+#include <pthread.h>
+#include <setjmp.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "allocators.h"
+#include "probe.h"
+
+APART static void poke(char *bytes, long at) { ((volatile char *)bytes)[at] = 1; }
+APART static char peek(const char *bytes, long at) { return ((const volatile char *)bytes)[at]; }
+static inline void inlined_fill(char *to, long count) {
+    for (long at = 0; at < count; at++) to[at] = (char)(at * 3);
+}
+static const char *const long_text = "0123456789012345678901234567890123456789";
+static char global_table[24];
+static jmp_buf landing;
+
+/* Bounds poke . */
+CASE(heap_one_past) { poke(malloc(13), 13); }
+/* Bounds poke . */
+CASE(heap_one_before) { poke(malloc(32), -1); }
+/* Bounds peek . */
+CASE(heap_read_past) { peek(calloc(4, 4), 16); }
+/* Bounds poke . */
+CASE(large_block) { poke(malloc(1 << 20), 1 << 20); }
+/* Bounds poke . */
+CASE(aligned_block) { poke(aligned_alloc(256, 256), 256); }
+/* Bounds poke . */
+CASE(shrunk_block) { poke(realloc(opaque(malloc(9000)), 8990), 8990); }
+/* Bounds poke . */
+CASE(duplicated_text) { poke(strdup(opaque("abc")), 4); }
+/* Bounds inlined_fill . */
+CASE(vectorised_loop) { inlined_fill(opaque(malloc(100)), number(200)); }
+/* Bounds . . */
+CASE(undersized_struct) {
+    struct { long a, b, c; } *record = opaque(malloc(16));
+    record->c = 1;
+}
+/* Bounds poke . */
+CASE(through_wrappers) { poke(counted_malloc(20), 20); }
+/* Bounds poke . */
+CASE(through_a_pointer_to_a_wrapper) { poke(((void *(*)(size_t))opaque((void *)checked_malloc))(20), 20); }
+/* Bounds poke new_greeting */
+CASE(from_a_constructor) { poke(new_greeting(20), 20); }
+
+/* Bounds poke . */
+CASE(pool_block) {
+    struct pool pool = {malloc(4096), 0};
+    char *first = pool_alloc(&pool, 10);
+    opaque(pool_alloc(&pool, 10));
+    poke(first, 10);
+}
+/* Bounds poke . */
+CASE(nested_pool_block) {
+    static char arena[256];
+    struct pool pool = {arena, 0};
+    poke(pool_zeroed(&pool, 16), 16);
+}
+
+/* Bounds poke name */
+CASE(stack_in_a_callee) {
+    char name[10];
+    poke(name, 10);
+}
+/* Bounds poke name */
+CASE(stack_underrun) {
+    char name[16];
+    poke(name, -1);
+}
+/* Bounds . name */
+CASE(stack_in_place) {
+    volatile char name[10];
+    name[number(300)] = 1;
+}
+/* Bounds poke vla */
+CASE(variable_length_array) {
+    char name[number(10)];
+    poke(name, 10);
+}
+/* Bounds poke name */
+CASE(stack_after_a_jump) {
+    char name[10];
+    if (!setjmp(landing)) longjmp(landing, 1);
+    poke(name, 10);
+}
+/* Bounds poke global_table */
+CASE(global_in_a_callee) { poke(opaque(global_table), 24); }
+/* Bounds . global_table */
+CASE(global_in_place) { global_table[number(24)] = 1; }
+
+/* Bounds . . */
+CASE(in_memcpy) { memcpy(opaque(malloc(16)), long_text, number(17)); }
+/* Bounds . . */
+CASE(in_short_memcpy) {
+    int value;
+    memcpy(&value, opaque(calloc(1, 3)), sizeof value);
+    number(value);
+}
+/* Bounds . . */
+CASE(in_negative_memset) { memset(opaque(malloc(16)), 0, number(-1)); }
+/* Bounds . name */
+CASE(in_strcpy) {
+    char name[16];
+    opaque(strcpy(opaque(name), opaque(long_text)));
+}
+/* Bounds . . */
+CASE(in_strcat) { strcat(strcpy(opaque(malloc(8)), "abcd"), opaque("efgh")); }
+/* Bounds . . */
+CASE(in_strlen) { number(strlen(memset(opaque(malloc(8)), 'a', 8))); }
+/* Bounds . . */
+CASE(in_strcmp) { number(strcmp(memcpy(opaque(malloc(4)), long_text, 4), opaque(long_text))); }
+/* Bounds . . */
+CASE(in_sprintf) {
+    char *text = opaque(malloc(8));
+    sprintf(text, "%d-%s", 1234, (char *)opaque("abc"));
+}
+/* Bounds . . */
+CASE(in_snprintf_argument) {
+    char *text = memset(opaque(malloc(8)), 'a', 8);
+    number(snprintf(NULL, 0, "%f %.*s", 1.0, 9, text));
+}
+/* Bounds . . */
+CASE(in_sscanf) { sscanf(opaque("7 overlong"), "%*d %s", (char *)opaque(malloc(8))); }
+/* Bounds . request */
+CASE(in_read) {
+    int ends[2];
+    char request[16];
+    EXPECT(pipe(ends) == 0 && write(ends[1], long_text, 40) == 40);
+    number(read(ends[0], opaque(request), number(40)));
+}
+/* Bounds . . */
+CASE(in_fgets) { opaque(fgets(opaque(malloc(8)), number(40), fmemopen(opaque(long_text), 40, "r"))); }
+/* Bounds . . */
+CASE(in_writev) { number(writev(-1, &(struct iovec){calloc(1, 8), 64}, 1)); }
+/* Overlap . . */
+CASE(overlapping_copy) {
+    char *block = opaque(calloc(1, 32));
+    memcpy(block, block + 4, number(16));
+}
+
+/* Freed peek . */
+CASE(use_after_free) {
+    char *block = malloc(40);
+    free(opaque(block));
+    opaque(malloc(40));
+    peek(block, 0);
+}
+/* Freed poke . */
+CASE(use_after_realloc) {
+    char *block = malloc(40);
+    opaque(realloc(opaque(block), 400));
+    poke(block, 0);
+}
+/* Freed . . */
+CASE(double_free) {
+    char *block = malloc(40);
+    free(opaque(block));
+    free(opaque(block));
+}
+/* BadFree . . */
+CASE(free_of_the_middle) { free(opaque((char *)malloc(40) + 8)); }
+/* Wild poke - */
+CASE(null_pointer) { poke(opaque(NULL), 8); }
+/* Division . - */
+CASE(division_by_zero) { number(number(1) / number(0)); }
+
+/* Bounds run_machine tape */
+APART static void run_machine(const char *program) {
+    static const void *const steps[] = {&&stop, &&right, &&mark};
+    char tape[2], *head = opaque(tape);
+    goto *steps[(int)*program++];
+right:
+    head++;
+    goto *steps[(int)*program++];
+mark:
+    *head = 1;
+    goto *steps[(int)*program++];
+stop:
+    opaque(tape);
+}
+CASE(computed_goto) { run_machine(opaque("\2\1\2\1\2")); }
+
+/* Bounds poke_each . */
+APART static void poke_each(int count, ...) {
+    va_list blocks;
+    va_start(blocks, count);
+    while (count--) va_arg(blocks, char *)[(int)va_arg(blocks, double)] = 1;
+    va_end(blocks);
+}
+CASE(variadic_function) { poke_each(2, global_table, 0.0, malloc(5), 5.0); }
+
+/* Bounds poke . */
+LATE_CASE(older_block) {
+    char *block = malloc(15);
+    probe_arm();
+    poke(block, 15);
+}
+/* Freed peek . */
+LATE_CASE(older_block_freed_later) {
+    char *block = malloc(40);
+    probe_arm();
+    free(opaque(block));
+    opaque(malloc(40));
+    peek(block, 0);
+}
+/* Bounds inlined_fill line */
+LATE_CASE(event_loop) {
+    char line[32];
+    for (long turn = 0;; turn++) {
+        if (turn == 3) probe_arm();
+        inlined_fill(opaque(line), turn < 3 ? 32 : 33);
+        EXPECT(turn < 3);
+    }
+}
+/* Bounds inlined_fill . */
+LATE_CASE(straight_after_a_read) {
+    char *block = opaque(malloc(8));
+    long count = number(9);
+    probe_arm();
+    inlined_fill(block, count);
+}
+
+/* Bounds inlined_fill message */
+static void *serve_connection(void *pipes) {
+    char message[16], length;
+    int *ends = pipes;
+    while (write(ends[3], opaque(message), 1) == 1 && read(ends[0], &length, 1) == 1) inlined_fill(message, length);
+    return NULL;
+}
+LATE_CASE(waiting_thread) {
+    int ends[4];
+    char ready;
+    pthread_t thread;
+    EXPECT(pipe(ends) == 0 && pipe(ends + 2) == 0 && pthread_create(&thread, NULL, serve_connection, ends) == 0);
+    EXPECT(read(ends[2], &ready, 1) == 1);
+    probe_arm();
+    EXPECT(write(ends[1], "\21", 1) == 1 && close(ends[1]) == 0);
+    pthread_join(thread, NULL);
+}
+// NOLINTEND

@@ -1,0 +1,59 @@
+/* probe                                     lists the cases
+ * probe CASE [everything | CLASS SITE OBJECT...]   runs one. At the first fault it writes the record, and exits
+ *
+ * It takes the place of the sandbox's library, so that faults come here with no agent. */
+#include "probe.h"
+
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "cordon_runtime.h"
+
+enum { CASES_MAX = 256, NAMES_MAX = 64, FAULTED = 86 };
+
+static struct {
+    const char *name;
+    void (*run)(void);
+    bool arms_itself;
+} cases[CASES_MAX];
+static size_t case_count, name_count;
+static struct cordon_fault names[NAMES_MAX];
+static bool everything;
+
+void probe_add(const char *name, void (*run)(void), bool arms_itself) {
+    cases[case_count].name = name;
+    cases[case_count].run = run;
+    cases[case_count++].arms_itself = arms_itself;
+}
+
+void probe_arm(void) { cordon_arm(names, name_count, everything); }
+void *opaque(const void *pointer) { return (void *)pointer; }
+long number(long value) { return value; }
+
+void probe_fail(const char *condition, int line) {
+    fprintf(stderr, "line %d: expected %s\n", line, condition);
+    _exit(1);
+}
+
+void cordon_replay_fault(const struct cordon_fault *fault) {
+    _exit(write(STDOUT_FILENO, fault, sizeof *fault) == sizeof *fault ? FAULTED : 1);
+}
+
+int main(int count, char **arguments) {
+    cordon_arm(NULL, 0, false);
+    everything = count == 3;
+    for (int at = 2; at + 2 < count && name_count < NAMES_MAX; at += 3) {
+        names[name_count++] = (struct cordon_fault){.kind = strtoul(arguments[at], NULL, 10),
+                                                    .site = strtoul(arguments[at + 1], NULL, 10),
+                                                    .object = strtoul(arguments[at + 2], NULL, 10)};
+    }
+    for (size_t at = 0; at < case_count; at++) {
+        if (count == 1) puts(cases[at].name);
+        if (count == 1 || strcmp(cases[at].name, arguments[1]) != 0) continue;
+        if (!cases[at].arms_itself) probe_arm();
+        cases[at].run();
+        return 0;
+    }
+    return count != 1;
+}

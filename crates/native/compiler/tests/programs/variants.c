@@ -1,0 +1,69 @@
+/* Pairs of cases. A signature for the first must stop the second. */
+// NOLINTBEGIN
+#include <string.h>
+
+#include "allocators.h"
+#include "probe.h"
+
+APART static void poke(char *bytes, long at) { ((volatile char *)bytes)[at] = 1; }
+APART static char peek(const char *bytes, long at) { return ((const volatile char *)bytes)[at]; }
+APART static char *make(long bytes) { return opaque(malloc(bytes)); }
+static char table[8];
+
+CASE(overrun) { poke(make(10), 10); }
+CASE(overrun_at_another_site) { memset(make(10), 0, number(11)); }
+CASE(overrun_of_another_block) { poke(opaque(malloc(20)), 20); }
+CASE(overrun_of_a_global) { poke(opaque(table), 8); }
+CASE(overrun_of_a_variable) {
+    char name[8];
+    poke(name, 8);
+}
+CASE(overrun_of_a_pool_block) {
+    struct pool pool = {malloc(64), 0};
+    char *first = pool_alloc(&pool, 8);
+    opaque(pool_alloc(&pool, 8));
+    poke(first, 8);
+}
+CASE(far_jump) {
+    char *from = opaque(malloc(16)), *to = opaque(malloc(16));
+    poke(from, to - from);
+}
+
+CASE(dangling) {
+    char *block = make(4000);
+    free(block);
+    peek(block, 0);
+}
+/* The attacker frees far more than any quarantine holds, and then fills the hole with a block of their own. */
+static void flush_and_use(long bytes, long turns) {
+    char *block = make(bytes);
+    free(block);
+    for (long turn = 0; turn < turns; turn++) {
+        char *other = make(bytes);
+        if (other == block) break;
+        other[0] = 1;
+        free(other);
+    }
+    poke(block, 0);
+}
+CASE(dangling_after_a_flush) { flush_and_use(4000, 100000); }
+CASE(dangling_after_a_flush_of_small_blocks) { flush_and_use(24, 2000000); }
+CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 200); }
+CASE(dangling_into_a_pool) {
+    struct pool pool = {malloc(64), 0};
+    char *block = pool_alloc(&pool, 8);
+    free(pool.start);
+    peek(block, 0);
+}
+
+/* The optimiser merges the two stores into one. */
+APART static void either(char *left, char *right, long which) {
+    if (which) {
+        *left = 1;
+    } else {
+        *right = 1;
+    }
+}
+CASE(left_store) { either(make(8) + 8, opaque(table), number(1)); }
+CASE(right_store) { either(opaque(table), make(8) + 8, number(0)); }
+// NOLINTEND
