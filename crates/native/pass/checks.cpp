@@ -18,6 +18,22 @@ namespace {
 // One load of the shadow covers an access of up to this size, however it is aligned.
 constexpr uint64_t InlineBytesMax = 48;
 
+// A run of granules, counted from the one that an anchor points into.
+struct Granules {
+    int64_t first, end;
+
+    uint64_t count() const { return end - first; }
+    Granules with(Granules other) const { return {std::min(first, other.first), std::max(end, other.end)}; }
+};
+
+// All that an access may touch, wherever in its granule the anchor is.
+Granules granulesOf(int64_t offset, uint64_t bytes, Align alignment) {
+    int64_t first = divideFloorSigned(offset, int64_t(CORDON_GRANULE));
+    uint64_t lead = CORDON_GRANULE - std::min<uint64_t>(alignment.value(), CORDON_GRANULE);
+    // The offset's remainder may carry into the next granule.
+    return {first, first + int64_t(divideCeil(lead + bytes, CORDON_GRANULE)) + (offset % CORDON_GRANULE != 0)};
+}
+
 Value *withoutOffsets(Value *address) {
     while (auto *step = dyn_cast<GEPOperator>(address)) address = step->getPointerOperand();
     return address;
@@ -102,6 +118,7 @@ SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) co
 void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &others) const {
     constexpr size_t RememberedMax = 32;
     DenseMap<BasicBlock *, SmallVector<size_t>> checkedAfter;
+    unsigned stretch = 0;
     for (BasicBlock *block : ReversePostOrderTraversal<Function *>(&function)) {
         SmallVector<size_t> checked;
         if (!pred_empty(block)) checked = checkedAfter.lookup(*pred_begin(block));
@@ -109,7 +126,7 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
             const SmallVector<size_t> theirs = checkedAfter.lookup(other);
             erase_if(checked, [&](size_t earlier) { return !is_contained(theirs, earlier); });
         }
-        DenseMap<Value *, size_t> leaders;
+        stretch++;
         for (Instruction &instruction : *block) {
             for (Access &access : accessesOf(instruction)) {
                 APInt offset(64, 0);
@@ -128,13 +145,13 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
                 if (any_of(checked, vouches)) continue;
                 if (checked.size() == RememberedMax) checked.erase(checked.begin());
                 checked.push_back(accesses.size());
-                access.leader = leaders.try_emplace(access.anchor, accesses.size()).first->second;
+                access.stretch = stretch;
                 accesses.push_back(access);
             }
             if (isa<CallBase>(instruction) || instruction.isIntDivRem()) others.push_back(&instruction);
             if (changesWhatIsValid(instruction)) {
                 checked.clear();
-                leaders.clear();
+                stretch++;
             }
         }
         checkedAfter[block] = std::move(checked);
@@ -145,14 +162,16 @@ void Checker::run() {
     std::vector<Access> accesses;
     std::vector<Instruction *> others;
     plan(accesses, others);
-    for (Access &access : accesses) {
+    MapVector<std::pair<unsigned, Value *>, SmallVector<const Access *>> neighbours;
+    for (const Access &access : accesses) {
         Value *bytes = ConstantInt::get(Type::getInt64Ty(function.getContext()), access.bytes);
         if (access.bytes > InlineBytesMax) {
             checkRange(*access.instruction, access.address, bytes, access.writes);
         } else if (!checkAgainstVariable(*access.instruction, access.address, bytes, flagsOf(access))) {
-            checkShadow(access, accesses[access.leader]);
+            neighbours[{access.stretch, access.anchor}].push_back(&access);
         }
     }
+    for (const auto &[place, list] : neighbours) checkShadow(list);
     for (Instruction *instruction : others) {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
             checkLibraryCall(*call, *this);
@@ -160,6 +179,7 @@ void Checker::run() {
             checkDivision(*instruction);
         }
     }
+    if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return changesWhatIsValid(*each); })) checkDepth();
 }
 
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
@@ -233,7 +253,7 @@ bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *b
     Value *outside = builder.CreateOr(builder.CreateICmpUGT(offset, builder.CreateSub(size, bytes)), builder.CreateICmpUGT(bytes, size));
     builder.SetInsertPoint(rarely(outside, &access));
     // The variable's own record lets a signature that names only the variable arm the program.
-    Constant *record = unit.addSite(sites.publish(variable->site), 0, CORDON_SITE_STATIC);
+    Constant *record = unit.addSite(sites.publish(variable->site), 0, CORDON_SITE_STATIC | (variable->escapes ? CORDON_SITE_ESCAPES : 0));
     runtime.call(builder, "cordon_check_variable", {siteOf(access, 0, flags | CORDON_SITE_STATIC), address, bytes, record, start, size});
     return true;
 }
@@ -245,27 +265,45 @@ void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool
     runtime.call(builder, writes ? "cordon_check_write" : "cordon_check_read", {siteOf(access), address, bytes, base});
 }
 
-void Checker::checkShadow(Access &access, Access &leader) {
-    Value *base = baseOf(access.address);
-    IRBuilder<> builder(access.instruction);
-    if (!leader.shadow) {
-        Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
-        Value *masked = builder.CreateAnd(builder.CreatePtrToInt(access.anchor, builder.getInt64Ty()), mask);
-        leader.shadow = builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
+// `neighbours` have the same anchor and stretch. Those that lie close together share one test, before the first.
+void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
+    struct Test {
+        Granules granules;
+        SmallVector<const Access *> accesses;
+    };
+    SmallVector<Test> tests;
+    for (const Access *access : neighbours) {
+        const Granules own = granulesOf(access->offset, access->bytes, access->alignment);
+        auto *test = find_if(tests, [&](const Test &each) { return each.granules.with(own).count() <= 8; });
+        if (test == tests.end()) test = &tests.emplace_back(Test{own, {}});
+        test->granules = test->granules.with(own);
+        test->accesses.push_back(access);
     }
-    // The first byte is in this granule, or in the next if the anchor's own offset carries into it.
-    int64_t first = divideFloorSigned(access.offset, int64_t(CORDON_GRANULE));
-    uint64_t lead = CORDON_GRANULE - std::min<uint64_t>(access.alignment.value(), CORDON_GRANULE);
-    uint64_t granules = divideCeil(lead + access.bytes, CORDON_GRANULE) + (access.offset % CORDON_GRANULE != 0);
-    Value *shadow = builder.CreateConstGEP1_64(builder.getInt8Ty(), leader.shadow, CORDON_SHADOW_OFFSET + first);
-    Value *marks = bookkeeping(builder.CreateAlignedLoad(builder.getIntNTy(8 * PowerOf2Ceil(granules)), shadow, Align(1)));
-    if (!isPowerOf2_64(granules)) marks = builder.CreateAnd(marks, maskTrailingOnes<uint64_t>(8 * granules));
 
-    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), access.instruction));
-    // Calculating the address again here lets the access itself keep its addressing mode.
-    Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), access.anchor, access.offset);
-    Constant *site = siteOf(*access.instruction, access.bytes, flagsOf(access));
-    CallInst *call = runtime.call(builder, "cordon_check_access", {site, address, base});
+    Value *anchor = neighbours.front()->anchor, *base = baseOf(anchor);
+    IRBuilder<> builder(neighbours.front()->instruction);
+    Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
+    Value *masked = builder.CreateAnd(builder.CreatePtrToInt(anchor, builder.getInt64Ty()), mask);
+    Value *shadow = builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
+    for (const auto &[granules, accesses] : tests) {
+        builder.SetInsertPoint(accesses.front()->instruction);
+        Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);
+        Type *type = builder.getIntNTy(8 * PowerOf2Ceil(granules.count()));
+        Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
+        if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
+        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), accesses.front()->instruction));
+        for (const Access *access : accesses) {
+            // Calculating the address again here lets the access itself keep its addressing mode.
+            Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);
+            Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access));
+            callRarely(builder, "cordon_check_access", {site, address, base});
+        }
+    }
+}
+
+// The callee saves the integer registers, so that the path that does not call it need not.
+void Checker::callRarely(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments) const {
+    CallInst *call = runtime.call(builder, name, arguments);
     call->setCallingConv(CallingConv::PreserveMost);
     call->getCalledFunction()->setCallingConv(CallingConv::PreserveMost);
 }
@@ -282,6 +320,17 @@ void Checker::checkDivision(Instruction &division) {
     }
     builder.SetInsertPoint(rarely(traps, &division));
     runtime.call(builder, "cordon_check_division", {siteOf(division, 0, CORDON_SITE_STATIC)});
+}
+
+void Checker::checkDepth() {
+    Instruction *place = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
+    IRBuilder<> builder(place);
+    Value *limit = builder.CreateThreadLocalAddress(runtime.threadLocal("cordon_stack_limit", builder.getPtrTy()));
+    Value *isDeep = builder.CreateICmpULT(builder.CreateStackSave(), bookkeeping(builder.CreateLoad(builder.getPtrTy(), limit)));
+    builder.SetInsertPoint(rarely(isDeep, place));
+    Constant *site = unit.addSite(sites.publish(Sites::ofFunction(function)), 0, CORDON_SITE_STATIC);
+    Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
+    callRarely(builder, "cordon_check_depth", {site, frame});
 }
 
 } // namespace cordon

@@ -35,17 +35,18 @@ private:
         // `address` is `anchor` plus `offset`.
         llvm::Value *anchor = nullptr;
         int64_t offset = 0;
-        // The access whose calculation of the anchor's shadow this one uses.
-        size_t leader = 0;
-        llvm::Value *shadow = nullptr;
+        // Between accesses in the same stretch, there is no call and no branch.
+        unsigned stretch = 0;
     };
 
     llvm::SmallVector<Access, 2> accessesOf(llvm::Instruction &instruction) const;
     void plan(std::vector<Access> &accesses, std::vector<llvm::Instruction *> &others) const;
     const Variable *variableAt(llvm::Value *storage) const;
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
-    void checkShadow(Access &access, Access &leader);
+    void checkShadow(llvm::ArrayRef<const Access *> neighbours);
     void checkDivision(llvm::Instruction &division);
+    void checkDepth();
+    void callRarely(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments) const;
     unsigned flagsOf(const Access &access) const;
 
     llvm::Function &function;

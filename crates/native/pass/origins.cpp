@@ -81,6 +81,14 @@ bool fillsIn(Function &function, CallBase &call) {
     });
 }
 
+// The optimiser would turn some blocks into global variables, and so rename them. It leaves an annotated one alone.
+void keepOnHeap(CallBase &call) {
+    if (!call.getType()->isPointerTy() || call.isMustTailCall()) return;
+    IRBuilder<> builder(afterCall(call));
+    Value *none = ConstantPointerNull::get(builder.getPtrTy());
+    builder.CreateIntrinsic(Intrinsic::var_annotation, {call.getType(), none->getType()}, {&call, none, none, builder.getInt32(0), none});
+}
+
 class Marker {
 public:
     Marker(Module &module, Sites &sites)
@@ -182,6 +190,7 @@ private:
         Argument *poolBytes = listed.lookup(&function);
         Value *inherited = poolBytes || !passedOn.empty() ? originAtEntry(function) : nullptr;
         for (CallBase *call : calls) {
+            if (isLibraryAllocator(call->getCalledOperand()->getName())) keepOnHeap(*call);
             if (is_contained(passedOn, call)) {
                 setOrigin(call, inherited);
             } else if (keys.size() < CORDON_UNIT_ORIGINS_MAX && !call->isMustTailCall()) {

@@ -167,7 +167,7 @@ private:
         }
         adaptToOwnFrame(*function);
 
-        // Everything leaves the buffer at once, before any call could use it again.
+        // Everything leaves the buffer before any call of the program's could use it again.
         MapVector<Value *, SmallVector<Instruction *>> definitions;
         BasicBlock *entry = builder.GetInsertBlock();
         SwitchInst *choice = builder.CreateSwitch(function->getArg(0), entry, points.size());

@@ -154,7 +154,7 @@ SmallVector<Site, 1> Sites::of(const Instruction &instruction) const {
     return to_vector<1>(map_range(numbers, [&](size_t number) { return all[number]; }));
 }
 
-Site Sites::ofFunction(const Function &function) const {
+Site Sites::ofFunction(const Function &function) {
     Site site = siteOfSubprogram(function.getSubprogram(), function);
     site.function = StringRef(site.function).split('.').first.str();
     site.key = hashKey(site.file + " " + site.function);

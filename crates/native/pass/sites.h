@@ -35,6 +35,7 @@ public:
     // the first is the one to report.
     llvm::SmallVector<Site, 1> of(const llvm::Instruction &instruction) const;
     Site ofVariable(const llvm::AllocaInst &variable) const;
+    static Site ofFunction(const llvm::Function &function);
     static Site ofGlobal(const llvm::GlobalVariable &global);
 
     // Lists the site in the unit's table, and returns its key.
@@ -44,7 +45,6 @@ public:
 
 private:
     void nameInstruction(llvm::Instruction &instruction, Site site);
-    Site ofFunction(const llvm::Function &function) const;
 
     std::vector<Site> all;
     llvm::MapVector<uint64_t, Site> published;

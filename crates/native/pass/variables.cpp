@@ -8,6 +8,8 @@ using namespace llvm;
 namespace cordon {
 namespace {
 
+constexpr uint64_t SmallBytesMax = 16;
+
 enum class Reach { FixedOffsets, AnyOffset, Elsewhere };
 
 // How far the uses of a variable's address go.
@@ -66,14 +68,32 @@ Value *pad(AllocaInst &variable, Value *bytes, Instruction *before) {
     return start;
 }
 
+bool returnsAfterJump(const CallBase &call) {
+    StringRef name = call.getCalledOperand()->getName().ltrim('_');
+    return (name == "setjmp" || name == "sigsetjmp") && call.getType()->isIntegerTy();
+}
+
 class Publisher {
 public:
     Publisher(Instruction *start, Sites &sites, Unit &unit)
         : builder(start), runtime(*start->getModule()), sites(sites), unit(unit) {}
 
-    void addFixed(Value *storage, const Variable &variable) {
-        add(variable.site, builder.CreateConstGEP1_64(builder.getInt8Ty(), storage, variable.offset),
-            builder.getInt64(variable.bytes));
+    void addFixed(const Variables &variables) {
+        auto addEach = [&](bool small) {
+            for (const auto &[storage, variable] : variables) {
+                if (!variable.isPublished || variable.isSmall != small) continue;
+                Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), storage, variable.offset);
+                add(variable.site, start, builder.getInt64(variable.bytes));
+            }
+        };
+        addEach(false);
+        if (none_of(variables, [](const auto &entry) { return entry.second.isPublished && entry.second.isSmall; })) return;
+        Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
+        Value *isAsked = builder.CreateIsNotNull(builder.CreateAnd(mask, CORDON_RECORDS_SMALL_VARIABLES));
+        Value *earlier = hasAdded;
+        builder.SetInsertPoint(rarely(isAsked, &*builder.GetInsertPoint()));
+        addEach(true);
+        hasAdded = earlier ? earlier : isAsked;
     }
 
     void addSized(AllocaInst &variable) {
@@ -94,7 +114,7 @@ public:
             return;
         }
         bool catches = call.getCalledOperand()->getName() == "__cxa_begin_catch";
-        if (!catches && !(call.hasFnAttr(Attribute::ReturnsTwice) && call.getCalledOperand()->getName().contains("setjmp"))) return;
+        if (!catches && !returnsAfterJump(call)) return;
         builder.SetInsertPoint(afterCall(call));
         if (!catches) builder.SetInsertPoint(rarely(builder.CreateIsNotNull(&call), &*builder.GetInsertPoint()));
         runtime.call(builder, "cordon_stack_arrive", {builder.CreateStackSave()});
@@ -102,7 +122,7 @@ public:
 
     void leave(Instruction *exit) {
         if (!hasAdded) return;
-        builder.SetInsertPoint(exit);
+        builder.SetInsertPoint(isa<Constant>(hasAdded) ? exit : rarely(hasAdded, exit));
         runtime.call(builder, "cordon_stack_leave", {frame()});
     }
 
@@ -110,16 +130,17 @@ private:
     Value *frame() { return builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {}); }
 
     void add(const Site &site, Value *start, Value *bytes) {
-        Constant *record = unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC);
+        Constant *record = unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
         runtime.call(builder, "cordon_stack_add", {record, start, bytes, frame()});
-        hasAdded = true;
+        hasAdded = builder.getTrue();
     }
 
     IRBuilder<> builder;
     Runtime runtime;
     Sites &sites;
     Unit &unit;
-    bool hasAdded = false;
+    // Whether the function has put any variable on record, or null if it never does.
+    Value *hasAdded = nullptr;
 };
 
 } // namespace
@@ -130,7 +151,9 @@ Variables padGlobals(Module &module, Sites &sites, Unit &unit) {
         if (!hasKnownSize(*global)) continue;
         Variable variable{Sites::ofGlobal(*global), module.getDataLayout().getTypeAllocSize(global->getValueType())};
         global->removeDeadConstantUsers();
-        variable.isPublished = !global->hasLocalLinkage() || reachOf(*global) != Reach::FixedOffsets;
+        Reach reach = global->hasLocalLinkage() ? reachOf(*global) : Reach::Elsewhere;
+        variable.isPublished = reach != Reach::FixedOffsets;
+        variable.escapes = reach == Reach::Elsewhere;
         if (variable.isPublished) {
             global = withPadding(*global, variable.bytes);
             // The record must describe this copy, even if another ELF file's definition takes its place.
@@ -158,7 +181,10 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
         auto *storage = dyn_cast<AllocaInst>(&instruction);
         if (!storage || !storage->isStaticAlloca()) continue;
         Variable variable{sites.ofVariable(*storage), storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
-        variable.isPublished = reachOf(*storage) >= (isResumable ? Reach::AnyOffset : Reach::Elsewhere);
+        Reach reach = reachOf(*storage);
+        variable.escapes = reach == Reach::Elsewhere;
+        variable.isPublished = variable.escapes || (isResumable && reach == Reach::AnyOffset);
+        variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
         variables[storage] = std::move(variable);
     }
     // Variables are on record for the whole call, so they must not share their storage.
@@ -179,9 +205,7 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
 void publishFrame(Instruction *start, const Variables &variables, Sites &sites, Unit &unit) {
     const auto all = to_vector(make_pointer_range(instructions(*start->getFunction())));
     Publisher publisher(start, sites, unit);
-    for (const auto &[storage, variable] : variables) {
-        if (variable.isPublished) publisher.addFixed(storage, variable);
-    }
+    publisher.addFixed(variables);
     SmallVector<Instruction *> exits;
     for (Instruction *instruction : all) {
         if (auto *variable = dyn_cast<AllocaInst>(instruction); variable && !variables.contains(variable)) {

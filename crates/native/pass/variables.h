@@ -16,6 +16,9 @@ struct Variable {
     uint64_t offset = 0;
     // Whether it is padded, and the runtime is told of it. Otherwise every access to it is checked on the spot.
     bool isPublished = false;
+    bool escapes = false;
+    // Whether it is a stack variable that is published only when that is asked for.
+    bool isSmall = false;
 };
 
 // The keys are the variables' storage: globals, allocas, or in a resumed copy, pointers to its caller's allocas.

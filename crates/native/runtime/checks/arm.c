@@ -8,6 +8,8 @@ volatile uint8_t cordon_mode;
 __thread char cordon_resume_values[CORDON_RESUME_BYTES];
 uint64_t cordon_origin_keys[ORIGINS_MAX];
 uint8_t cordon_origin_roles[ORIGINS_MAX];
+uint64_t cordon_site_filter[SITE_FILTER_WORDS];
+static uint64_t next_filter[SITE_FILTER_WORDS];
 cordon_lock cordon_units_lock;
 static struct cordon_unit *units;
 /* Origin 0 is that of blocks which unchecked code allocates. */
@@ -32,14 +34,21 @@ static unsigned needs_of(const struct cordon_unit *unit) {
 }
 
 /* A unit lists its sites function by function. Each mask is written only once, because its function may be running. */
-static void arm_functions(const struct cordon_unit *unit) {
+static void arm_functions(const struct cordon_unit *unit, unsigned mode) {
     const struct cordon_site *site = unit->sites, *end = site + unit->site_count;
     for (uint32_t number = 0; number < unit->function_count; number++) {
-        uint64_t mask = CORDON_ADDRESS_MASK;
+        uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
+        bool records = mode & WATCHES_EVERYTHING;
         for (; site < end && site->function == number; site++) {
-            if (site->bytes && roles_of(site->key) & NAMED_SITE) mask = 0;
+            if (LIKELY(!roles_of(site->key))) continue;
+            if (site->bytes) mask = 0;
+            if (site->flags & CORDON_SITE_ESCAPES) records = true;
+            const struct cordon_site *first = site;
+            while (first > unit->sites && first[-1].flags & CORDON_SITE_MERGED) first--;
+            next_filter[filter_bit(first) / 64] |= 1UL << filter_bit(first) % 64;
+            cordon_site_filter[filter_bit(first) / 64] |= 1UL << filter_bit(first) % 64;
         }
-        unit->address_masks[number] = mask;
+        unit->address_masks[number] = mask | (records ? CORDON_RECORDS_SMALL_VARIABLES : 0);
     }
 }
 
@@ -63,14 +72,16 @@ static void arm_globals(const struct cordon_unit *unit, unsigned mode) {
 
 static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
     arm_origins(unit);
-    arm_functions(unit);
+    arm_functions(unit, mode);
     arm_globals(unit, mode);
 }
 
 static void enter_mode(unsigned mode) {
     if (!mode) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
+    memset(next_filter, 0, sizeof next_filter);
     for (const struct cordon_unit *unit = units; unit; unit = unit->next) arm_unit(unit, mode);
+    for (size_t at = 0; at < SITE_FILTER_WORDS; at++) cordon_site_filter[at] = next_filter[at];
     cordon_mode = mode;
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
     if (older_blocks_need_marks) cordon_watch_older_blocks();

@@ -132,6 +132,19 @@ enum mode {
     HOLDS_EVERYTHING = 8,
 };
 extern volatile uint8_t cordon_mode;
+
+/* One bit stands for many sites, by their records' addresses. It spares most checks from reading the record. */
+enum { SITE_FILTER_WORDS = 256 };
+extern uint64_t cordon_site_filter[SITE_FILTER_WORDS];
+
+static inline size_t filter_bit(const struct cordon_site *site) {
+    return (uintptr_t)site / sizeof *site % (SITE_FILTER_WORDS * 64UL);
+}
+
+static inline bool may_be_named(const struct cordon_site *site) {
+    return cordon_site_filter[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+}
+
 extern cordon_lock cordon_units_lock;
 
 enum { ORIGINS_MAX = 1 << (32 - CORDON_ORIGIN_SHIFT) };
@@ -172,6 +185,10 @@ bool cordon_find_variable(const char *address, struct object *found);
 bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);
+
+/* ---- depth.c */
+
+void cordon_depth_start(void);
 
 /* ---- faults.c */
 

@@ -63,7 +63,9 @@ static void prefer_next_object(const char *address, struct object *object) {
 }
 
 static __attribute__((noinline)) void look_closely(const struct cordon_site *site, const char *address, size_t bytes,
-                                                   const char *base, bool write, unsigned roles) {
+                                                   const char *base, bool write) {
+    site = named_site(site);
+    unsigned roles = roles_of(site->key);
     size_t judged = site->flags & CORDON_SITE_FIRST_BYTE ? 1 : bytes;
     struct object touched, meant;
     bool known = cordon_find_object(address, &touched);
@@ -71,7 +73,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     if (inside && roles & SITE_OF_FREED && in_heap(address)) {
         /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */
         uint8_t *origin = origin_roles(slot_origin(slot_at(address)));
-        if (!(*origin & NAMED_FOR_FREED)) *origin |= HELD_FOR_SITE;
+        if (!(*origin & (NAMED_FOR_FREED | HELD_FOR_SITE))) *origin |= HELD_FOR_SITE;
     }
     if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
 
@@ -94,27 +96,31 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     }
 }
 
-static inline void check(const struct cordon_site *site, const char *address, size_t bytes, const char *base,
-                         bool write) {
-    if (!bytes) return;
-    site = named_site(site);
-    unsigned roles = roles_of(site->key);
-    if (UNLIKELY(roles & NAMED_SITE || bytes > SCANNED_BYTES_MAX || !shadow_allows(address, bytes))) {
-        look_closely(site, address, bytes, base, write, roles);
-    }
+static inline __attribute__((always_inline)) bool is_clear(const struct cordon_site *site, const char *address,
+                                                           size_t bytes) {
+    return !bytes || (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX && shadow_allows(address, bytes));
 }
 
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
-    check(site, address, bytes, base, false);
+    if (UNLIKELY(!is_clear(site, address, bytes))) look_closely(site, address, bytes, base, false);
 }
 
 void cordon_check_write(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
-    check(site, address, bytes, base, true);
+    if (UNLIKELY(!is_clear(site, address, bytes))) look_closely(site, address, bytes, base, true);
 }
 
-/* Checked code calls this when a load or a store finds a mark in the shadow. */
+/* This is apart so that its caller saves only the few registers that it uses itself. */
+static COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cordon_site *site, const char *address,
+                                                                const char *base) {
+    look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+}
+
+/* Checked code calls this when a load or a store finds a mark in or beside its shadow. */
 COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base) {
-    check(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+    size_t end = (uintptr_t)address % CORDON_GRANULE + site->bytes;
+    const int8_t *shadow = shadow_of(address);
+    for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
+    if (may_be_named(site) || (*shadow && *shadow < (int)end)) look_at_access(site, address, base);
 }
 
 /* Checked code calls this when an access leaves the variable that the source says it is meant for. */
@@ -123,10 +129,14 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     struct object meant = {start, variable_bytes, variable->key, BLOCK_LIVE}, touched;
     site = named_site(site);
     if (!bytes || (site->flags & CORDON_SITE_FIRST_BYTE && contains(&meant, address, 1))) return;
-    /* A correct program may add the distance between two variables to one of them. It has then taken the addresses
-     * of both, so both are on record. */
-    bool far = cordon_find_object(start, &touched) && cordon_find_object(address, &touched) &&
-               touched.state == BLOCK_LIVE && contains(&touched, address, 1) && touched.start != start;
+    /* A correct program may add the distance between two variables to one of them, having taken both addresses.
+     * Unless everything is watched, the other may not be on record. */
+    bool far = !(cordon_mode & WATCHES_EVERYTHING) && (size_t)(address - start) >= cordon_padded_bytes(variable_bytes) &&
+               (size_t)(start - address) > CORDON_PAD_BEFORE;
+    if (cordon_find_object(address, &touched)) {
+        far = touched.state == BLOCK_LIVE && contains(&touched, address, 1) && touched.start != start;
+    }
+    far = far && variable->flags & CORDON_SITE_ESCAPES;
     if (!far || roles_of(site->key) & SITE_OF_BOUNDS) {
         cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far);
     }

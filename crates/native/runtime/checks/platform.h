@@ -8,6 +8,7 @@
 #include <stddef.h>
 #include <stdint.h>
 #include <sys/mman.h>
+#include <sys/single_threaded.h>
 #include <sys/syscall.h>
 
 #define LIKELY(condition) __builtin_expect(!!(condition), 1)
@@ -42,13 +43,20 @@ static inline void futex(cordon_lock *word, long operation, long value) {
                      : "rcx", "r10", "r11", "memory");
 }
 
+/* No thread is created while a lock is held, so a program with one thread needs no atomic instruction. */
 static inline void lock(cordon_lock *word) {
+    if (__libc_single_threaded) {
+        __atomic_signal_fence(__ATOMIC_SEQ_CST);
+        return;
+    }
     uint32_t unlocked = 0;
     if (LIKELY(__atomic_compare_exchange_n(word, &unlocked, 1, false, __ATOMIC_ACQUIRE, __ATOMIC_RELAXED))) return;
     while (__atomic_exchange_n(word, 2, __ATOMIC_ACQUIRE)) futex(word, FUTEX_WAIT_PRIVATE, 2);
 }
 
 static inline void unlock(cordon_lock *word) {
+    __atomic_signal_fence(__ATOMIC_SEQ_CST);
+    if (!__atomic_load_n(word, __ATOMIC_RELAXED)) return;
     if (UNLIKELY(__atomic_exchange_n(word, 0, __ATOMIC_RELEASE) == 2)) futex(word, FUTEX_WAKE_PRIVATE, 1);
 }
 

@@ -8,7 +8,7 @@
 
 static bool is_watched(uint64_t key) { return cordon_mode & WATCHES_EVERYTHING || roles_of(key); }
 
-static void mark(const char *start, size_t bytes) {
+static __attribute__((noinline)) void mark(const char *start, size_t bytes) {
     cordon_shadow_mark(start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
     cordon_shadow_mark_after(start + bytes, start + cordon_padded_bytes(bytes));
 }
@@ -41,7 +41,7 @@ void cordon_stack_add(const struct cordon_site *site, const char *start, size_t 
     variable->key = site->key;
     variable->frame = frame;
     __atomic_store_n(&variable->start, start, __ATOMIC_RELEASE);
-    if (UNLIKELY(is_watched(site->key))) mark(start, bytes);
+    if (UNLIKELY(cordon_mode & WATCHES_EVERYTHING || may_be_named(site)) && is_watched(site->key)) mark(start, bytes);
 }
 
 /* Later frames' records go too. They can remain only if the program switches between stacks. */

@@ -58,6 +58,7 @@ static void start(int argument_count, char **arguments, char **environment) {
     cordon_shadow_start();
     cordon_heap_start_once();
     cordon_threads_start();
+    cordon_depth_start();
     pthread_atfork(before_fork, after_fork, after_fork);
     cordon_live_start();
 }

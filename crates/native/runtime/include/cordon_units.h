@@ -27,6 +27,10 @@ static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
 /* The room for the values that a running function hands to its checked copy. */
 enum { CORDON_RESUME_BYTES = 4096 };
 
+/* Small stack variables are many, and seldom overrun. A function puts them on record only if its address mask has
+ * this bit, which is too low to affect the shadow's address. */
+enum { CORDON_RECORDS_SMALL_VARIABLES = 1 };
+
 enum cordon_site_flag {
     CORDON_SITE_WRITES = 1,
     /* Correct string routines load whole words past the end, so a plain load is judged by its first byte. */
@@ -35,6 +39,8 @@ enum cordon_site_flag {
     CORDON_SITE_MERGED = 4,
     /* The record needs no other object's bounds: it is a variable, a division, or an access to a known variable. */
     CORDON_SITE_STATIC = 8,
+    /* The record is a variable whose address other code may have. */
+    CORDON_SITE_ESCAPES = 16,
 };
 
 /* One check, or one variable, in one function's machine code. */

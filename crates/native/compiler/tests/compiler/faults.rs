@@ -91,6 +91,14 @@ fn a_signature_covers_its_variants() {
 }
 
 #[test]
+fn a_small_variable_is_watched_once_it_is_named() {
+    let program = Program::build("-O2 variants.c allocators.c");
+    let name = program.name_of("small_variable");
+    let by_object = Armed::For(BugName { site: absent_key(), ..name });
+    assert_eq!(program.run("small_variable", by_object).unwrap().name, name);
+}
+
+#[test]
 fn a_far_jump_counts_only_at_a_named_site() {
     let program = Program::build("-O2 variants.c allocators.c");
     assert_eq!(program.run("far_jump", Armed::Fully), None);

@@ -42,6 +42,12 @@ CASE(undersized_struct) {
     struct { long a, b, c; } *record = opaque(malloc(16));
     record->c = 1;
 }
+/* Bounds . . */
+CASE(block_that_one_variable_holds) {
+    static volatile char *only;
+    only = calloc(1, 20);
+    only[number(20)] = 1;
+}
 /* Bounds poke . */
 CASE(through_wrappers) { poke(counted_malloc(20), 20); }
 /* Bounds poke . */
@@ -169,6 +175,22 @@ CASE(free_of_the_middle) { free(opaque((char *)malloc(40) + 8)); }
 CASE(null_pointer) { poke(opaque(NULL), 8); }
 /* Division . - */
 CASE(division_by_zero) { number(number(1) / number(0)); }
+
+/* StackOverflow nest - */
+APART static long nest(long depth) {
+    char level[100];
+    poke(level, 0);
+    return number(depth ? nest(depth - 1) : 0) + 1;
+}
+CASE(endless_recursion) { nest(number(-1)); }
+/* StackOverflow nest - */
+static void *nest_in_a_thread(void *unused) { return (void *)nest(number(-1)); }
+CASE(endless_recursion_in_a_thread) {
+    pthread_t thread;
+    pthread_attr_t small;
+    EXPECT(pthread_attr_init(&small) == 0 && pthread_attr_setstacksize(&small, 256 << 10) == 0);
+    EXPECT(pthread_create(&thread, &small, nest_in_a_thread, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
 
 /* Bounds run_machine tape */
 APART static void run_machine(const char *program) {

@@ -131,6 +131,13 @@ CASE(arrays_in_a_loop) {
     use_stack();
 }
 
+APART static long nest(long depth) {
+    char level[1000];
+    opaque(level);
+    return number(depth ? nest(depth - 1) : 0) + 1;
+}
+CASE(deep_recursion) { EXPECT(nest(6500) == 6501); }
+
 static ucontext_t outer, inner;
 static void coroutine(void) {
     char bytes[40];

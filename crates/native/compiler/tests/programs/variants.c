@@ -24,6 +24,10 @@ CASE(overrun_of_a_pool_block) {
     opaque(pool_alloc(&pool, 8));
     poke(first, 8);
 }
+CASE(small_variable) {
+    int count;
+    poke((char *)&count, 4);
+}
 CASE(far_jump) {
     char *from = opaque(malloc(16)), *to = opaque(malloc(16));
     poke(from, to - from);
