@@ -57,6 +57,7 @@ void cordon_threads_visit(void (*visit)(const struct variables *));
 
 /* No program maps memory below this address. */
 enum { NULL_BYTES = 65536 };
+enum { SHADOW_MARK = -1 };
 
 static inline int8_t *shadow_of(const void *address) {
     return (int8_t *)(((uintptr_t)address & CORDON_ADDRESS_MASK) / CORDON_GRANULE + CORDON_SHADOW_OFFSET);
@@ -167,6 +168,15 @@ void cordon_release(struct slot slot);
 /* Marks the surroundings of the live blocks that have become watched. */
 void cordon_watch_older_blocks(void);
 bool cordon_find_block(const char *address, struct object *found);
+
+/* ---- one_way.c */
+
+/* The index is 0 if the block must have an ordinary slot. */
+struct slot cordon_one_way_take(size_t padded_bytes);
+/* Takes a slot whose block has left quarantine. */
+void cordon_one_way_finish(struct slot slot);
+/* The origin of a block whose tag has been given up, or of one of its neighbours. */
+uint32_t cordon_one_way_origin(struct slot slot);
 
 /* ---- pools.c */
 

@@ -17,7 +17,11 @@ enum {
     /* Watched blocks have regions of their own, so that their neighbours are padded too. */
     PLAIN_REGIONS = 0,
     WATCHED_REGIONS = CLASS_COUNT,
-    REGION_COUNT = 2 * CLASS_COUNT,
+    /* one_way.c manages these. Their slots are powers of two, and no thread caches them. */
+    ONE_WAY_REGIONS = 2 * CLASS_COUNT,
+    ONE_WAY_COUNT = 18,
+    ONE_WAY_SLOT_MIN = 32,
+    REGION_COUNT = ONE_WAY_REGIONS + ONE_WAY_COUNT,
     BIN_SLOTS = 31,
 };
 #define BLOCK_BYTES_MAX ((1UL << 34) - 1)

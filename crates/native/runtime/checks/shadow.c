@@ -3,7 +3,7 @@
 
 #include "checks.h"
 
-enum { MARK = -1, CHUNK_SHIFT = 20, CLEAR_BY_KERNEL_BYTES = 64 << 10 };
+enum { CHUNK_SHIFT = 20, CLEAR_BY_KERNEL_BYTES = 64 << 10 };
 #define SHADOW_BYTES ((CORDON_ADDRESS_MASK + 1) / CORDON_GRANULE)
 
 /* The shadow becomes writable a chunk at a time, because some crash handlers write to every writable page. */
@@ -45,14 +45,14 @@ static inline void fill(int8_t *shadow, int8_t value, size_t count) {
 static size_t granules(size_t bytes) { return (bytes + CORDON_GRANULE - 1) / CORDON_GRANULE; }
 
 void cordon_shadow_mark(const char *start, size_t bytes) {
-    if (bytes && make_writable(shadow_of(start), granules(bytes))) fill(shadow_of(start), MARK, granules(bytes));
+    if (bytes && make_writable(shadow_of(start), granules(bytes))) fill(shadow_of(start), SHADOW_MARK, granules(bytes));
 }
 
 void cordon_shadow_mark_after(const char *end, const char *limit) {
     size_t partial = (uintptr_t)end % CORDON_GRANULE, count = granules(limit - end + partial);
     int8_t *shadow = shadow_of(end);
     if (!make_writable(shadow, count)) return;
-    fill(shadow, MARK, count);
+    fill(shadow, SHADOW_MARK, count);
     if (partial) *shadow = (int8_t)partial;
 }
 
@@ -86,5 +86,5 @@ void cordon_shadow_start(void) {
     }
     madvise(start, bytes, MADV_DONTDUMP);
     madvise(start, bytes, MADV_NOHUGEPAGE);
-    memset(start, MARK, null_bytes);
+    memset(start, SHADOW_MARK, null_bytes);
 }

@@ -11,6 +11,8 @@ enum {
     /* Only this much of a huge freed block is marked, because the marks take an eighth as much memory. */
     MARKED_BYTES_MAX = 16 << 20,
     QUARANTINE_BLOCKS_MAX = 1 << 18,
+    /* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
+    PREFETCH_BLOCKS = 8,
 };
 
 /* When a quarantine is full, its oldest block is reused. */
@@ -21,10 +23,18 @@ struct quarantine {
 
 /* Named origins have a quarantine of their own, so that other blocks cannot flush it. */
 static struct quarantine for_named, for_others;
-enum { NAMED_BYTES_MAX = 8 << 20, DETECTOR_BYTES_MAX = 8 << 20, BRIEF_BYTES_MAX = 256 << 10 };
+enum { NAMED_BYTES_MAX = 4 << 20, DETECTOR_BYTES_MAX = 8 << 20, BRIEF_BYTES_MAX = 64 << 10 };
+/* A named origin's blocks that are older than its signature have ordinary slots. Up to this much of those is never
+ * used again. */
+enum { ABANDONED_BYTES_MAX = 2 << 20 };
+static size_t abandoned_bytes;
 cordon_lock cordon_quarantine_lock;
 
-static bool is_watched(uint32_t origin) { return cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin); }
+static bool is_watched(uint32_t origin) {
+    return cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+}
+
+static bool is_one_way(struct slot slot) { return slot.region >= &cordon_regions[ONE_WAY_REGIONS]; }
 static bool in_watched_region(struct slot slot) { return slot.region >= &cordon_regions[WATCHED_REGIONS]; }
 
 /* AddressSanitizer lets a program use one byte of an empty block, so we must too. */
@@ -37,8 +47,10 @@ static void mark_surroundings(struct slot slot) {
     cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, PAGE_BYTES));
 }
 
+static size_t with_padding(size_t bytes) { return bytes + PAD_BYTES_MIN + smaller(bytes / 8, PAD_BYTES_MAX); }
+
 static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
-    if (watched) bytes += PAD_BYTES_MIN + smaller(bytes / 8, PAD_BYTES_MAX) - 1;
+    if (watched) bytes = with_padding(bytes) - 1;
     if (bytes > BLOCK_BYTES_MAX) return REGION_COUNT;
     unsigned size_class = class_for(bytes);
     if (alignment > 16) {
@@ -51,11 +63,22 @@ static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
 
 static void take_back(void *block) { cordon_release(slot_at(block)); }
 
+static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, bool watched) {
+    struct slot slot = {NULL, 0};
+    if (bytes > BLOCK_BYTES_MAX || (watched && cordon_undo_refuses(origin_key(origin)))) return slot;
+    if (watched && *origin_roles(origin) & NAMED_FOR_FREED) {
+        lock(&cordon_quarantine_lock);
+        slot = cordon_one_way_take(with_padding(bytes) > alignment ? with_padding(bytes) : alignment);
+        unlock(&cordon_quarantine_lock);
+        if (slot.index) return slot;
+    }
+    unsigned region = region_for(bytes, alignment, watched);
+    return region < REGION_COUNT ? take_slot(region) : slot;
+}
+
 void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool watched = cordon_mode && is_watched(origin);
-    bool refused = watched && cordon_undo_refuses(origin_key(origin));
-    unsigned region = bytes <= BLOCK_BYTES_MAX && !refused ? region_for(bytes, alignment, watched) : REGION_COUNT;
-    struct slot slot = region < REGION_COUNT ? take_slot(region) : (struct slot){NULL, 0};
+    struct slot slot = slot_for(bytes, alignment, origin, watched);
     if (!slot.index) {
         errno = ENOMEM;
         return NULL;
@@ -71,9 +94,20 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
 
 static size_t marked_bytes(struct slot slot) { return smaller(slot.region->slot_bytes, MARKED_BYTES_MAX); }
 
+/* Clears a plain slot's shadow from the granule of `from` on, except what guards the next block. */
+static void clear_marks(struct slot slot, size_t from) {
+    from = round_down(from, CORDON_GRANULE);
+    cordon_shadow_clear(slot_start(slot) + from, smaller(slot.region->slot_bytes - from, MARKED_BYTES_MAX));
+    struct slot next = {slot.region, slot.index + 1};
+    if (next.index < slot.region->used && slot_state(next) == BLOCK_MARKED && is_watched(slot_origin(next))) {
+        cordon_shadow_mark_after(slot_start(next) - 1, slot_start(next));
+    }
+}
+
 static void restore_marks(void *block) {
     struct slot slot = slot_at(block);
-    cordon_shadow_clear(block, in_watched_region(slot) ? block_bytes(slot) : marked_bytes(slot) - CORDON_GRANULE);
+    if (in_watched_region(slot)) cordon_shadow_clear(block, block_bytes(slot));
+    if (!in_watched_region(slot)) clear_marks(slot, 0);
     if (slot_state(slot) == BLOCK_MARKED) mark_surroundings(slot);
 }
 
@@ -89,7 +123,9 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     bool watched = is_watched(origin), large = bytes >= PAGE_BYTES && bytes <= BLOCK_BYTES_MAX;
     if (!large && (watched || bytes > BLOCK_BYTES_MAX || cordon_mode & HOLDS_EVERYTHING)) return false;
     if (slot_state(slot) != (watched ? BLOCK_MARKED : BLOCK_LIVE)) return false;
-    if (slot.region - cordon_regions != region_for(bytes, 16, watched)) return false;
+    bool fits = is_one_way(slot) ? with_padding(bytes) - slot.region->slot_bytes / 2 - 1 < slot.region->slot_bytes / 2
+                                 : slot.region - cordon_regions == region_for(bytes, 16, watched);
+    if (!fits) return false;
     size_t kept = round_down(smaller(bytes, block_bytes(slot)), CORDON_GRANULE);
     if (cordon_undo_open()) log_tag(slot, watched);
     set_tag(slot, bytes, origin, slot_state(slot));
@@ -102,9 +138,16 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
 
 /* A watched region's free slots stay marked, since each allocation there sets its own marks. */
 static void reuse(struct slot slot) {
-    if (!in_watched_region(slot) && *shadow_of(slot_start(slot))) {
-        cordon_shadow_clear(slot_start(slot), marked_bytes(slot) - CORDON_GRANULE);
+    if (is_one_way(slot)) {
+        cordon_one_way_finish(slot);
+        return;
     }
+    if (*origin_roles(slot_origin(slot)) & NAMED_FOR_FREED && !in_watched_region(slot) &&
+        abandoned_bytes + slot.region->slot_bytes <= ABANDONED_BYTES_MAX) {
+        abandoned_bytes += slot.region->slot_bytes;
+        return;
+    }
+    if (!in_watched_region(slot) && *shadow_of(slot_start(slot))) clear_marks(slot, 0);
     recycle_slot(slot);
 }
 
@@ -119,6 +162,12 @@ static void hold(struct quarantine *quarantine, struct slot slot, size_t bytes_m
         quarantine->bytes -= oldest.region->slot_bytes;
         reuse(oldest);
     }
+    if (quarantine->count > PREFETCH_BLOCKS) {
+        char *soon = quarantine->blocks[(quarantine->first + PREFETCH_BLOCKS) % QUARANTINE_BLOCKS_MAX];
+        __builtin_prefetch(soon);
+        __builtin_prefetch(shadow_of(soon));
+        __builtin_prefetch(slot_tag(slot_at(soon)));
+    }
     quarantine->blocks[(quarantine->first + quarantine->count++) % QUARANTINE_BLOCKS_MAX] = slot_start(slot);
     quarantine->bytes += slot.region->slot_bytes;
     unlock(&cordon_quarantine_lock);
@@ -130,7 +179,7 @@ static bool is_named_for_freed(struct slot slot) {
 
 static void hold_or_recycle(struct slot slot) {
     unsigned mode = cordon_mode;
-    if (is_named_for_freed(slot)) {
+    if (is_named_for_freed(slot) || is_one_way(slot)) {
         hold(&for_named, slot, NAMED_BYTES_MAX);
     } else if (mode & WATCHES_EVERYTHING) {
         hold(&for_others, slot, DETECTOR_BYTES_MAX);
@@ -145,13 +194,12 @@ static void finish_release(void *block) { hold_or_recycle(slot_at(block)); }
 
 void cordon_release(struct slot slot) {
     char *start = slot_start(slot);
-    bool marks = is_named_for_freed(slot) || cordon_mode & WATCHES_EVERYTHING;
+    bool marks = is_named_for_freed(slot) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
     if (cordon_undo_open()) log_tag(slot, marks || slot_state(slot) == BLOCK_MARKED);
     if (slot_state(slot) == BLOCK_MARKED) {
         cordon_pools_release(start, block_bytes(slot));
-        /* The last granule is left alone, because it may guard the next block against an underrun. */
-        size_t from = round_down(block_bytes(slot), CORDON_GRANULE), rest = slot.region->slot_bytes - from;
-        if (!in_watched_region(slot)) cordon_shadow_clear(start + from, smaller(rest - CORDON_GRANULE, 2 * PAGE_BYTES));
+        size_t end = usable_bytes(slot);
+        if (!in_watched_region(slot) && *shadow_of(start + end)) clear_marks(slot, end);
     }
     if (marks) cordon_shadow_mark(start, marked_bytes(slot));
     /* A rewind may bring the block back, so until the commit nothing else can have it. */
@@ -181,9 +229,11 @@ void cordon_watch_older_blocks(void) {
 
 bool cordon_find_block(const char *address, struct object *found) {
     struct slot slot = slot_at(address);
-    if (!slot.index || !*slot_tag(slot)) {
-        *found = (struct object){.state = BLOCK_FREE};
-        return false;
+    if (!slot.index) return false;
+    if (!*slot_tag(slot)) {
+        uint32_t origin = is_one_way(slot) ? cordon_one_way_origin(slot) : 0;
+        *found = (struct object){slot_start(slot), slot.region->slot_bytes, origin_key(origin), BLOCK_FREE};
+        return origin;
     }
     /* The reciprocal rounds up, which in a slot of gigabytes can matter. */
     if (slot_start(slot) > address) slot.index--;

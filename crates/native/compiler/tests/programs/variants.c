@@ -1,5 +1,6 @@
 /* Pairs of cases. A signature for the first must stop the second. */
 // NOLINTBEGIN
+#include <stdio.h>
 #include <string.h>
 
 #include "allocators.h"
@@ -41,6 +42,7 @@ CASE(dangling) {
 /* The attacker frees far more than any quarantine holds, and then fills the hole with a block of their own. */
 static void flush_and_use(long bytes, long turns) {
     char *block = make(bytes);
+    probe_arm();
     free(block);
     for (long turn = 0; turn < turns; turn++) {
         char *other = make(bytes);
@@ -48,11 +50,14 @@ static void flush_and_use(long bytes, long turns) {
         other[0] = 1;
         free(other);
     }
+    long pages = 0;
+    EXPECT(fscanf(fopen("/proc/self/statm", "r"), "%*d %ld", &pages) == 1 && pages * 4096 < 32 << 20);
     poke(block, 0);
 }
-CASE(dangling_after_a_flush) { flush_and_use(4000, 100000); }
+CASE(dangling_after_a_flush) { flush_and_use(4000, 20000); }
 CASE(dangling_after_a_flush_of_small_blocks) { flush_and_use(24, 2000000); }
-CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 200); }
+CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 100); }
+LATE_CASE(dangling_older_block_after_a_flush) { flush_and_use(4000, 20000); }
 CASE(dangling_into_a_pool) {
     struct pool pool = {malloc(64), 0};
     char *block = pool_alloc(&pool, 8);
