@@ -2,7 +2,7 @@
 
 use cordon_native::{BugName, Class, SiteKey};
 
-use crate::rig::{Armed, Folder, Program, absent_key, source};
+use crate::rig::{Armed, Folder, INCLUDE, Program, absent_key, source};
 
 /// The three words of the last such comment before the case.
 fn expected(source: &str, case: &str) -> Vec<String> {
@@ -139,9 +139,7 @@ fn random_programs_compute_the_same_and_never_fault() {
         folder.run(&format!("csmith --seed {seed} --max-funcs 4 --output random.c"));
         let flags = format!("-O{} -w -I/usr/include/csmith random.c", seed % 4);
         folder.run(&format!("clang-19 {flags} -o plain"));
-        // With this defined, the runtime arms every check.
-        folder.write("strict.c", "void cordon_replay_fault(void *fault) { __builtin_trap(); }");
-        folder.compile(&format!("{flags} strict.c -o checked"));
+        folder.compile(&format!("{flags} {INCLUDE} arm_everything.c -o checked"));
         let [plain, checked] =
             ["plain", "checked"].map(|name| folder.run(folder.path(name).to_str().unwrap()).stdout);
         assert_eq!(plain, checked, "seed {seed}");

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use cordon_native::{BugName, FAULT_BYTES, Fault, Sites, SitesError};
 
-use crate::rig::{Armed, Folder, Program, absent_key, source, succeeds};
+use crate::rig::{Armed, Folder, INCLUDE, Program, absent_key, source, succeeds};
 
 fn names(program: &Program) -> Vec<(String, BugName)> {
     program.cases().into_iter().map(|case| (case.clone(), program.name_of(&case))).collect()
@@ -56,10 +56,10 @@ fn a_merged_access_answers_to_each_of_its_keys() {
 fn sites_and_variables_that_share_a_position_differ() {
     const DRIVER: &str = r#"
         #include <setjmp.h>
-        #include <stdio.h>
+        #include <stddef.h>
         int LLVMFuzzerTestOneInput(const unsigned char *data, size_t size);
         static jmp_buf next;
-        void cordon_replay_fault(const void *fault) { fwrite(fault, 32, 1, stdout); longjmp(next, 1); }
+        void after_fault(void) { longjmp(next, 1); }
         int main(void) {
             for (volatile int route = 0; route < 16384; route++) {
                 if (!setjmp(next)) LLVMFuzzerTestOneInput((unsigned char[]){'R', route >> 8, route, 16 + route % 240}, 4);
@@ -68,7 +68,7 @@ fn sites_and_variables_that_share_a_position_differ() {
     let folder = Folder::new();
     folder.write("driver.c", DRIVER);
     folder.write("harness.c", include_str!("../../../../../services/fresh/harness.c"));
-    folder.compile("-O2 driver.c harness.c -o fresh");
+    folder.compile(&format!("-O2 {INCLUDE} arm_everything.c driver.c harness.c -o fresh"));
     let records = succeeds(&mut Command::new(folder.path("fresh"))).stdout;
     let names = records
         .as_chunks::<FAULT_BYTES>()

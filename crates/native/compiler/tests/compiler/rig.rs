@@ -9,7 +9,7 @@ use cordon_native::{BugName, Fault, SiteKey, Sites};
 use tempfile::TempDir;
 
 const FAULTED: i32 = 86;
-const INCLUDE: &str = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/../runtime/include");
+pub const INCLUDE: &str = concat!("-I", env!("CARGO_MANIFEST_DIR"), "/../runtime/include");
 
 pub fn source(name: &str) -> String {
     fs::read_to_string(programs().join(name)).unwrap()

@@ -41,7 +41,6 @@ void cordon_replay_fault(const struct cordon_fault *fault) {
 }
 
 int main(int count, char **arguments) {
-    cordon_arm(NULL, 0, false);
     everything = count == 3;
     for (int at = 2; at + 2 < count && name_count < NAMES_MAX; at += 3) {
         names[name_count++] = (struct cordon_fault){.kind = strtoul(arguments[at], NULL, 10),
