@@ -1,6 +1,6 @@
 //! Tells when a connection should make room, because the API is full.
 //!
-//! Checks that wait would otherwise keep out detectors, operators and other proxies. Only a connection
+//! Checks and detections that wait would otherwise keep out every other client. Only a connection
 //! that closes after one request can make room by ending its call.
 
 use std::future::pending;

@@ -141,7 +141,8 @@ async fn route(
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
             let read = read_body(body, 0, bytes_max, &agent.detections.reading, pending()).await;
             let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
-            let outcome = agent.detect(service, &body).await;
+            let give_way = crowding::keeps_others_out(agent, keep_alive);
+            let outcome = agent.detect(service, &body, give_way).await;
             if matches!(outcome, DetectionOutcome::HostReply(Reply::Revoked)) {
                 agent.guard.unsynced_lifts.wait().await;
             }
