@@ -288,6 +288,10 @@ impl Status {
         let unprotected = self.unprotected.len() - self.wire_versions.len();
         let verb = if unprotected == 1 { "is" } else { "are" };
         let hosts = format!("{unprotected} of {} hosts {verb} not protected", self.hosts);
+        // A member that cannot vote, as with a failing disk, uses up as much tolerance as one that is down.
+        let is_protected = |host| self.unprotected.iter().all(|it| it.host != host);
+        let idle = self.members.iter().filter(|it| it.state == "paused" && is_protected(it.host));
+        let idle = idle.count();
         // There are as many archivists as seats, so this means that fewer than 2f+1 have the whole
         // log.
         let is_thin = |it: &Archive| 3 * it.complete.len() < 2 * it.archivists.len();
@@ -300,6 +304,10 @@ impl Status {
             (!self.wire_versions.is_empty(), versions.as_str()),
             (unprotected > tolerated, hosts.as_str()),
             (self.paused, "too few members can vote, so no new exploit can be confirmed"),
+            (
+                !self.paused && unprotected <= tolerated && unprotected + idle > tolerated,
+                "a member is running but cannot vote; `paused_because` in its own status says why",
+            ),
             (self.stale, "the current log could not be read, so this status may be out of date"),
             (
                 self.too_few_witnesses,
