@@ -110,10 +110,8 @@ class Pair:
         await asyncio.gather(*map(t.answering, t.fleet.hosts))
         added = [entry for entry in (await t.follow())[self.before :] if entry.effective]
         for kind, argument in self.effects:
-            # `host leave` expels a member that the others can spare.
-            kinds = (kind, "expel") if (kind, argument) == ("leave", self.member) else (kind,)
             saved = any(
-                entry.kind in kinds and (argument is None or entry.fields[2] in self.aliases(kind, argument)) for entry in added
+                entry.kind == kind and (argument is None or entry.fields[2] in self.aliases(kind, argument)) for entry in added
             )
             t.expect("returned_is_saved", saved, f"in {self.names}, {kind} succeeded and is not in the log")
         await settle(t)

@@ -250,18 +250,14 @@ pub enum Host {
         #[command(flatten)]
         host: WithFleetOptions<HostChanges>,
     },
-    /// Remove hosts for good. A member is shut out at once, if the others have a quorum without it
+    /// Remove hosts for good. A member votes, and sees new exploits, until its seat is filled
     Leave {
         /// The hosts' names or ids
         #[arg(value_name = "HOST", required = true)]
         hosts: Vec<String>,
-        /// Do not wait for a host's detections to be confirmed, or for a member's seat to be filled
+        /// Shut a member out at once, as after a break-in. Its empty seat counts as a faulty member's
         #[arg(long)]
         now: bool,
-        /// Let a member vote, and see new exploits, until its seat is filled. The committee then
-        /// tolerates f faults throughout
-        #[arg(long, conflicts_with = "now")]
-        when_replaced: bool,
         /// Do not wait for 2f+1 members to say that they vote, and hold the log and its evidence
         #[arg(long)]
         force: bool,

@@ -22,7 +22,7 @@ use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::outcome::await_outcome;
-use crate::commands::removal::{ShutOut, approve_safely, remove_host, submit_safely};
+use crate::commands::removal::{approve_safely, submit_safely};
 use crate::commands::services::{enrol, import};
 use crate::commands::submit::{
     AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
@@ -226,16 +226,12 @@ fn host(command: Host) -> Result<()> {
                 submit_safely(session, Command::Update { host, record }, force)
             })
         }
-        Host::Leave { hosts, now, when_replaced, force, options } => {
-            let when = match (now, when_replaced) {
-                (true, _) => ShutOut::Now,
-                (_, true) => ShutOut::WhenReplaced,
-                _ => ShutOut::NowIfSpared,
-            };
+        Host::Leave { hosts, now, force, options } => {
             let mut session = options.connect()?;
             let ids = hosts.iter().map(|host| find_host(session.chain().fleet(), host));
             ids.collect::<Result<Vec<_>>>()?.into_iter().try_for_each(|host| {
-                let index = remove_host(&mut session, host, when, force)?;
+                let command = if now { Command::Expel(host) } else { Command::Leave(host) };
+                let index = submit_safely(&mut session, command, force)?;
                 options.print_entry(&session, index)
             })
         }

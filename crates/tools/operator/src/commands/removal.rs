@@ -17,72 +17,6 @@ use crate::commands::submit::{PendingCommand, approve, submit_checked};
 use crate::founding::room::lack_of_room_without;
 use crate::limits;
 
-/// When a member that is removed loses its vote, and stops seeing new exploits.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ShutOut {
-    Now,
-    /// At once if the others have a quorum without it, and otherwise when it is replaced.
-    NowIfSpared,
-    WhenReplaced,
-}
-
-/// Removes `host`, and returns the command's entry once the host may be switched off.
-pub(crate) fn remove_host(
-    session: &mut Session,
-    host: HostId,
-    when: ShutOut,
-    force: bool,
-) -> Result<LogIndex> {
-    if when == ShutOut::Now {
-        return submit_safely(session, Command::Expel(host), force);
-    }
-    let (leave, expel) = (Command::Leave(host), Command::Expel(host));
-    if when == ShutOut::NowIfSpared && session.chain().committee().has(host) {
-        // The check is repeated if another operator's command comes first.
-        let outcome = submit_checked(session, expel.clone(), |it| {
-            wait_before(it, &leave, force)?;
-            ensure!(can_spare(it, host), VoteIsNeeded);
-            Ok(())
-        });
-        if !outcome.as_ref().is_err_and(|error| error.is::<VoteIsNeeded>()) {
-            let index = outcome?;
-            await_successor(session, host)?;
-            return wait_after(session, &expel, force).map(|()| index);
-        }
-        let name = session.history().name(host);
-        eprintln!("the others have no quorum without {name}, so it votes until it is replaced");
-    }
-    submit_safely(session, leave, force)
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("the others have no quorum without that member")]
-struct VoteIsNeeded;
-
-/// Whether 2f+1 members other than `member` say now that they vote.
-fn can_spare(session: &mut Session, member: HostId) -> bool {
-    let others = Vec::from_iter(session.chain().committee().others(member));
-    let answers = session.query_presence(&others, limits::THOROUGH_PASSES);
-    let committee = session.chain().committee();
-    let votes = |it: &&Presence| it.epoch == committee.epoch() && !it.paused && !it.lost;
-    answers.values().filter(votes).count() >= committee.quorum()
-}
-
-/// Waits until the seat of `host`, which has been shut out, is filled. Until then the committee
-/// tolerates one fault fewer.
-fn await_successor(session: &mut Session, host: HostId) -> Result<()> {
-    let (deadline, name) = (Instant::now() + limits::REMOVAL_TIMEOUT, session.history().name(host));
-    while session.chain().committee().has(host) {
-        ensure!(
-            !session.chain().nominees().is_empty() && Instant::now() < deadline,
-            "{name} has left, but no host has taken its seat, so the committee tolerates one fault \
-             fewer. Keep its disk, start or add eligible hosts, and run `cordon rotate`"
-        );
-        session.poll_log();
-    }
-    Ok(())
-}
-
 /// Puts `command` in the log, and returns its entry once any host that it removes may be switched
 /// off. With `force`, this waits only for a leaving member's seat to be filled.
 pub(crate) fn submit_safely(
@@ -109,10 +43,6 @@ pub(crate) fn approve_safely(
     session.catch_up();
     pending.ensure_not_in_log(session).and(waited)?;
     let index = approve(session, pending, path)?;
-    // A draft does not say whether it was made with `--now`, so this waits as the default does.
-    if let (&Command::Expel(host), false) = (&command, force) {
-        await_successor(session, host)?;
-    }
     wait_after(session, &command, force).map(|()| index)
 }
 

@@ -1,6 +1,7 @@
 //! Open bugs. Each test is expected to panic at its last assertion, and so fails if its control does
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
+mod leaving_member;
 mod long_backlog;
 mod padded_few;
 mod padded_proofs;

@@ -29,12 +29,13 @@ fn gets_exploit(command: fn(HostId) -> Command) -> Result<bool, Broken> {
 }
 
 #[test]
-fn a_member_gets_new_candidates_until_it_is_shut_out() {
-    assert!(gets_exploit(Command::Leave).unwrap(), "the control, with `--when-replaced`");
-    assert!(!gets_exploit(Command::Expel).unwrap(), "operator-19: it is sent the exploit");
+#[should_panic(expected = "operator-19: it is sent the exploit")]
+fn a_member_that_was_told_to_leave_gets_no_new_candidate() {
+    assert!(!gets_exploit(Command::Expel).unwrap(), "the control, with `--now`");
+    assert!(!gets_exploit(Command::Leave).unwrap(), "operator-19: it is sent the exploit");
 }
 
-/// This is why a member is shut out only if the others have a quorum without it.
+/// This is why the bug above cannot be fixed.
 #[test]
 fn with_f_other_members_down_nothing_is_confirmed_without_the_one_that_is_leaving() {
     let is_confirmed = |command: fn(HostId) -> Command| -> Result<bool, Broken> {
