@@ -17,6 +17,7 @@ class Registry(Copyable):
         self.names, self.rank_keys = [f"host-{host}" for host in self.hosts], list(self.hosts)
         self.operators = {f"operator-{n}": operator for n, operator in enumerate(roster.operators)}
         self.changed_at, self.identities = {}, {host.identity for host in roster.hosts}
+        self.keys_held = {(n, host.identity) for n, host in self.hosts.items()}
         self.needed, self.tokens, self.leaving = roster.operators_needed, {}, set()
 
     def signing_keys(self, operators=None):
@@ -28,6 +29,7 @@ class Registry(Copyable):
     def enrol(self, name, record, rank_key):
         self.hosts[len(self.names)] = record
         self.identities.add(record.identity)
+        self.keys_held.add((len(self.names), record.identity))
         self.names.append(name)
         self.rank_keys.append(rank_key)
 
@@ -76,6 +78,7 @@ class Registry(Copyable):
         if effective := is_enrolled_there and self.are_distinct((self.hosts | {host: record}).values()):
             self.hosts[host], self.changed_at[host] = record, index
             self.identities.add(record.identity)
+            self.keys_held.add((host, record.identity))
         return effective
 
     def token(self, argument, randomness):

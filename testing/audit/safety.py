@@ -37,7 +37,9 @@ def verified(h):
             if len(reports) != h.f + 1 or any(a >= b for (a, _), (b, _) in zip(reports, reports[1:])):
                 yield f"a candidate for entry {index} has not exactly f+1 reports, in ascending order"
             statement = report(entry.raw[1:], data)
-            good = {n for n, seal in reports if sealed_by(h.roster.hosts[n].identity, seal, h.roster.fleet, statement)}
+            # Restored evidence may have reporters that joined after the entry.
+            seals, keys = dict(reports), h.chain.registry.keys_held
+            good = {n for n, key in keys if n in seals and sealed_by(key, seals[n], h.roster.fleet, statement)}
             epochs = entry.epoch, max(entry.epoch - 1, 0)
             if len(outside := max((good - h.chain.committees[it].keys() for it in epochs), key=len)) <= h.f:
                 yield f"entry {index} has {len(outside)} sound reports from outside its committee, and {len(good)} in all"

@@ -28,7 +28,7 @@ def requests():
 
 @fixed_bug("agent-21", gates=True, needs=["nftables"])
 def case():
-    fleet, request = FoundedFleet(hosts=7), WORK / "request"
+    fleet, request = FoundedFleet(hosts=6), WORK / "request"
     request.write_bytes(bug(1))
     fleet.confirm(bug(1))
     config = tomllib.loads(fleet.config.read_text())

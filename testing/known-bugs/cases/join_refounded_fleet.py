@@ -18,15 +18,15 @@ def claims_falsely(old, name, port, keeps_key):
     if keeps_key:
         shutil.copy(old.folder / "alice.key", folder)
     words = "--operator", "alice", "--dir", folder, "--listen", f"{old.ip}:{port}", "--committee", 4
-    token = founding_token(spawn("init", *words, "--datacenter", "home=7"), folder)
-    joins = each(lambda number: old.join(token, number, "--timeout", "10s"), range(7))
+    token = founding_token(spawn("init", *words, "--datacenter", "home=6"), folder)
+    joins = each(lambda number: old.join(token, number, "--timeout", "10s"), range(6))
     say(summary(joins[0]))
     return any(join.returncode == 0 for join in joins) and not eventually((folder / "roster").exists)
 
 
 @fixed_bug("operator-23", gates=True)
 def case():
-    old = FoundedFleet(hosts=7)
+    old = FoundedFleet(hosts=6)
     old.stop()
     assert not claims_falsely(old, "new-key", 7300, keeps_key=False)
     expect(not claims_falsely(old, "same-key", 7301, keeps_key=True), "no host claims to have joined a fleet in vain")

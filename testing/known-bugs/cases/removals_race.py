@@ -12,11 +12,11 @@ from rig.verdict import expect, fixed_bug, say
 
 @fixed_bug("operator-37")
 def case():
-    fleet = FoundedFleet(hosts=14, committee=7)
+    fleet = FoundedFleet(hosts=12, committee=7)
     (dead, one, other, *_), spares = fleet.split()
     each(lambda host: host.kill(), [dead, *spares])
     commands = [spawn("host", "leave", it.name, "--now", "--config", fleet.config) for it in (one, other)]
     wait_for(lambda: all(it.poll() is not None or "waiting:" in it.said() for it in commands))
     say([it.said() for it in commands])
     assert any(it.poll() == 0 for it in commands)
-    expect(len(fleet.query("host", "list")) == 13, "only one of the two members is removed")
+    expect(len(fleet.query("host", "list")) == 11, "only one of the two members is removed")

@@ -32,7 +32,7 @@ def shows_token(command, folder, token):
 @fixed_bug("operator-25", gates=True)
 def case():
     folder = WORK / "fleet"
-    init = spawn("init", "--dir", folder, "--listen", "127.0.0.1:7399", "--committee", 4, "--datacenter", "home=7")
+    init = spawn("init", "--dir", folder, "--listen", "127.0.0.1:7399", "--committee", 4, "--datacenter", "home=6")
     token = founding_token(init, folder)
     printed = wait_for(lambda: re.search(r"(cordon join .*)\n", init.said()))[1]
     assert not shows_token("cordon join - --dir HOME --name NAME --address IP:PORT", folder, token)

@@ -291,6 +291,22 @@ fn a_receiver_that_crashes_just_as_it_meets_a_fast_clock_acts_on_the_datagram_on
     }
 }
 
+/// An open bug: see `testing/known-bugs/README.md`.
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "network-14: the datagram is accepted twice")]
+    fn a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram() {
+        let (recorded, mut first) = (heartbeat(&mut link(0), NOW), restarted(&[], NOW - SECOND));
+        assert!(accepts_at(&mut first, NOW, &recorded));
+        let saved = save(&mut first.1).unwrap_or_default();
+        let accepts_after = |start| accepts_at(&mut restarted(&saved, start), start, &recorded);
+        assert!(!accepts_after(NOW + SECOND), "the control");
+        assert!(!accepts_after(NOW - SECOND), "network-14: the datagram is accepted twice");
+    }
+}
+
 #[test]
 fn a_message_waits_only_for_the_write_that_covers_its_own_sender() {
     let mut receiver = restarted(&[], NOW - SECOND);
