@@ -110,6 +110,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Trials by authors who had not seen the code](trials.md): every run of the blind and independent trials, and the cause of each miss.
 - [The review of cumulative certificates](cumulative-review.md): two defects that a second reader found, and why no test had.
 - [The review of looking ahead](lookahead-review.md): three ways for liars to hinder it, and a failed sync that lost earlier writes.
+- [Trying to break the fixes for wrong answers](review-of-wrong-answers.md): two faults that those fixes brought in, and what held.
 - [Tests that were changed](changed-tests.md): every change to an existing test, with a second reader's verdict.
 - [The last long checks](last-checks.md): the models, fresh seeds, the planted bugs and the fuzzers, with their commits.
 - [The review's first reproductions, run again](first-reproductions.md): which of an outside review's scripts hold since the fixes, and which could not be run.
@@ -136,9 +137,11 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
+| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
 | network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
+| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -194,6 +197,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](bug-stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](bug-no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](bug-offer-dropped-on-reload.md) |
+| agent-70 | [Detectors that waited for a confirmation filled the API](review-of-wrong-answers.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
@@ -232,7 +236,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-9 | [After a handover with a backlog, a former member's new detection waited](bug-retry-debt.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](bug-old-member-made-ready.md) |
-| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replayed a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
 | network-20 | [A late tick made a host with a backlog spin](bug-late-tick-spins.md) |
@@ -257,7 +260,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
 | operator-17 | [An expired token admitted a host](bug-expired-token.md) |
 | operator-18 | [A host that was moved went back to its old address](bug-moved-host-goes-back.md) |
-| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
 | operator-20 | [`cordon join` believed one lying host that a move had happened](bug-join-believes-liar.md) |
 | operator-21 | [Lying hosts, or a new name, locked an operator out](bug-operator-locked-out.md) |
 | operator-23 | [`cordon join` said that a host had joined a fleet which had never heard of it](bug-join-refounded-fleet.md) |
@@ -289,7 +291,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-53, operator-54 | [An upgrade advised `--force` without naming all that it would drop, or without need](bug-pushed-to-force.md) |
 | operator-55 | [`cordon approve` reported success for a command that another approval had put in force](bug-approved-on-an-old-log.md) |
 | operator-56 | [A cloned machine took over a running host's record](bug-join-from-a-clone.md) |
-| operator-56 | [A fleet of the documented size did not survive f failures](room-for-failures.md) |
+| operator-60 | [A fleet of the documented size did not survive f failures](room-for-failures.md) |
+| operator-70 | [A plain `cordon host leave` used up the committee's tolerance of faults](review-of-wrong-answers.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](bug-cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](bug-busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](bug-most-hosts-down.md) |

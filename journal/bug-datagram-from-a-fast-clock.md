@@ -1,6 +1,6 @@
 # A restarted host accepted a datagram twice if its sender's clock was ahead
 
-Ids: network-14. Fixed. A receiver whose own clock is set back is a limit in the threat model.
+Ids: network-14. Partly fixed. A receiver whose own clock is set back still accepts a datagram twice.
 
 **How it showed.** A sender's clock was 2 s ahead. The receiver accepted a datagram, restarted a second later, and accepted the recorded datagram again. With the clock half a second ahead it did not.
 Each such datagram was accepted at most once for each restart. No wrong answer or lost data is known to follow.
@@ -29,3 +29,4 @@ A host whose own clock was behind takes all its peers to have been ahead. Once t
 
 **Test.** [`datagram_from_a_fast_clock.py`](../testing/known-bugs/cases/datagram_from_a_fast_clock.py). Run `testing/known-bugs/run network-14`.
 Also `a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock` and the three tests after it, in `crates/protocol/link/src/tests.rs`. [`datagram_before_its_note.py`](../testing/known-bugs/cases/datagram_before_its_note.py) kills a host that cannot write the note. It fails without the wait.
+`a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram` is the expected failure for the rest.

@@ -562,3 +562,28 @@ Someone who wrote none of these changes compared each with what it replaced. The
 | `machine.sh` prints its id from within the copy | As strict: it is the same process, and no expected line changed |
 
 The mended `joined_is_enrolled` is this reader's own change. Another reader accepted it: it is as strict as the original, except in the step `more_joins_than_uses`, where it stays looser. The quick pass of the joins holds with it.
+
+## The fixes for wrong answers, after 388460d0
+
+| Change | Verdict |
+|---|---|
+| `allow` with a mark became `unchecked` in the transcripts, `holding.rs`, the lab, the audit and the trials | As strict. Every rule about attacks counts `unchecked` as passing, and D30 no longer accepts a marked `allow` |
+| A legitimate request may be `isolated` while over 2f members are faulty (D31). `cut_off` covers a group of any size. Two scripts in `contact.rs` now expect isolation | They follow the intended change. The excuse needs that reason and those faults, and `cut_off` is stricter |
+| 202 became 429 with `kept` in the audit, the rig and `detections.rs` | As strict or stricter: `kept` carries the old promise and the deadlines, and a 202 must now outlive its host |
+| `slow_replays.rs` waits 4 s for the answer, and not 400 ms | It follows the new wait. **No test now bounds how soon an unanswered input is synced.** Accepted, since nothing is promised of it before the answer |
+| `leave_takes_detection.py` and the test of the leave notice were deleted | The notice is gone. `silent_leaver_keeps_detection.py` asks more of a 202 |
+| `reported-before-sync.patch` became `kept-before-sync` and `reported-before-confirmed`. `members-report.patch` was rewritten | The same faults in the new code, and one more. They were read, and `scripts/plant-bugs` was not run |
+| Floods no longer wait for each answer (`pile_up`, 128 threads, batches of 60, `background`) | The same inputs, at no lower a rate than before answers were delayed |
+| The simulator and both audits accept reporters from outside the previous committee | They follow the ledger's new rule, which is [wider than it need be](review-of-wrong-answers.md#weaknesses-that-are-left). B3 is also blind if it never saw that committee, as it was for the sitting one |
+| `withheld_polka.rs` became a test that the command can be revived | It follows the decision to call that outcome unknown, which `command_outcome_unknown.py` tests |
+| `part_first_and_detector_down.py` expects no plain `allow`, and not `block` | It follows watched signatures, but would have passed with no answer at all. **Tightened** |
+| `--force` became `--lift`, `overrides_race.py` adds `--force`, a founder's repeated join needs a running fleet or exits with 3, and the audit follows entries through upgrades | They follow the intended changes, and two of them also check that `--force` lifts nothing |
+| `revoked_again_after_power_cut.py` expects `unchecked` | It follows the intended change, and adds a service's last signature |
+| Sizes, versions and message numbers in the link's tests, the fuzzers, the audit's codec and the cases. The nominee in `old_blocks.rs` has its queries answered | As strict. The link's tests keep their old sizes and add the new edges |
+| Five cases got larger or other fleets while `init` refused 4f+2 | **Undone**, since it accepts them again |
+| `leaving_member.rs`, `leaving_member_reads_exploits.py` and `pairs.py` followed the expelling default | **Undone** with that default. `leaver_is_shut_out.py` went too |
+| `cases/server.c` was overwritten | **A test was broken by accident. Undone** |
+| `health.md` ignored the exit status of `cordon status` with a failing disk | **Tightened** |
+
+Three changes are this reader's own, and nobody else has read them. `dashboard.md` waits for the drill before it looks at the page. The audit's `verified` accepts any key that the log has given a reporter, and not only the roster's.
+`session_keeps_retired_build.py` failed its control on 388460d0 too, because the active build's copies in memory count as deleted files. It now allows as many as one build has.
